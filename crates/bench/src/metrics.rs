@@ -74,6 +74,10 @@ pub struct Window {
     /// The tickets of heavy actors.
     pub heavy: Histogram,
     pub open: Histogram,
+    /// The local commits of quiet actors, which are not in `commit`.
+    pub quiet_commit: Histogram,
+    /// The part of `refused_count` that belongs to quiet actors.
+    pub quiet_refused_count: u64,
 }
 
 impl Window {
@@ -85,6 +89,8 @@ impl Window {
         self.ticket.merge_histogram(&other.ticket);
         self.heavy.merge_histogram(&other.heavy);
         self.open.merge_histogram(&other.open);
+        self.quiet_commit.merge_histogram(&other.quiet_commit);
+        self.quiet_refused_count += other.quiet_refused_count;
     }
 }
 
@@ -97,6 +103,7 @@ pub struct Arrival {
     pub sequence: u64,
     pub opens_database: bool,
     pub is_heavy: bool,
+    pub is_quiet: bool,
 }
 
 /// One load thread's measurements since it last handed them over.
@@ -118,14 +125,17 @@ impl Recorder {
     }
 
     pub fn record_refusal(&mut self, arrival: Arrival) {
-        self.get_window(arrival.time_ns).refused_count += 1;
+        let window = self.get_window(arrival.time_ns);
+        window.refused_count += 1;
+        window.quiet_refused_count += u64::from(arrival.is_quiet);
     }
 
     /// Records a local commit at `now_ns`, or with `None` an arrival that never committed.
     pub fn record_commit(&mut self, arrival: Arrival, now_ns: Option<u64>) {
         if !arrival.is_heavy {
-            let latency_us = compute_latency(arrival, now_ns);
-            self.get_window(arrival.time_ns).commit.record_values(latency_us, 1);
+            let Window { commit, quiet_commit, .. } = self.get_window(arrival.time_ns);
+            let histogram = if arrival.is_quiet { quiet_commit } else { commit };
+            histogram.record_values(compute_latency(arrival, now_ns), 1);
         }
     }
 

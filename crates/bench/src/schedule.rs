@@ -91,11 +91,12 @@ impl Schedule {
             .with_context(|| {
                 format!("{host_count} hosts x {per_host} actors exceed {MAX_ACTOR_COUNT} actors")
             })?;
-        ensure!(
-            workload.heavy_actor_count <= actor_count,
-            "--heavy-actors {} exceeds the {actor_count} actors",
-            workload.heavy_actor_count
-        );
+        for (flag, count) in [
+            ("--heavy-actors", workload.heavy_actor_count),
+            ("--quiet-actors", workload.quiet_actor_count),
+        ] {
+            ensure!(count <= actor_count, "{flag} {count} exceeds the {actor_count} actors");
+        }
         let mut hosts: Vec<u32> = (0..actor_count).map(|actor| actor / per_host).collect();
         hosts.shuffle(&mut create_generator(seed, Stream::Placement, 0, 0));
         let actors = (0..actor_count)
@@ -116,6 +117,10 @@ impl Schedule {
 
     pub fn is_heavy(&self, actor: u32) -> bool {
         actor + self.workload.heavy_actor_count >= self.get_actor_count()
+    }
+
+    pub fn is_quiet(&self, actor: u32) -> bool {
+        actor + self.workload.quiet_actor_count >= self.get_actor_count()
     }
 
     /// Returns the number of actors from which events select. They are the last ones.

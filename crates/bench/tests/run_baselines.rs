@@ -25,7 +25,7 @@ fn reports_every_documented_key_and_the_overrides() {
     }
     let overrides = serde_json::json!(
         {"actors": 3, "max_size_mib": 1, "rate_scale": 2.0, "warmup_s": 0.0, "duration_s": 1.5,
-         "heavy_actors": null, "heavy_transactions": null}
+         "heavy_actors": null, "heavy_transactions": null, "quiet_actors": null}
     );
     assert_eq!(report["overrides"], overrides);
     let timeline = report["timeline"].as_array().unwrap();
@@ -52,6 +52,14 @@ fn gives_every_engine_the_same_arrivals() {
         arrival_counts.push(report["ticket_ms"]["count"].as_u64().unwrap());
     }
     assert!(arrival_counts.iter().all(|count| *count == arrival_counts[0]), "{arrival_counts:?}");
+}
+
+#[cfg(feature = "slatedb")]
+#[test]
+fn verifies_slatedb_writes_whose_tickets_missed_the_drain_timeout() {
+    let report = Fixture::new(SMALL_WORKLOAD)
+        .run_verified("--engine slatedb --latency 200ms --duration 1s --drain-timeout 0s");
+    assert!(report["failed_count"].as_u64().unwrap() > 0);
 }
 
 #[test]
@@ -92,6 +100,7 @@ fn rejects_bad_flags_before_it_starts() {
         ("--fault stall@1s+1s --engine sqlite-wal", "--fault requires --engine pagegate"),
         ("--fault kill-node@1s+1s --cluster cluster.toml", "not --cluster"),
         ("--latency 5ms --cluster cluster.toml", "cannot be used with"),
+        ("--quiet-actors 7", "--quiet-actors 7 exceeds the 6 actors"),
         ("--rate-scale 0", "overrides: rate.max = 0"),
         ("--host-option page_cache_mib", "expected KEY=VALUE"),
     ] {

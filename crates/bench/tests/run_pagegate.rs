@@ -47,6 +47,10 @@ fn loses_no_ticket_when_a_node_is_paused_and_another_is_killed() {
     );
     assert_eq!(get_number(&report, "/failed_count"), 0.0);
     assert_eq!(report["faults"][1], "kill-node@1500ms+500ms");
+    assert_eq!(report["node_restarts"].as_array().unwrap().len(), 1);
+    assert_eq!(get_number(&report, "/node_restarts/0/node"), 1.0);
+    let keys = ["answering_s", "voting_s", "complete_s"];
+    assert!(keys.map(|key| get_number(&report, &format!("/node_restarts/0/{key}"))).is_sorted());
 }
 
 #[test]
@@ -64,6 +68,27 @@ fn retries_refused_transactions_and_includes_their_wait() {
     assert_eq!(get_number(&report, "/failed_count"), 0.0);
     assert!(get_number(&report, "/worst_window_ticket_p99_ms") > 1000.0);
     assert!(get_number(&report, "/host_peak_backlog_mib") > 1.0);
+}
+
+#[test]
+fn refuses_only_busy_actors_when_the_host_backlog_is_full() {
+    let text = edit_workload(
+        "amount + :amount\"]",
+        "amount + :amount\", \"UPDATE total SET data = :data\"]\n\
+         params.data = { kind = \"blob\", min = 2000, max = 2000 }",
+    )
+    .replace("total (amount INTEGER)", "total (amount INTEGER, data BLOB)")
+    .replace("total VALUES (0)", "total VALUES (0, NULL)")
+    .replace("(:sequence, :amount)", "(:sequence, :amount, :data)")
+    .replace("KEY, amount INTEGER)", "KEY, amount INTEGER, data BLOB)");
+    let report = Fixture::new(&text).run_verified(
+        "--actors 4 --quiet-actors 2 --max-size-mib 1 --rate-scale 30 --duration 3s \
+         --fault stall@0s+3s --host-option backlog_policy=refuse --host-option host_backlog_mib=8",
+    );
+    assert!(get_number(&report, "/refused_count") > 0.0);
+    assert!(get_number(&report, "/quiet_commit_us/count") > 0.0);
+    assert_eq!(get_number(&report, "/quiet_refused_count"), 0.0);
+    assert_eq!(get_number(&report, "/failed_count"), 0.0);
 }
 
 #[test]

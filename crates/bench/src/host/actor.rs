@@ -78,9 +78,13 @@ impl<E: Engine> Actor<E> {
                     if self.has_failed.get() {
                         self.close_session(&mut session).await;
                     }
-                    let (opens_database, is_heavy) =
-                        (session.is_none(), schedule.is_heavy(self.index));
-                    let arrival = Arrival { time_ns, sequence, opens_database, is_heavy };
+                    let arrival = Arrival {
+                        time_ns,
+                        sequence,
+                        opens_database: session.is_none(),
+                        is_heavy: schedule.is_heavy(self.index),
+                        is_quiet: schedule.is_quiet(self.index),
+                    };
                     self.run_arrival(arrival, &mut session).await?;
                 }
                 Step::Close { time_ns, destination } => {

@@ -13,7 +13,7 @@ use super::hosts::{HostEvent, Hosts};
 use super::options::RunOptions;
 use super::placement::{Placement, choose_host};
 use super::progress::start_phase;
-use super::store::{Store, StoreSample};
+use super::store::{NodeRestart, Store, StoreSample};
 use crate::control::{Command, HostDescription, HostSample, Notice, Setup};
 use crate::metrics::{Windows, list_window_boundaries};
 use crate::schedule::Schedule;
@@ -41,6 +41,7 @@ pub struct Measurements {
     /// The end of the warm-up, in seconds since the Unix epoch.
     pub start_unix_s: f64,
     pub lost_hosts: Vec<LostHost>,
+    pub node_restarts: Vec<NodeRestart>,
     /// The arrivals for which a lost host reported no result.
     pub interrupted_count: u64,
     pub descriptions: Vec<HostDescription>,
@@ -213,7 +214,7 @@ impl<'a> Coordinator<'a> {
             Ok(samples)
         };
         let apply_faults = async {
-            let Some(store) = store else { return Ok(()) };
+            let Some(store) = store else { return Ok(Vec::new()) };
             store.apply_faults(faults, start + schedule.workload.warmup).await
         };
         let route_actors = async {
@@ -223,8 +224,9 @@ impl<'a> Coordinator<'a> {
             }
             Ok(())
         };
-        let (samples, (), ()) = tokio::try_join!(sample_store, apply_faults, route_actors)?;
+        let (samples, restarts, ()) = tokio::try_join!(sample_store, apply_faults, route_actors)?;
         self.measurements.store_samples = samples;
+        self.measurements.node_restarts = restarts;
         Ok(())
     }
 

@@ -83,6 +83,11 @@ pub struct RunOptions {
     /// per second each. Repeatable.
     #[arg(long, value_name = "NAME", requires = "heavy_actors")]
     pub heavy_transaction: Option<Vec<String>>,
+    /// Gives the last COUNT actors one arrival per second each, and reports their local commits as
+    /// quiet_commit_us and their refusals as quiet_refused_count.
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u32).range(1..=1_000_000))]
+    #[arg(conflicts_with = "heavy_actors")]
+    pub quiet_actors: Option<u32>,
     /// Arrivals that have not completed this long after the last one are failures.
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     pub drain_timeout: Duration,
@@ -146,6 +151,7 @@ impl RunOptions {
             duration_s: self.duration.map(|duration| duration.as_secs_f64()),
             heavy_actors: self.heavy_actors,
             heavy_transactions: self.heavy_transaction.clone(),
+            quiet_actors: self.quiet_actors,
         }
     }
 

@@ -6,7 +6,7 @@ use serde::Serialize;
 use super::coordinator::{LostHost, Measurements};
 use super::fault::FaultOption;
 use super::options::RunOptions;
-use super::store::StoreSample;
+use super::store::{NodeRestart, StoreSample};
 use crate::MIB;
 use crate::control::{HostDescription, HostSample};
 use crate::engine::EngineKind;
@@ -98,13 +98,16 @@ pub struct Report {
     pub ticket_ms: Percentiles,
     pub open_ms: Percentiles,
     pub heavy_ms: Percentiles,
+    pub quiet_commit_us: Percentiles,
     pub worst_window_ticket_p99_ms: f64,
     pub refused_count: u64,
+    pub quiet_refused_count: u64,
     pub failed_count: u64,
     pub warmup_failed_count: u64,
     /// The arrivals for which a lost host reported no result. They are in no other figure.
     pub interrupted_count: u64,
     pub lost_hosts: Vec<LostHost>,
+    pub node_restarts: Vec<NodeRestart>,
     pub cross_host_move_count: u64,
     pub host_cpu_us_per_commit: f64,
     pub store_cpu_us_per_commit: f64,
@@ -196,12 +199,15 @@ impl Report {
             ticket_ms: Percentiles::compute(&total.ticket, MICROS_PER_MILLI),
             open_ms: Percentiles::compute(&total.open, MICROS_PER_MILLI),
             heavy_ms: Percentiles::compute(&total.heavy, MICROS_PER_MILLI),
+            quiet_commit_us: Percentiles::compute(&total.quiet_commit, 1.0),
             worst_window_ticket_p99_ms: find_worst_p99_ms(&timeline),
             refused_count: total.refused_count,
+            quiet_refused_count: total.quiet_refused_count,
             failed_count: total.failed_count,
             warmup_failed_count: warmup.failed_count,
             interrupted_count: measurements.interrupted_count,
             lost_hosts: measurements.lost_hosts,
+            node_restarts: measurements.node_restarts,
             cross_host_move_count: measurements.cross_host_move_count,
             host_cpu_us_per_commit: round_figure(host_cpu_time_us as f64 / commit_count),
             store_cpu_us_per_commit: compute_replica_cost(|sample| sample.cpu_time_us),

@@ -53,6 +53,8 @@ impl Report {
         let header = ["p50", "p99", "p99.9", "max", "count"].map(|name| format!("{name:>12}"));
         write_row(formatter, "", &header.concat())?;
         let heavy_row = self.overrides.heavy_actors.map(|_| ("heavy ticket, ms", &self.heavy_ms));
+        let quiet_row =
+            self.overrides.quiet_actors.map(|_| ("quiet commit, us", &self.quiet_commit_us));
         let periods = self
             .periods
             .iter()
@@ -64,6 +66,7 @@ impl Report {
         ]
         .into_iter()
         .chain(heavy_row)
+        .chain(quiet_row)
         .map(|(label, percentiles)| (label.to_owned(), percentiles))
         .chain(periods)
         {
@@ -91,15 +94,20 @@ impl fmt::Display for Report {
             self.host_cpu_us_per_commit, self.host_peak_rss_mib, self.host_peak_backlog_mib
         );
         let failure_note = "a failed arrival is recorded with a latency of one hour";
+        let quiet_misses = format!("{} refused", self.quiet_refused_count);
         let rows = [
             ("throughput", format!("{durable_per_s:.0} durable/s of {offered_per_s:.0} offered/s")),
             ("worst 1 s window", format!("ticket p99 {:.2} ms", self.worst_window_ticket_p99_ms)),
             ("misses", format!("{refused_count} refused, {failed_count} failed")),
             ("", if *failed_count > 0 { failure_note.to_owned() } else { String::new() }),
+            ("quiet actors", self.overrides.quiet_actors.map_or(String::new(), |_| quiet_misses)),
             ("host", host_cost),
             ("each replica", if self.nodes > 0 { replica_cost } else { String::new() }),
         ];
         rows.iter().try_for_each(|(label, text)| write_row(formatter, label, text))?;
+        for restart in &self.node_restarts {
+            write_row(formatter, "node restart", &format_setting(restart))?;
+        }
         for lost_host in &self.lost_hosts {
             write_row(formatter, "lost host", &format_setting(lost_host))?;
         }

@@ -22,6 +22,8 @@ pub use program::Program;
 
 /// The rate of an actor that runs only heavy transactions.
 const HEAVY_TRANSACTIONS_PER_S: f64 = 0.25;
+/// The rate of a quiet actor. That of the median room of `fleet.toml` is 0.85.
+const QUIET_ARRIVALS_PER_S: f64 = 1.0;
 
 /// Replacements for values of the file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,6 +35,7 @@ pub struct Overrides {
     pub duration_s: Option<f64>,
     pub heavy_actors: Option<u32>,
     pub heavy_transactions: Option<Vec<String>>,
+    pub quiet_actors: Option<u32>,
 }
 
 pub struct SeedStep {
@@ -67,6 +70,8 @@ pub struct Workload {
     pub heavy_actor_count: u32,
     /// The weights of the heavy actors, if they run other transactions than the rest.
     pub heavy_weights: Option<WeightedIndex<u64>>,
+    /// The number of quiet actors, which are the last ones.
+    pub quiet_actor_count: u32,
     pub invariants: Vec<Invariant>,
     pub events: Vec<Event>,
 }
@@ -142,6 +147,7 @@ impl Workload {
             weights: build_weights(false)?,
             heavy_actor_count: overrides.heavy_actors.unwrap_or(0),
             heavy_weights: (!heavy_names.is_empty()).then(|| build_weights(true)).transpose()?,
+            quiet_actor_count: overrides.quiet_actors.unwrap_or(0),
             invariants,
             events: file.event,
             name: file.name,
@@ -164,6 +170,9 @@ impl Workload {
     pub fn compute_base_rate(&self, actor: u32, actor_count: u32) -> f64 {
         if self.heavy_weights.is_some() && actor + self.heavy_actor_count >= actor_count {
             return HEAVY_TRANSACTIONS_PER_S;
+        }
+        if actor + self.quiet_actor_count >= actor_count {
+            return QUIET_ARRIVALS_PER_S;
         }
         let Rate { max, head, exponent } = self.rate;
         max * (head * f64::from(actor_count) / (f64::from(actor) + 0.5)).min(1.0).powf(exponent)

@@ -1,6 +1,7 @@
 //! An object store in memory that delays every request by the injected round trip.
 
 use std::fmt;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
@@ -15,7 +16,7 @@ use slatedb::object_store::{
 
 #[derive(Debug)]
 pub struct DelayedStore {
-    objects: InMemory,
+    objects: Arc<InMemory>,
     latency: Latency,
 }
 
@@ -28,8 +29,8 @@ async fn wait_for_round_trip(latency: Latency) {
 }
 
 impl DelayedStore {
-    pub fn new(latency: Latency) -> Self {
-        Self { objects: InMemory::new(), latency }
+    pub fn new(objects: Arc<InMemory>, latency: Latency) -> Self {
+        Self { objects, latency }
     }
 
     fn delay_stream<T: 'static>(&self, stream: BoxStream<'static, T>) -> BoxStream<'static, T> {

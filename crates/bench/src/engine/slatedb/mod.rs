@@ -12,8 +12,12 @@ use anyhow::{Result, ensure};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use rand::{Rng, RngExt};
+use rayon::prelude::*;
 use slatedb::bytes::Bytes;
+use slatedb::object_store::ObjectStore;
+use slatedb::object_store::memory::InMemory;
 use slatedb::{Db, Settings, WriteBatch};
+use tokio::runtime::{Builder, Runtime};
 
 use super::{Engine, Environment, ExecutionError, TicketFailure};
 use crate::random::{Stream, create_generator};
@@ -32,30 +36,36 @@ const MIN_ROWS_PER_ACTOR: usize = 4096;
 
 pub struct SlatedbEngine {
     environment: Environment,
-    store: Arc<DelayedStore>,
+    objects: Arc<InMemory>,
     /// One for each load thread, shared by the actors. That is faster than one for each actor.
     databases: Vec<Db>,
+    /// For each database, the runtime of its batch writer. The writing thread drives it, as the
+    /// documentation of `with_write_runtime` advises, so a write wakes no other thread.
+    write_runtimes: Vec<Runtime>,
     change_sizes: Vec<ChangeSize>,
 }
 
 impl SlatedbEngine {
-    fn open_databases(&mut self) -> Result<()> {
+    fn open_databases(&mut self, store: Arc<dyn ObjectStore>) -> Result<()> {
         let settings = Settings {
             flush_interval: Some(FLUSH_INTERVAL),
             l0_max_ssts: L0_MAX_SST_COUNT,
             l0_max_ssts_per_key: L0_MAX_SST_COUNT,
             ..Settings::default()
         };
-        let opens = (0..self.environment.thread_count).map(|index| {
-            let builder = Db::builder(format!("database-{index}"), self.store.clone());
-            builder.with_settings(settings.clone()).build()
+        let opens = self.write_runtimes.iter().enumerate().map(|(index, runtime)| {
+            Db::builder(format!("database-{index}"), store.clone())
+                .with_settings(settings.clone())
+                .with_write_runtime(runtime.handle().clone())
+                .build()
         });
         self.databases = self.environment.runtime.block_on(try_join_all(opens))?;
         Ok(())
     }
 
-    fn get_database(&self, actor: u32) -> &Db {
-        &self.databases[actor as usize % self.databases.len()]
+    fn get_database(&self, actor: u32) -> (&Db, &Runtime) {
+        let index = actor as usize % self.databases.len();
+        (&self.databases[index], &self.write_runtimes[index])
     }
 
     /// Returns the keys and values of `request`. A read-only request has one key.
@@ -78,7 +88,7 @@ impl SlatedbEngine {
     }
 
     async fn run_request(&self, actor: u32, request: &Request) -> Result<Ticket> {
-        let database = self.get_database(actor);
+        let (database, write_runtime) = self.get_database(actor);
         if self.is_read_only(request) {
             for (key, _) in self.draw_entries(actor, request) {
                 std::hint::black_box(database.get(key).await?);
@@ -88,7 +98,7 @@ impl SlatedbEngine {
         }
         let mut batch = WriteBatch::new();
         self.draw_entries(actor, request).for_each(|(key, value)| batch.put_bytes(key, value));
-        let handle = database.write(batch).await?;
+        let handle = write_runtime.block_on(database.write(batch))?;
         let durable = async move { handle.await_durable().await };
         Ok(durable.map(|result| result.map_err(|error| TicketFailure(error.to_string()))).boxed())
     }
@@ -103,13 +113,19 @@ impl Engine for SlatedbEngine {
 
     fn create(environment: Environment) -> Result<Self> {
         super::sqlite::disable_memory_statistics()?;
+        let objects = Arc::new(InMemory::new());
+        let store = Arc::new(DelayedStore::new(objects.clone(), environment.setup.latency));
+        let write_runtimes = (0..environment.thread_count)
+            .map(|_| Builder::new_current_thread().enable_time().build())
+            .collect::<Result<_, _>>()?;
         let mut engine = Self {
-            store: Arc::new(DelayedStore::new(environment.setup.latency)),
+            objects,
             databases: Vec::new(),
+            write_runtimes,
             change_sizes: measure_changes(&environment.schedule)?,
             environment,
         };
-        engine.open_databases()?;
+        engine.open_databases(store)?;
         Ok(engine)
     }
 
@@ -131,7 +147,8 @@ impl Engine for SlatedbEngine {
             format!(
                 "The actors share {} databases that start empty, with no fence for each actor; a \
                  reopen or move costs nothing. flush_interval is {FLUSH_INTERVAL:?} and l0_max_ssts \
-                 {L0_MAX_SST_COUNT}. The object store is in the host's memory, without TLS, fsync \
+                 {L0_MAX_SST_COUNT}, and the load threads drive the batch writers. \
+                 The object store is in the host's memory, without TLS, fsync \
                  or replicas, and adds the injected latency to each request.",
                 self.databases.len()
             ),
@@ -157,11 +174,15 @@ impl Engine for SlatedbEngine {
     async fn close_session(&self, _actor: u32, _session: u32) {}
 
     fn prepare_verification(&mut self, _sessions: Vec<(u32, u32)>) -> Result<()> {
-        self.environment.runtime.block_on(try_join_all(self.databases.iter().map(Db::close)))?;
-        self.open_databases()
+        let databases = self.databases.par_iter().zip(&self.write_runtimes);
+        databases.try_for_each(|(database, runtime)| runtime.block_on(database.close()))?;
+        // A scan requests one block at a time, so verification omits the injected latency.
+        self.open_databases(self.objects.clone())
     }
 
-    fn verify_database(&self, actor: u32, outcomes: Outcomes) -> Result<()> {
+    fn verify_database(&self, actor: u32, mut outcomes: Outcomes) -> Result<()> {
+        // `Db::close` has flushed the writes whose tickets missed `--drain-timeout`.
+        outcomes.resolve_unknown(|_| Ok(true))?;
         let mut expected = BTreeMap::new();
         for sequence in outcomes.list_surviving()? {
             let request = self.environment.schedule.draw_request(actor, sequence);
@@ -171,7 +192,7 @@ impl Engine for SlatedbEngine {
         }
         self.environment.runtime.block_on(async {
             let keys = actor.to_be_bytes().to_vec()..(actor + 1).to_be_bytes().to_vec();
-            let mut entries = self.get_database(actor).scan(keys).await?;
+            let mut entries = self.get_database(actor).0.scan(keys).await?;
             while let Some(entry) = entries.next().await? {
                 let is_expected = expected.remove(&entry.key) == Some(entry.value);
                 ensure!(is_expected, "key {:?} differs from the acknowledged writes", entry.key);
