@@ -1,0 +1,159 @@
+#!/usr/bin/env python3
+"""Runs experiments of docs/performance.md, and prints one table row for each run.
+
+The groups `load` and `faults` also replace their part of docs/plots/measurements.json, from which
+plot-performance.py draws. Arguments after `--` are passed to `pagegate-bench run`, and replace the
+experiment's own.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).resolve().parent.parent
+PEAK_RATE = 600_000
+RATES = (60_000, 150_000, 300_000, 450_000, PEAK_RATE)
+FAULT_START_S = 2
+DEFAULT_FLAGS = "--latency 25ms --max-size-mib 1 --warmup 4s --duration 10s"
+TMPFS = "--data-dir /dev/shm"
+STORAGE_FLAGS = {"Three replicas on one disk": "", "tmpfs (fsync writes nothing)": TMPFS}
+# Each has a kind, a length in seconds and further flags.
+FAULTS = {
+    "A node is killed": ("kill-node", 5, "--duration 17s"),
+    "A node is paused": ("pause-node", 5, "--duration 15s"),
+    "All nodes stall for 5 s": ("stall", 5, "--duration 15s"),
+    "All nodes stall for 25 s": (
+        "stall",
+        25,
+        "--duration 40s --actors 2100 --quiet-actors 100 --host-option backlog_policy=refuse",
+    ),
+}
+# Each experiment is a label and flags.
+GROUPS = {
+    "load": [
+        (label, f"{flags} --rate-scale {rate / PEAK_RATE}")
+        for label, flags in STORAGE_FLAGS.items()
+        for rate in RATES
+    ],
+    "faults": [
+        (label, f"{TMPFS} --fault {kind}@{FAULT_START_S}s+{length_s}s {flags}")
+        for label, (kind, length_s, flags) in FAULTS.items()
+    ],
+    "peers": [
+        (engine, f"{TMPFS} --engine {engine} --rate-scale {rate / PEAK_RATE} --drain-timeout 3s")
+        for rate in (150_000, PEAK_RATE)
+        for engine in ("pagegate", "sqlite-memory", "sqlite-wal", "slatedb")
+    ],
+    "ten-minutes": [
+        ("Ten minutes", f"{TMPFS} --duration 600s --period-s 60 --fault kill-node@599s+1s"),
+    ],
+}
+HEADER = (
+    "| Experiment | Durable/s | Ticket p50 / p99 / p99.9 / max ms | Commit p50 / p99 us "
+    "| Host / replica CPU us | Wire / disk bytes | RSS MiB | Refused / failed |\n"
+    + "|---" * 8
+    + "|"
+)
+
+# The output of `pagegate-bench run --json`.
+Report = dict[str, Any]
+
+
+def merge_flags(*layers: list[str]) -> list[str]:
+    """Each layer alternates flags and values. A flag replaces its uses in the earlier layers."""
+    pairs: list[tuple[str, str]] = []
+    for layer in layers:
+        pairs = [pair for pair in pairs if pair[0] not in layer[::2]]
+        pairs += zip(layer[::2], layer[1::2], strict=True)
+    return [argument for pair in pairs for argument in pair]
+
+
+def run_experiment(executable: Path, flags: list[str]) -> Report:
+    """Exits if the run or its verification fails."""
+    command = [str(executable), "run", str(ROOT / "workloads/peak.toml"), "--json", *flags]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    if result.returncode != 0:
+        sys.exit(f"{' '.join(command)} exited with status {result.returncode}:\n{result.stderr}")
+    report: Report = json.loads(result.stdout)
+    return report
+
+
+def format_row(label: str, report: Report) -> str:
+    def join_figures(figures: Report, keys: str, digit_count: int = 0) -> str:
+        return " / ".join(f"{figures[key]:,.{digit_count}f}" for key in keys.split())
+
+    cells = [
+        label,
+        join_figures(report, "durable_per_s"),
+        join_figures(report["ticket_ms"], "p50 p99 p999 max", 1),
+        join_figures(report["commit_us"], "p50 p99"),
+        join_figures(report, "host_cpu_us_per_commit store_cpu_us_per_commit", 1),
+        join_figures(report, "wire_bytes_per_commit disk_bytes_per_commit"),
+        join_figures(report, "host_peak_rss_mib"),
+        join_figures(report, "refused_count failed_count"),
+    ]
+    return f"| {' | '.join(cells)} |"
+
+
+def build_load_series(label: str, reports: list[Report]) -> dict[str, object]:
+    return {
+        "label": label,
+        "offered_per_s": [round(report["offered_per_s"]) for report in reports],
+        "ticket_p50_ms": [round(report["ticket_ms"]["p50"], 1) for report in reports],
+        "ticket_p99_ms": [round(report["ticket_ms"]["p99"], 1) for report in reports],
+    }
+
+
+def build_fault_timeline(label: str, reports: list[Report]) -> dict[str, object]:
+    """Uses the run with the worst second."""
+    timeline = max(reports, key=lambda report: report["worst_window_ticket_p99_ms"])["timeline"]
+    return {
+        "label": label,
+        "start_s": FAULT_START_S,
+        "length_s": FAULTS[label][1],
+        "ticket_p99_ms": [round(entry["ticket_p99_ms"], 1) for entry in timeline],
+        "durable_thousands": [round(entry["durable"] / 1000) for entry in timeline],
+    }
+
+
+def update_measurements(path: Path, group: str, reports: dict[str, list[Report]]) -> None:
+    build_entry = {"load": build_load_series, "faults": build_fault_timeline}.get(group)
+    if build_entry is None:
+        return
+    measurements = json.loads(path.read_text()) if path.exists() else {}
+    measurements[group] = [build_entry(label, runs) for label, runs in reports.items()]
+    text = json.dumps(measurements, separators=(",", ":"))
+    path.write_text(text.replace('{"label"', '\n{"label"') + "\n")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("groups", nargs="+", choices=GROUPS)
+    parser.add_argument("--repeats", type=int, default=1, help="runs of each experiment")
+    parser.add_argument("--executable", type=Path, default=ROOT / "target/release/pagegate-bench")
+    parser.add_argument("--measurements", type=Path, default=ROOT / "docs/plots/measurements.json")
+    parser.add_argument("--reports", type=Path, help="append each full report to this file")
+    separator_index = [*sys.argv, "--"].index("--")
+    options = parser.parse_args(sys.argv[1:separator_index])
+    extra_flags = sys.argv[separator_index + 1 :]
+    if len(extra_flags) % 2 != 0:
+        parser.error("each flag after -- needs one separate value")
+    print(HEADER, flush=True)
+    for group in options.groups:
+        reports: dict[str, list[Report]] = {}
+        for label, flags in GROUPS[group] * options.repeats:
+            merged_flags = merge_flags(DEFAULT_FLAGS.split(), flags.split(), extra_flags)
+            report = run_experiment(options.executable, merged_flags)
+            reports.setdefault(label, []).append(report)
+            print(format_row(label, report), flush=True)
+            if options.reports:
+                with options.reports.open("a") as file:
+                    print(json.dumps(report), file=file)
+        update_measurements(options.measurements, group, reports)
+
+
+if __name__ == "__main__":
+    main()
