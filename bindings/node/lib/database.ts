@@ -35,7 +35,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
         this.#reportStop(error);
       });
     });
-    session.handleProgress();
+    session.poll();
   }
 
   get name(): string {
@@ -43,22 +43,22 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
   }
 
   get generation(): string {
-    return this.#session.progress.generation;
+    return this.#session.generation;
   }
 
   /** The number of local commits, counted over all generations. */
   get committed(): number {
-    return this.#session.progress.committed;
+    return this.#session.committed;
   }
 
   /** How many of `committed` are known to be durable. */
   get flushed(): number {
-    return this.#session.progress.flushed;
+    return this.#session.flushed;
   }
 
   /** Why the generation stopped, or `undefined` while it runs. */
   get stopError(): StoppedError | undefined {
-    return this.#session.progress.stopError;
+    return this.#session.stopError;
   }
 
   prepare<Row = Record<string, SqlValue>>(sql: string): Statement<Row> {
@@ -129,11 +129,9 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
   /** Returns a ticket for every commit so far. After a stop it fails, even if all were durable. */
   ticket(): Ticket {
     checkNoActiveCall("ticket()");
-    const { progress } = this.#session;
-    const awaitedSequence = this.#session.getStopError()
-      ? UNREACHABLE_SEQUENCE
-      : progress.committed;
-    return new Ticket(progress, progress.committed, awaitedSequence);
+    const session = this.#session;
+    const awaitedSequence = session.getStopError() ? UNREACHABLE_SEQUENCE : session.committed;
+    return new Ticket(session, session.committed, awaitedSequence);
   }
 
   /** Wraps an open WebSocket. From then on, send only through the gate. */
@@ -178,7 +176,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     try {
       await awaitNative(() => session.native.close());
     } finally {
-      session.handleProgress();
+      session.poll();
     }
   }
 

@@ -1,14 +1,19 @@
-/** Delivers the addon's wake-ups, and keeps the process alive while a database has work left. */
+/** Delivers the addon's events, and keeps the process alive while a database has work left. */
 
 import { writeSync } from "node:fs";
+import { EVENT_POLL, type NativeHost } from "./native.js";
 
 export interface ProgressListener {
   readonly name: string;
   /** Whether commits are unflushed or a call is waiting. */
   readonly isBusy: boolean;
-  handleProgress(): void;
+  handleFlushed(flushed: number): void;
+  /** Looks for a stop, and continues a waiting call. */
+  poll(): void;
 }
 
+const EVENT_BATCH_SIZE = 512;
+const events = new Float64Array(2 * EVENT_BATCH_SIZE);
 const listeners = new Map<number, ProgressListener>();
 let lastDatabaseId = 0;
 let busyCount = 0;
@@ -28,8 +33,14 @@ export function removeListener(databaseId: number): void {
   listeners.delete(databaseId);
 }
 
-export function dispatchProgress(databaseIds: Uint32Array): void {
-  for (const databaseId of databaseIds) listeners.get(databaseId)?.handleProgress();
+export function dispatchEvents(host: NativeHost): void {
+  const count = host.takeEvents(events);
+  for (let index = 0; index < 2 * count; index += 2) {
+    const listener = listeners.get(events[index] ?? 0);
+    const value = events[index + 1] ?? EVENT_POLL;
+    if (value === EVENT_POLL) listener?.poll();
+    else listener?.handleFlushed(value);
+  }
 }
 
 export function updateBusyCount(change: 1 | -1): void {

@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Database } from "./database.js";
 import { awaitNative, checkInteger, UsageError } from "./errors.js";
-import { allocateDatabaseId, dispatchProgress } from "./event-loop.js";
+import { allocateDatabaseId, dispatchEvents } from "./event-loop.js";
 import { connect, type NativeHost } from "./native.js";
 import { Session } from "./session.js";
 import type { DatabaseInfo, HostStatistics } from "./types.js";
@@ -32,7 +32,10 @@ export class Host {
   /** Starts a host from `cluster.toml`, whose optional `[host]` table sets its limits. */
   static async connect(configPath = process.env.PAGEGATE_CLUSTER): Promise<Host> {
     if (!configPath) throw new UsageError("pass the path of cluster.toml, or set PAGEGATE_CLUSTER");
-    return new Host(await awaitNative(() => connect(configPath, dispatchProgress)));
+    const native: NativeHost = await awaitNative(() =>
+      connect(configPath, () => dispatchEvents(native)),
+    );
+    return new Host(native);
   }
 
   /** Starts a new generation, which fences the previous one on any host, this one included. */

@@ -7,17 +7,20 @@ import type { DatabaseInfo, HostStatistics, Outcome, SqlValue } from "./types.js
 export const CALL_WAITING = -1;
 export const CALL_BODY_FAILED = -2;
 
+export const EVENT_POLL = -1;
+
 export const READS_FIRST_ROW = 1;
 export const READS_ALL_ROWS = 2;
 export const PREFERS_BIGINT = 4;
 
+export interface NativeStop {
+  code: StopCode;
+  message: string;
+  flushed: number;
+}
+
 export interface NativeDatabase {
-  /** `runBody` returns whether to commit. The result is a sequence or a `CALL_` constant. */
-  startCall(runBody: () => boolean, isAutocommit: boolean): number;
-  resumeCall(runBody: () => boolean): number;
-  /** Returns the flushed sequence, or -1 if the generation has stopped. */
-  pollProgress(): number;
-  takeStop(): { code: StopCode; message: string; flushed: number };
+  takeStop(): NativeStop | null;
   checkRunning(): void;
   getGeneration(): string;
   getCommitted(): number;
@@ -27,6 +30,8 @@ export interface NativeDatabase {
 }
 
 export interface NativeHost {
+  /** Each event is a database's identifier, and its flushed sequence or `EVENT_POLL`. */
+  takeEvents(buffer: Float64Array): number;
   open(databaseId: number, name: string, create: boolean, epoch?: bigint): Promise<NativeDatabase>;
   list(): Promise<DatabaseInfo[]>;
   delete(name: string): Promise<void>;
@@ -36,15 +41,18 @@ export interface NativeHost {
 }
 
 interface Addon {
-  connect: (path: string, handleProgress: (ids: Uint32Array) => void) => Promise<NativeHost>;
+  connect: (path: string, handleEvents: () => void) => Promise<NativeHost>;
+  /** `runBody` returns whether to commit. The result is a sequence or a `CALL_` constant. */
+  startCall: (databaseId: number, runBody: () => boolean, isAutocommit: boolean) => number;
+  resumeCall: (databaseId: number, runBody: () => boolean) => number;
   compile: (slot: number, sql: string, receiveNames: (...names: string[]) => string[]) => string[];
-  execute: <T>(
+  execute: (
     slot: number,
     flags: number,
     receiveColumnNames: (...names: string[]) => void,
-    receive: (...values: SqlValue[]) => T,
+    receive: (...values: SqlValue[]) => unknown,
     ...parameters: unknown[]
-  ) => T;
+  ) => unknown;
   executeScript: (sql: string) => void;
 }
 
@@ -58,4 +66,4 @@ function loadAddon(): Addon {
   }
 }
 
-export const { connect, compile, execute, executeScript } = loadAddon();
+export const { connect, startCall, resumeCall, compile, execute, executeScript } = loadAddon();

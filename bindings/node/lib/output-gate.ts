@@ -52,7 +52,7 @@ export class OutputGate {
     if (socket.readyState === SOCKET_CONNECTING) throw new UsageError("socket is not open yet");
     this.#session = session;
     this.#socket = socket;
-    if (session.progress.stopError || socket.readyState !== SOCKET_OPEN) {
+    if (session.stopError || socket.readyState !== SOCKET_OPEN) {
       this.#handleStop();
       return;
     }
@@ -117,8 +117,8 @@ export class OutputGate {
 
   /** `committed` never falls, and waiters run in order, so messages need no queue of their own. */
   #awaitCommits(message: Message): void {
-    const { progress } = this.#session;
-    progress.addWaiter(progress.committed, message, this.#releaseMessage, this.#handleStop);
+    const session = this.#session;
+    session.addWaiter(session.committed, message, this.#releaseMessage, this.#handleStop);
   }
 
   readonly #releaseMessage = ({ release, byteCount }: Message): void => {

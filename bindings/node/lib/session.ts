@@ -2,7 +2,7 @@
 
 import { SqliteError, StoppedError, translateError, UsageError } from "./errors.js";
 import { addListener, removeListener, updateBusyCount } from "./event-loop.js";
-import { CALL_BODY_FAILED, CALL_WAITING, type NativeDatabase } from "./native.js";
+import { CALL_BODY_FAILED, CALL_WAITING, type NativeDatabase, type NativeStop, resumeCall, startCall } from "./native.js";
 import { Gated, Progress } from "./ticket.js";
 
 interface Call {
@@ -55,30 +55,29 @@ export function checkNoActiveCall(operation: string): void {
   if (activeCall) throw new UsageError(`${operation} cannot be called inside a transaction's body`);
 }
 
-export class Session {
-  readonly progress: Progress;
+export class Session extends Progress {
   isBusy = false;
   /** Set when `close()` is called, before its turn in the queue. */
   closingError: Error | undefined;
   /** Each is called once, when the generation stops, and must not throw. */
   readonly stopListeners = new Set<(error: StoppedError) => void>();
-  /** The first step is waiting in the addon; the others have not started. */
-  readonly #queue: QueuedStep[] = [];
+  /** The first step is waiting in the addon; the others have not started. It is never empty. */
+  #queue: QueuedStep[] | undefined;
 
   constructor(
     readonly id: number,
     readonly name: string,
     readonly native: NativeDatabase,
   ) {
-    this.progress = new Progress(native.getGeneration(), native.getCommitted());
+    super(native.getGeneration(), native.getCommitted());
     addListener(id, this);
   }
 
   /** Returns the error that a new call would fail with. */
   getStopError(): Error | undefined {
     try {
-      if (!this.progress.stopError) this.native.checkRunning();
-      return this.progress.stopError;
+      if (!this.stopError) this.native.checkRunning();
+      return this.stopError;
     } catch (error) {
       return translateError(error);
     }
@@ -87,11 +86,14 @@ export class Session {
   startCall(body: () => unknown, isAutocommit: boolean): Promise<Gated<unknown>> {
     if (this.closingError) return Promise.reject(this.closingError);
     const call: Call = { session: this, body, isAutocommit, result: undefined, effects: undefined };
-    let isStarted = this.#queue.length === 0;
+    const isStarted = !this.#queue;
     const result = isStarted ? this.#pollCall(call, false) : undefined;
-    if (result) return Promise.resolve(result);
+    return result ? Promise.resolve(result) : this.#enqueueCall(call, isStarted);
+  }
+
+  #enqueueCall(call: Call, isStarted: boolean): Promise<Gated<unknown>> {
     return new Promise((resolve) => {
-      this.#queue.push(() => {
+      (this.#queue ??= []).push(() => {
         const result = this.#pollCall(call, isStarted);
         isStarted = true;
         if (result) resolve(result);
@@ -103,7 +105,7 @@ export class Session {
 
   /** Runs `action`, which must not throw, once every earlier call has ended or a stop has failed it. */
   runAfterCalls(action: (isInterrupted: boolean) => void): void {
-    if (this.#queue.length === 0) {
+    if (!this.#queue) {
       action(false);
       return;
     }
@@ -115,17 +117,16 @@ export class Session {
 
   /** Returns `undefined` if the call has to wait. */
   #pollCall(call: Call, isStarted: boolean): CallResult | undefined {
-    const { native, progress } = this;
-    if (progress.stopError) return Promise.reject(progress.stopError);
+    if (this.stopError) return Promise.reject(this.stopError);
     let sequence;
     activeCall = call;
     try {
       sequence = isStarted
-        ? native.resumeCall(runActiveBody)
-        : native.startCall(runActiveBody, call.isAutocommit);
+        ? resumeCall(this.id, runActiveBody)
+        : startCall(this.id, runActiveBody, call.isAutocommit);
     } catch (nativeError) {
       const error = translateError(nativeError);
-      this.#updateCommitted(native.getCommitted());
+      this.#updateCommitted(this.native.getCommitted());
       return error instanceof SqliteError ? this.#rejectWhenDurable(error) : Promise.reject(error);
     } finally {
       activeCall = undefined;
@@ -133,62 +134,63 @@ export class Session {
     if (sequence === CALL_WAITING) return undefined;
     if (sequence === CALL_BODY_FAILED) {
       // A failed statement in autocommit mode can keep some changes, as with `OR FAIL`.
-      this.#updateCommitted(native.getCommitted());
+      this.#updateCommitted(this.native.getCommitted());
       return this.#rejectWhenDurable(call.result);
     }
     this.#updateCommitted(sequence);
     if (call.effects) for (const applyEffect of call.effects) applyEffect();
-    return new Gated(progress, sequence, call.result);
+    return new Gated(this, sequence, call.result);
   }
 
   /** An error can reveal a commit that is not durable, so it is gated like a value. */
   async #rejectWhenDurable(error: unknown): Promise<never> {
-    await this.progress.waitFor(this.progress.committed, undefined);
+    await this.waitFor(this.committed, undefined);
     throw error;
   }
 
   #updateCommitted(sequence: number): void {
-    this.progress.committed = sequence;
+    this.committed = sequence;
     this.#updateBusy();
   }
 
   #updateBusy(): void {
-    const { committed, flushed, stopError } = this.progress;
-    const isBusy = !stopError && (flushed < committed || this.#queue.length > 0);
+    const { committed, flushed, stopError } = this;
+    const isBusy = !stopError && (flushed < committed || this.#queue !== undefined);
     if (isBusy === this.isBusy) return;
     this.isBusy = isBusy;
     updateBusyCount(isBusy ? 1 : -1);
   }
 
-  handleProgress(): void {
-    if (this.progress.stopError) return;
-    const flushed = this.native.pollProgress();
-    if (flushed < 0) {
-      this.#handleStop();
-      return;
-    }
-    this.progress.advance(flushed);
-    this.#runQueue();
+  handleFlushed(flushed: number): void {
+    this.advance(flushed);
+    this.#updateBusy();
+  }
+
+  poll(): void {
+    if (this.stopError) return;
+    const stop = this.native.takeStop();
+    if (stop) this.#handleStop(stop);
+    else this.#runQueue();
   }
 
   #runQueue(): void {
     const queue = this.#queue;
-    if (queue.length > 0) {
+    if (queue) {
       // A step stays queued while it runs, so that a call from one of its effects keeps its turn.
       let count = 0;
       while (queue[count]?.()) count++;
       queue.splice(0, count);
+      if (queue.length === 0) this.#queue = undefined;
     }
     this.#updateBusy();
   }
 
-  #handleStop(): void {
+  #handleStop(stop: NativeStop): void {
     removeListener(this.id);
-    const stop = this.native.takeStop();
     const error = new StoppedError(stop.code, stop.message);
-    this.progress.stopError = error;
-    this.progress.advance(stop.flushed);
-    this.progress.stop(error);
+    this.stopError = error;
+    this.advance(stop.flushed);
+    this.stop(error);
     this.#runQueue();
     for (const listener of this.stopListeners) listener(error);
     this.stopListeners.clear();

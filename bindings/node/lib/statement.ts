@@ -6,7 +6,7 @@ import type { RunResult, SqlArgument, SqlValue } from "./types.js";
 /** The compiled statements that one database keeps. The oldest is replaced first. */
 const MAX_COMPILED_COUNT = 256;
 
-type RowFormat = "object" | "pluck" | "raw";
+const MAX_SHARED_COLUMN_LIST_COUNT = 1024;
 
 interface Compiled {
   /** -1 after its slot has been reused. */
@@ -51,38 +51,44 @@ export class StatementCache {
 let reading: Compiled;
 let rows: unknown[] = [];
 
+/** Databases with the same statements share these arrays, which then stay in the CPU's cache. */
+const sharedColumnNames = new Map<string, string[]>();
+
 function receiveColumnNames(...names: string[]): void {
-  reading.columnNames = names;
+  const key = names.join("\0");
+  if (sharedColumnNames.size >= MAX_SHARED_COLUMN_LIST_COUNT) sharedColumnNames.clear();
+  if (!sharedColumnNames.has(key)) sharedColumnNames.set(key, names);
+  reading.columnNames = sharedColumnNames.get(key) ?? names;
 }
 
 function buildRunResult(changes: SqlValue, lastInsertRowid: SqlValue): RunResult {
   return { changes, lastInsertRowid } as RunResult;
 }
 
-const ROW_RECEIVERS: Record<RowFormat, (...values: SqlValue[]) => void> = {
-  object(...values) {
-    const row: Record<string, SqlValue | undefined> = {};
-    let index = 0;
-    for (const name of reading.columnNames) {
-      const value = values[index++];
-      if (name !== "__proto__") row[name] = value;
-      else
-        Object.defineProperty(row, name, {
-          value,
-          enumerable: true,
-          writable: true,
-          configurable: true,
-        });
-    }
-    rows.push(row);
-  },
-  pluck(value) {
-    rows.push(value);
-  },
-  raw(...values) {
-    rows.push(values);
-  },
-};
+type Receiver = (...values: SqlValue[]) => unknown;
+
+function createRowFormat(buildRow: Receiver): { buildRow: Receiver; appendRow: Receiver } {
+  return { buildRow, appendRow: (...values) => rows.push(buildRow(...values)) };
+}
+
+const OBJECT_ROWS = createRowFormat((...values) => {
+  const row: Record<string, SqlValue | undefined> = {};
+  let index = 0;
+  for (const name of reading.columnNames) {
+    const value = values[index++];
+    if (name !== "__proto__") row[name] = value;
+    else
+      Object.defineProperty(row, name, {
+        value,
+        enumerable: true,
+        writable: true,
+        configurable: true,
+      });
+  }
+  return row;
+});
+const PLUCKED_ROWS = createRowFormat((value) => value);
+const RAW_ROWS = createRowFormat((...values) => values);
 
 function isContainer(argument: unknown): argument is Record<string, unknown> {
   return typeof argument === "object" && argument !== null && !ArrayBuffer.isView(argument);
@@ -123,41 +129,49 @@ function arrangeParameters(compiled: Compiled, sqlArguments: unknown[]): unknown
  */
 export class Statement<Row = Record<string, SqlValue>> {
   readonly #cache: StatementCache;
+  readonly #session: Session;
   #compiled: Compiled | undefined;
-  #receiveRow = ROW_RECEIVERS.object;
+  #rowFormat = OBJECT_ROWS;
   #integerFlag = 0;
   readonly source: string;
 
   /** @internal */
   constructor(cache: StatementCache, source: string) {
     this.#cache = cache;
+    this.#session = cache.session;
     this.source = source;
   }
 
   /** Runs the statement and discards any rows. */
   run(...parameters: SqlArgument[]): RunResult {
-    return this.#execute(0, buildRunResult, parameters);
+    const result = this.#execute(0, buildRunResult, parameters) as RunResult | number | bigint;
+    return typeof result === "object" ? result : buildRunResult(1, result);
   }
 
   /** Returns the first row. */
   get(...parameters: SqlArgument[]): Row | undefined {
-    return this.#readRows(READS_FIRST_ROW, parameters)[0];
+    return this.#execute(READS_FIRST_ROW, this.#rowFormat.buildRow, parameters) as Row | undefined;
   }
 
   /** Returns every row. */
   all(...parameters: SqlArgument[]): Row[] {
-    return this.#readRows(READS_ALL_ROWS, parameters);
+    try {
+      this.#execute(READS_ALL_ROWS, this.#rowFormat.appendRow, parameters);
+      return rows as Row[];
+    } finally {
+      rows = [];
+    }
   }
 
   /** Makes each row the value of its first column. */
   pluck<Value = SqlValue>(): Statement<Value> {
-    this.#receiveRow = ROW_RECEIVERS.pluck;
+    this.#rowFormat = PLUCKED_ROWS;
     return this as Statement<unknown> as Statement<Value>;
   }
 
   /** Makes each row an array. */
   raw<Values extends unknown[] = SqlValue[]>(): Statement<Values> {
-    this.#receiveRow = ROW_RECEIVERS.raw;
+    this.#rowFormat = RAW_ROWS;
     return this as Statement<unknown> as Statement<Values>;
   }
 
@@ -167,17 +181,8 @@ export class Statement<Row = Record<string, SqlValue>> {
     return this;
   }
 
-  #readRows(flags: number, sqlArguments: unknown[]): Row[] {
-    try {
-      this.#execute(flags, this.#receiveRow, sqlArguments);
-      return rows as Row[];
-    } finally {
-      rows = [];
-    }
-  }
-
-  #execute<T>(flags: number, receive: (...values: SqlValue[]) => T, sqlArguments: unknown[]): T {
-    getActiveCall(this.#cache.session, "a statement's run(), get() or all()");
+  #execute(flags: number, receive: Receiver, sqlArguments: unknown[]): unknown {
+    getActiveCall(this.#session, "a statement's run(), get() or all()");
     let compiled = this.#compiled;
     if (!compiled || compiled.slot < 0)
       compiled = this.#compiled = this.#cache.getCompiled(this.source);

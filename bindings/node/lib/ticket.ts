@@ -8,6 +8,7 @@ interface Waiter {
   value: unknown;
   resolve: (value: never) => void;
   reject: (error: StoppedError) => void;
+  next: Waiter | undefined;
 }
 
 /** The event loop's copy of one generation's counters, and the callbacks that wait for them. */
@@ -15,8 +16,9 @@ export class Progress {
   committed: number;
   flushed: number;
   stopError: StoppedError | undefined;
-  /** Ordered by sequence, and then by arrival. */
-  readonly #waiters: Waiter[] = [];
+  /** A linked list, ordered by sequence and then by arrival. An array takes two more cache misses. */
+  #firstWaiter: Waiter | undefined;
+  #lastWaiter: Waiter | undefined;
 
   constructor(
     readonly generation: string,
@@ -37,13 +39,34 @@ export class Progress {
     } else if (this.stopError) {
       reject(this.stopError);
     } else {
-      const waiters = this.#waiters;
-      const waiter = { sequence, value, resolve, reject };
-      let index = waiters.length;
-      while (index > 0 && (waiters[index - 1]?.sequence ?? 0) > sequence) index--;
-      if (index === waiters.length) waiters.push(waiter);
-      else waiters.splice(index, 0, waiter);
+      this.#insertWaiter({ sequence, value, resolve, reject, next: undefined });
     }
+  }
+
+  #insertWaiter(waiter: Waiter): void {
+    let previous = this.#lastWaiter;
+    if (previous && previous.sequence > waiter.sequence) {
+      previous = undefined;
+      waiter.next = this.#firstWaiter;
+      while (waiter.next && waiter.next.sequence <= waiter.sequence) {
+        previous = waiter.next;
+        waiter.next = previous.next;
+      }
+    }
+    if (previous) previous.next = waiter;
+    else this.#firstWaiter = waiter;
+    if (!waiter.next) this.#lastWaiter = waiter;
+  }
+
+  /** Removes the first waiter, if its sequence is at most `maxSequence`. */
+  #takeWaiter(maxSequence: number): Waiter | undefined {
+    const waiter = this.#firstWaiter;
+    if (!waiter || waiter.sequence > maxSequence) return undefined;
+    this.#firstWaiter = waiter.next;
+    if (!waiter.next) this.#lastWaiter = undefined;
+    // A promoted waiter would otherwise keep its successors alive until a full collection.
+    waiter.next = undefined;
+    return waiter;
   }
 
   waitFor<T>(sequence: number, value: T): Promise<T> {
@@ -54,16 +77,12 @@ export class Progress {
 
   advance(flushed: number): void {
     this.flushed = flushed;
-    const waiters = this.#waiters;
-    let count = 0;
-    while (count < waiters.length && (waiters[count]?.sequence ?? 0) <= flushed) count++;
-    if (count === 0) return;
-    for (const waiter of waiters.splice(0, count)) waiter.resolve(waiter.value as never);
+    for (let waiter; (waiter = this.#takeWaiter(flushed)); ) waiter.resolve(waiter.value as never);
   }
 
   stop(error: StoppedError): void {
     this.stopError = error;
-    for (const waiter of this.#waiters.splice(0)) waiter.reject(error);
+    for (let waiter; (waiter = this.#takeWaiter(Infinity)); ) waiter.reject(error);
   }
 }
 

@@ -14,6 +14,10 @@ pub fn build_usage_error(message: impl ToString) -> CodedError {
     CodedError::new("USAGE", message)
 }
 
+pub fn build_arity_error() -> CodedError {
+    build_usage_error("wrong number of arguments")
+}
+
 pub fn convert_error(error: Error) -> CodedError {
     let code = match error {
         Error::Sql(error) => return convert_sql_error(error),

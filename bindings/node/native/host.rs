@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use napi::bindgen_prelude::{BigInt, Function, PromiseRaw, Uint32Array};
+use napi::bindgen_prelude::{BigInt, Float64ArraySlice, Function, PromiseRaw};
 use napi::{Env, Result};
 use napi_derive::napi;
-use pagegate::{DatabaseInfo, Host, HostConfig, OpenOptions};
+use pagegate::extension::load_config;
+use pagegate::{DatabaseInfo, Host, OpenOptions};
 
 use crate::database::NativeDatabase;
 use crate::error::spawn_promise;
-use crate::notifier::{Notifier, Signal};
+use crate::notifier::Notifier;
 
 #[napi]
 pub struct NativeHost {
@@ -34,26 +35,27 @@ pub struct HostStatistics {
     pub open_database_count: f64,
 }
 
-/// `handle_progress` receives the identifiers of the databases that need to be polled.
+/// `handle_events` is called when [`NativeHost::take_events`] has something to return.
 #[napi]
 pub fn connect<'env>(
     env: &'env Env,
     config_path: String,
-    handle_progress: Function<'_, Uint32Array, ()>,
+    handle_events: Function<'_, (), ()>,
 ) -> Result<PromiseRaw<'env, NativeHost>> {
-    let notifier = Notifier::new(handle_progress)?;
-    let future = async move {
-        let mut config = HostConfig::from_file(config_path)?;
-        // One event loop cannot saturate a flusher thread, and each further thread adds frames
-        // and wake-ups; see journal/node-binding.md.
-        config.flusher_thread_count = 1;
-        Host::connect(config).await
-    };
+    let notifier = Notifier::new(handle_events)?;
+    let future = async move { Host::connect(load_config(config_path.as_ref())?).await };
     spawn_promise(env, future, |host| NativeHost { host, notifier })
 }
 
 #[napi]
 impl NativeHost {
+    /// Fills `buffer` with pairs of a database's identifier and a value. Returns the pair count.
+    #[napi]
+    pub fn take_events(&self, mut buffer: Float64ArraySlice<'_>) -> u32 {
+        // SAFETY: the buffer is not shared with a worker, and no JavaScript runs during the call.
+        self.notifier.take_events(unsafe { buffer.as_mut() }.as_chunks_mut().0) as u32
+    }
+
     #[napi]
     pub fn open<'env>(
         &self,
@@ -63,10 +65,10 @@ impl NativeHost {
         create: bool,
         epoch: Option<BigInt>,
     ) -> Result<PromiseRaw<'env, NativeDatabase>> {
-        let (host, signal) = (self.host.clone(), Signal::new(self.notifier.clone(), database_id));
+        let (host, notifier) = (self.host.clone(), self.notifier.clone());
         let options = OpenOptions { create, epoch: epoch.map(|epoch| epoch.get_u64().1) };
         let future = async move { host.open_with(&name, options).await };
-        spawn_promise(env, future, |database| NativeDatabase::new(database, signal))
+        spawn_promise(env, future, move |database| NativeDatabase::new(database, database_id, notifier))
     }
 
     #[napi]

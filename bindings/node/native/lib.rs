@@ -1,17 +1,19 @@
 //! The native addon of the Node.js package. `lib/native.ts` declares its exports, and only the
 //! package's own TypeScript calls them.
 
+mod call;
 mod database;
 mod error;
+mod exports;
 mod host;
 mod notifier;
 mod statement;
 mod values;
 
+pub use exports::export_functions;
 pub use host::connect;
-use napi::bindgen_prelude::{Object, create_custom_tokio_runtime};
-use napi::{Env, Result};
-use napi_derive::{module_init, napi};
+use napi::bindgen_prelude::create_custom_tokio_runtime;
+use napi_derive::module_init;
 
 /// The runtime only awaits opens, closes and catalog calls, so it needs no thread for each core.
 #[module_init]
@@ -21,9 +23,4 @@ fn create_runtime() {
     {
         create_custom_tokio_runtime(runtime);
     }
-}
-
-#[napi(module_exports)]
-pub fn export_functions(mut exports: Object, env: Env) -> Result<()> {
-    statement::export_functions(&env, &mut exports)
 }

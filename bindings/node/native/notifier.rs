@@ -1,68 +1,80 @@
-//! Wakes the event loop once for all databases that have made progress since its last turn.
+//! Collects the events of a host's databases, and wakes the event loop once for all of them.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::Wake;
 
 use napi::Status;
-use napi::bindgen_prelude::{Function, Uint32Array};
+use napi::bindgen_prelude::Function;
 use napi::threadsafe_function::{ThreadsafeFunction, ThreadsafeFunctionCallMode};
+use pagegate::ProgressObserver;
 use parking_lot::Mutex;
 
-/// Weak: `lib/event-loop.ts` decides whether the process may exit.
-type Callback = ThreadsafeFunction<(), (), Uint32Array, Status, false, true>;
+/// The value of an event that is not a flushed sequence: the generation has stopped, or its waiting
+/// call can continue. `lib/native.ts` repeats it.
+const EVENT_POLL: f64 = -1.0;
 
-/// Invariant: while `database_ids` is not empty, a call of `callback` is scheduled.
+/// Weak: `lib/event-loop.ts` decides whether the process may exit.
+type Callback = ThreadsafeFunction<(), (), (), Status, false, true>;
+
+/// Invariant: while `events` is not empty, a call of `callback` is scheduled or running.
 pub struct Notifier {
-    database_ids: Arc<Mutex<Vec<u32>>>,
+    /// A database's identifier and a value.
+    events: Mutex<VecDeque<[f64; 2]>>,
     callback: Callback,
 }
 
 impl Notifier {
-    pub fn new(handle_progress: Function<'_, Uint32Array, ()>) -> napi::Result<Arc<Self>> {
-        let database_ids = Arc::new(Mutex::new(Vec::new()));
-        let source = database_ids.clone();
-        let callback = handle_progress
-            .build_threadsafe_function::<()>()
-            .weak::<true>()
-            .build_callback(move |_| Ok(Uint32Array::new(std::mem::take(&mut *source.lock()))))?;
-        Ok(Arc::new(Self { database_ids, callback }))
+    /// `handle_events` has to call [`Self::take_events`].
+    pub fn new(handle_events: Function<'_, (), ()>) -> napi::Result<Arc<Self>> {
+        let callback = handle_events.build_threadsafe_function::<()>().weak::<true>().build()?;
+        Ok(Arc::new(Self { events: Mutex::default(), callback }))
+    }
+
+    /// Moves the oldest events to `buffer`, and returns their count.
+    pub fn take_events(&self, buffer: &mut [[f64; 2]]) -> usize {
+        let mut events = self.events.lock();
+        let count = events.len().min(buffer.len());
+        buffer.iter_mut().zip(events.drain(..count)).for_each(|(entry, event)| *entry = event);
+        if !events.is_empty() {
+            self.schedule_callback();
+        }
+        count
+    }
+
+    fn push_event(&self, database_id: u32, value: f64) {
+        let mut events = self.events.lock();
+        events.push_back([database_id.into(), value]);
+        if events.len() == 1 {
+            drop(events);
+            self.schedule_callback();
+        }
+    }
+
+    fn schedule_callback(&self) {
+        // The call fails only after the JavaScript environment has ended.
+        self.callback.call((), ThreadsafeFunctionCallMode::NonBlocking);
     }
 }
 
-/// The waker of everything that one database awaits.
-pub struct Signal {
-    notifier: Arc<Notifier>,
-    database_id: u32,
-    is_queued: AtomicBool,
-}
-
-impl Signal {
-    pub fn new(notifier: Arc<Notifier>, database_id: u32) -> Arc<Self> {
-        Arc::new(Self { notifier, database_id, is_queued: AtomicBool::new(false) })
+impl ProgressObserver for Notifier {
+    fn handle_flushed(&self, database_id: u32, flushed: u64) {
+        self.push_event(database_id, flushed as f64);
     }
 
-    /// Lets the next wake-up through. Call it before polling.
-    pub fn reset(&self) {
-        self.is_queued.swap(false, SeqCst);
+    fn handle_stop(&self, database_id: u32) {
+        self.push_event(database_id, EVENT_POLL);
     }
 }
 
-impl Wake for Signal {
+/// The waker of one database's waiting call.
+pub struct CallWaker {
+    pub notifier: Arc<Notifier>,
+    pub database_id: u32,
+}
+
+impl Wake for CallWaker {
     fn wake(self: Arc<Self>) {
-        self.wake_by_ref();
-    }
-
-    fn wake_by_ref(self: &Arc<Self>) {
-        if self.is_queued.swap(true, SeqCst) {
-            return;
-        }
-        let mut database_ids = self.notifier.database_ids.lock();
-        database_ids.push(self.database_id);
-        if database_ids.len() == 1 {
-            drop(database_ids);
-            // The call fails only after the JavaScript environment has ended.
-            self.notifier.callback.call((), ThreadsafeFunctionCallMode::NonBlocking);
-        }
+        self.notifier.push_event(self.database_id, EVENT_POLL);
     }
 }

@@ -7,23 +7,20 @@ use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, CString, c_char, c_int};
 use std::ptr::{null, null_mut};
 
-use napi::bindgen_prelude::{Function, Object};
-use napi::sys::{self, napi_callback_info, napi_env, napi_value};
-use napi::{Env, JsError};
+use napi::sys::napi_value;
 use pagegate::rusqlite::Connection;
 use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_stmt};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
-use crate::error::{CodedError, CodedResult, build_usage_error, get_sqlite_code_name};
-use crate::values::{Scope, check_status};
+use crate::error::{CodedError, CodedResult, build_arity_error, build_usage_error, get_sqlite_code_name};
+use crate::values::{Scope, Values};
 
 /// The flags of `execute`. `lib/native.ts` repeats them.
 const READS_FIRST_ROW: u32 = 1;
 const READS_ALL_ROWS: u32 = 2;
 const PREFERS_BIGINT: u32 = 4;
 
-const INLINE_VALUE_COUNT: usize = 12;
-type Values = SmallVec<[napi_value; INLINE_VALUE_COUNT]>;
+const INLINE_SLOT_COUNT: usize = 8;
 
 thread_local! {
     /// The database whose body is running.
@@ -41,7 +38,7 @@ const EMPTY_SLOT: Slot = Slot { statement: null_mut(), reported_version: None };
 
 /// The compiled statements of one database. JavaScript assigns the slots.
 #[derive(Default)]
-pub struct Statements(RefCell<Vec<Slot>>);
+pub struct Statements(RefCell<SmallVec<[Slot; INLINE_SLOT_COUNT]>>);
 
 impl Statements {
     /// Makes these statements the target of this module's functions while `closure` runs.
@@ -155,7 +152,8 @@ impl Call<'_> {
     }
 
     /// `execute(slot, flags, receiveColumnNames, receive, ...parameters)` calls `receive` with the
-    /// values of each row or, if `flags` ask for no rows, with the changes and the last rowid.
+    /// values of each row, and returns its result for `READS_FIRST_ROW`. If `flags` ask for no rows,
+    /// it returns the last rowid if one row changed, and otherwise `receive(changes, rowid)`.
     fn execute(&self, arguments: &[napi_value]) -> CodedResult<napi_value> {
         let &[slot_index, flags, receive_names, receive, ref parameters @ ..] = arguments else {
             return Err(build_arity_error());
@@ -185,28 +183,29 @@ impl Call<'_> {
                         return self.report_row(statement, receive, prefers_bigint);
                     }
                     scope.release_values_after(|| {
-                        self.report_row(statement, receive, prefers_bigint)
+                        self.report_row(statement, receive, prefers_bigint).map(drop)
                     })?;
                 }
-                Ok(())
+                Ok(null_mut())
             };
             let result = step_rows();
             // A statement that was stopped after its first row completes, and may fail, here.
             let reset_result = self.check_code(ffi::sqlite3_reset(statement));
             ffi::sqlite3_clear_bindings(statement);
-            result.and(reset_result)?;
+            let first_row = result?;
+            reset_result?;
             if flags & (READS_FIRST_ROW | READS_ALL_ROWS) != 0 {
-                return Ok(null_mut());
+                return Ok(first_row);
             }
             // `sqlite3_changes64` keeps its value across statements that change nothing.
             let has_changes = ffi::sqlite3_total_changes64(self.connection) != total_changes;
             let changes = if has_changes { ffi::sqlite3_changes64(self.connection) } else { 0 };
             let rowid = ffi::sqlite3_last_insert_rowid(self.connection);
-            let summary = [
-                scope.create_integer(changes, false)?,
-                scope.create_integer(rowid, prefers_bigint)?,
-            ];
-            scope.call(receive, &summary)
+            let rowid = scope.create_integer(rowid, prefers_bigint)?;
+            match changes {
+                1 => Ok(rowid),
+                _ => scope.call(receive, &[scope.create_integer(changes, false)?, rowid]),
+            }
         }
     }
 
@@ -234,7 +233,7 @@ impl Call<'_> {
         statement: *mut sqlite3_stmt,
         receive: napi_value,
         prefers_bigint: bool,
-    ) -> CodedResult<()> {
+    ) -> CodedResult<napi_value> {
         let mut values = Values::new();
         // SAFETY: the caller's contract.
         unsafe {
@@ -242,7 +241,7 @@ impl Call<'_> {
                 values.push(self.scope.read_column(statement, index, prefers_bigint)?);
             }
         }
-        self.scope.call(receive, &values).map(drop)
+        self.scope.call(receive, &values)
     }
 
     /// `executeScript(sql)` runs any number of statements and discards their rows.
@@ -257,59 +256,24 @@ impl Call<'_> {
     }
 }
 
-fn build_arity_error() -> CodedError {
-    build_usage_error("wrong number of arguments")
+fn run_in_body<T>(
+    scope: Scope,
+    operation: impl FnOnce(Call<'_>) -> CodedResult<T>,
+) -> CodedResult<T> {
+    let (statements, connection) =
+        ACTIVE.get().ok_or_else(|| build_usage_error("no transaction is running"))?;
+    // SAFETY: `activate` borrows the statements until it returns.
+    operation(Call { scope, statements: unsafe { &*statements }, connection })
 }
 
-/// # Safety
-/// `env` and `info` are those of the native call that is running.
-unsafe fn dispatch_call(
-    env: napi_env,
-    info: napi_callback_info,
-    method: impl FnOnce(&Call<'_>, &[napi_value]) -> CodedResult<napi_value>,
-) -> napi_value {
-    let run_method = || {
-        let mut arguments: Values = smallvec![null_mut(); INLINE_VALUE_COUNT];
-        loop {
-            let (capacity, pointer) = (arguments.len(), arguments.as_mut_ptr());
-            let mut count = capacity;
-            // SAFETY: the caller's contract; `pointer` has room for `count` values.
-            check_status(unsafe {
-                sys::napi_get_cb_info(env, info, &mut count, pointer, null_mut(), null_mut())
-            })?;
-            arguments.resize(count, null_mut());
-            if count <= capacity {
-                break;
-            }
-        }
-        let (statements, connection) =
-            ACTIVE.get().ok_or_else(|| build_usage_error("no transaction is running"))?;
-        // SAFETY: the caller's contract, and `activate` borrows the statements until it returns.
-        let call = unsafe { Call { scope: Scope::new(env), statements: &*statements, connection } };
-        method(&call, &arguments)
-    };
-    run_method().unwrap_or_else(|error| {
-        // SAFETY: the caller's contract. An exception that is already pending is kept.
-        unsafe { JsError::from(error).throw_into(env) };
-        null_mut()
-    })
+pub fn compile(scope: Scope, arguments: &[napi_value]) -> CodedResult<napi_value> {
+    run_in_body(scope, |call| call.compile(arguments))
 }
 
-pub fn export_functions(env: &Env, exports: &mut Object<'_>) -> napi::Result<()> {
-    macro_rules! export {
-        ($name:literal, $method:ident) => {{
-            unsafe extern "C" fn handle_call(
-                env: napi_env,
-                info: napi_callback_info,
-            ) -> napi_value {
-                // SAFETY: Node.js passes the arguments of the current call.
-                unsafe { dispatch_call(env, info, |call, arguments| call.$method(arguments)) }
-            }
-            let function: Function<'_> = env.create_function($name, handle_call)?;
-            exports.set($name, function)
-        }};
-    }
-    export!("compile", compile)?;
-    export!("execute", execute)?;
-    export!("executeScript", execute_script)
+pub fn execute(scope: Scope, arguments: &[napi_value]) -> CodedResult<napi_value> {
+    run_in_body(scope, |call| call.execute(arguments))
+}
+
+pub fn execute_script(scope: Scope, arguments: &[napi_value]) -> CodedResult<napi_value> {
+    run_in_body(scope, |call| call.execute_script(arguments))
 }

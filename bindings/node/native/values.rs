@@ -5,6 +5,7 @@ use std::ptr::null_mut;
 
 use napi::sys::{self, napi_env, napi_value};
 use pagegate::rusqlite::ffi::{self, sqlite3_stmt};
+use smallvec::SmallVec;
 
 use crate::error::{CodedError, CodedResult, build_usage_error};
 
@@ -12,6 +13,9 @@ const MAX_SAFE_INTEGER: i64 = (1 << 53) - 1;
 
 /// Strings shorter than this are converted in one pass, on the stack.
 const SHORT_STRING_BYTES: usize = 1024;
+
+pub const INLINE_VALUE_COUNT: usize = 12;
+pub type Values = SmallVec<[napi_value; INLINE_VALUE_COUNT]>;
 
 /// The environment of the native call that is running. Every `napi_value` that is passed to its
 /// methods comes from that call.

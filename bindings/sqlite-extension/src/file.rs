@@ -14,6 +14,7 @@ use pagegate::extension::{
 };
 use pagegate::rusqlite::ffi::{self, SQLITE_LOCK_NONE, SQLITE_OK, sqlite3};
 
+use crate::change_counter::{FirstPage, VERSION_RANGE};
 use crate::error::SqlError;
 use crate::registry::{self, Slot};
 use crate::target::Target;
@@ -21,10 +22,6 @@ use crate::{api, process};
 
 /// A file control that stores the address of the [`ConnectionFile`] in its argument.
 const FCNTL_GET_FILE: c_int = i32::from_be_bytes(*b"pggt");
-
-/// SQLite keeps its cache if these bytes of the header, from the change counter on, are unchanged.
-const VERSION_OFFSET: u64 = 24;
-const VERSION_LENGTH: usize = 16;
 
 /// The index of the first attached schema, after `main` and `temp`.
 const FIRST_ATTACHED_INDEX: c_int = 2;
@@ -54,9 +51,9 @@ pub struct Binding {
     failure: Option<SqlError>,
     /// Whether SQLite has validated its cache under the current lock.
     is_cache_validated: bool,
-    /// The commit that SQLite's cache reflects. The change counter does not suffice: SQLite does
-    /// not increment it again after a refused COMMIT and a ROLLBACK TO.
+    /// The commit that SQLite's cache reflects.
     cached_sequence: Option<u64>,
+    first_page: FirstPage,
     refusal: Refusal,
 }
 
@@ -104,6 +101,7 @@ impl ConnectionFile {
             failure: None,
             is_cache_validated: false,
             cached_sequence: None,
+            first_page: FirstPage::default(),
             refusal: Refusal::None,
         });
         Ok(())
@@ -159,15 +157,20 @@ impl Binding {
 
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<c_int, Error> {
         self.database.check_running()?;
-        let length = self.file.read(offset, buffer)?;
-        let code = finish_read(buffer, length);
-        if (offset, buffer.len()) == (VERSION_OFFSET, VERSION_LENGTH) {
+        if (offset, buffer.len()) == (VERSION_RANGE.start as u64, VERSION_RANGE.len()) {
             self.is_cache_validated = true;
-            if self.cached_sequence != Some(self.database.get_committed()) {
+            if self.cached_sequence == Some(self.database.get_committed()) {
+                buffer.copy_from_slice(&self.first_page.version);
+            } else {
                 // No header has these bytes, because the page count would exceed the limit.
                 buffer.fill(0xfe);
+                self.first_page.invalidate();
             }
+            return Ok(SQLITE_OK);
         }
+        let length = self.file.read(offset, buffer)?;
+        let code = finish_read(buffer, length);
+        self.first_page.record_read(offset, &buffer[..length]);
         Ok(code)
     }
 
@@ -216,12 +219,13 @@ impl MainFile for ConnectionFile {
             if binding.refusal == Refusal::Truncated {
                 binding.refusal = Refusal::WrittenAfterTruncation;
             }
-            binding.file.write(offset, bytes).map(|()| SQLITE_OK)
+            binding.first_page.write(&mut binding.file, offset, bytes).map(|()| SQLITE_OK)
         })
     }
 
     fn truncate(&mut self, file_size: u64) -> c_int {
         self.run_operation(ffi::SQLITE_IOERR_TRUNCATE, |binding, _| {
+            binding.first_page.record_change(file_size);
             binding.file.truncate(file_size).map(|()| SQLITE_OK)
         })
     }
@@ -246,6 +250,7 @@ impl MainFile for ConnectionFile {
                 std::mem::replace(&mut binding.refusal, Refusal::None) != Refusal::None;
             binding.cached_sequence = (!was_refused).then(|| binding.database.get_committed());
         }
+        binding.first_page.end_transaction(false);
         binding.file.unlock(level);
     }
 
@@ -263,7 +268,9 @@ impl MainFile for ConnectionFile {
             if binding.refusal == Refusal::WrittenAfterTruncation {
                 return Err(Error::Unsupported("a write after a refused COMMIT with auto_vacuum"));
             }
-            binding.file.commit().map(|()| SQLITE_OK)
+            let result = binding.file.commit();
+            binding.first_page.end_transaction(result.is_ok());
+            result.map(|()| SQLITE_OK)
         });
         // Only an I/O error makes SQLite drop its cache after the commit point.
         match code & 0xff {

@@ -6,6 +6,7 @@
 //! and it can report an error message, which a VFS cannot.
 
 mod api;
+mod change_counter;
 mod error;
 mod file;
 mod functions;

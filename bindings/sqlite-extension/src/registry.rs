@@ -13,6 +13,7 @@ use std::sync::Arc;
 use pagegate::extension::{SharedDatabase, load_cluster_id, load_config};
 use pagegate::{DatabaseName, Error, Generation, Host, HostConfig, OpenOptions};
 use parking_lot::{Mutex, RwLock};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::process;
 use crate::target::Target;
@@ -21,8 +22,9 @@ type ClusterId = String;
 
 static HOSTS: Mutex<BTreeMap<(ClusterId, PathBuf), Host>> = Mutex::new(BTreeMap::new());
 static SLOTS: Mutex<BTreeMap<DatabaseName, Vec<Arc<Slot>>>> = Mutex::new(BTreeMap::new());
-/// The slots by their current and their stopped generations, for tickets.
-static GENERATIONS: RwLock<BTreeMap<Generation, Arc<Slot>>> = RwLock::new(BTreeMap::new());
+/// The latest generation of each slot, by its current and its stopped generations, for tickets.
+static GENERATIONS: RwLock<FxHashMap<Generation, SharedDatabase>> =
+    RwLock::new(FxHashMap::with_hasher(FxBuildHasher));
 
 /// One name in one cluster.
 pub struct Slot {
@@ -92,8 +94,7 @@ pub fn list_slots(name: &DatabaseName) -> Vec<Arc<Slot>> {
 
 /// Returns the latest generation of the database to which `generation` belongs.
 pub fn find_database(generation: Generation) -> Option<SharedDatabase> {
-    let slot = GENERATIONS.read().get(&generation).cloned();
-    slot?.get_database()
+    GENERATIONS.read().get(&generation).cloned()
 }
 
 impl Slot {
@@ -101,10 +102,11 @@ impl Slot {
         self.database.read().clone()
     }
 
-    fn install_database(self: &Arc<Self>, history: &mut History, database: &SharedDatabase) {
+    fn install_database(&self, history: &mut History, database: &SharedDatabase) {
         *self.database.write() = Some(database.clone());
         history.generations.push(database.get_generation());
-        GENERATIONS.write().insert(database.get_generation(), self.clone());
+        let entries = history.generations.iter().map(|generation| (*generation, database.clone()));
+        GENERATIONS.write().extend(entries);
     }
 
     fn clear_database(&self, history: &mut History) {
@@ -116,7 +118,7 @@ impl Slot {
 
     /// Replaces a stopped generation. Returns false, and does nothing, if there is none. After an
     /// error the name stays failed.
-    pub fn reopen(self: &Arc<Self>, epoch: Option<u64>) -> Result<bool, Error> {
+    pub fn reopen(&self, epoch: Option<u64>) -> Result<bool, Error> {
         let mut history = self.transition.lock();
         let stopped = self.get_database().filter(|database| database.check_running().is_err());
         let (Some(stopped), Some(host)) = (stopped, &history.host) else { return Ok(false) };

@@ -40,6 +40,22 @@ def test_refusal_is_busy_and_leaves_no_trace(
     assert cluster.recover_rows(name, SELECT_ROWS) == ["ab"]
 
 
+def test_rollback_of_spilled_pages_needs_no_backlog(cluster: Cluster, name: str) -> None:
+    db = open_database(cluster, name, "PRAGMA cache_size = 10")
+    with cluster.inject_fault("stall"):
+        db.execute(FILL_BACKLOG)
+        for value in "bcd":
+            db.executescript(f"BEGIN; PRAGMA user_version = 1; UPDATE t SET v = '{value}'")
+            db.execute(FILL_BACKLOG)
+            assert get_error_name(db, "COMMIT") == "SQLITE_BUSY"
+            db.execute("ROLLBACK")
+            assert query_value(db, SELECT_ROWS) == "a"
+    wait_for_durability(db)
+    db.execute("PRAGMA user_version = 1")
+    wait_for_durability(db)
+    assert cluster.recover_rows(name, "SELECT * FROM t, pragma_user_version") == ["a|1"]
+
+
 def test_refusal_honours_the_busy_timeout(cluster: Cluster, name: str) -> None:
     db = open_database(cluster, name)
     with ThreadPoolExecutor(1) as executor:

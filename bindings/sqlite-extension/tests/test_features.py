@@ -143,3 +143,27 @@ def test_backup_and_blob_interfaces(cluster: Cluster, name: str) -> None:
     assert query_value(copy, "SELECT v FROM t") == b"abc"
     wait_for_durability(db)
     assert cluster.recover_rows(name, "SELECT hex(v) FROM t") == ["616263"]
+
+
+def test_change_counter_is_not_part_of_a_commit(cluster: Cluster, name: str) -> None:
+    writer, reader = connect(cluster.build_uri(name)), connect(cluster.build_uri(name))
+    writer.execute("CREATE TABLE t AS SELECT 2 AS v")
+    for value in range(3, 8):
+        data_version = query_value(reader, "PRAGMA data_version")
+        assert query_value(reader, "PRAGMA data_version") == data_version
+        writer.execute("UPDATE t SET v = ?", [value])
+        assert query_value(reader, "PRAGMA data_version") != data_version
+        assert query_value(reader, "SELECT v FROM t") == value
+
+    # The writer keeps its cache, and a transaction that changes no byte is not a commit.
+    state_query = "SELECT pagegate_ticket() || ' ' || data_version FROM pragma_data_version"
+    state = query_value(writer, state_query)
+    writer.executescript("BEGIN; UPDATE t SET v = 8; UPDATE t SET v = 7; COMMIT")
+    assert query_value(writer, state_query) == state
+
+    # Each connection writes a header that it has written before, over that of the other.
+    for db, user_version in [(writer, 1), (reader, 2), (writer, 1), (reader, 2)]:
+        db.execute(f"PRAGMA user_version = {user_version}")
+        assert query_value(connect(cluster.build_uri(name)), "PRAGMA user_version") == user_version
+    wait_for_durability(writer)
+    assert cluster.recover_rows(name, "SELECT * FROM t, pragma_user_version") == ["7|2"]

@@ -52,6 +52,7 @@ pub use gate::{Gated, OutputGate, OutputReceiver, PushError};
 pub use host::{Host, HostStatistics, OpenOptions};
 pub use pagegate_protocol::{DatabaseName, Generation, MAX_FILE_SIZE, NameError};
 pub use pagegate_replication::client::StopReason;
+pub use progress::ProgressObserver;
 pub use rusqlite;
 pub use ticket::{Outcome, Ticket, TicketId};
 

@@ -4,8 +4,8 @@
 //! after a stop. A ticket therefore has one result for ever.
 
 use std::collections::VecDeque;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::{Poll, Waker};
 
 use pagegate_protocol::Generation;
@@ -14,6 +14,15 @@ use parking_lot::Mutex;
 
 /// An empty list with a larger capacity than this is freed.
 const RETAINED_WAITER_COUNT: usize = 64;
+
+/// Follows any number of generations without a waiter for each commit. Its methods are called under
+/// a generation's lock, so they must not block or use a ticket.
+pub trait ProgressObserver: Send + Sync {
+    /// The commits up to `flushed` of the generation with `key` are durable.
+    fn handle_flushed(&self, key: u32, flushed: u64);
+    /// The generation with `key` has stopped. No call for it follows.
+    fn handle_stop(&self, key: u32);
+}
 
 pub(crate) struct Progress {
     pub generation: Generation,
@@ -27,6 +36,7 @@ struct Waiters {
     /// Ordered by key.
     list: VecDeque<(WaiterKey, Waker)>,
     last_id: u64,
+    observer: Option<(Arc<dyn ProgressObserver>, u32)>,
 }
 
 /// The awaited sequence, and an identifier that is unique within the generation.
@@ -56,6 +66,11 @@ impl Progress {
         self.stop_reason.get().map_or(Ok(()), |reason| Err(reason.clone()))
     }
 
+    /// Reports every later change to `observer`, with `key`.
+    pub fn set_observer(&self, observer: Arc<dyn ProgressObserver>, key: u32) {
+        self.waiters.lock().observer = Some((observer, key));
+    }
+
     /// Raises `flushed` and appends the tasks to wake to `wakers`. Does nothing after a stop.
     pub fn advance(&self, flushed: u64, wakers: &mut Vec<Waker>) {
         let mut waiters = self.waiters.lock();
@@ -63,6 +78,9 @@ impl Progress {
             return;
         }
         self.flushed.store(flushed, Ordering::Release);
+        if let Some((observer, key)) = &waiters.observer {
+            observer.handle_flushed(*key, flushed);
+        }
         while let Some((_, waker)) = waiters.list.pop_front_if(|(key, _)| key.0 <= flushed) {
             if !wakers.last().is_some_and(|last| last.will_wake(&waker)) {
                 wakers.push(waker);
@@ -77,6 +95,9 @@ impl Progress {
     pub fn stop(&self, reason: StopReason) {
         let mut waiters = self.waiters.lock();
         self.stop_reason.get_or_init(|| reason);
+        if let Some((observer, key)) = waiters.observer.take() {
+            observer.handle_stop(key);
+        }
         let list = std::mem::take(&mut waiters.list);
         drop(waiters);
         list.into_iter().for_each(|(_, waker)| waker.wake());

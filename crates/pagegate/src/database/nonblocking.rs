@@ -1,12 +1,13 @@
 //! A database for an event loop, whose thread must never wait for the store.
 
 use std::ops::Deref;
+use std::sync::Arc;
 
 use rusqlite::{Connection, Transaction};
 
 use super::Database;
 use crate::services::join_task;
-use crate::{Error, Gated, Ticket};
+use crate::{Error, Gated, ProgressObserver, StopReason};
 
 /// A [`Database`] for the bindings of single-threaded runtimes.
 ///
@@ -20,8 +21,9 @@ use crate::{Error, Gated, Ticket};
 pub struct NonblockingDatabase(Database);
 
 impl NonblockingDatabase {
-    /// Wraps `database`.
-    pub fn new(database: Database) -> Self {
+    /// Wraps `database`, and reports each later flush and stop to `observer`, with `key`.
+    pub fn new(database: Database, observer: Arc<dyn ProgressObserver>, key: u32) -> Self {
+        database.session.writer.progress.set_observer(observer, key);
         database.connection.lock().hooks.file.lock().forbids_blocking = true;
         Self(database)
     }
@@ -49,10 +51,20 @@ impl NonblockingDatabase {
         closure()
     }
 
-    /// Returns a ticket for the commits up to `sequence`, or `None` if there are fewer.
-    pub fn get_ticket(&self, sequence: u64) -> Option<Ticket> {
+    /// Returns the reason of the stop and the final [`Database::flushed`]. It is `None` while the
+    /// generation runs, and while a close is still flushing it.
+    pub fn get_final_state(&self) -> Option<(StopReason, u64)> {
         let progress = &self.0.session.writer.progress;
-        (sequence <= self.committed()).then(|| Ticket::new(progress.clone(), sequence))
+        progress.check_running().err().map(|reason| (reason, progress.get_flushed()))
+    }
+
+    /// As [`Database::confirm_ownership`]. The future does not borrow `self`.
+    pub fn confirm_ownership(&self) -> impl Future<Output = Result<(), Error>> + Send + use<> {
+        let session = self.0.session.clone();
+        async move {
+            session.check_running()?;
+            session.writer.confirm_ownership().await
+        }
     }
 
     /// As [`Database::close`]. Later calls fail at once, and the future does not borrow `self`.
