@@ -1,5 +1,5 @@
 //! The data types that hosts and storage nodes share. This crate performs no I/O.
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 pub mod admin;
 mod cluster_map;

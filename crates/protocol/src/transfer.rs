@@ -11,7 +11,8 @@ const PART_BYTES: usize = 256 << 10;
 /// The changes up to a durable head, merged into one patch for each page.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Snapshot {
-    /// The patches apply to any state from this index up to `state`. 0 means a full copy.
+    /// The patches apply to any state from this index up to `state`, so they have no copy
+    /// operations. 0 means a full copy.
     pub since_index: u64,
     pub state: LogState,
     pub patch_lists: Vec<Bytes>,

@@ -11,12 +11,15 @@ use crate::contents::Contents;
 use crate::random::Distributions;
 use crate::{Endpoint, SessionState, Simulation};
 
+/// The length of the prefix of a page within which bytes shift.
+const SHIFTED_BYTES: usize = 160;
+
 /// The changes of one commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Write {
     /// Changes nothing.
     Empty,
-    /// Changes a few bytes of up to three pages, and creates a page if there is none.
+    /// Changes a few bytes of, or shifts bytes in, up to three pages, and creates a page if there is none.
     Small,
     /// Shrinks or grows the file to this many pages. About half of the new pages are holes.
     Resize(u32),
@@ -36,7 +39,11 @@ impl Write {
             let offset_limit = random.draw_item(&[1, 64, 64, PAGE_SIZE]);
             let start = random.usize(..offset_limit);
             let end = PAGE_SIZE.min(start + random.usize(1..40));
-            match random.u8(..8) {
+            match random.u8(..11) {
+                8 => random.fill(&mut page[..SHIFTED_BYTES]),
+                // Patches encode these as copies. Two rotations often cancel each other.
+                9 => page[..SHIFTED_BYTES].rotate_left(random.draw_item(&[2, 2, 100])),
+                10 => page[..SHIFTED_BYTES].rotate_right(random.draw_item(&[2, 2, 100])),
                 value @ (0 | 2) => page[start..end].fill(value),
                 _ => random.fill(&mut page[start..end]),
             }

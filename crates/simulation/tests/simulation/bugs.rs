@@ -24,7 +24,7 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::ResolveAfterStop => ("event in state Stopped", None),
         Bug::PromiseOnlyOnOpen => ("generation order", None),
         Bug::FoldUndeclaredRecords | Bug::ServeReadsAtAnyHead => ("wrong read", None),
-        Bug::SkipImageFsync => ("unexplained damage", None),
+        Bug::SkipImageFsync | Bug::CopiesInSnapshot => ("unexplained damage", None),
         Bug::VoteBeforeCatchUp => {
             (LOST_WRITE, Some(restarts::a_node_does_not_vote_between_its_summaries_and_its_copy))
         }

@@ -8,6 +8,7 @@ use pagegate_protocol::patch::{self, Patch};
 use pagegate_protocol::{
     DatabaseId, FetchedPage, Page, PageSelection, codec, compute_checksum, count_pages,
 };
+use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
 use pagegate_replication::replica::{ImageLocation, PageView};
 
 use super::table::{PageTable, Piece};
@@ -111,8 +112,9 @@ impl<'a> ViewReader<'a> {
         self.with_patches(page_index, 0, build)?.ok_or_else(|| report_lost_page(page_index))
     }
 
-    /// Appends to `list` one patch with a page's changes after `since_index`, if it has any. A
-    /// patch that holds the whole page is verified.
+    /// Appends to `list` one patch with a page's changes after `since_index`, if it has any. It
+    /// applies to the page at any index from `since_index` on. One that holds the whole page is
+    /// verified.
     pub fn merge_changes(
         &self,
         page_index: u32,
@@ -127,6 +129,11 @@ impl<'a> ViewReader<'a> {
         let is_whole = since_index == 0 || merged.is_some_and(|patch| patch.is_reset);
         if is_whole && patch::build_page(merged).is_none() {
             return Err(report_lost_page(page_index));
+        }
+        if merged.is_some_and(|patch| patch.has_copies) && !has_bug(Bug::CopiesInSnapshot) {
+            count_branch("image: copies replaced in a snapshot");
+            let (encoded, (page, _)) = (list.split_off(start), self.read_page(page_index)?);
+            patch::iter_patches(&encoded).for_each(|old| patch::replace_copies(old, &page, list));
         }
         Ok(())
     }

@@ -184,6 +184,8 @@ const LAST_VERSION: usize = 6;
 fn build_page(page_index: u32, version: usize) -> [u8; PAGE_SIZE] {
     let mut page = patch::ZERO_PAGE;
     page[..(version + 1) * 9].fill(page_index as u8 + 1);
+    // These bytes shift in each version, so that the patches have copies.
+    (1000..1200).for_each(|offset| page[offset + 2 * version] = (offset * offset / 7) as u8);
     page
 }
 

@@ -1,7 +1,6 @@
 //! The decoders of messages and of patches.
 
-use pagegate_protocol::patch::{self, ZERO_PAGE};
-use pagegate_protocol::{Reply, Request, TransferAssembler, codec};
+use pagegate_protocol::{Page, Reply, Request, TransferAssembler, codec, patch};
 
 /// Decodes `frame` as requests and as replies. What decodes must survive another round trip.
 pub fn check_wire(frame: &[u8]) {
@@ -27,15 +26,19 @@ pub fn check_wire(frame: &[u8]) {
 /// Applies and merges `list`. If it is valid, the merged list must have the same effect.
 pub fn check_patches(list: &[u8]) {
     let merged = patch::merge_list(list, u32::MAX);
-    let apply = |list, page_index| {
-        let mut page = ZERO_PAGE.map(|_| 0xa5);
+    let apply = |list: &[u8], page_index| {
+        let mut page: Page = std::array::from_fn(|offset| (offset * offset / 7) as u8);
         let patches = patch::iter_patches(list).filter(|patch| patch.page_index == page_index);
         patches.for_each(|patch| patch.apply(&mut page));
         page
     };
     let is_valid = patch::is_valid(list);
     for page_index in patch::iter_patches(list).take(8).map(|patch| patch.page_index) {
-        assert!(apply(list, page_index) == apply(&merged, page_index) || !is_valid);
+        let (expected, mut replaced) = (apply(list, page_index), Vec::new());
+        let patches = patch::iter_patches(&merged).filter(|patch| patch.page_index == page_index);
+        patches.for_each(|patch| patch::replace_copies(patch, &expected, &mut replaced));
+        let results = [apply(&merged, page_index), apply(&replaced, page_index)];
+        assert!(results == [expected; 2] || !is_valid);
     }
     if is_valid {
         assert!(patch::is_valid(&merged));

@@ -66,14 +66,20 @@ fn generate_patches(input: &mut Unstructured<'_>) -> Result<Vec<u8>> {
         let (page_index, byte) = (*input.choose(&[0, 1, 2, 5, 6, 262_143])?, input.arbitrary()?);
         match input.int_in_range(0..=9)? {
             0..=4 => patch::encode_difference(page_index, None, &[byte; PAGE_SIZE], &mut list),
-            5..=7 => {
+            5 => {
+                let base = std::array::from_fn(|offset| (offset * offset / 7) as u8);
+                let mut page = base;
+                page.rotate_left(byte.into());
+                patch::encode_difference(page_index, Some(&base), &page, &mut list);
+            }
+            6..=7 => {
                 let mut page = patch::ZERO_PAGE;
                 page[usize::from(byte)] = 1;
                 patch::encode_difference(page_index, Some(&patch::ZERO_PAGE), &page, &mut list);
             }
             // A valid patch of 65,536 bytes of empty ranges.
             8 => {
-                list.extend([byte & 15, 0, 0, 0, 0, 0x80, 0x80, 4].into_iter().chain([0; 1 << 16]))
+                list.extend([byte & 27, 0, 0, 0, 0, 0x80, 0x80, 4].into_iter().chain([0; 1 << 16]))
             }
             _ => list.extend(input.arbitrary::<[u8; 9]>()?),
         }

@@ -1,0 +1,203 @@
+//! Deltas of pages.
+//!
+//! ```text
+//! list   = patch*
+//! patch  = varint(page_index << 3 | has_copies << 2 | is_hot << 1 | is_reset)  checksum:u32le
+//!          varint(length of the rest)  copies?  range*
+//! copies = varint(count)  copy*
+//! copy   = varint(bytes skipped since the previous copy)  varint(length)  varint(source offset)
+//! range  = varint(bytes skipped since the previous range)  varint(length)  bytes
+//! ```
+//!
+//! A *reset* patch applies to a page of zeros, and any other to the page's previous contents, its
+//! *base*. Every copy reads the base; the ranges then overwrite the result. `checksum` is the
+//! CRC-32C of the resulting page. Every page of a file, a hole included, begins with a reset patch
+//! each time the file grows over it, so a page without one is known to be lost.
+//!
+//! Patches can be merged without their base. A merged patch writes every byte that one of its parts
+//! writes, so if it has no copies it also applies to each version between its base and its result.
+//! [`replace_copies`] gives any patch that property.
+
+mod mask;
+mod merge;
+mod shifts;
+mod writer;
+
+use self::mask::ByteMask;
+pub use self::merge::{merge_list, merge_page_patches, replace_copies};
+use self::writer::{Header, MAX_JOINED_GAP, write_patch};
+use crate::{MAX_FILE_SIZE, PAGE_SIZE, Page, compute_checksum};
+
+/// A page of zeros.
+pub const ZERO_PAGE: Page = [0; PAGE_SIZE];
+
+/// Bytes that a patch takes from another offset of its base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct CopyOperation {
+    offset: usize,
+    length: usize,
+    source: usize,
+}
+
+impl CopyOperation {
+    fn get_end(&self) -> usize {
+        self.offset + self.length
+    }
+
+    fn apply<T: Copy>(&self, base: &[T; PAGE_SIZE], page: &mut [T; PAGE_SIZE]) {
+        page[self.offset..self.get_end()].copy_from_slice(&base[self.source..][..self.length]);
+    }
+}
+
+/// One page's change, borrowed from a patch list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Patch<'a> {
+    pub page_index: u32,
+    pub is_reset: bool,
+    /// Whether an open should receive this page at once.
+    pub is_hot: bool,
+    /// Whether the patch reads its base, and so applies to no other version of the page.
+    pub has_copies: bool,
+    pub checksum: u32,
+    operations: &'a [u8],
+    /// The whole encoded patch.
+    pub encoded: &'a [u8],
+}
+
+impl<'a> Patch<'a> {
+    /// Parses the patch at the front of `input` and advances `input` past it.
+    #[inline(always)]
+    fn parse(input: &mut &'a [u8]) -> Option<Self> {
+        let start = *input;
+        let header = read_varint(input)?;
+        let checksum = u32::from_le_bytes(input.split_off(..4)?.try_into().ok()?);
+        let length = read_varint(input)?;
+        let operations = input.split_off(..length)?;
+        (header >> 3 < MAX_FILE_SIZE as usize / PAGE_SIZE).then(|| Self {
+            page_index: (header >> 3) as u32,
+            is_reset: header & 1 != 0,
+            is_hot: header & 2 != 0,
+            has_copies: header & 4 != 0,
+            checksum,
+            operations,
+            encoded: &start[..start.len() - input.len()],
+        })
+    }
+
+    /// Calls `visit` with each copy. Returns the encoded ranges, or `None` at a malformed copy.
+    #[inline]
+    fn visit_copies(&self, mut visit: impl FnMut(CopyOperation)) -> Option<&'a [u8]> {
+        let (mut input, mut end) = (self.operations, 0);
+        let copy_count = if self.has_copies { read_varint(&mut input)? } else { 0 };
+        for _ in 0..copy_count {
+            let offset = end + read_varint(&mut input)?;
+            let (length, source) = (read_varint(&mut input)?, read_varint(&mut input)?);
+            if offset.max(source) + length > PAGE_SIZE || self.is_reset {
+                return None;
+            }
+            visit(CopyOperation { offset, length, source });
+            end = offset + length;
+        }
+        Some(input)
+    }
+
+    /// Turns the base `page` into the result. The caller compares [`Self::checksum`].
+    pub fn apply(&self, page: &mut Page) {
+        if self.is_reset {
+            page.fill(0);
+        }
+        let mut ranges = self.operations;
+        if self.has_copies {
+            let base = *page;
+            ranges = self.visit_copies(|copy| copy.apply(&base, page)).unwrap_or_default();
+        }
+        visit_ranges(ranges, |offset, bytes| page[offset..][..bytes.len()].copy_from_slice(bytes));
+    }
+}
+
+/// Calls `visit` with the offset and bytes of each range in `input`. Returns `None` at a malformed
+/// range.
+#[inline]
+fn visit_ranges(mut input: &[u8], mut visit: impl FnMut(usize, &[u8])) -> Option<()> {
+    let mut offset = 0;
+    while !input.is_empty() {
+        offset += read_varint(&mut input)?;
+        let length = read_varint(&mut input)?;
+        if offset + length > PAGE_SIZE {
+            return None;
+        }
+        visit(offset, input.split_off(..length)?);
+        offset += length;
+    }
+    Some(())
+}
+
+/// Iterates over the patches of `list`, up to the first malformed one.
+pub fn iter_patches(mut list: &[u8]) -> impl Iterator<Item = Patch<'_>> {
+    std::iter::from_fn(move || Patch::parse(&mut list)).fuse()
+}
+
+/// Returns whether all of `list` is well formed.
+pub fn is_valid(mut list: &[u8]) -> bool {
+    while !list.is_empty() {
+        let ranges = Patch::parse(&mut list).and_then(|patch| patch.visit_copies(|_| {}));
+        if ranges.and_then(|ranges| visit_ranges(ranges, |_, _| {})).is_none() {
+            return false;
+        }
+    }
+    true
+}
+
+/// Splits `list` at patch boundaries into lengths of about `target_length` bytes each.
+pub fn split_lengths(list: &[u8], target_length: usize) -> Vec<usize> {
+    let mut lengths = vec![0];
+    for patch in iter_patches(list) {
+        match lengths.last_mut() {
+            Some(length) if *length < target_length => *length += patch.encoded.len(),
+            _ => lengths.push(patch.encoded.len()),
+        }
+    }
+    lengths
+}
+
+/// Appends to `list` the patch from `base` to `page`; a reset patch if `base` is `None`.
+/// Appends nothing if `base` equals `page`.
+pub fn encode_difference(page_index: u32, base: Option<&Page>, page: &Page, list: &mut Vec<u8>) {
+    let mut changed = ByteMask::compare_pages(base.unwrap_or(&ZERO_PAGE), page);
+    let copies = match base {
+        Some(_) if changed.is_empty() => return,
+        Some(base) => shifts::find_copies(base, page, &mut changed),
+        None => Vec::new(),
+    };
+    // SQLite's interior b-tree pages start with 2 or 5. Every lookup passes through them.
+    let is_hot = matches!(page[0], 2 | 5);
+    let checksum = compute_checksum(page);
+    let header = Header { page_index, is_reset: base.is_none(), is_hot, checksum };
+    write_patch(header, &copies, page, &changed, MAX_JOINED_GAP, list);
+}
+
+/// Builds a page from `patches`, oldest first. Returns `None` unless one of them is a reset patch
+/// and the result has the checksum that the last one states.
+pub fn build_page<'a>(patches: impl IntoIterator<Item = Patch<'a>>) -> Option<Page> {
+    let (mut page, mut has_base, mut checksum) = (ZERO_PAGE, false, 0);
+    for patch in patches {
+        patch.apply(&mut page);
+        has_base |= patch.is_reset;
+        checksum = patch.checksum;
+    }
+    (has_base && compute_checksum(&page) == checksum).then_some(page)
+}
+
+/// Reads a varint of at most three bytes, which covers every field of a patch.
+#[inline(always)]
+fn read_varint(input: &mut &[u8]) -> Option<usize> {
+    let mut value = 0;
+    for shift in [0, 7, 14] {
+        let byte = *input.split_off_first()?;
+        value |= usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}
