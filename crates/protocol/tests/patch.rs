@@ -180,7 +180,7 @@ fn a_copy_outside_the_page_or_in_a_reset_patch_is_malformed() {
 fn a_copy_for_each_byte_survives_a_merge() {
     let copies = (0..PAGE_SIZE as u32).rev().flat_map(|source| [0, 1, source / 2 + 128]);
     let fields: Vec<_> = std::iter::once(PAGE_SIZE as u32).chain(copies).collect();
-    let list = build_patch(4, &fields).repeat(2);
+    let list = [build_patch(4, &fields), build_patch(0, &[])].concat();
     let merged = patch::merge_list(&list, 1);
     assert!(patch::is_valid(&merged) && merged.len() > 1 << 14);
     assert_eq!(apply_list(build_noise(1), &merged), apply_list(build_noise(1), &list));
