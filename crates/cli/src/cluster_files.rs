@@ -5,18 +5,19 @@
 //! credentials/   ca.pem  ca.key  host.pem  admin.pem  node-0.pem  ...
 //! ```
 
-use std::fs::{self, DirBuilder, File, Permissions};
-use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use pagegate_fs::{create_directory, sync_directory};
 use pagegate_protocol::admin::Latency;
 use pagegate_protocol::{NodeId, NodeInfo, Role};
 use pagegate_transport::config::{CONFIG_FORMAT, validate_nodes};
 use pagegate_transport::credentials::{Authority, format_role};
 use pagegate_transport::{ClusterConfig, NodeConfig};
-use serde::Serialize;
+
+use crate::config_file::{read_config, write_config};
 
 const CREDENTIALS_DIRECTORY: &str = "credentials";
 const CA_CERTIFICATE_PATH: &str = "credentials/ca.pem";
@@ -79,7 +80,7 @@ impl ClusterDirectory {
             let has_data = fs::read_dir(&path).is_ok_and(|mut entries| entries.next().is_some());
             ensure!(!has_data, "{path:?} has data of another cluster, without its cluster.toml");
         }
-        fs::create_dir_all(&self.0).with_context(|| format!("cannot create {:?}", self.0))?;
+        create_directory(&self.0).with_context(|| format!("cannot create {:?}", self.0))?;
         // Of two concurrent calls, only one creates this directory.
         DirBuilder::new()
             .mode(0o700)
@@ -140,7 +141,7 @@ impl ClusterDirectory {
         // Without a configuration, a credential is the possibly partial file of an earlier attempt.
         let _ = fs::remove_file(self.get_credential_path(role));
         authority.write_credential(role, &self.get_credential_path(role))?;
-        File::open(self.0.join(CREDENTIALS_DIRECTORY))?.sync_all()?;
+        sync_directory(&self.0.join(CREDENTIALS_DIRECTORY))?;
         let mut config = NodeConfig { seeds_only: true, ..build_node_config(specification, node) };
         config.nodes.push(node.clone());
         write_config(&config_path, &config)
@@ -154,7 +155,7 @@ impl ClusterDirectory {
         for role in node_roles.chain([Role::Host, Role::Admin]) {
             authority.write_credential(role, &self.get_credential_path(role))?;
         }
-        File::open(self.0.join(CREDENTIALS_DIRECTORY))?.sync_all()?;
+        sync_directory(&self.0.join(CREDENTIALS_DIRECTORY))?;
         for node in &specification.nodes {
             let config = build_node_config(specification, node);
             write_config(&self.get_node_config_path(node.id), &config)?;
@@ -176,24 +177,6 @@ impl ClusterDirectory {
 /// Returns the path of the pid file that belongs to the node configuration at `config_path`.
 pub(crate) fn get_pid_path(config_path: &Path) -> PathBuf {
     config_path.with_extension("pid")
-}
-
-/// Applies `update` to the configuration file at `path`, whose paths stay relative. The file is
-/// rewritten only if a value changed.
-pub(crate) fn update_config<T>(path: &Path, update: impl FnOnce(&mut T)) -> Result<()>
-where
-    T: Clone + PartialEq + Serialize + serde::de::DeserializeOwned,
-{
-    let original: T = read_config(path)?;
-    let mut config = original.clone();
-    update(&mut config);
-    if config == original { Ok(()) } else { write_config(path, &config) }
-}
-
-/// Parses the configuration file at `path`, whose paths stay relative.
-fn read_config<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T> {
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
-    toml::from_str(&text).with_context(|| format!("cannot parse {path:?}"))
 }
 
 fn get_relative_credential_path(role: Role) -> PathBuf {
@@ -224,24 +207,4 @@ fn build_node_config(specification: &ClusterSpecification, node: &NodeInfo) -> N
         storage: specification.storage.clone(),
         controller: specification.controller.clone(),
     }
-}
-
-fn write_config(path: &Path, config: &impl Serialize) -> Result<()> {
-    replace_file(path, &toml::to_string(config)?, 0o644)
-}
-
-/// Replaces the file at `path` atomically and durably.
-pub(crate) fn replace_file(path: &Path, contents: &str, mode: u32) -> Result<()> {
-    let write = || -> Result<()> {
-        let path = std::path::absolute(path)?;
-        let directory = path.parent().context("the path has no parent directory")?;
-        let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(directory)?;
-        file.write_all(contents.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(&path)?;
-        Ok(File::open(directory)?.sync_all()?)
-    };
-    write().with_context(|| format!("cannot write {path:?}"))
 }

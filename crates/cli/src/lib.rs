@@ -4,6 +4,7 @@ pub mod admin;
 pub mod cluster_files;
 pub mod cluster_status;
 mod commands;
+mod config_file;
 pub mod local_cluster;
 mod lock;
 pub mod membership;

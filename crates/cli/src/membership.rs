@@ -13,8 +13,9 @@ use pagegate_transport::config::validate_nodes;
 use serde::de::DeserializeOwned;
 
 use crate::admin::AdminClient;
-use crate::cluster_files::{ClusterDirectory, update_config};
+use crate::cluster_files::ClusterDirectory;
 use crate::cluster_status::ClusterStatus;
+use crate::config_file::update_config;
 use crate::local_cluster::directory::{choose_added_node, is_local_node};
 
 /// Covers several elections.

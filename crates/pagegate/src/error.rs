@@ -49,7 +49,8 @@ pub enum Error {
         /// Covers the transactions that committed.
         ticket: Ticket,
     },
-    /// `execute_blocking` left a transaction open, and only it can continue that transaction.
+    /// `execute_blocking` left a transaction open. Only it can continue that transaction, and no
+    /// ticket covers its writes yet.
     #[error("a transaction that execute_blocking began is still open")]
     TransactionOpen,
     /// One of the library's own statements failed, for example on a corrupt database.

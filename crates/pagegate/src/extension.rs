@@ -7,8 +7,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_replication::client::OpenMode;
-
 use crate::services::join_task;
 use crate::session::Session;
 use crate::vfs::{DatabaseFile, Failure, block_on};
@@ -53,8 +51,7 @@ pub struct SharedDatabase(Arc<Session>);
 impl SharedDatabase {
     /// As [`Host::open_with`].
     pub fn open(host: &Host, name: DatabaseName, options: OpenOptions) -> Result<Self, Error> {
-        let mode = if options.create { OpenMode::ExistingOrCreate } else { OpenMode::Existing };
-        block_on(Session::open(&host.services, name, mode, options.epoch)).map(Self)
+        block_on(Session::open(&host.services, name, options)).map(Self)
     }
 
     /// Returns the database's name.

@@ -12,6 +12,7 @@ use pagegate_transport::{ConnectError, RpcClient};
 use tokio::task::JoinSet;
 
 use crate::lane::build_open_request;
+use crate::query::query_latest_state;
 use crate::services::Services;
 use crate::session::{Session, wait_for_pending_closes};
 use crate::{Database, DatabaseInfo, DatabaseStatus, Error, HostConfig, catalog, files, vfs};
@@ -143,9 +144,7 @@ impl Host {
     /// [`Error::InvalidName`], [`Error::NotFound`], [`Error::StaleEpoch`], [`Error::Unavailable`]
     /// after `open_timeout`, and [`Error::Stopped`] if a rival open fences this one at once.
     pub async fn open_with(&self, name: &str, options: OpenOptions) -> Result<Database, Error> {
-        let mode = if options.create { OpenMode::ExistingOrCreate } else { OpenMode::Existing };
-        let session = Session::open(&self.services, name.parse()?, mode, options.epoch).await?;
-        Database::open(session).await
+        Database::open(Session::open(&self.services, name.parse()?, options).await?).await
     }
 
     /// Lists the databases in the order of their names, without fencing any. The list reflects
@@ -180,7 +179,7 @@ impl Host {
         writer.close().await;
         // The nodes free the space once the close has reached one of them. A reply on the same
         // connection shows that it has, so the process may exit. The delete is durable regardless.
-        let _ = catalog::query_state_on_lane(&self.services, lane, &name).await;
+        let _ = query_latest_state(&self.services, lane, &name).await;
         Ok(())
     }
 
@@ -194,15 +193,16 @@ impl Host {
     /// # Errors
     /// Nothing is published after [`Error::InvalidFile`] (truncated, not a database, or modified
     /// meanwhile), [`Error::Io`], [`Error::FileTooLarge`], [`Error::TooLarge`],
-    /// [`Error::AlreadyExists`] or [`Error::Unavailable`]. After [`Error::Stopped`] the database
-    /// is either complete or absent.
+    /// [`Error::AlreadyExists`], [`Error::Unavailable`], or [`Error::Refused`] if the backlog has
+    /// no space for `durability_timeout`. After [`Error::Stopped`] the database is either complete
+    /// or absent.
     pub async fn import(&self, path: impl AsRef<Path>, name: &str) -> Result<(), Error> {
         files::import_database(&self.services, path.as_ref().to_owned(), name.parse()?).await
     }
 
     /// Writes database `name` to the SQLite file at `path`, and replaces an existing file
-    /// atomically. The copy is a commit prefix that includes every ticket resolved before the
-    /// call; it may also include commits that are not durable yet. The owner is not fenced.
+    /// atomically. The copy is a prefix of the durable commits that includes every ticket resolved
+    /// before the call. The owner is not fenced.
     ///
     /// # Errors
     /// The file is unchanged after [`Error::NotFound`], [`Error::Unavailable`], [`Error::Io`], and

@@ -37,6 +37,7 @@ mod lane;
 mod maintenance;
 mod metrics;
 mod progress;
+mod query;
 mod services;
 mod session;
 mod ticket;

@@ -12,9 +12,9 @@ use tokio::time::Instant;
 
 use crate::session::Session;
 
-const JANITOR_INTERVAL: Duration = Duration::from_secs(1);
+const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A database is idle after this many janitor intervals without use.
+/// A database is idle after this many trim intervals without use.
 const IDLE_INTERVAL_COUNT: u8 = 5;
 
 /// The heap is trimmed only after this many databases have become idle or were closed.
@@ -23,8 +23,8 @@ const MIN_HEAP_TRIM_DATABASE_COUNT: usize = 64;
 /// A demand fetch may queue behind this many requests of the background copy.
 const MAX_CONCURRENT_PREFETCH_COUNT: usize = 8;
 
-/// The number of janitor intervals since a database was used. At `IDLE_INTERVAL_COUNT`, and only
-/// then, the database is not in the janitor's list.
+/// The number of trim intervals since a database was used. At `IDLE_INTERVAL_COUNT`, and only
+/// then, the database is not in the list of `trim_sessions`.
 pub(crate) struct Activity(AtomicU8);
 
 impl Default for Activity {
@@ -44,7 +44,7 @@ pub(crate) struct Maintenance {
 impl Maintenance {
     pub fn start(runtime: &Handle, prefetch_mib_per_s: usize) -> Self {
         let (activations, receiver) = mpsc::unbounded_channel();
-        runtime.spawn(run_janitor(receiver));
+        runtime.spawn(trim_sessions(receiver));
         let (prefetch_jobs, receiver) = mpsc::unbounded_channel();
         if prefetch_mib_per_s > 0 {
             runtime.spawn(run_prefetcher(receiver, prefetch_mib_per_s << 20));
@@ -66,18 +66,18 @@ impl Maintenance {
     }
 }
 
-async fn run_janitor(mut activations: mpsc::UnboundedReceiver<Weak<Session>>) {
+async fn trim_sessions(mut activations: mpsc::UnboundedReceiver<Weak<Session>>) {
     let (mut sessions, mut idled_count) = (Vec::new(), 0);
     while !sessions.is_empty() || activations.recv_many(&mut sessions, 1).await > 0 {
-        tokio::time::sleep(JANITOR_INTERVAL).await;
+        tokio::time::sleep(TRIM_INTERVAL).await;
         sessions.extend(std::iter::from_fn(|| activations.try_recv().ok()));
         let previous_count = sessions.len();
-        let sweep = tokio::task::spawn_blocking(move || {
+        let trim_task = tokio::task::spawn_blocking(move || {
             sessions
                 .retain(|session| session.upgrade().is_some_and(|session| trim_session(&session)));
             sessions
         });
-        sessions = sweep.await.unwrap_or_default();
+        sessions = trim_task.await.unwrap_or_default();
         idled_count += previous_count - sessions.len();
         if sessions.is_empty() && idled_count >= MIN_HEAP_TRIM_DATABASE_COUNT {
             idled_count = 0;

@@ -16,7 +16,7 @@ use crate::maintenance::Activity;
 use crate::services::Services;
 use crate::ticket::wait_until_stopped;
 use crate::vfs::LockTable;
-use crate::{BacklogPolicy, Error, Outcome, Ticket, TicketId};
+use crate::{BacklogPolicy, Error, OpenOptions, Outcome, Ticket, TicketId};
 
 pub(crate) struct Session {
     pub name: DatabaseName,
@@ -41,9 +41,9 @@ impl Session {
     pub async fn open(
         services: &Arc<Services>,
         name: DatabaseName,
-        mode: OpenMode,
-        epoch: Option<u64>,
+        OpenOptions { create, epoch }: OpenOptions,
     ) -> Result<Arc<Self>, Error> {
+        let mode = if create { OpenMode::ExistingOrCreate } else { OpenMode::Existing };
         wait_for_pending_closes(services, &name).await;
         let retained = services.local_files.take_retained(&name);
         let cached_head_hash = retained.as_ref().map(|(head_hash, _)| *head_hash);

@@ -25,13 +25,20 @@ pub struct Ticket {
     progress: Arc<Progress>,
     sequence: u64,
     is_issued_after_stop: bool,
+    /// Whether it gates a result of a write transaction that was still open.
+    is_uncommitted: bool,
     waiter_key: Option<WaiterKey>,
 }
 
 impl Ticket {
     pub(crate) fn new(progress: Arc<Progress>, sequence: u64) -> Self {
         let is_issued_after_stop = progress.check_running().is_err();
-        Self { progress, sequence, is_issued_after_stop, waiter_key: None }
+        Self { progress, sequence, is_issued_after_stop, is_uncommitted: false, waiter_key: None }
+    }
+
+    /// Makes the ticket fail with [`Error::TransactionOpen`].
+    pub(crate) fn mark_uncommitted(&mut self) {
+        self.is_uncommitted = true;
     }
 
     /// Returns the number of commits that the ticket covers, counted over all generations.
@@ -46,7 +53,7 @@ impl Ticket {
 
     /// Returns whether awaiting the ticket would succeed at once.
     pub fn is_durable(&self) -> bool {
-        self.get_awaited_sequence() <= self.progress.get_flushed()
+        !self.is_uncommitted && self.get_awaited_sequence() <= self.progress.get_flushed()
     }
 
     /// Blocks the thread until the ticket resolves.
@@ -75,6 +82,9 @@ impl Future for Ticket {
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let ticket = self.get_mut();
+        if ticket.is_uncommitted {
+            return Poll::Ready(Err(Error::TransactionOpen));
+        }
         let sequence = ticket.get_awaited_sequence();
         let poll = ticket.progress.poll_sequence(sequence, &mut ticket.waiter_key, context.waker());
         poll.map_err(Error::Stopped)

@@ -3,6 +3,8 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::compute_checksum;
+
 /// Bytes that are not a valid encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed encoding: {0}")]
@@ -41,4 +43,38 @@ pub fn decode_all<T: DeserializeOwned>(
     std::iter::from_fn(move || {
         (!input.is_empty()).then(|| decode_next(&mut input).inspect_err(|_| input = &[]))
     })
+}
+
+/// Why [`decode_file`] failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileError {
+    Damaged,
+    /// The file is intact, and has this format version.
+    UnsupportedVersion(u32),
+}
+
+/// Returns `magic`, `version` as `u32le`, the encoding of `value`, and a CRC-32C of all three.
+pub fn encode_file(magic: &[u8; 8], version: u32, value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = [&magic[..], &version.to_le_bytes()].concat();
+    encode_into(value, &mut bytes);
+    bytes.extend(compute_checksum(&bytes).to_le_bytes());
+    bytes
+}
+
+/// Decodes the result of [`encode_file`] with the same `magic` and `version`.
+pub fn decode_file<T: DeserializeOwned>(
+    magic: &[u8; 8],
+    version: u32,
+    bytes: &[u8],
+) -> Result<T, FileError> {
+    let split_header = || {
+        let (content, checksum) = bytes.split_last_chunk()?;
+        (compute_checksum(content) == u32::from_le_bytes(*checksum)).then_some(())?;
+        content.strip_prefix(magic)?.split_first_chunk()
+    };
+    let (found, mut body) = split_header().ok_or(FileError::Damaged)?;
+    match u32::from_le_bytes(*found) {
+        found if found == version => decode_next(&mut body).map_err(|_| FileError::Damaged),
+        found => Err(FileError::UnsupportedVersion(found)),
+    }
 }

@@ -236,6 +236,8 @@ pub enum Reply {
         token: u64,
         state: Box<LogState>,
         promised: Generation,
+        /// The index up to which a host declared the log durable.
+        durable_index: u64,
         incarnations: Incarnations,
     },
     Listing {

@@ -33,6 +33,7 @@ pub enum Bug {
     CopyFromOldIncarnation,
     CopyWithoutPromises,
     RestartCoversOneSet,
+    ExportUnconfirmedTail,
 }
 
 impl Bug {
@@ -65,6 +66,7 @@ impl Bug {
         Self::CopyFromOldIncarnation,
         Self::CopyWithoutPromises,
         Self::RestartCoversOneSet,
+        Self::ExportUnconfirmedTail,
     ];
 }
 

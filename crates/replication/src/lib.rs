@@ -3,12 +3,14 @@
 //!
 //! - [`client::Client`] is the host's side: open, flush, page reads.
 //! - [`replica::Replica`] is the storage node's side: promises, appends, restart, catch-up.
+//! - [`export`] chooses and assembles a copy that takes no generation.
 //!
-//! Both tolerate lost, duplicated, delayed and reordered messages. `now` is any monotonic time;
+//! They tolerate lost, duplicated, delayed and reordered messages. `now` is any monotonic time;
 //! it drives retries and timeouts only, and safety never depends on it.
 #![forbid(unsafe_code)]
 
 pub mod client;
+pub mod export;
 pub mod instrumentation;
 mod quorum;
 pub mod replica;

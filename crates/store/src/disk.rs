@@ -39,6 +39,26 @@ pub(crate) fn read_range(
     Ok(bytes)
 }
 
+/// Reads the whole of file `name`, which should exist.
+pub(crate) fn read_file(disk: &dyn Disk, name: &str) -> Result<Vec<u8>, StorageError> {
+    let file = disk.open(name).map_err(StorageError::from_read)?;
+    read_range(&*file, 0, file.get_length()? as usize)
+}
+
+/// Replaces file `name` atomically and durably, through file `temporary_name`.
+pub(crate) fn replace_file(
+    disk: &dyn Disk,
+    name: &str,
+    temporary_name: &str,
+    bytes: &[u8],
+) -> Result<(), StorageError> {
+    let file = disk.create(temporary_name)?;
+    file.write_all_at(bytes, 0)?;
+    file.sync().map_err(StorageError::SyncFailed)?;
+    disk.rename(temporary_name, name)?;
+    disk.sync_directory().map_err(StorageError::SyncFailed)
+}
+
 /// Returns the number in a file name of the form `PREFIX` + number.
 pub(crate) fn parse_file_number(name: &str, prefix: &str) -> Option<u64> {
     name.strip_prefix(prefix)?.parse().ok().filter(|number| name == format!("{prefix}{number}"))
@@ -59,14 +79,9 @@ struct RealFile {
 impl DirectoryDisk {
     /// Creates `path` if it is missing, and locks it.
     pub fn lock(path: &Path) -> Result<Self, NodeError> {
-        let open_directory = || {
-            fs::create_dir_all(path)?;
-            // The directory's own entry must be durable before anything in it counts.
-            File::open(path.join(".."))?.sync_all()?;
-            File::open(path)
-        };
         let to_error = |error| NodeError::Directory { path: path.to_owned(), error };
-        let directory = open_directory().map_err(to_error)?;
+        pagegate_fs::create_directory(path).map_err(to_error)?;
+        let directory = File::open(path).map_err(to_error)?;
         directory.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => NodeError::DirectoryInUse(path.to_owned()),
             TryLockError::Error(error) => to_error(error),

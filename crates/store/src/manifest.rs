@@ -11,12 +11,13 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagegate_protocol::{ClusterMap, DatabaseId, NodeId, ShardId, codec, compute_checksum};
+use pagegate_protocol::codec::{self, FileError};
+use pagegate_protocol::{ClusterMap, DatabaseId, NodeId, ShardId};
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{ImageLocation, ShardRecord};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::read_range;
+use crate::disk::{read_file, replace_file};
 use crate::{Disk, NodeError, StorageError};
 
 /// The version of the manifest, and of the WAL and the images that it refers to.
@@ -83,17 +84,8 @@ impl Manifest {
 
     /// Durably replaces both copies.
     pub fn write(&self, disk: &dyn Disk) -> Result<(), StorageError> {
-        let mut bytes = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
-        codec::encode_into(self, &mut bytes);
-        bytes.extend(compute_checksum(&bytes).to_le_bytes());
-        for name in FILE_NAMES {
-            let file = disk.create(TEMPORARY_NAME)?;
-            file.write_all_at(&bytes, 0)?;
-            file.sync().map_err(StorageError::SyncFailed)?;
-            disk.rename(TEMPORARY_NAME, name)?;
-            disk.sync_directory().map_err(StorageError::SyncFailed)?;
-        }
-        Ok(())
+        let bytes = codec::encode_file(MAGIC, FORMAT_VERSION, self);
+        FILE_NAMES.iter().try_for_each(|name| replace_file(disk, name, TEMPORARY_NAME, &bytes))
     }
 
     /// Returns the newest intact copy.
@@ -112,20 +104,13 @@ impl Manifest {
     }
 
     fn read_copy(disk: &dyn Disk, name: &str) -> Result<Self, NodeError> {
-        let file = disk.open(name).map_err(StorageError::from_read)?;
-        let bytes = read_range(&*file, 0, file.get_length().map_err(StorageError::Io)? as usize)?;
-        let split = || {
-            let (content, checksum) = bytes.split_last_chunk()?;
-            (compute_checksum(content) == u32::from_le_bytes(*checksum)).then_some(())?;
-            content.strip_prefix(MAGIC)?.split_first_chunk()
-        };
-        let damaged = || StorageError::Damaged(format!("{name} fails its checksum"));
-        let (version, mut body) = split().ok_or_else(damaged)?;
-        let found = u32::from_le_bytes(*version);
-        if found != FORMAT_VERSION {
-            return Err(NodeError::UnsupportedFormat { found, supported: FORMAT_VERSION });
+        match codec::decode_file(MAGIC, FORMAT_VERSION, &read_file(disk, name)?) {
+            Ok(manifest) if Self::is_in_range(&manifest) => Ok(manifest),
+            Err(FileError::UnsupportedVersion(found)) => {
+                Err(NodeError::UnsupportedFormat { found, supported: FORMAT_VERSION })
+            }
+            _ => Err(StorageError::Damaged(format!("{name} fails its checksum")).into()),
         }
-        Ok(codec::decode_next(&mut body).ok().filter(Self::is_in_range).ok_or_else(damaged)?)
     }
 
     fn is_in_range(&self) -> bool {

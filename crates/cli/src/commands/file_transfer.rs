@@ -57,7 +57,8 @@ pub async fn export_directory(config_path: &Path, prefix: &str, directory: &Path
         }
     }
     ensure!(!transfers.is_empty(), "no database name starts with {prefix:?}");
-    fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
+    pagegate_fs::create_directory(directory)
+        .with_context(|| format!("cannot create {directory:?}"))?;
     run_transfers("exported", &transfers, Vec::new(), |name, path| {
         export_database(&host, name, path)
     })

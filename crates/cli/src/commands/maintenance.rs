@@ -5,19 +5,20 @@ use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
+use pagegate_fs::Access;
 use pagegate_protocol::Role;
 use pagegate_transport::ClusterConfig;
 
 use super::output::{print_diagnostic, print_line};
 use crate::admin::AdminClient;
-use crate::cluster_files::{ClusterDirectory, replace_file};
+use crate::cluster_files::ClusterDirectory;
 use crate::cluster_status::ClusterStatus;
+use crate::config_file::replace_file;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the cluster must stay ready. It exceeds the longest delay before a host reconnects.
 const STABLE_DURATION: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
-const SECRET_FILE_MODE: u32 = 0o600;
 
 /// Returns once any one node can be stopped without stopping a shard.
 pub async fn wait_until_ready(admin: &AdminClient, timeout: Duration) -> Result<()> {
@@ -58,7 +59,7 @@ pub async fn renew_certificates(config_path: &Path, day_count: u32) -> Result<()
     let lifetime = Duration::from_secs(24 * 3600) * day_count;
     let renew_credential = |role, path: &Path| {
         let pem = authority.issue_credential(role, lifetime)?;
-        replace_file(path, &pem, SECRET_FILE_MODE)
+        replace_file(path, &pem, Access::Private)
     };
     renew_credential(Role::Host, &config.host_credential)?;
     if let Some(path) = &config.admin_credential {

@@ -9,7 +9,8 @@ use pagegate_transport::{ClusterConfig, NodeConfig};
 
 use super::addresses::{build_addresses, check_address_is_free, choose_addresses, format_address};
 use super::{LocalClusterOptions, to_node_id};
-use crate::cluster_files::{ClusterDirectory, ClusterSpecification, get_pid_path, update_config};
+use crate::cluster_files::{ClusterDirectory, ClusterSpecification, get_pid_path};
+use crate::config_file::update_config;
 use crate::lock::{lock_pid_file, try_lock_file};
 
 const MAX_NODE_COUNT: usize = 1000;

@@ -1,11 +1,16 @@
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::Duration;
 
-use pagegate::Error;
+use pagegate::extension::SharedDatabase;
 use pagegate::rusqlite::Connection;
+use pagegate::{Error, OpenOptions};
+use pagegate_protocol::NodeId;
+use pagegate_protocol::admin::Fault;
 
-use crate::support::TestCluster;
-use crate::{assert_store_matches, build_seed_sql, load_items, read_items, run_durably};
+use crate::support::{TestCluster, UNTIL_CLEARED, await_with_timeout, wait_until};
+use crate::{assert_store_matches, build_seed_sql, load_items, read_items, run_durably, try_sql};
 
 fn create_source(path: &Path, pragmas: &str) -> Connection {
     let connection = Connection::open(path).unwrap();
@@ -128,4 +133,91 @@ async fn export_tolerates_a_paused_node_and_protects_its_target() {
     fs::remove_file(journal).unwrap();
     host.export("room", &target).await.unwrap();
     assert!(read_items(&Connection::open(&target).unwrap()).unwrap() == load_items(&mut db).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_omits_a_commit_that_only_one_replica_holds() {
+    let cluster = TestCluster::start().await;
+    let partition_node = async |index, hosts, peers: &[u32]| {
+        let nodes = peers.iter().copied().map(NodeId).collect();
+        let fault = Fault::Partition { hosts, nodes, duration: UNTIL_CLEARED };
+        cluster.inject_fault(Some(index), fault).await;
+    };
+    let timeout = Duration::from_secs(2);
+    let owner = cluster.connect_host_with(|config| config.durability_timeout = timeout).await;
+    let mut db = owner.open_or_create("room").await.unwrap();
+    run_durably(&mut db, &build_seed_sql(10)).await;
+    let expected = load_items(&mut db).await;
+    let sequence = db.committed();
+
+    // Only node 0 receives the DELETE, and it cannot pass it on.
+    partition_node(2, true, &[]).await;
+    run_durably(&mut db, "PRAGMA user_version = 1").await;
+    partition_node(0, false, &[1, 2]).await;
+    partition_node(1, true, &[]).await;
+    let gated = try_sql(&mut db, "DELETE FROM item").await.unwrap();
+    assert!(gated.durable().await.is_err());
+
+    partition_node(1, false, &[]).await;
+    let host = cluster.connect_host().await;
+    assert_eq!(host.get_database_status("room").await.unwrap().commit_sequence, sequence + 2);
+    let target = cluster.get_scratch_path("export.db");
+    let short_timeout_host =
+        cluster.connect_host_with(|config| config.open_timeout = timeout).await;
+    let result = short_timeout_host.export("room", &target).await;
+    assert!(matches!(result, Err(Error::Unavailable(_))) && !target.exists(), "{result:?}");
+
+    // The third reply shows that the commit's ticket has not resolved.
+    partition_node(2, false, &[]).await;
+    host.export("room", &target).await.unwrap();
+    assert!(read_items(&Connection::open(&target).unwrap()).unwrap() == expected);
+
+    partition_node(0, true, &[1, 2]).await;
+    assert!(load_items(&mut host.open("room").await.unwrap()).await == expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_is_refused_when_the_backlog_stays_full() {
+    let cluster = TestCluster::start().await;
+    let host = cluster
+        .connect_host_with(|config| {
+            (config.host_backlog_mib, config.durability_timeout) = (1, Duration::from_secs(5));
+        })
+        .await;
+    let path = cluster.get_scratch_path("source.db");
+    drop(create_source(&path, "PRAGMA page_size = 4096"));
+    // A transaction keeps its reservation between the two phases of its commit.
+    let options = OpenOptions { create: true, epoch: None };
+    let open = || SharedDatabase::open(&host, "other".parse().unwrap(), options).unwrap();
+    let mut file = tokio::task::block_in_place(open).open_file();
+    file.write(0, &vec![1; 512 << 10]).unwrap();
+    file.sync(false, || false).unwrap();
+
+    let result = await_with_timeout("the import", host.import(&path, "room")).await;
+    assert!(matches!(result, Err(Error::Refused)), "{result:?}");
+    drop(file);
+    host.import(&path, "room").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scratch_copy_of_an_import_is_private() {
+    let cluster = TestCluster::start().await;
+    let cache_directory = cluster.get_scratch_path("cache");
+    let host = cluster
+        .connect_host_with(|config| config.cache_directory = Some(cache_directory.clone()))
+        .await;
+    let path = cluster.get_scratch_path("source.db");
+    let _source = create_source(&path, "PRAGMA journal_mode = WAL");
+    // The copy waits at this empty journal until the test opens it.
+    let journal = cluster.get_scratch_path("source.db-journal");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &journal, 0o600.into()).unwrap();
+    let import = tokio::spawn(async move { host.import(path, "room").await });
+
+    let find_entry = || fs::read_dir(&cache_directory).unwrap().next();
+    wait_until("the copy has begun", async || find_entry().is_some()).await;
+    let mode = find_entry().unwrap().unwrap().metadata().unwrap().permissions().mode();
+    fs::write(journal, "").unwrap();
+    import.await.unwrap().unwrap();
+    assert_eq!(mode & 0o777, 0o700);
+    assert!(find_entry().is_none());
 }

@@ -149,3 +149,21 @@ async fn unsafe_modes_and_writes_to_two_databases_are_refused() {
     assert!(path.exists());
     assert_store_matches(&cluster, db).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_in_an_open_transaction_is_not_reported_as_durable() {
+    let cluster = TestCluster::start().await;
+    let mut db = open_seeded(&cluster, 1).await;
+    let mut run_gated = async |sql: &str| {
+        db.execute_blocking(|connection| connection.execute_batch(sql)).unwrap().durable().await
+    };
+    assert!(matches!(run_gated("BEGIN; SELECT * FROM item").await, Ok(Ok(()))));
+    // The error skips the COMMIT, so the next statement joins the open transaction.
+    for sql in [&format!("{INSERT_ROW}; SELECT missing; COMMIT"), INSERT_ROW] {
+        let result = run_gated(sql).await;
+        assert!(matches!(result, Err(Error::TransactionOpen)), "{result:?}");
+    }
+    assert!(matches!(run_gated("COMMIT").await, Ok(Ok(()))));
+    assert_eq!(query_value::<i64>(&mut db, COUNT_ROWS).await, 3);
+    assert_store_matches(&cluster, db).await;
+}

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use openraft::EntryPayload;
 use openraft::alias::{LeaderIdOf, SnapshotMetaOf, StoredMembershipOf};
-use pagegate_protocol::{ClusterMap, NodeId, codec, compute_checksum};
+use pagegate_protocol::codec::{self, FileError};
+use pagegate_protocol::{ClusterMap, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, LogId, Membership, Types, Vote};
@@ -122,24 +123,14 @@ impl State {
         machine
     }
 
-    /// Returns the magic, the format version, the state and a CRC-32C of all three.
     pub fn encode_file(&self) -> Vec<u8> {
-        let mut bytes = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
-        codec::encode_into(self, &mut bytes);
-        bytes.extend(compute_checksum(&bytes).to_le_bytes());
-        bytes
+        codec::encode_file(MAGIC, FORMAT_VERSION, self)
     }
 
     pub fn decode_file(bytes: &[u8]) -> Result<Self, FormatError> {
-        let split = || {
-            let (content, checksum) = bytes.split_last_chunk()?;
-            (compute_checksum(content) == u32::from_le_bytes(*checksum)).then_some(())?;
-            content.strip_prefix(MAGIC)?.split_first_chunk()
-        };
-        let (version, mut body) = split().ok_or(FormatError::Damaged)?;
-        match u32::from_le_bytes(*version) {
-            FORMAT_VERSION => codec::decode_next(&mut body).map_err(|_| FormatError::Damaged),
-            version => Err(FormatError::UnsupportedVersion(version)),
-        }
+        codec::decode_file(MAGIC, FORMAT_VERSION, bytes).map_err(|error| match error {
+            FileError::Damaged => FormatError::Damaged,
+            FileError::UnsupportedVersion(version) => FormatError::UnsupportedVersion(version),
+        })
     }
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, DropBehavior, OpenFlags, Statement, Transaction, ffi};
+use rusqlite::{
+    Connection, DropBehavior, OpenFlags, Statement, Transaction, TransactionState, ffi,
+};
 
 use super::hooks::Hooks;
 use crate::Error;
@@ -15,14 +17,14 @@ use crate::vfs::{self, DatabaseFile, Failure};
 const STATEMENT_CACHE_CAPACITY: usize = 64;
 
 pub(super) struct SqlConnection {
-    borrowers: ManuallyDrop<Borrowers>,
+    handles: ManuallyDrop<TransactionHandles>,
     /// From `Box::leak`.
     connection: NonNull<Connection>,
     pub hooks: Arc<Hooks>,
 }
 
 /// These borrow the connection. Creating a `Transaction` parses BEGIN, so one serves every call.
-struct Borrowers {
+struct TransactionHandles {
     transaction: Transaction<'static>,
     begin: Statement<'static>,
     commit: Statement<'static>,
@@ -48,12 +50,10 @@ impl SqlConnection {
         // SAFETY: `hooks` is dropped after the connection, here and in `drop`.
         let hooks = unsafe { Hooks::install(connection.handle(), file) };
         let connection = NonNull::from(Box::leak(Box::new(connection)));
-        // SAFETY: the borrowers are dropped before the connection, and never leave this type with
+        // SAFETY: the handles are dropped before the connection, and never leave this type with
         // their `'static` lifetime.
-        match Borrowers::new(unsafe { connection.as_ref() }) {
-            Ok(borrowers) => {
-                Ok(Self { borrowers: ManuallyDrop::new(borrowers), connection, hooks })
-            }
+        match TransactionHandles::new(unsafe { connection.as_ref() }) {
+            Ok(handles) => Ok(Self { handles: ManuallyDrop::new(handles), connection, hooks }),
             Err(error) => {
                 // SAFETY: the pointer came from a `Box`, and nothing borrows it any longer.
                 drop(unsafe { Box::from_raw(connection.as_ptr()) });
@@ -63,7 +63,12 @@ impl SqlConnection {
     }
 
     pub fn get_connection(&self) -> &Connection {
-        &self.borrowers.transaction
+        &self.handles.transaction
+    }
+
+    pub fn is_in_write_transaction(&self) -> bool {
+        let state = self.get_connection().transaction_state(None::<&str>);
+        !matches!(state, Ok(TransactionState::None | TransactionState::Read))
     }
 
     /// Runs `closure` between BEGIN and COMMIT. The caller rolls back whatever is left open.
@@ -72,16 +77,16 @@ impl SqlConnection {
         closure: impl FnOnce(&Transaction<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
         self.hooks.is_aborted.set(false);
-        self.borrowers.begin.raw_execute()?;
+        self.handles.begin.raw_execute()?;
         self.hooks.is_managed.set(true);
-        let value = closure(&self.borrowers.transaction)?;
+        let value = closure(&self.handles.transaction)?;
         self.hooks.is_managed.set(false);
         if self.hooks.is_aborted.get() || self.get_connection().is_autocommit() {
             return Err(build_abort_error(
                 "the transaction was rolled back before the closure returned",
             ));
         }
-        self.borrowers.commit.raw_execute()?;
+        self.handles.commit.raw_execute()?;
         Ok(value)
     }
 
@@ -131,7 +136,7 @@ impl SqlConnection {
     }
 }
 
-impl Borrowers {
+impl TransactionHandles {
     fn new(connection: &'static Connection) -> rusqlite::Result<Self> {
         let mut transaction = connection.unchecked_transaction()?;
         transaction.set_drop_behavior(DropBehavior::Ignore);
@@ -143,9 +148,9 @@ impl Borrowers {
 
 impl Drop for SqlConnection {
     fn drop(&mut self) {
-        // SAFETY: the borrowers are dropped once, before the connection, which came from a `Box`.
+        // SAFETY: the handles are dropped once, before the connection, which came from a `Box`.
         unsafe {
-            ManuallyDrop::drop(&mut self.borrowers);
+            ManuallyDrop::drop(&mut self.handles);
             drop(Box::from_raw(self.connection.as_ptr()));
         }
     }

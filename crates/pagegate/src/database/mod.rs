@@ -30,7 +30,7 @@ use crate::{Error, Gated, Outcome, Ticket, TicketId};
 /// yet. Dropping the database flushes its commits in the background, for as long as the process
 /// lives; [`Self::close`] also reports whether that succeeded.
 pub struct Database {
-    /// The janitor shares it, to free SQLite's cache while the database is idle.
+    /// The maintenance task shares it, to free SQLite's cache while the database is idle.
     connection: Arc<Mutex<SqlConnection>>,
     session: Arc<Session>,
 }
@@ -108,10 +108,11 @@ impl Database {
     /// Runs `closure` exactly once in autocommit mode, and blocks the thread while it waits for a
     /// page or for backlog space.
     ///
-    /// A transaction may stay open until a later call of this method. A ticket covers committed
-    /// transactions only: the writes of an open one are durable with the ticket of the call that
-    /// commits it. After an error has rolled back an explicit transaction, writes fail until the
-    /// next BEGIN, COMMIT or ROLLBACK, or until the end of the call that began the transaction.
+    /// A transaction may stay open until a later call of this method. Its writes are durable with
+    /// the ticket of the call that commits it, so the ticket of a call that leaves a write
+    /// transaction open fails with [`Error::TransactionOpen`]. After an error has rolled back an
+    /// explicit transaction, writes fail until the next BEGIN, COMMIT or ROLLBACK, or until the end
+    /// of the call that began the transaction.
     ///
     /// # Errors
     /// Those of [`Self::execute`]. Each of them, and a panic, rolls back the open transaction.
@@ -172,7 +173,10 @@ impl Database {
             is_aborted.set(false);
         }
         let value = result.unwrap_or_else(|panic| resume_unwind(panic));
-        let ticket = self.session.issue_ticket();
+        let mut ticket = self.session.issue_ticket();
+        if keeps_transaction && connection.is_in_write_transaction() {
+            ticket.mark_uncommitted();
+        }
         match failure {
             None => Ok(Gated::new(value, ticket)),
             Some(Failure::Error(cause)) if has_committed && !matches!(cause, Error::Stopped(_)) => {

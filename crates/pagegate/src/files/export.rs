@@ -1,23 +1,20 @@
-//! Copies a database from one replica to an SQLite file, without taking a generation.
+//! Copies a database from one replica, without taking a generation.
 
-use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use pagegate_protocol::{
-    DatabaseName, Head, LogState, NodeId, PAGE_SIZE, PullRequest, Record, Reply, Request, Transfer,
-    TransferAssembler, count_pages, patch,
+    DatabaseName, Head, LogState, NodeId, PullRequest, Reply, Request, Transfer, TransferAssembler,
 };
+use pagegate_replication::export::DatabaseCopy;
 use pagegate_transport::RpcClient;
 use tokio::time::timeout;
 
-use super::{RECOVERY_SUFFIXES, append_suffix};
+use super::target::{check_target, write_database};
 use crate::Error;
-use crate::catalog::query_state;
+use crate::query::query_durable_state;
 use crate::services::Services;
 
 /// How long the first replica may be silent before the export asks the quorum again. It doubles
@@ -66,7 +63,7 @@ async fn query_existing_state(
     services: &Services,
     name: &DatabaseName,
 ) -> Result<(NodeId, LogState), Error> {
-    let (node, state) = query_state(services, name).await?;
+    let (node, state) = query_durable_state(services, name).await?;
     if state.exists { Ok((node, state)) } else { Err(Error::NotFound(name.clone())) }
 }
 
@@ -100,84 +97,18 @@ async fn pull_log(
     }
 }
 
-/// Writes the file, or returns [`Error::Unavailable`] if `transfer` is damaged or below `min_head`.
+/// Writes the file, or returns [`Error::Unavailable`] if `transfer` is damaged or lacks `head`.
 fn write_transfer(
     transfer: Transfer,
-    min_head: Head,
+    head: Head,
     name: DatabaseName,
     path: &Path,
 ) -> Result<(), Error> {
-    let is_valid = transfer.is_valid();
-    let (mut state, mut lists): (LogState, Vec<Bytes>) = transfer
-        .snapshot
-        .map(|snapshot| (snapshot.state, snapshot.patch_lists))
-        .unwrap_or_default();
-    let is_complete =
-        transfer.records.first().is_none_or(|first| first.previous == state.head.position);
-    transfer.records.iter().for_each(|record| state.apply(record));
-    if !is_valid || !is_complete || state.head.get_rank() < min_head.get_rank() {
-        return Err(Error::Unavailable("its copy is malformed or out of date".into()));
-    }
-    if !state.exists {
+    let copy = DatabaseCopy::from_transfer(transfer, head)
+        .ok_or_else(|| Error::Unavailable("its copy is malformed or out of date".into()))?;
+    if !copy.state.exists {
         return Err(Error::NotFound(name));
     }
-    lists.extend(
-        Record::collect_patches(transfer.records.iter().cloned()).into_iter().map(|(_, list)| list),
-    );
-    let mut patches: Vec<_> = lists.iter().flat_map(|list| patch::iter_patches(list)).collect();
-    patches.sort_by_key(|patch| patch.page_index);
-    let mut groups = patches.chunk_by(|left, right| left.page_index == right.page_index);
-    let pages = (0..count_pages(state.file_size)).map(|page_index| {
-        let group = groups.next().filter(|group| group[0].page_index == page_index);
-        let page = group.and_then(|group| patch::build_page(group.iter().copied()));
-        page.ok_or_else(|| Error::Unavailable(format!("its page {page_index} is damaged")))
-    });
-    replace_file(path, pages, state.file_size)
-}
-
-/// Writes a temporary file, fsyncs it and renames it to `path`.
-fn replace_file(
-    path: &Path,
-    pages: impl Iterator<Item = Result<[u8; PAGE_SIZE], Error>>,
-    file_size: u64,
-) -> Result<(), Error> {
-    let describe = Error::wrap_io("write", path);
-    // SQLite follows symbolic links, so the link's target is the file to replace.
-    let real_path =
-        fs::canonicalize(path).or_else(|_| std::path::absolute(path)).map_err(&describe)?;
-    let directory = real_path.parent().unwrap_or(Path::new("/"));
-    let mut builder = tempfile::Builder::new();
-    builder.prefix(".pagegate-export-").permissions(fs::Permissions::from_mode(0o644));
-    let file = builder.tempfile_in(directory).map_err(&describe)?;
-    if let Ok(previous) = real_path.metadata() {
-        file.as_file().set_permissions(previous.permissions()).map_err(&describe)?;
-    }
-    let mut writer = BufWriter::with_capacity(1 << 20, file.as_file());
-    for page in pages {
-        writer.write_all(&page?).map_err(&describe)?;
-    }
-    writer.flush().map_err(&describe)?;
-    drop(writer);
-    file.as_file()
-        .set_len(file_size)
-        .and_then(|()| file.as_file().sync_all())
-        .map_err(&describe)?;
-    check_target(path)?;
-    file.persist(&real_path).map_err(|error| describe(error.error))?;
-    File::open(directory).and_then(|directory| directory.sync_all()).map_err(&describe)
-}
-
-/// Refuses a target that is not a regular file, or to which SQLite would apply an unrelated log.
-fn check_target(path: &Path) -> Result<(), Error> {
-    let real_path = fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
-    if real_path.exists() && !real_path.is_file() {
-        return Err(Error::from_file_reason(path, "it is not a regular file"));
-    }
-    for log_path in RECOVERY_SUFFIXES.map(|suffix| append_suffix(&real_path, suffix)) {
-        if log_path.exists() {
-            let reason = format!("{log_path:?} exists, and SQLite would apply it to the new file");
-            return Err(Error::from_file_reason(path, reason));
-        }
-    }
-    Ok(())
+    let describe = |page_index| Error::Unavailable(format!("its page {page_index} is damaged"));
+    write_database(path, copy.iter_pages().map(|page| page.map_err(describe)), copy.state.file_size)
 }

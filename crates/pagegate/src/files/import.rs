@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use pagegate_protocol::{DatabaseName, PAGE_SIZE, patch};
 use pagegate_replication::client::{OpenMode, compute_commit_charge};
@@ -9,10 +10,9 @@ use pagegate_replication::client::{OpenMode, compute_commit_charge};
 use super::source::read_database;
 use super::{RECOVERY_SUFFIXES, append_suffix};
 use crate::cache::{LocalFiles, LocalPages};
-use crate::catalog::query_state;
 use crate::lane::build_open_request;
+use crate::query::query_latest_state;
 use crate::services::Services;
-use crate::ticket::wait_until_stopped;
 use crate::{Error, Ticket};
 
 struct EncodedFile {
@@ -38,14 +38,16 @@ pub(crate) async fn import_database(
     account.check_size(charge)?;
 
     // The open would fence the owner of an existing database.
-    if query_state(services, &name).await?.1.exists {
+    let lane = services.select_lane();
+    if query_latest_state(services, lane, &name).await?.exists {
         return Err(Error::AlreadyExists(name));
     }
     let request = build_open_request(name.clone(), OpenMode::Import);
-    let (writer, opened) = services.select_lane().open(request, account).await?;
-    tokio::select! {
-        reason = wait_until_stopped(writer.progress.clone()) => return Err(reason.into()),
-        () = writer.account.reserve(charge) => {}
+    let (writer, opened) = lane.open(request, account).await?;
+    let reservation = writer.account.reserve(charge);
+    if services.apply_timeout(services.config.durability_timeout, reservation).await.is_err() {
+        services.backlog.refusal_count.fetch_add(1, Relaxed);
+        return Err(Error::Refused);
     }
     writer.commit(&mut patches, file_size);
     Ticket::new(writer.progress.clone(), opened.state.commit_sequence + 1).await?;

@@ -3,6 +3,7 @@
 mod export;
 mod import;
 mod source;
+mod target;
 
 use std::path::{Path, PathBuf};
 

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{ErrorKind, Read};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -86,8 +87,15 @@ fn read_file(path: &Path) -> Result<Vec<u8>, Error> {
 }
 
 fn recover_copy(path: &Path, scratch_directory: &Path) -> Result<Vec<u8>, Error> {
-    let directory = tempfile::tempdir_in(scratch_directory)
-        .map_err(Error::wrap_io("create a directory in", scratch_directory))?;
+    // A temporary directory is world-readable by default, whatever the mode of the source.
+    let create_directory = || {
+        fs::create_dir_all(scratch_directory)?;
+        let mut builder = tempfile::Builder::new();
+        builder.prefix("pagegate-import-").permissions(fs::Permissions::from_mode(0o700));
+        builder.tempdir_in(scratch_directory)
+    };
+    let directory =
+        create_directory().map_err(Error::wrap_io("create a directory in", scratch_directory))?;
     let copy_path = directory.path().join("import.db");
     for suffix in RECOVERY_SUFFIXES.into_iter().chain([""]) {
         let source_path = append_suffix(path, suffix);

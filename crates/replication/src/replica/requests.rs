@@ -297,7 +297,8 @@ impl Replica {
         let (incarnations, database) = self.require_vote(id)?;
         let state = Box::new(database.map(|known| known.log.compute_state()).unwrap_or_default());
         let promised = database.map(|known| known.log.get_promised()).unwrap_or_default();
-        Ok(Reply::State { token, state, promised, incarnations })
+        let durable_index = database.map_or(0, |known| known.log.get_durable_index());
+        Ok(Reply::State { token, state, promised, durable_index, incarnations })
     }
 
     fn list(&self, shard: ShardId, token: u64) -> Result<Reply, Refusal> {

@@ -1,29 +1,35 @@
-//! Exports a database as the host library does: `Query` to a quorum, then `Pull` from the better
-//! replica. The copy must be exactly one commit and include every earlier durable one.
+//! Exports a database as the host library does: `Query` until there is a durable head, then `Pull`.
+//! The copy must be exactly one commit, include every earlier durable one, and never be lost.
 
 use std::time::Duration;
 
 use pagegate_protocol::{
-    Head, NodeId, Position, PullRequest, Rank, Record, Reply, Request, ShardConfig, Transfer,
-    TransferAssembler, codec, patch,
+    Head, NodeId, Position, PullRequest, Reply, Request, ShardConfig, Transfer, TransferAssembler,
+    codec,
 };
 use pagegate_replication::Votes;
+use pagegate_replication::export::{DatabaseCopy, HeadSearch, ReplicaState};
 use pagegate_replication::instrumentation::count_branch;
 
 use crate::{Endpoint, Simulation};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// An unfinished open can leave the head undecided until the next open, and the export then fails.
+const MAX_UNDECIDED_COUNT: u32 = 10;
 
 enum Phase {
-    Querying(ShardConfig, Votes<Head>),
-    Pulling { min_rank: Rank, assembler: TransferAssembler },
+    Querying(ShardConfig, Box<Votes<ReplicaState>>),
+    Pulling { head: Head, assembler: TransferAssembler },
 }
 
 pub(super) struct Export {
     database: usize,
-    /// The only replica to read, without a quorum.
-    source: Option<usize>,
+    /// The only replica to read, without a quorum, and its head.
+    source: Option<(usize, Head)>,
     durable_at_start: Position,
+    search: HeadSearch,
+    /// The attempts in which a quorum replied without a durable head.
+    undecided_count: u32,
     phase: Phase,
     deadline: Duration,
 }
@@ -33,19 +39,25 @@ impl Simulation {
     pub fn start_export(&mut self, host: usize, database: usize, source: Option<usize>) {
         let durable_at_start = self.oracles[database].get_durable_head();
         let (phase, deadline) = (self.build_query_phase(host, database).1, self.now);
-        self.start_attempt(host, Export { database, source, durable_at_start, phase, deadline });
+        let source = source.map(|node| {
+            (node, self.get_log(node, database).expect("the replica is up to date").get_head())
+        });
+        let (search, undecided_count) = Default::default();
+        let export =
+            Export { database, source, durable_at_start, search, undecided_count, phase, deadline };
+        self.start_attempt(host, export);
     }
 
     fn build_query_phase(&self, host: usize, database: usize) -> (ShardConfig, Phase) {
         let map = self.get_host_map(host);
         let config = *map.get_config(map.get_shard(self.names[database].to_id()));
-        (config, Phase::Querying(config, Votes::new(&config)))
+        (config, Phase::Querying(config, Box::new(Votes::new(&config))))
     }
 
     fn start_attempt(&mut self, host: usize, mut export: Export) {
         export.deadline = self.now + RETRY_INTERVAL;
-        if let Some(node) = export.source {
-            return self.start_pull(host, export, node, Rank::default());
+        if let Some((node, head)) = export.source {
+            return self.start_pull(host, export, node, head);
         }
         let token = self.hosts[host].allocate_token();
         let (config, phase) = self.build_query_phase(host, export.database);
@@ -58,19 +70,26 @@ impl Simulation {
         self.hosts[host].exports.insert(token, export);
     }
 
-    fn start_pull(&mut self, host: usize, mut export: Export, node: usize, min_rank: Rank) {
+    fn start_pull(&mut self, host: usize, mut export: Export, node: usize, head: Head) {
         let (token, database) =
             (self.hosts[host].allocate_token(), self.names[export.database].to_id());
         let request = Request::Pull { database, token, request: PullRequest::default() };
         self.send_requests(Endpoint::Host(host), NodeId(node as u32), codec::encode(&request));
-        export.phase = Phase::Pulling { min_rank, assembler: TransferAssembler::default() };
+        export.phase = Phase::Pulling { head, assembler: TransferAssembler::default() };
         self.hosts[host].exports.insert(token, export);
     }
 
     pub(super) fn retry_exports(&mut self, host: usize) {
         let expired =
             self.hosts[host].exports.extract_if(.., |_, export| export.deadline <= self.now);
-        for (_, export) in expired.collect::<Vec<_>>() {
+        for (_, mut export) in expired.collect::<Vec<_>>() {
+            if let Phase::Querying(_, votes) = &export.phase {
+                export.undecided_count += u32::from(votes.iter_quorums().next().is_some());
+            }
+            if export.undecided_count == MAX_UNDECIDED_COUNT {
+                count_branch("host: export found no durable head");
+                continue;
+            }
             self.update_client(host, |client, now, out| client.refresh_map(now, out));
             self.start_attempt(host, export);
         }
@@ -80,26 +99,25 @@ impl Simulation {
         let (Reply::State { token, .. } | Reply::Transfer { token, .. }) = reply else { return };
         let Some(mut export) = self.hosts[host].exports.remove(&token) else { return };
         match (reply, &mut export.phase) {
-            (Reply::State { state, incarnations, .. }, Phase::Querying(config, votes)) => {
+            (reply @ Reply::State { .. }, Phase::Querying(config, votes)) => {
                 let members: Vec<_> = config.iter_nodes().map(|node| node.0 as usize).collect();
                 let slot = members.iter().position(|member| *member == node);
-                votes.insert(slot.expect("only members were asked"), state.head, incarnations);
-                let quorum = votes.iter_quorums().next().into_iter().flatten();
-                if let Some((rank, slot)) = quorum.map(|(slot, head)| (head.get_rank(), slot)).max()
-                {
-                    if rank == Rank::default() {
-                        return self.check_copy(&export, Transfer::default());
+                let (state, incarnations) = ReplicaState::from_reply(reply).expect("matched above");
+                votes.insert(slot.expect("only members were asked"), state, incarnations);
+                if let Some((slot, state)) = export.search.find_head(votes) {
+                    let head = state.head;
+                    if head == Head::default() {
+                        let copy = DatabaseCopy::from_transfer(Transfer::default(), head);
+                        return self.check_copy(&export, &copy.expect("an empty log is valid"));
                     }
-                    return self.start_pull(host, export, members[slot], rank);
+                    return self.start_pull(host, export, members[slot], head);
                 }
             }
-            (Reply::Transfer { part, .. }, Phase::Pulling { min_rank, assembler }) => {
+            (Reply::Transfer { part, .. }, Phase::Pulling { head, assembler }) => {
                 if let Some(transfer) = assembler.add_part(part) {
-                    let snapshot_head =
-                        transfer.snapshot.as_ref().map(|snapshot| snapshot.state.head);
-                    let head = transfer.records.last().map(Record::get_head).or(snapshot_head);
-                    if head.unwrap_or_default().get_rank() >= *min_rank {
-                        return self.check_copy(&export, transfer);
+                    assert!(transfer.is_valid(), "wrong export: the transfer is malformed");
+                    if let Some(copy) = DatabaseCopy::from_transfer(transfer, *head) {
+                        return self.check_copy(&export, &copy);
                     }
                 }
             }
@@ -108,33 +126,18 @@ impl Simulation {
         self.hosts[host].exports.insert(token, export);
     }
 
-    fn check_copy(&self, export: &Export, transfer: Transfer) {
+    fn check_copy(&mut self, export: &Export, copy: &DatabaseCopy) {
         count_branch("host: export verified");
-        assert!(transfer.is_valid(), "wrong export: the transfer is malformed");
-        let snapshot = transfer.snapshot.unwrap_or_default();
-        let (mut state, mut lists) = (snapshot.state, snapshot.patch_lists);
-        transfer.records.iter().for_each(|record| state.apply(record));
-        lists.extend(
-            Record::collect_patches(transfer.records.iter().cloned())
-                .into_iter()
-                .map(|(_, list)| list),
-        );
-        let oracle = &self.oracles[export.database];
-        oracle.check_state(&state, export.durable_at_start);
-        let expected_pages = &oracle.get_contents(state.head.position).pages;
-        let mut patches = vec![Vec::new(); expected_pages.len()];
-        for patch in lists.iter().flat_map(|list| patch::iter_patches(list)) {
-            patches
-                .get_mut(patch.page_index as usize)
-                .into_iter()
-                .for_each(|page| page.push(patch));
-        }
-        for (page_index, (expected, patches)) in expected_pages.iter().zip(patches).enumerate() {
+        let (oracle, head) = (&mut self.oracles[export.database], copy.state.head);
+        oracle.check_state(&copy.state, export.durable_at_start);
+        oracle.mark_durable(head.position);
+        for (expected, page) in
+            oracle.get_contents(head.position).pages.iter().zip(copy.iter_pages())
+        {
             assert!(
-                patch::build_page(patches).is_some_and(|page| page == **expected),
-                "wrong export: page {page_index} of database {} at {:?}",
-                export.database,
-                state.head
+                page == Ok(**expected),
+                "wrong export: a page of database {} differs at {head:?}",
+                export.database
             );
         }
     }

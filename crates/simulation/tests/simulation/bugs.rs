@@ -18,6 +18,7 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::SkipFence
         | Bug::ResolveAtOneAck
         | Bug::AdoptLongestLog
+        | Bug::ExportUnconfirmedTail
         | Bug::SkipStartRecordQuorum => (LOST_WRITE, None),
         Bug::AcknowledgeBeforeFsync | Bug::DropTailAtCheckpoint => ("synced state lost", None),
         Bug::ResendDifferentBytes => ("resend differs", None),

@@ -9,8 +9,8 @@ use pagegate_protocol::{ClusterMap, NodeId, Role};
 use pagegate_transport::Connector;
 
 use super::Server;
-use crate::disk::read_range;
-use crate::{DirectoryDisk, Disk, NodeError, StorageError};
+use crate::disk::{read_file, replace_file};
+use crate::{DirectoryDisk, Disk, NodeError};
 
 const STATE_FILE_NAME: &str = "controller";
 const TEMPORARY_NAME: &str = "controller.new";
@@ -20,15 +20,13 @@ struct Adapter(Weak<Server>);
 
 /// Returns the contents of the controller's state file. Its peers replace an unreadable one.
 fn read_state_file(disk: &DirectoryDisk) -> Option<Vec<u8>> {
-    let read = || {
-        let file = disk.open(STATE_FILE_NAME)?;
-        read_range(&*file, 0, file.get_length()? as usize)
-    };
-    let log_error = |error: &StorageError| match error {
-        StorageError::Io(error) if error.kind() == io::ErrorKind::NotFound => {}
-        error => tracing::warn!(%error, "cannot read the controller's state file"),
-    };
-    read().inspect_err(log_error).ok()
+    let result = read_file(disk, STATE_FILE_NAME);
+    if let Err(error) = &result
+        && disk.list().is_ok_and(|names| names.iter().any(|name| name == STATE_FILE_NAME))
+    {
+        tracing::warn!(%error, "cannot read the controller's state file");
+    }
+    result.ok()
 }
 
 /// Sets `server.controller`, without starting it.
@@ -89,10 +87,7 @@ impl LocalNode for Adapter {
     fn write_state_file(&self, bytes: &[u8]) -> io::Result<()> {
         // This reference keeps the directory locked until the write has ended.
         let server = self.0.upgrade().ok_or_else(|| io::Error::other("the node has stopped"))?;
-        let file = server.disk.create(TEMPORARY_NAME)?;
-        file.write_all_at(bytes, 0)?;
-        file.sync()?;
-        server.disk.rename(TEMPORARY_NAME, STATE_FILE_NAME)?;
-        server.disk.sync_directory()
+        replace_file(&*server.disk, STATE_FILE_NAME, TEMPORARY_NAME, bytes)
+            .map_err(io::Error::other)
     }
 }

@@ -1,0 +1,88 @@
+//! File system changes that survive a power loss. The fsync of a file does not cover its directory
+//! entry, so each function also fsyncs the directories that it changes.
+#![forbid(unsafe_code)]
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::{Path, PathBuf};
+
+use tempfile::NamedTempFile;
+
+/// Makes the creations, renames and removals in the directory at `path` durable.
+pub fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Creates the directory at `path` and its missing ancestors, and makes all their entries durable.
+/// Existing ones are included, because an earlier call may have ended before its fsyncs.
+pub fn create_directory(path: &Path) -> io::Result<()> {
+    fs::create_dir_all(path)?;
+    let path = fs::canonicalize(path)?;
+    let device = path.metadata()?.dev();
+    for ancestor in path.ancestors().skip(1) {
+        if ancestor.metadata()?.dev() != device {
+            break;
+        }
+        match sync_directory(ancestor) {
+            // Another user created the entry in a directory that this one cannot read.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+            result => result?,
+        }
+    }
+    Ok(())
+}
+
+/// Who may read a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// The mode of the file that it replaces, and otherwise 0644 less the umask.
+    Inherited,
+    /// Mode 0600.
+    Private,
+}
+
+/// A temporary file that replaces its target at [`Self::commit`], and is removed if it is dropped.
+pub struct Replacement {
+    file: NamedTempFile,
+    target: PathBuf,
+}
+
+impl Replacement {
+    /// Starts to replace the file at `path`, or the target of a symbolic link there. The new file
+    /// keeps the owner and the group of the old one, as far as this process may assign them.
+    pub fn create(path: &Path, access: Access) -> io::Result<Self> {
+        let target = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+        let previous = target.metadata().ok();
+        let is_public = access == Access::Inherited && previous.is_none();
+        let file = tempfile::Builder::new()
+            .prefix(".pagegate-")
+            .permissions(Permissions::from_mode(if is_public { 0o644 } else { 0o600 }))
+            .tempfile_in(get_directory(&target))?;
+        if let Some(previous) = previous {
+            let has_same_group = fchown(&file, None, Some(previous.gid())).is_ok();
+            let _ = fchown(&file, Some(previous.uid()), None);
+            if access == Access::Inherited {
+                let mode = previous.mode() & if has_same_group { 0o777 } else { 0o707 };
+                file.as_file().set_permissions(Permissions::from_mode(mode))?;
+            }
+        }
+        Ok(Self { file, target })
+    }
+
+    /// Returns the temporary file.
+    pub fn get_file(&self) -> &File {
+        self.file.as_file()
+    }
+
+    /// Replaces the target atomically and durably.
+    pub fn commit(self) -> io::Result<()> {
+        self.get_file().sync_all()?;
+        self.file.persist(&self.target)?;
+        sync_directory(get_directory(&self.target))
+    }
+}
+
+fn get_directory(absolute_path: &Path) -> &Path {
+    absolute_path.parent().unwrap_or(absolute_path)
+}

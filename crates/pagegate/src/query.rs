@@ -1,0 +1,120 @@
+//! Requests to a shard's replicas that belong to no generation and fence nobody.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagegate_protocol::{DatabaseName, Incarnations, LogState, NodeId, Reply, Request, ShardId};
+use pagegate_replication::Votes;
+use pagegate_replication::export::{HeadSearch, ReplicaState};
+
+use crate::Error;
+use crate::lane::Lane;
+use crate::services::Services;
+
+const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Sends a request to the nodes of `shard` until `find_result` accepts their replies.
+/// `build_request` receives the configuration epoch and the token. `find_result` receives the
+/// replies and the node of each slot.
+pub(crate) async fn query_shard<T, R>(
+    services: &Services,
+    lane: &Arc<Lane>,
+    shard: ShardId,
+    build_request: impl Fn(u32, u64) -> Request,
+    parse_reply: impl Fn(Reply) -> Option<(T, Incarnations)>,
+    mut find_result: impl FnMut(&Votes<T>, &[NodeId]) -> Option<R>,
+) -> Result<R, Error> {
+    let mut maps = services.cluster.subscribe();
+    let mut exchange = lane.start_exchange();
+    let mut last_refusal = String::new();
+    let collect = async {
+        let mut resend_interval = MIN_RESEND_INTERVAL;
+        'epoch: loop {
+            let config = *maps.borrow().get_config(shard);
+            let mut votes = Votes::<T>::new(&config);
+            let nodes: Vec<_> = config.iter_nodes().collect();
+            loop {
+                let has_quorum = votes.iter_quorums().next().is_some();
+                for (slot, node) in nodes.iter().enumerate() {
+                    if has_quorum || votes.get_current(slot).is_none() {
+                        exchange.send(*node, build_request(config.epoch, exchange.token));
+                    }
+                }
+                loop {
+                    let received = tokio::select! {
+                        received = services.apply_timeout(resend_interval, exchange.receive()) => received,
+                        _ = maps.wait_for(|map| *map.get_config(shard) != config) => continue 'epoch,
+                    };
+                    let Ok(received) = received else { break };
+                    let (node, reply) = received?;
+                    if let Reply::Unavailable { reason, .. } = &reply {
+                        last_refusal = format!("; node {node}: {reason}");
+                    }
+                    if let (Some(slot), Some((value, incarnations))) =
+                        (config.find_slot(node), parse_reply(reply))
+                    {
+                        votes.insert(slot, value, incarnations);
+                    }
+                    if let Some(result) = find_result(&votes, &nodes) {
+                        return Ok(result);
+                    }
+                }
+                if resend_interval > MIN_RESEND_INTERVAL {
+                    lane.refresh_map();
+                }
+                resend_interval = (resend_interval * 2).min(MAX_RESEND_INTERVAL);
+            }
+        }
+    };
+    services.apply_timeout(services.config.open_timeout, collect).await.unwrap_or_else(|_| {
+        let reason =
+            format!("no quorum of shard {shard} answered within open_timeout{last_refusal}");
+        Err(lane.explain_timeout(reason))
+    })
+}
+
+async fn query_database<R>(
+    services: &Services,
+    lane: &Arc<Lane>,
+    name: &DatabaseName,
+    find_result: impl FnMut(&Votes<ReplicaState>, &[NodeId]) -> Option<R>,
+) -> Result<R, Error> {
+    let database = name.to_id();
+    let shard = services.cluster.get_map().get_shard(database);
+    let build_request = |config_epoch, token| Request::Query { database, config_epoch, token };
+    query_shard(services, lane, shard, build_request, ReplicaState::from_reply, find_result).await
+}
+
+/// Returns the state of the best of a quorum's logs of `name`, after every request that `lane` has
+/// sent. It includes every durable commit, and may include commits that are later lost.
+pub(crate) async fn query_latest_state(
+    services: &Services,
+    lane: &Arc<Lane>,
+    name: &DatabaseName,
+) -> Result<LogState, Error> {
+    query_database(services, lane, name, |votes, _| {
+        let logs = votes.iter_quorums().next()?.map(|(_, state)| &state.log);
+        logs.into_iter().max_by_key(|log| log.head.get_rank()).cloned()
+    })
+    .await
+}
+
+/// Returns the state of `name` at a durable head, and a node that holds it.
+pub(crate) async fn query_durable_state(
+    services: &Services,
+    name: &DatabaseName,
+) -> Result<(NodeId, LogState), Error> {
+    let mut search = HeadSearch::default();
+    let result = query_database(services, services.select_lane(), name, |votes, nodes| {
+        search.find_head(votes).map(|(slot, state)| (nodes[slot], state.clone()))
+    });
+    result.await.map_err(|error| match error {
+        Error::Unavailable(_) if search.has_quorum() => Error::Unavailable(
+            "the replicas did not confirm within open_timeout that the last commit is durable; \
+             the next open of the database decides that"
+                .to_owned(),
+        ),
+        error => error,
+    })
+}
