@@ -34,6 +34,7 @@ pub enum Bug {
     CopyFromOldIncarnation,
     CopyWithoutPromises,
     RestartCoversOneSet,
+    ExportUnconfirmedTail,
 }
 
 impl Bug {
@@ -67,6 +68,7 @@ impl Bug {
         Self::CopyFromOldIncarnation,
         Self::CopyWithoutPromises,
         Self::RestartCoversOneSet,
+        Self::ExportUnconfirmedTail,
     ];
 }
 
