@@ -18,13 +18,14 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::SkipFence
         | Bug::ResolveAtOneAck
         | Bug::AdoptLongestLog
+        | Bug::ExportUnconfirmedTail
         | Bug::SkipStartRecordQuorum => (LOST_WRITE, None),
         Bug::AcknowledgeBeforeFsync | Bug::DropTailAtCheckpoint => ("synced state lost", None),
         Bug::ResendDifferentBytes => ("resend differs", None),
         Bug::ResolveAfterStop => ("event in state Stopped", None),
         Bug::PromiseOnlyOnOpen => ("generation order", None),
         Bug::FoldUndeclaredRecords | Bug::ServeReadsAtAnyHead => ("wrong read", None),
-        Bug::SkipImageFsync => ("unexplained damage", None),
+        Bug::SkipImageFsync | Bug::CopiesInSnapshot => ("unexplained damage", None),
         Bug::VoteBeforeCatchUp => {
             (LOST_WRITE, Some(restarts::a_node_does_not_vote_between_its_summaries_and_its_copy))
         }
