@@ -2,7 +2,14 @@
 
 import { SqliteError, StoppedError, translateError, UsageError } from "./errors.js";
 import { addListener, removeListener, updateBusyCount } from "./event-loop.js";
-import { CALL_BODY_FAILED, CALL_WAITING, type NativeDatabase, type NativeStop, resumeCall, startCall } from "./native.js";
+import {
+  CALL_BODY_FAILED,
+  CALL_WAITING,
+  type NativeDatabase,
+  type NativeStop,
+  resumeCall,
+  startCall,
+} from "./native.js";
 import { Gated, Progress } from "./ticket.js";
 
 interface Call {

@@ -77,12 +77,12 @@ export class Progress {
 
   advance(flushed: number): void {
     this.flushed = flushed;
-    for (let waiter; (waiter = this.#takeWaiter(flushed)); ) waiter.resolve(waiter.value as never);
+    for (let waiter; (waiter = this.#takeWaiter(flushed));) waiter.resolve(waiter.value as never);
   }
 
   stop(error: StoppedError): void {
     this.stopError = error;
-    for (let waiter; (waiter = this.#takeWaiter(Infinity)); ) waiter.reject(error);
+    for (let waiter; (waiter = this.#takeWaiter(Infinity));) waiter.reject(error);
   }
 }
 
