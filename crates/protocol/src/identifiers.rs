@@ -81,6 +81,10 @@ impl DatabaseId {
         let value = u128::from_be_bytes(bytes);
         Self { high: (value >> 64) as u64, low: value as u64 }
     }
+
+    pub fn to_bytes(self) -> [u8; 16] {
+        (u128::from(self.high) << 64 | u128::from(self.low)).to_be_bytes()
+    }
 }
 
 impl fmt::Display for DatabaseId {

@@ -18,6 +18,7 @@ mod recovery;
 mod scrub;
 mod server;
 pub mod wal;
+mod wal_entry;
 
 pub use disk::{DirectoryDisk, Disk, DiskFile};
 pub use error::{NodeError, StorageError};

@@ -8,8 +8,8 @@ use serde::Deserialize;
 /// The limits of the storage engine.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StorageOptions {
-    /// The WAL bytes at which a checkpoint starts. The WAL, and the memory for its records, stay
-    /// below about three times this.
+    /// The size of the WAL, on disk or as records in memory, at which a checkpoint starts. Both
+    /// stay below about three times this.
     pub checkpoint_wal_bytes: u64,
     /// The longest time for which a change stays out of a checkpoint.
     pub checkpoint_interval: Duration,

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use pagegate_protocol::{NodeId, Reply, Request, codec};
+use pagegate_protocol::{DatabaseId, NodeId, Record, Reply, Request, codec};
 use pagegate_replication::replica::{Change, ConnectionId, ReadTask, ReplicaOutput};
 use serde::Serialize;
 
-use crate::wal::{HEADER_BYTES, pad_length};
+use crate::wal::{HEADER_BYTES, compute_frame_charge};
+use crate::wal_entry::encode_extension;
 
 /// The size after which a destination's next message starts another frame.
 const FRAME_BYTES: usize = 256 << 10;
@@ -66,7 +67,7 @@ pub(crate) struct Outbox {
     pub next_lsn: u64,
     /// The changes below this LSN are fsynced.
     pub durable_lsn: u64,
-    /// The bytes of all frames handed to the WAL, replayed ones included.
+    /// The charges of all frames handed to the WAL, replayed ones included.
     pub wal_offset: u64,
     pub reads: VecDeque<ReadTask>,
     /// Whether the WAL or the disk is too full for more data.
@@ -96,11 +97,22 @@ impl Outbox {
         self.open.frame.len() + self.open.message_bytes >= MAX_GROUP_BYTES
     }
 
+    /// Adds the entry that `encode` appends to the open frame, and returns its LSN.
+    fn add_entry(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> u64 {
+        if self.open.entry_count == 0 {
+            self.open.frame.resize(HEADER_BYTES, 0);
+        }
+        encode(&mut self.open.frame);
+        self.open.entry_count += 1;
+        self.next_lsn += 1;
+        self.next_lsn - 1
+    }
+
     pub fn take_group(&mut self) -> Group {
         let frame = std::mem::take(&mut self.spare_frame);
         let mut group = std::mem::replace(&mut self.open, Group { frame, ..Group::default() });
         group.first_lsn = self.next_lsn - u64::from(group.entry_count);
-        self.wal_offset += pad_length(group.frame.len()) as u64;
+        self.wal_offset += compute_frame_charge(group.frame.len(), group.entry_count);
         group
     }
 
@@ -115,13 +127,16 @@ impl Outbox {
 
 impl ReplicaOutput for Outbox {
     fn persist(&mut self, change: &Change) -> u64 {
-        if self.open.entry_count == 0 {
-            self.open.frame.resize(HEADER_BYTES, 0);
-        }
-        codec::encode_into(change, &mut self.open.frame);
-        self.open.entry_count += 1;
-        self.next_lsn += 1;
-        self.next_lsn - 1
+        self.add_entry(|frame| codec::encode_into(change, frame))
+    }
+
+    fn persist_extension(
+        &mut self,
+        database: DatabaseId,
+        record: &Record,
+        durable_index: u64,
+    ) -> u64 {
+        self.add_entry(|frame| encode_extension(database, record, durable_index, frame))
     }
 
     fn send_reply(&mut self, connection: ConnectionId, reply: &Reply) {

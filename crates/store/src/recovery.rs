@@ -42,7 +42,8 @@ pub fn recover_node(
         replica.replay(manifest.wal_start_lsn, Change::Shard(*id, *record));
     }
     let (salt, start_lsn) = (manifest.wal_salt, manifest.wal_start_lsn);
-    let replay = wal::replay_wal(disk, &options, salt, start_lsn, |lsn, change| {
+    let replay = wal::replay_wal(disk, &options, salt, start_lsn, |lsn, entry| {
+        let Some(change) = entry.into_change(&replica) else { return };
         let is_captured = matches!(&change, Change::Log(id, _)
             if manifest.logs.get(id).is_some_and(|entry| lsn < entry.end_lsn));
         if !is_captured {

@@ -7,23 +7,25 @@
 //!
 //! ```text
 //! frame = salt:u64 first_lsn:u64 entry_count:u32 body_length:u32 body_crc:u32 header_crc:u32 body
-//! body  = postcard(Change)*
+//! body  = entry*
 //! ```
 
 use std::collections::{BTreeMap, VecDeque};
 
-use pagegate_protocol::{codec, compute_checksum};
+use pagegate_protocol::compute_checksum;
 use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
-use pagegate_replication::replica::Change;
 
 use crate::disk::{parse_file_number, read_range};
 use crate::manifest::MAX_COUNTER;
+use crate::wal_entry::Entry;
 use crate::{Disk, DiskFile, Group, StorageError, StorageOptions};
 
 pub(crate) const FILE_PREFIX: &str = "wal-";
 pub(crate) const HEADER_BYTES: usize = 32;
 const ALIGNMENT: usize = 4096;
-/// The number of segments that one checkpoint interval fills.
+/// The memory that a record takes beside its patches, until a checkpoint.
+const ENTRY_MEMORY_BYTES: usize = 128;
+/// The most segments that one checkpoint interval fills.
 const SEGMENTS_PER_CHECKPOINT: u64 = 8;
 
 fn format_name(number: u64) -> String {
@@ -31,8 +33,14 @@ fn format_name(number: u64) -> String {
 }
 
 /// Returns the bytes on disk of a frame whose header and body have `length` bytes.
-pub(crate) fn pad_length(length: usize) -> usize {
+fn pad_length(length: usize) -> usize {
     length.next_multiple_of(ALIGNMENT)
+}
+
+/// Returns what a frame of `length` bytes counts towards `checkpoint_wal_bytes`: its size on disk
+/// or in memory, whichever is larger. Memory and replay time thus stay bounded for small entries.
+pub(crate) fn compute_frame_charge(length: usize, entry_count: u32) -> u64 {
+    pad_length(length).max(length + entry_count as usize * ENTRY_MEMORY_BYTES) as u64
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -169,10 +177,10 @@ impl WalWriter {
 }
 
 /// The result of reading the WAL.
-pub struct Replay {
+pub(crate) struct Replay {
     pub writer: WalWriter,
     pub next_lsn: u64,
-    /// The bytes of the frames that were replayed.
+    /// The charges of the frames that were replayed.
     pub replayed_bytes: u64,
     /// Whether a frame is missing or damaged before the last valid one.
     pub has_gap: bool,
@@ -216,13 +224,13 @@ fn scan_segment(
     Ok(())
 }
 
-/// Calls `apply` with each change from `start_lsn` on, in order, and makes all of them durable.
-pub fn replay_wal(
+/// Calls `apply` with each entry from `start_lsn` on, in order, and makes all of them durable.
+pub(crate) fn replay_wal(
     disk: &dyn Disk,
     options: &StorageOptions,
     salt: u64,
     start_lsn: u64,
-    mut apply: impl FnMut(u64, Change),
+    mut apply: impl FnMut(u64, Entry),
 ) -> Result<Replay, StorageError> {
     let (mut files, mut frames) = (BTreeMap::new(), Vec::new());
     for number in disk.list()?.iter().filter_map(|name| parse_file_number(name, FILE_PREFIX)) {
@@ -238,21 +246,20 @@ pub fn replay_wal(
         let bytes = read_if_intact(&**file, frame.offset, frame.header.get_length())?;
         let body = bytes.get(HEADER_BYTES..);
         let body = body.filter(|body| compute_checksum(body) == frame.header.body_checksum);
-        let changes =
-            body.and_then(|body| codec::decode_all(body).collect::<Result<Vec<_>, _>>().ok());
-        let Some(changes) = changes.filter(|_| frame.header.get_end_lsn() > next_lsn) else {
+        let entries = body.and_then(|body| Entry::decode_all(body).ok());
+        let Some(entries) = entries.filter(|_| frame.header.get_end_lsn() > next_lsn) else {
             count_branch("wal: torn or damaged frame skipped");
             continue;
         };
         has_gap |= frame.header.first_lsn > next_lsn;
-        for (change, lsn) in changes.into_iter().zip(frame.header.first_lsn..) {
+        for (entry, lsn) in entries.into_iter().zip(frame.header.first_lsn..) {
             if lsn >= next_lsn {
-                apply(lsn, change);
+                apply(lsn, entry);
             }
         }
         next_lsn = frame.header.get_end_lsn();
         *end_lsn = next_lsn;
-        replayed_bytes += pad_length(bytes.len()) as u64;
+        replayed_bytes += compute_frame_charge(bytes.len(), frame.header.entry_count);
         last = Some((frame, bytes));
     }
     let next_number = files.last_key_value().map_or(0, |(number, _)| number + 1);

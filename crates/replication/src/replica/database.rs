@@ -44,9 +44,13 @@ impl Database {
 
     /// Persists and applies `change`, and notifies an owner that it fences.
     pub fn write(&mut self, change: LogChange, output: &mut impl ReplicaOutput) {
-        let change = Change::Log(self.id, change);
-        self.dirty_since.get_or_insert(output.persist(&change));
-        let Change::Log(_, change) = change else { unreachable!("constructed above") };
+        let lsn = match &change {
+            LogChange::Append { record, durable_index } if self.log.is_extended_by(record) => {
+                output.persist_extension(self.id, record, *durable_index)
+            }
+            _ => output.persist(&Change::Log(self.id, change.clone())),
+        };
+        self.dirty_since.get_or_insert(lsn);
         self.log.apply(change);
         let promised = self.log.get_promised();
         if let Some((connection, old)) = self.owner.take_if(|(_, owner)| *owner < promised) {

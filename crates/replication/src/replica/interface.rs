@@ -109,6 +109,18 @@ pub trait ReplicaOutput {
     /// Returns the change's log sequence number (LSN), which increases with each call.
     fn persist(&mut self, change: &Change) -> u64;
 
+    /// Like [`Self::persist`], for a [`LogChange::Append`] of a batch on the head of `database`, in
+    /// that head's generation.
+    fn persist_extension(
+        &mut self,
+        database: DatabaseId,
+        record: &Record,
+        durable_index: u64,
+    ) -> u64 {
+        let record = record.clone();
+        self.persist(&Change::Log(database, LogChange::Append { record, durable_index }))
+    }
+
     fn send_reply(&mut self, connection: ConnectionId, reply: &Reply);
 
     /// Sends a request to a peer. Its replies go to `Replica::handle_reply`.

@@ -123,6 +123,13 @@ impl Log {
         previous.index >= self.durable_index && self.contains(previous)
     }
 
+    /// Returns whether `record` is a batch on the last record, and of that record's generation.
+    pub fn is_extended_by(&self, record: &Record) -> bool {
+        (record.generation, record.previous) == (self.head.generation, self.head.position)
+            && record.kind == RecordKind::Batch
+            && record.previous.index > 0
+    }
+
     /// Applies `change`. One that does not fit, as after a gap in the WAL, has no effect.
     pub fn apply(&mut self, change: LogChange) {
         match change {

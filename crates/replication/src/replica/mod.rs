@@ -10,7 +10,7 @@ mod restart;
 mod shard;
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -169,7 +169,14 @@ impl Replica {
     /// Iterates over the logs with an identifier above `after`, or over all of them.
     pub fn iter_logs(&self, after: Option<DatabaseId>) -> impl Iterator<Item = (DatabaseId, &Log)> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        self.databases.range((start, Bound::Unbounded)).map(|(id, database)| (*id, &database.log))
+        self.iter_logs_in((start, Bound::Unbounded))
+    }
+
+    pub fn iter_logs_in(
+        &self,
+        ids: impl RangeBounds<DatabaseId>,
+    ) -> impl Iterator<Item = (DatabaseId, &Log)> {
+        self.databases.range(ids).map(|(id, database)| (*id, &database.log))
     }
 
     pub fn count_logs(&self) -> usize {
