@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, Waker};
 
 use pagegate_protocol::Generation;
+use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_replication::client::StopReason;
 use parking_lot::Mutex;
 
@@ -65,6 +66,7 @@ impl Progress {
         self.flushed.store(flushed, Ordering::Release);
         while let Some((_, waker)) = waiters.list.pop_front_if(|(key, _)| key.0 <= flushed) {
             if !wakers.last().is_some_and(|last| last.will_wake(&waker)) {
+                AddressRange { start: waker.data().addr(), length: 1 }.prefetch_for_write();
                 wakers.push(waker);
             }
         }

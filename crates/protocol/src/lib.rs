@@ -5,6 +5,7 @@ pub mod admin;
 mod cluster_map;
 pub mod codec;
 pub mod compact;
+pub mod cpu_cache;
 pub mod health;
 mod identifiers;
 mod map_change;

@@ -12,5 +12,6 @@ pub mod client;
 pub mod instrumentation;
 mod quorum;
 pub mod replica;
+mod sorted_map;
 
 pub use quorum::Votes;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::task::Waker;
 
+use pagegate_protocol::cpu_cache::{self, AddressRange};
 use pagegate_protocol::{ClusterMap, DatabaseName, FetchedPage, NodeId, Request, SessionId};
 use pagegate_replication::client::{ClientOutput, Event, Opened, StopReason};
 use rustc_hash::FxHashMap;
@@ -52,16 +53,42 @@ pub(super) struct Output {
     pub opens: FxHashMap<SessionId, PendingOpen>,
     pub sessions: FxHashMap<SessionId, RunningSession>,
     pub sampler: LaneSampler,
+    /// Progress is delivered in groups, so that the cache misses of its sessions overlap. It
+    /// precedes every other event, and every stop.
+    undelivered: Vec<SessionProgress>,
     wakers: Vec<Waker>,
+}
+
+struct SessionProgress {
+    session: SessionId,
+    flushed: u64,
+    released_bytes: usize,
 }
 
 impl Output {
     pub fn new(lane: Arc<Lane>, links: Links, sampler: LaneSampler) -> Self {
-        let (opens, sessions, wakers) = Default::default();
-        Self { lane, links, opens, sessions, sampler, wakers }
+        let (opens, sessions, undelivered, wakers) = Default::default();
+        Self { lane, links, opens, sessions, sampler, undelivered, wakers }
+    }
+
+    /// Releases the backlog and resolves the tickets of the progress that the client has reported.
+    pub fn deliver_progress(&mut self) {
+        for running in self.undelivered.iter().filter_map(|entry| self.sessions.get(&entry.session)) {
+            AddressRange::from_value(&*running.account).prefetch_for_write();
+            AddressRange::from_value(&*running.progress).prefetch_for_write();
+        }
+        for SessionProgress { session, flushed, released_bytes } in self.undelivered.drain(..) {
+            if let Some(running) = self.sessions.get_mut(&session) {
+                running.samples.complete_samples(flushed);
+                running.account.release(released_bytes);
+                running.progress.advance(flushed, &mut self.wakers);
+            }
+        }
+        self.wakers.drain(..).for_each(Waker::wake);
     }
 
     pub fn stop_session(&mut self, session: SessionId, reason: StopReason) {
+        self.deliver_progress();
         if let Some(running) = self.sessions.remove(&session) {
             running.progress.stop(reason);
         } else if let Some(open) = self.opens.remove(&session) {
@@ -91,14 +118,13 @@ impl ClientOutput for Output {
     }
 
     fn emit(&mut self, session: SessionId, event: Event) {
+        if !matches!(event, Event::Progress { .. }) {
+            self.deliver_progress();
+        }
         match event {
             Event::Progress { flushed, released_bytes } => {
-                if let Some(running) = self.sessions.get_mut(&session) {
-                    running.samples.complete_samples(flushed);
-                    running.account.release(released_bytes);
-                    running.progress.advance(flushed, &mut self.wakers);
-                    self.wakers.drain(..).for_each(Waker::wake);
-                }
+                self.sessions.get(&session).into_iter().for_each(cpu_cache::prefetch);
+                self.undelivered.push(SessionProgress { session, flushed, released_bytes });
             }
             Event::Opened(opened) => {
                 let Some(open) = self.opens.remove(&session) else { return };

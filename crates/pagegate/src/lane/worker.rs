@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pagegate_protocol::{ClusterMap, NodeId, Reply, codec};
+use pagegate_protocol::{ClusterMap, NodeId, Reply, SessionId, codec};
 use pagegate_replication::client::{Client, ClientOptions, StopReason, TICK_INTERVAL};
 use pagegate_transport::{Connector, LinkEvent};
 use rustc_hash::FxHashMap;
@@ -18,6 +18,8 @@ use crate::metrics::{HostMetrics, LaneSampler};
 /// The capacity that an inbox keeps after a burst.
 const RETAINED_PATCH_BYTES: usize = 1 << 20;
 const RETAINED_COMMAND_COUNT: usize = 4096;
+/// The commits or replies whose state is loaded into the CPU's cache together.
+const PREFETCH_COUNT: usize = 32;
 
 #[derive(Clone)]
 pub(crate) struct LaneConfig {
@@ -60,6 +62,7 @@ struct Worker {
     output: Output,
     events: mpsc::UnboundedReceiver<NodeEvent>,
     routes: FxHashMap<u64, mpsc::UnboundedSender<(NodeId, Reply)>>,
+    reply_group: Vec<Reply>,
     frame_delay: Duration,
     start_time: Instant,
     is_shut_down: bool,
@@ -76,6 +79,7 @@ impl Worker {
             lane,
             events,
             routes: FxHashMap::default(),
+            reply_group: Vec::new(),
             frame_delay: config.frame_delay,
             start_time: Instant::now(),
             is_shut_down: false,
@@ -108,6 +112,7 @@ impl Worker {
                 self.output.sample_pending_commits(&self.client, iteration_time);
                 next_tick_time = iteration_time + TICK_INTERVAL;
             }
+            self.output.deliver_progress();
             self.output.links.flush();
             if has_commits || self.client.needs_flush() {
                 std::thread::sleep(self.frame_delay.saturating_sub(iteration_time.elapsed()));
@@ -148,9 +153,18 @@ impl Worker {
             let map = self.maps.borrow_and_update().clone();
             self.client.install_map(map, now, &mut self.output);
         }
-        for command in batch.commands.drain(..) {
-            self.handle_command(command, &batch.patch_bytes, now);
+        let mut commands = batch.commands.drain(..);
+        while commands.len() > 0 {
+            let next_commands = commands.as_slice().iter().take(PREFETCH_COUNT);
+            self.client.prefetch_sessions(next_commands.filter_map(|command| match command {
+                Command::Commit { session, .. } => Some(*session),
+                _ => None,
+            }));
+            for command in commands.by_ref().take(PREFETCH_COUNT) {
+                self.handle_command(command, &batch.patch_bytes, now);
+            }
         }
+        drop(commands);
         self.client.flush(now, &mut self.output);
         batch.patch_bytes.clear();
         batch.patch_bytes.shrink_to(RETAINED_PATCH_BYTES);
@@ -232,20 +246,32 @@ impl Worker {
         replies: impl IntoIterator<Item = Result<Reply, codec::DecodeError>>,
         now: Duration,
     ) {
-        for reply in replies {
-            match reply {
-                Ok(
-                    reply @ (Reply::State { token, .. }
-                    | Reply::Listing { token, .. }
-                    | Reply::Unavailable { nonce: 0, token, .. }),
-                ) => {
-                    if let Some(sender) = self.routes.get(&token) {
-                        drop(sender.send((node, reply)));
-                    }
-                }
-                Ok(reply) => self.client.handle_reply(node, reply, now, &mut self.output),
-                Err(error) => tracing::warn!(%node, %error, "a node sent a malformed reply"),
+        let mut replies = replies.into_iter().filter_map(|reply| {
+            reply.inspect_err(|error| tracing::warn!(%node, %error, "a malformed reply")).ok()
+        });
+        let mut group = std::mem::take(&mut self.reply_group);
+        loop {
+            group.extend(replies.by_ref().take(PREFETCH_COUNT));
+            if group.is_empty() {
+                break self.reply_group = group;
             }
+            let nonces = group.iter().filter_map(Reply::get_nonce);
+            self.client.prefetch_sessions(nonces.map(SessionId::from_nonce));
+            group.drain(..).for_each(|reply| self.handle_reply(node, reply, now));
+            self.output.deliver_progress();
+        }
+    }
+
+    fn handle_reply(&mut self, node: NodeId, reply: Reply, now: Duration) {
+        match reply {
+            Reply::State { token, .. }
+            | Reply::Listing { token, .. }
+            | Reply::Unavailable { nonce: 0, token, .. } => {
+                if let Some(sender) = self.routes.get(&token) {
+                    drop(sender.send((node, reply)));
+                }
+            }
+            reply => self.client.handle_reply(node, reply, now, &mut self.output),
         }
     }
 }

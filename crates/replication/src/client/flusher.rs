@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{Generation, Incarnations, Position, Record, Request, SLOT_COUNT};
 
 use super::route::Route;
@@ -149,6 +150,15 @@ impl Flusher {
         }
     }
 
+    /// Loads both ends of the queue, and the buffer of the next commit, into the CPU's cache.
+    pub fn prefetch_records(&self) {
+        if let (Some(first), Some(last)) = (self.queue.front(), self.queue.back()) {
+            AddressRange::from_value(first).prefetch();
+            AddressRange::from_value(last).extend(0, size_of::<QueuedRecord>()).prefetch();
+        }
+        self.unsealed.prefetch_buffer();
+    }
+
     fn record_progress(&mut self, now: Duration) {
         self.last_progress = now;
         self.next_probe = now + PROBE_INTERVAL;
@@ -169,10 +179,17 @@ impl Flusher {
                 }
                 self.seal_record(window.options.chunk_bytes);
             }
-            let record = &self.queue[self.sent_count].record;
-            self.in_flight_bytes += record.patches.len();
-            window.in_flight_bytes += record.patches.len();
-            output.send(self.route.get_nodes(), &self.build_append(record.clone()));
+            // The patches are lent to the request, because their first clone would allocate.
+            let record = &mut self.queue[self.sent_count].record;
+            let patches = std::mem::take(&mut record.patches);
+            self.in_flight_bytes += patches.len();
+            window.in_flight_bytes += patches.len();
+            let mut record = record.clone();
+            record.patches = patches;
+            let request = self.build_append(record);
+            output.send(self.route.get_nodes(), &request);
+            let Request::Append { record, .. } = request else { unreachable!("built above") };
+            self.queue[self.sent_count].record.patches = record.patches;
             self.sent_count += 1;
             self.declared_index = self.flushed.index;
         }

@@ -10,11 +10,10 @@ mod session;
 mod unsealed;
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_protocol::{ClusterMap, NodeId, Position, Reply, SessionId};
+use pagegate_protocol::{ClusterMap, NodeId, Position, Reply, SessionId, cpu_cache};
 
 use self::flusher::{Flusher, Window};
 pub use self::interface::*;
@@ -22,6 +21,7 @@ use self::map_refresh::MapRefresh;
 use self::route::Route;
 use self::session::{Flow, Session};
 use crate::instrumentation::{Bug, has_bug};
+use crate::sorted_map::SortedMap;
 
 /// Opens databases, flushes their commits and reads their pages. Calls that name an unknown or
 /// ended session have no effect.
@@ -30,7 +30,7 @@ pub struct Client {
     map: Arc<ClusterMap>,
     map_refresh: MapRefresh,
     window: Window,
-    sessions: BTreeMap<SessionId, Box<Session>>,
+    sessions: SortedMap<SessionId, Box<Session>>,
     /// The sessions that need ticks, and those with records for the next flush.
     active: Vec<SessionId>,
     dirty: Vec<SessionId>,
@@ -75,6 +75,13 @@ impl Client {
         }
     }
 
+    /// Loads the state that commits and acknowledgements of `ids` will use into the CPU's cache.
+    pub fn prefetch_sessions(&self, ids: impl Iterator<Item = SessionId> + Clone) {
+        let sessions = ids.filter_map(|id| self.sessions.get(&id));
+        sessions.clone().for_each(|session| cpu_cache::prefetch(&**session));
+        sessions.filter_map(|session| session.get_flusher()).for_each(Flusher::prefetch_records);
+    }
+
     /// Begins a session. `id` must be random and never used before.
     pub fn open(
         &mut self,
@@ -85,7 +92,7 @@ impl Client {
     ) {
         let route = Route::new(&self.map, request.name.to_id());
         let deadline = now.saturating_add(self.window.options.open_timeout);
-        self.sessions.insert(id, Box::new(Session::new(id, route, request, deadline)));
+        self.sessions.get_or_insert_with(id, || Box::new(Session::new(id, route, request, deadline)));
         self.update(id, output, |session, window, output| session.tick(window, now, output));
     }
 

@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{RecordKind, count_pages, patch};
 
 use super::{COMMIT_OVERHEAD_BYTES, compute_commit_charge};
@@ -41,6 +42,10 @@ pub(super) struct UnsealedCommits {
 impl UnsealedCommits {
     pub fn is_empty(&self) -> bool {
         self.commit_count == 0 && self.closed.is_empty()
+    }
+
+    pub fn prefetch_buffer(&self) {
+        AddressRange::from_value(&self.patches[self.patches.len()..]).extend(0, 64).prefetch();
     }
 
     /// Adds a commit as a batch of its own.

@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{
     DatabaseId, Generation, Head, LogState, Position, Record, RecordKind, Snapshot,
 };
@@ -121,6 +122,13 @@ impl Log {
     /// Returns whether [`LogChange::Append`] of a record on `previous` keeps the invariants.
     pub fn can_append(&self, previous: Position) -> bool {
         previous.index >= self.durable_index && self.contains(previous)
+    }
+
+    /// Loads the memory that the next record will occupy into the CPU's cache.
+    pub(super) fn prefetch_tail(&self) {
+        if let Some(last) = self.records.back() {
+            AddressRange::from_value(last).get_successor().prefetch_for_write();
+        }
     }
 
     /// Applies `change`. One that does not fit, as after a gap in the WAL, has no effect.

@@ -122,11 +122,11 @@ impl Replica {
     fn leave_shard(&mut self, id: ShardId) {
         count_branch("membership: shard left");
         self.shards.remove(&id);
-        for (_, database) in self.databases.range_mut(self.map.get_id_range(id)) {
+        self.databases.update_range(self.map.get_id_range(id), |database| {
             self.pulls.cancel(database);
             database.clear_owner();
             self.membership.retired.entry(id).or_default();
-        }
+        });
     }
 
     /// Retires the shard of a log that was found on disk, unless this node is a member.
@@ -149,9 +149,9 @@ impl Replica {
         if self.map.get_members(id).iter().all(|member| complete.contains(member)) {
             count_branch("membership: retired shard deleted");
             self.membership.retired.remove(&id);
-            for (_, database) in self.databases.range_mut(self.map.get_id_range(id)) {
+            self.databases.update_range(self.map.get_id_range(id), |database| {
                 database.write(LogChange::Remove, output);
-            }
+            });
         }
     }
 

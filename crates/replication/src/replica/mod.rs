@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
-use pagegate_protocol::{ClusterMap, DatabaseId, Incarnations, NodeId, Rank, Reply, ShardId};
+use pagegate_protocol::{ClusterMap, DatabaseId, Incarnations, NodeId, Rank, Reply, Request, ShardId, cpu_cache};
 
 use self::catch_up::Pulls;
 use self::database::Database;
@@ -23,11 +23,12 @@ pub use self::interface::*;
 pub use self::log::{BasePages, Log};
 use self::membership::Membership;
 use self::shard::Shard;
+use crate::sorted_map::SortedMap;
 
 /// The interval at which the caller invokes [`Replica::tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
-type Databases = BTreeMap<DatabaseId, Box<Database>>;
+type Databases = SortedMap<DatabaseId, Box<Database>>;
 
 /// The replicas on one node. The caller restores the state on disk with [`Self::restore_log`] and
 /// [`Self::replay`] before any other call.
@@ -57,7 +58,7 @@ impl Replica {
             node,
             map,
             membership: Membership::default(),
-            databases: BTreeMap::new(),
+            databases: Databases::default(),
             pulls: Pulls::default(),
             last_heard: BTreeMap::new(),
             start_token: start_nonce,
@@ -66,7 +67,17 @@ impl Replica {
     }
 
     fn get_or_insert(databases: &mut Databases, id: DatabaseId) -> &mut Database {
-        databases.entry(id).or_insert_with(|| Box::new(Database::new(id)))
+        databases.get_or_insert_with(id, || Box::new(Database::new(id)))
+    }
+
+    /// Loads the state that `requests` will append to into the CPU's cache.
+    pub fn prefetch_logs(&self, requests: &[Request]) {
+        let databases = requests.iter().filter_map(|request| match request {
+            Request::Append { database, .. } => self.databases.get(database),
+            _ => None,
+        });
+        databases.clone().for_each(|database| cpu_cache::prefetch(&**database));
+        databases.for_each(|database| database.log.prefetch_tail());
     }
 
     /// Restores a log from a checkpoint.

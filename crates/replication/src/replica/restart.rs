@@ -195,8 +195,8 @@ impl Replica {
                 *best = (node, log);
             }
         }
-        for (database_id, database) in self.databases.range_mut(self.map.get_id_range(id)) {
-            let best = best_logs.get(database_id);
+        self.databases.update_range(self.map.get_id_range(id), |database| {
+            let best = best_logs.get(&database.id);
             let rank = best.map(|(_, log)| log.head.get_rank()).unwrap_or_default();
             if !is_first_merge {
                 if let Some(required) = database.catch_up.as_mut().and_then(|c| c.required.as_mut())
@@ -212,7 +212,7 @@ impl Replica {
                 catch_up.required = Some(rank);
                 (catch_up.source, catch_up.file_size) = (Some(*node), log.file_size);
             }
-        }
+        });
         self.finish_recovery(id, output);
     }
 

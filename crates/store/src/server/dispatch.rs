@@ -28,6 +28,7 @@ pub(super) fn run_dispatch(server: &Server, mut batches: mpsc::Receiver<Option<B
         while !server.is_stopped() {
             server.update_node(|node, now| {
                 if !node.is_overloaded() {
+                    node.get_replica().prefetch_logs(&requests);
                     requests
                         .drain(..)
                         .for_each(|request| node.handle_request(connection, role, request, now));
