@@ -4,6 +4,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{DatabaseName, Generation, LogState};
 use pagegate_replication::client::{OpenMode, OpenRequest, StopReason};
 use parking_lot::Mutex;
@@ -76,6 +77,20 @@ impl Session {
         services.maintenance.mark_used(&session);
         services.maintenance.start_prefetch(&session);
         Ok(session)
+    }
+
+    /// Returns the memory that every commit uses.
+    pub fn list_working_set(&self) -> [AddressRange; 3] {
+        let Writer { progress, account, .. } = &self.writer;
+        [
+            AddressRange::from_value(self),
+            AddressRange::from_arc(progress),
+            AddressRange::from_value(&**account),
+        ]
+    }
+
+    pub fn prefetch_state(&self) {
+        self.list_working_set().into_iter().for_each(AddressRange::prefetch_for_write);
     }
 
     pub fn get_generation(&self) -> Generation {

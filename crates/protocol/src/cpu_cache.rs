@@ -49,8 +49,6 @@ impl AddressRange {
         self.visit_lines(branches::prefetch_read_data::<u8, LOCALITY>);
     }
 
-    #[inline]
-    pub fn prefetch_l2(self) { self.visit_lines(branches::prefetch_read_data::<u8, 1>); }
     /// Also takes the lines from the other cores that hold them.
     #[inline]
     pub fn prefetch_for_write(self) {

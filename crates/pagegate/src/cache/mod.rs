@@ -16,7 +16,7 @@ use std::sync::Arc;
 pub(crate) use local_files::{LocalFiles, LocalPages};
 pub(crate) use memory::MemoryBudget;
 use pagegate_protocol::patch::{Patch, ZERO_PAGE};
-use pagegate_protocol::{DatabaseName, Page, count_pages};
+use pagegate_protocol::{DatabaseName, Page, count_pages, cpu_cache};
 use rustc_hash::FxHashMap;
 
 /// While the cache is pinned and the local files are full, it may grow to this many pages beyond
@@ -93,6 +93,13 @@ impl PageCache {
         let slot = &mut self.slots[slot_index];
         slot.is_referenced = true;
         Some(&slot.page)
+    }
+
+    /// Loads the page into the CPU's cache if it is in memory.
+    pub fn prefetch_page(&self, page_index: u32) {
+        if let Some(slot_index) = self.slot_indexes.get(&page_index) {
+            cpu_cache::prefetch(&*self.slots[*slot_index as usize].page);
+        }
     }
 
     fn load_page(&mut self, page_index: u32) -> Option<usize> {

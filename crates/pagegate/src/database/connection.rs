@@ -1,9 +1,11 @@
 //! The SQLite connection of a [`Database`](crate::Database), and one run of a closure on it.
 
+use std::ffi::{c_int, c_void};
 use std::mem::ManuallyDrop;
 use std::ptr::NonNull;
 use std::sync::Arc;
 
+use pagegate_protocol::cpu_cache::AddressRange;
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, DropBehavior, OpenFlags, Statement, Transaction, ffi};
@@ -40,6 +42,7 @@ impl SqlConnection {
         let connection = vfs::open_with(file.clone(), |vfs_name| {
             Connection::open_with_flags_and_vfs("main", flags, vfs_name)
         })?;
+        disable_lookaside(&connection);
         connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
         connection.execute_batch(&format!(
             "PRAGMA main.locking_mode = EXCLUSIVE; PRAGMA main.journal_mode = MEMORY;
@@ -60,6 +63,29 @@ impl SqlConnection {
                 Err(error)
             }
         }
+    }
+
+    /// Returns the memory that every call uses. The sizes of SQLite's structures are estimates.
+    pub fn list_working_set(&self) -> [AddressRange; 5] {
+        const HANDLE_BYTES: usize = 768;
+        // SQLite allocates the pager and its page cache before the file, and the journal after it.
+        const PAGER_BYTES: usize = 448;
+        const FILE_BYTES: usize = 384;
+        let mut file = std::ptr::null_mut::<ffi::sqlite3_file>();
+        // SAFETY: the connection is open, and this operation stores one pointer in its argument.
+        let handle = unsafe {
+            let handle = self.get_connection().handle();
+            let operation = ffi::SQLITE_FCNTL_FILE_POINTER;
+            ffi::sqlite3_file_control(handle, std::ptr::null(), operation, (&raw mut file).cast());
+            handle
+        };
+        [
+            AddressRange::from_value(self.get_connection()),
+            AddressRange { start: handle.addr(), length: HANDLE_BYTES },
+            AddressRange::from_value(&*self.hooks),
+            AddressRange::from_value(&*self.hooks.file),
+            AddressRange { start: file.addr(), length: FILE_BYTES }.extend(PAGER_BYTES, 0),
+        ]
     }
 
     pub fn get_connection(&self) -> &Connection {
@@ -149,6 +175,14 @@ impl Drop for SqlConnection {
             drop(Box::from_raw(self.connection.as_ptr()));
         }
     }
+}
+
+/// A connection's own allocator pool is rarely in the CPU's cache, and the thread's is.
+fn disable_lookaside(connection: &Connection) {
+    let (option, buffer) = (ffi::SQLITE_DBCONFIG_LOOKASIDE, std::ptr::null_mut::<c_void>());
+    // SAFETY: the connection is open, and the option takes a buffer, a slot size and a slot count.
+    // It fails without effect if the pool is in use.
+    unsafe { ffi::sqlite3_db_config(connection.handle(), option, buffer, 0 as c_int, 0 as c_int) };
 }
 
 fn build_abort_error<E: From<rusqlite::Error>>(message: &str) -> E {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use connection::SqlConnection;
 pub use nonblocking::NonblockingDatabase;
+use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{DatabaseName, Generation};
 use pagegate_replication::client::StopReason;
 use parking_lot::Mutex;
@@ -33,6 +34,8 @@ pub struct Database {
     /// The janitor shares it, to free SQLite's cache while the database is idle.
     connection: Arc<Mutex<SqlConnection>>,
     session: Arc<Session>,
+    /// The memory that each call first loads into the CPU's cache.
+    working_set: [AddressRange; 9],
 }
 
 impl Database {
@@ -62,7 +65,10 @@ impl Database {
             }
         };
         session.release_connection_memory.get_or_init(|| Box::new(release_memory));
-        Ok(Self { connection, session })
+        let mut working_set = [AddressRange::from_value(&*connection); 9];
+        working_set[..3].copy_from_slice(&session.list_working_set());
+        working_set[4..].copy_from_slice(&connection.lock().list_working_set());
+        Ok(Self { connection, session, working_set })
     }
 
     /// Runs `closure` in a transaction, and commits it locally if the closure returns `Ok`. The
@@ -153,6 +159,7 @@ impl Database {
         keeps_transaction: bool,
         run: impl FnOnce(&mut SqlConnection) -> T,
     ) -> Result<Gated<T>, Failure> {
+        self.working_set.iter().for_each(|range| range.prefetch_for_write());
         self.session.check_running()?;
         self.session.services.maintenance.mark_used(&self.session);
         let mut connection = self.connection.lock();

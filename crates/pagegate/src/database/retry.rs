@@ -43,6 +43,7 @@ impl<'a> Retry<'a> {
 
     /// Prepares `file` for the next run, and hands it the reservation.
     pub fn configure_file(&mut self, file: &mut DatabaseFile) {
+        file.prefetch_pages();
         file.is_blocking = self.is_blocking;
         file.miss_count = self.miss_count;
         file.reserved_bytes += std::mem::take(&mut self.reserved_bytes);

@@ -73,7 +73,8 @@ impl Output {
 
     /// Releases the backlog and resolves the tickets of the progress that the client has reported.
     pub fn deliver_progress(&mut self) {
-        for running in self.undelivered.iter().filter_map(|entry| self.sessions.get(&entry.session)) {
+        for running in self.undelivered.iter().filter_map(|entry| self.sessions.get(&entry.session))
+        {
             AddressRange::from_value(&*running.account).prefetch_for_write();
             AddressRange::from_value(&*running.progress).prefetch_for_write();
         }

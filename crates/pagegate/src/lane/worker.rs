@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagegate_protocol::{ClusterMap, NodeId, Reply, SessionId, codec};
-use pagegate_replication::client::{Client, ClientOptions, StopReason, TICK_INTERVAL};
+use pagegate_replication::client::{
+    Client, ClientOptions, PREFETCH_COUNT, StopReason, TICK_INTERVAL,
+};
 use pagegate_transport::{Connector, LinkEvent};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, watch};
@@ -18,8 +20,6 @@ use crate::metrics::{HostMetrics, LaneSampler};
 /// The capacity that an inbox keeps after a burst.
 const RETAINED_PATCH_BYTES: usize = 1 << 20;
 const RETAINED_COMMAND_COUNT: usize = 4096;
-/// The commits or replies whose state is loaded into the CPU's cache together.
-const PREFETCH_COUNT: usize = 32;
 
 #[derive(Clone)]
 pub(crate) struct LaneConfig {

@@ -17,10 +17,11 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::Arc;
 
-use pagegate_protocol::{MAX_FILE_SIZE, count_pages, patch};
+use pagegate_protocol::{MAX_FILE_SIZE, PAGE_SIZE, count_pages, patch};
 use pagegate_replication::client::compute_commit_charge;
 use rusqlite::ffi::SQLITE_LOCK_NONE;
 
+use super::page_predictor::PagePredictor;
 use super::staging::{AbsentPage, SECTOR_SIZE, Staging, split_range};
 use crate::Error;
 use crate::session::Session;
@@ -67,6 +68,7 @@ pub(crate) struct DatabaseFile {
     staging: Option<Box<Staging>>,
     phase: Phase,
     patches: Vec<u8>,
+    predictor: PagePredictor,
     /// The backlog reserved for the next commit.
     pub reserved_bytes: usize,
     /// Whether to wait for an absent page or for backlog space, instead of failing.
@@ -92,6 +94,7 @@ impl DatabaseFile {
             staging: None,
             phase: Phase::Writing { is_size_queried: false },
             patches: Vec::new(),
+            predictor: PagePredictor::default(),
             reserved_bytes: 0,
             is_blocking: false,
             forbids_blocking: false,
@@ -104,6 +107,11 @@ impl DatabaseFile {
 
     pub fn get_session(&self) -> &Session {
         &self.session
+    }
+
+    /// Loads the pages that the next transaction is likely to use into the CPU's cache.
+    pub fn prefetch_pages(&self) {
+        self.predictor.prefetch_pages();
     }
 
     /// Drops the uncommitted writes and the reservation.
@@ -126,6 +134,10 @@ impl DatabaseFile {
     }
 
     pub fn lock(&mut self, level: c_int) -> bool {
+        if self.lock_level == SQLITE_LOCK_NONE {
+            self.session.prefetch_state();
+            self.prefetch_pages();
+        }
         self.session.services.maintenance.mark_used(&self.session);
         self.session.locks.lock().lock(&mut self.lock_level, level)
     }
@@ -164,6 +176,7 @@ impl DatabaseFile {
                 buffer[position..][..range.len()].copy_from_slice(&page[range.clone()]);
                 position += range.len();
             }
+            file.predictor.record_contents(offset, buffer);
             Ok(length)
         })
     }
@@ -197,6 +210,8 @@ impl DatabaseFile {
         if self.phase == Phase::RolledBack {
             self.discard_transaction();
         }
+        self.session.cache.lock().prefetch_page((offset / PAGE_SIZE as u64) as u32);
+        self.predictor.record_write(offset, bytes);
         self.begin_staging().write(offset, bytes);
         if self.phase == Phase::Admitted {
             self.phase = Phase::Writing { is_size_queried: false };
@@ -295,6 +310,7 @@ impl DatabaseFile {
     pub fn commit(&mut self) -> Result<(), Failure> {
         let result = self.publish();
         self.has_committed |= result.is_ok();
+        self.predictor.record_commit();
         self.discard_transaction();
         result
     }

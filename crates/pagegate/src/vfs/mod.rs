@@ -12,6 +12,7 @@ mod file;
 mod io_methods;
 mod locks;
 mod owned_file;
+mod page_predictor;
 mod staging;
 #[cfg(test)]
 mod tests;

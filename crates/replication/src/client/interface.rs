@@ -10,6 +10,9 @@ use pagegate_protocol::{
 /// The interval at which the caller invokes `Client::tick` while `Client::is_idle` is false.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
+/// The number of sessions whose state is loaded into the CPU's cache together.
+pub const PREFETCH_COUNT: usize = 32;
+
 /// The backlog bytes charged for each commit beside its patches: its record and one waiter.
 pub const COMMIT_OVERHEAD_BYTES: usize = 160;
 

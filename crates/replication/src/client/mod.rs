@@ -92,7 +92,8 @@ impl Client {
     ) {
         let route = Route::new(&self.map, request.name.to_id());
         let deadline = now.saturating_add(self.window.options.open_timeout);
-        self.sessions.get_or_insert_with(id, || Box::new(Session::new(id, route, request, deadline)));
+        self.sessions
+            .get_or_insert_with(id, || Box::new(Session::new(id, route, request, deadline)));
         self.update(id, output, |session, window, output| session.tick(window, now, output));
     }
 
@@ -215,12 +216,16 @@ impl Client {
     /// Drives retries and timeouts; see [`TICK_INTERVAL`].
     pub fn tick(&mut self, now: Duration, output: &mut impl ClientOutput) {
         let mut is_stalled = false;
-        for id in std::mem::take(&mut self.active) {
-            self.update(id, output, |session, window, output| {
-                session.is_active = false;
-                is_stalled |= session.detect_stall(now);
-                session.tick(window, now, output)
-            });
+        for ids in std::mem::take(&mut self.active).chunks(PREFETCH_COUNT) {
+            let sessions = ids.iter().filter_map(|id| self.sessions.get(id));
+            sessions.for_each(|session| cpu_cache::prefetch(&**session));
+            for id in ids {
+                self.update(*id, output, |session, window, output| {
+                    session.is_active = false;
+                    is_stalled |= session.detect_stall(now);
+                    session.tick(window, now, output)
+                });
+            }
         }
         if is_stalled {
             self.refresh_map(now, output);

@@ -15,7 +15,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
-use pagegate_protocol::{ClusterMap, DatabaseId, Incarnations, NodeId, Rank, Reply, Request, ShardId, cpu_cache};
+use pagegate_protocol::{
+    ClusterMap, DatabaseId, Incarnations, NodeId, Rank, Reply, Request, ShardId, cpu_cache,
+};
 
 use self::catch_up::Pulls;
 use self::database::Database;

@@ -98,7 +98,7 @@ async fn read_requests(
     while let Some(frame) = reader.read_frame().await? {
         let mut input = &frame[..];
         while !input.is_empty() {
-            let mut batch = Vec::with_capacity(REQUEST_BATCH_LENGTH.min(input.len() / 128));
+            let mut batch = Vec::with_capacity(REQUEST_BATCH_LENGTH.min(input.len() / 32 + 1));
             for _ in 0..REQUEST_BATCH_LENGTH {
                 if input.is_empty() {
                     break;
