@@ -32,6 +32,11 @@ impl ReplicaState {
         Some((Self { log: *state, promised, durable_index }, incarnations))
     }
 
+    /// Returns whether the replica promised a generation whose start record it lacks.
+    pub fn has_unfinished_open(&self) -> bool {
+        self.promised > self.log.head.generation
+    }
+
     fn get_rank(&self) -> Rank {
         self.log.head.get_rank()
     }
@@ -62,8 +67,9 @@ impl HeadSearch {
             quorum.sort_by_key(|(_, state)| state.get_rank());
             let [lowest, _, highest] = quorum;
             self.required_rank = self.required_rank.into_iter().chain([highest.1.get_rank()]).min();
-            let generation = lowest.1.log.head.generation;
-            if quorum.iter().all(|(_, state)| state.promised == generation) {
+            if lowest.1.log.head.generation == highest.1.log.head.generation
+                && !quorum.iter().any(|(_, state)| state.has_unfinished_open())
+            {
                 candidates.push(lowest);
             }
             candidates.extend(quorum.into_iter().filter(|(_, state)| {

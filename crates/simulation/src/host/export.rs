@@ -28,7 +28,7 @@ pub(super) struct Export {
     source: Option<(usize, Head)>,
     durable_at_start: Position,
     search: HeadSearch,
-    /// The attempts in which a quorum replied without a durable head.
+    /// The attempts in which a quorum replied with the promise of an unfinished open.
     undecided_count: u32,
     phase: Phase,
     deadline: Duration,
@@ -84,7 +84,8 @@ impl Simulation {
             self.hosts[host].exports.extract_if(.., |_, export| export.deadline <= self.now);
         for (_, mut export) in expired.collect::<Vec<_>>() {
             if let Phase::Querying(_, votes) = &export.phase {
-                export.undecided_count += u32::from(votes.iter_quorums().next().is_some());
+                let mut states = votes.iter_quorums().flatten().map(|(_, state)| state);
+                export.undecided_count += u32::from(states.any(ReplicaState::has_unfinished_open));
             }
             if export.undecided_count == MAX_UNDECIDED_COUNT {
                 count_branch("host: export found no durable head");
