@@ -24,14 +24,14 @@ impl SqlError {
 
     /// Converts `error` of database `name`. An error without a code of its own gets `default_code`.
     pub fn from_error(error: &Error, name: &DatabaseName, default_code: c_int) -> Self {
-        let (code, remedy) = match error {
+        let (code, hint) = match error {
             Error::Refused => (ffi::SQLITE_BUSY, ""),
             Error::Stopped(_) => (STOPPED_CODE, "; call pagegate_reopen, then connect again"),
             Error::TooLarge { .. } | Error::FileTooLarge => (ffi::SQLITE_FULL, ""),
             Error::Unsupported(_) => (UNSUPPORTED_CODE, ""),
             _ => (default_code, ""),
         };
-        Self::new(code, format!("{:?}: {error}{remedy}", name.as_str()))
+        Self::new(code, format!("{:?}: {error}{hint}", name.as_str()))
     }
 
     /// Converts the result `code` of an attempt to do `operation`.

@@ -28,7 +28,7 @@ pub struct ClusterStatus {
     pub unavailable_shards: usize,
     pub unavailable_shard_ids: Vec<ShardId>,
     /// Why stopping one node could stop a shard.
-    pub restart_obstacle: Option<String>,
+    pub not_ready_reason: Option<String>,
     pub nodes: Vec<NodeReport>,
     pub waiting_shards: Vec<WaitingShards>,
     /// The report of the controller's leader, if there is one.
@@ -103,7 +103,7 @@ impl ClusterStatus {
         let statuses = nodes.iter().map(|node| {
             (node.id, node.status.clone().ok_or_else(|| node.error.clone().unwrap_or_default()))
         });
-        let health = ClusterHealth::assess(map, &statuses.collect(), |id, _, shard| {
+        let health = ClusterHealth::from_statuses(map, &statuses.collect(), |id, _, shard| {
             let Some(known_map) = get_answer(id).map(|it| &it.controller.map) else { return false };
             let known_config = known_map.shards.get(shard.0 as usize);
             known_map.version > 0
@@ -120,7 +120,7 @@ impl ClusterStatus {
             under_replicated_shards: health.under_replicated_shard_count,
             unavailable_shards: health.unavailable_shards.len(),
             unavailable_shard_ids: health.unavailable_shards,
-            restart_obstacle: health.restart_obstacle,
+            not_ready_reason: health.not_ready_reason,
             waiting_shards: nodes.iter().flat_map(group_waiting_shards).collect(),
             nodes,
             controller,
@@ -139,17 +139,17 @@ impl ClusterStatus {
     }
 
     /// Returns what keeps the controller from making progress.
-    pub fn list_obstacles(&self) -> Vec<String> {
-        let mut obstacles = match &self.controller {
-            Some(leader) => leader.obstacles.iter().map(ToString::to_string).collect(),
+    pub fn list_block_reasons(&self) -> Vec<String> {
+        let mut block_reasons = match &self.controller {
+            Some(leader) => leader.block_reasons.iter().map(ToString::to_string).collect(),
             None => vec!["no leader; commits go on, but no node is replaced".to_owned()],
         };
-        obstacles.extend(self.nodes.iter().filter_map(|node| match &node.controller_phase {
+        block_reasons.extend(self.nodes.iter().filter_map(|node| match &node.controller_phase {
             Some(Phase::Recovering(reason)) => Some(format!("node {}: {reason}", node.id)),
             Some(Phase::Failed(error)) => Some(format!("node {} failed: {error}", node.id)),
             _ => None,
         }));
-        obstacles
+        block_reasons
     }
 }
 
@@ -222,8 +222,8 @@ impl fmt::Display for ClusterStatus {
             write!(formatter, "; the controller runs on {voters}, and node {} leads", leader.id)?;
         }
         writeln!(formatter)?;
-        for obstacle in self.list_obstacles() {
-            writeln!(formatter, "controller: {obstacle}")?;
+        for reason in self.list_block_reasons() {
+            writeln!(formatter, "controller: {reason}")?;
         }
         for ShardChange { shard, leaving, joining } in &self.changes {
             writeln!(formatter, "shard {shard}: node {joining} is replacing node {leaving}")?;

@@ -131,7 +131,7 @@ async fn call_leader<T: DeserializeOwned>(
                 }
             },
             (None, Some(errors)) => bail!("no storage node answered, and {outcome}: {}", errors[0]),
-            (None, None) => status.list_obstacles().join("; "),
+            (None, None) => status.list_block_reasons().join("; "),
         };
         ensure!(
             Instant::now() < deadline,

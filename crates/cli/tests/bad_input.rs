@@ -76,7 +76,7 @@ async fn start_cluster() -> (TestCluster, Ledger) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn bad_frame_closes_only_its_connection() {
     let (cluster, mut room) = start_cluster().await;
-    let (mut bystander, initial_bytes) =
+    let (mut other_client, initial_bytes) =
         (connect_client(&cluster).await, read_peak_resident_bytes(&cluster));
     // Each announces the largest frame and never sends it: 1 GiB in all.
     let mut idle_streams = Vec::new();
@@ -109,7 +109,7 @@ async fn bad_frame_closes_only_its_connection() {
     socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
     drop(await_with_timeout("the handshake to fail", socket.read_to_end(&mut Vec::new())).await);
 
-    let reply = bystander.call_admin(AdminRequest::GetStatus).await.unwrap();
+    let reply = other_client.call_admin(AdminRequest::GetStatus).await.unwrap();
     assert!(matches!(reply, AdminReply::Status(_)));
     let growth_bytes = read_peak_resident_bytes(&cluster) - initial_bytes;
     assert!(growth_bytes < MAX_MEMORY_GROWTH_BYTES, "{growth_bytes}");

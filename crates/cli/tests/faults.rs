@@ -101,7 +101,7 @@ async fn retries_of_the_old_owner_are_rejected_after_a_move_and_a_restart() {
     old_owner.write_input(&format!("{SCHEMA}{commits}")).await;
     while old_owner.read_line().await != "10" {}
 
-    // The old owner commits something else than the new one will, and retries it in vain.
+    // The old owner commits something else than the new one will, and retries it without success.
     let partition = Fault::Partition { hosts: true, nodes: vec![], duration: UNTIL_CLEARED };
     cluster.inject_fault(None, partition).await;
     old_owner.write_input("DELETE FROM entries; SELECT 'stale';\n").await;

@@ -107,13 +107,13 @@ impl<'a> Leader<'a> {
         tracing::info!(term = self.term, "this node leads the controller");
         let mut ticks = tokio::time::interval(TICK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut has_news, mut last_step) = (false, Instant::now());
+        let (mut needs_step, mut last_step) = (false, Instant::now());
         loop {
             tokio::select! {
                 Some((id, status)) = self.polls.next() => {
                     self.polled_ids.remove(&id);
                     self.observations.record_poll(id, status);
-                    has_news = true;
+                    needs_step = true;
                 }
                 Some(()) = self.changes.next() => {
                     // The interval counts from the end, so that a change of voters that keeps
@@ -121,14 +121,14 @@ impl<'a> Leader<'a> {
                     if std::mem::take(&mut self.is_changing_voters) {
                         self.last_voter_change = Some(Instant::now());
                     }
-                    has_news = true;
+                    needs_step = true;
                     self.start_polls();
                 }
                 _ = ticks.tick() => {
                     self.start_polls();
-                    if has_news {
+                    if needs_step {
                         self.run_step(last_step.elapsed());
-                        (has_news, last_step) = (false, Instant::now());
+                        (needs_step, last_step) = (false, Instant::now());
                     }
                 }
             }
@@ -199,7 +199,7 @@ impl<'a> Leader<'a> {
             term: self.term,
             voters: membership.voter_ids().collect(),
             health: health.clone().into_iter().collect(),
-            obstacles: plan.obstacles,
+            block_reasons: plan.block_reasons,
         });
         // With one entry in flight at a time, the log stays short while no quorum answers.
         if is_writing {

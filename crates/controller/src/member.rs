@@ -106,7 +106,7 @@ impl Controller {
             let reset = tokio::select! {
                 () = &mut shutdown => None,
                 reset = resets.recv() => reset,
-                () = self.participate(&mut is_recovered) => None,
+                () = self.recover_and_run_raft(&mut is_recovered) => None,
             };
             self.stop_raft().await;
             let Some((state, result_sender)) = reset else { return };
@@ -122,7 +122,7 @@ impl Controller {
     }
 
     /// Recovers once the node is needed, and then keeps Raft running. It never returns.
-    async fn participate(&self, is_recovered: &mut bool) {
+    async fn recover_and_run_raft(&self, is_recovered: &mut bool) {
         if !*is_recovered {
             if !self.build_own_reports().get_members().contains(&self.own_id) {
                 self.activation.notified().await;

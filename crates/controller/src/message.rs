@@ -7,7 +7,7 @@ use std::sync::Arc;
 use pagegate_protocol::{ClusterMap, NodeId, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::planner::{Health, Obstacle};
+use crate::planner::{BlockReason, Health};
 use crate::raft::network::RaftMessage;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -118,7 +118,7 @@ pub struct LeaderStatus {
     pub is_idle: bool,
     pub voters: Vec<NodeId>,
     pub health: Vec<(NodeId, Health)>,
-    pub obstacles: Vec<Obstacle>,
+    pub block_reasons: Vec<BlockReason>,
 }
 
 /// Returns `node 1` or `nodes 1, 2`.

@@ -33,7 +33,7 @@ pub enum Error {
     /// The transaction uses a feature that cannot be made durable. Nothing was applied.
     #[error("{0} is not supported; nothing was applied")]
     Unsupported(&'static str),
-    /// The generation has stopped for good. The outcome of its pending commits is unknown; see
+    /// The generation has stopped permanently. The outcome of its pending commits is unknown; see
     /// [`Database::get_outcome`](crate::Database::get_outcome).
     #[error("the generation stopped: {0}")]
     Stopped(StopReason),

@@ -19,7 +19,7 @@ impl Session {
         let (pages, min_flushed, request_sequence) = {
             let mut cache = self.cache.lock();
             let mut pages = cache.plan_read_ahead(page_index, miss_count);
-            // A page that neither memory nor the local files can keep would be fetched in vain.
+            // A page that neither memory nor the local files can keep is not worth fetching.
             let retainable_count = cache.count_retainable_pages().max(1);
             let remainder = pages.iter().skip(retainable_count);
             let local_count =

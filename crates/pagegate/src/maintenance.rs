@@ -113,7 +113,7 @@ fn trim_session(session: &Session) -> bool {
         release_connection_memory();
     }
     while session.activity.0.load(Relaxed) > 0 && session.cache.lock().spill_page() {}
-    // Without local space, an idle database keeps its pages only while memory is plentiful.
+    // Without local space, an idle database keeps its pages only below half of the memory limit.
     while session.activity.0.load(Relaxed) > 0 && session.cache.lock().shrink_while_idle() {}
     false
 }

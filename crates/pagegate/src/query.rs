@@ -1,4 +1,4 @@
-//! Requests to a shard's replicas that belong to no generation and fence nobody.
+//! Requests to a shard's replicas that belong to no generation and fence no owner.
 
 use std::sync::Arc;
 use std::time::Duration;

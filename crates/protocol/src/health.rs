@@ -18,14 +18,14 @@ pub struct ClusterHealth {
     /// The shards in which no quorum of members is reachable and voting.
     pub unavailable_shards: Vec<ShardId>,
     /// Why stopping one node could stop a shard. `None` means that any one node may restart.
-    pub restart_obstacle: Option<String>,
+    pub not_ready_reason: Option<String>,
 }
 
 impl ClusterHealth {
     /// Only the statuses of the shards' nodes matter, so a node without shards may be down.
     /// `is_aware` tells whether a node's own map has it in a shard: after it returns with an old
     /// disk, it reports no condition for a shard that it does not know.
-    pub fn assess(
+    pub fn from_statuses(
         map: &ClusterMap,
         statuses: &NodeStatuses,
         is_aware: impl Fn(NodeId, &NodeStatus, ShardId) -> bool,
@@ -56,8 +56,8 @@ impl ClusterHealth {
                 Err(error) => Some(error),
             });
             health.under_replicated_shard_count += usize::from(problem.is_some());
-            if health.restart_obstacle.is_none() {
-                health.restart_obstacle =
+            if health.not_ready_reason.is_none() {
+                health.not_ready_reason =
                     problem.or_else(|| find_pending_change(map, statuses, shard));
             }
         }

@@ -21,7 +21,7 @@ fn shard_is_unavailable_only_if_two_replicas_do_not_vote() {
             (NodeId(id), Ok(status))
         };
         let health =
-            ClusterHealth::assess(&map, &(0..3).map(build_status).collect(), |_, _, _| true);
+            ClusterHealth::from_statuses(&map, &(0..3).map(build_status).collect(), |_, _, _| true);
         assert_eq!(health.under_replicated_shard_count, 1, "{condition:?}");
         assert_eq!(health.unavailable_shards.is_empty(), is_available, "{condition:?}");
     }

@@ -64,7 +64,7 @@ pub(crate) struct Problems {
 
 impl Problems {
     /// Records a failure on the image of `id`. Only a failed fsync is passed on.
-    fn absorb<T>(
+    fn record_failure<T>(
         &mut self,
         id: DatabaseId,
         image: Option<ImageLocation>,
@@ -137,7 +137,8 @@ impl Job {
                 if let Err(error) = &result {
                     send(task.connection, build_refusal(&task, &error.to_string()));
                 }
-                let replies = problems.absorb(task.view.database, task.view.image, result)?;
+                let replies =
+                    problems.record_failure(task.view.database, task.view.image, result)?;
                 replies.into_iter().flatten().for_each(|reply| send(task.connection, reply));
                 Outcome::Read
             }
@@ -153,7 +154,7 @@ impl Job {
                 Outcome::Manifest { is_written: problems.disk_error.is_none() }
             }
             Task::Scrub { id, image } => {
-                problems.absorb(id, Some(image), context.images.verify(id, image))?;
+                problems.record_failure(id, Some(image), context.images.verify(id, image))?;
                 Outcome::Scrub
             }
         };
@@ -211,7 +212,7 @@ fn write_images(
             let view =
                 PageView { database: capture.id, image: pages.image, patch_groups, file_size };
             let result = images.write(&view, capture.file_number, may_compact);
-            let Some(pending) = problems.absorb(capture.id, view.image, result)? else {
+            let Some(pending) = problems.record_failure(capture.id, view.image, result)? else {
                 results.push((capture, None));
                 continue;
             };

@@ -129,7 +129,7 @@ pub enum ClusterCommand {
         #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_LIFETIME_DAYS)))]
         days: u32,
     },
-    /// Restart the controller from the newest map, after most of its voters are lost for good
+    /// Restart the controller from the newest map, after most of its voters are permanently lost
     ///
     /// If those voters are only unreachable and still run, durable commits can be lost.
     ResetController,

@@ -25,7 +25,7 @@ pub async fn wait_until_ready(admin: &AdminClient, timeout: Duration) -> Result<
     let start_time = Instant::now();
     let (mut report_time, mut ready_since) = (start_time, None);
     loop {
-        match find_restart_obstacle(admin.get_cluster_status().await) {
+        match find_not_ready_reason(admin.get_cluster_status().await) {
             None if ready_since.get_or_insert_with(Instant::now).elapsed() >= STABLE_DURATION => {
                 return print_line("ready: every shard has three complete replicas");
             }
@@ -44,10 +44,10 @@ pub async fn wait_until_ready(admin: &AdminClient, timeout: Duration) -> Result<
 }
 
 /// A controller without a leader moves no shard, and a restart may be what it needs.
-fn find_restart_obstacle(status: ClusterStatus) -> Option<String> {
+fn find_not_ready_reason(status: ClusterStatus) -> Option<String> {
     let is_changing = status.controller.is_some() && !status.is_controller_idle();
     let describe = || "the controller is moving shards or changing its voters".to_owned();
-    status.restart_obstacle.or_else(|| is_changing.then(describe))
+    status.not_ready_reason.or_else(|| is_changing.then(describe))
 }
 
 /// Replaces each credential file of the directory of `config_path` atomically. It needs no running

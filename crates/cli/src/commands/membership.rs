@@ -70,7 +70,7 @@ fn build_progress_reporter(id: NodeId) -> impl FnMut(&ClusterStatus) {
             }
             Some(_) => {}
         }
-        parts.extend(status.list_obstacles());
+        parts.extend(status.list_block_reasons());
         let line = parts.join("; ");
         if line != previous_line {
             print_diagnostic(&line);

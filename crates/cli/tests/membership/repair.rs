@@ -1,6 +1,6 @@
 //! What the controller does by itself.
 
-use pagegate_controller::planner::{Health, Obstacle};
+use pagegate_controller::planner::{BlockReason, Health};
 use pagegate_protocol::admin::Fault;
 
 use super::support::UNTIL_CLEARED;
@@ -37,9 +37,9 @@ async fn three_nodes_report_that_none_can_be_replaced_until_one_is_added() {
     let load = Load::start(&cluster).await;
     destroy_node(&mut cluster, NodeId(1));
 
-    let expected = Obstacle::NoTarget { node: NodeId(1), shard_count: 16 };
-    let status = wait_for_status(&cluster, "the leader reports the obstacle", |status| {
-        status.controller.as_ref().is_some_and(|leader| leader.obstacles == [expected])
+    let expected = BlockReason::NoTarget { node: NodeId(1), shard_count: 16 };
+    let status = wait_for_status(&cluster, "the leader reports the reason", |status| {
+        status.controller.as_ref().is_some_and(|leader| leader.block_reasons == [expected])
     })
     .await;
     assert_eq!((status.map_version, status.under_replicated_shards), (1, 16));

@@ -55,7 +55,7 @@ async fn commits_opens_moves_and_restarts_go_on_without_a_quorum_of_voters() {
 
 /// Nodes 0 and 1 commit a map that node 2 misses. Then node 1 forgets it while node 0 is down.
 /// Nodes 1 and 2 are a majority, and would give the same version to another map.
-async fn check_that_a_forgetful_voter_waits(damage: impl FnOnce(&Path, &Path)) {
+async fn assert_voter_waits_after_state_loss(damage: impl FnOnce(&Path, &Path)) {
     let mut cluster = start_cluster_with_timeout(3, "10m").await;
     let load = Load::start(&cluster).await;
     let (directory, backup) = (cluster.get_node_directory(1), cluster.get_scratch_path("backup"));
@@ -88,12 +88,13 @@ async fn check_that_a_forgetful_voter_waits(damage: impl FnOnce(&Path, &Path)) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn voter_with_an_empty_disk_waits_for_its_peers() {
-    check_that_a_forgetful_voter_waits(|directory, _| fs::remove_dir_all(directory).unwrap()).await;
+    assert_voter_waits_after_state_loss(|directory, _| fs::remove_dir_all(directory).unwrap())
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn voter_with_an_old_disk_waits_for_its_peers() {
-    check_that_a_forgetful_voter_waits(|directory, backup| {
+    assert_voter_waits_after_state_loss(|directory, backup| {
         fs::remove_dir_all(directory).unwrap();
         copy_directory(backup, directory);
     })
@@ -102,7 +103,7 @@ async fn voter_with_an_old_disk_waits_for_its_peers() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn voter_with_a_damaged_state_file_waits_for_its_peers() {
-    check_that_a_forgetful_voter_waits(|directory, _| {
+    assert_voter_waits_after_state_loss(|directory, _| {
         let mut bytes = fs::read(directory.join("controller")).unwrap();
         bytes[20] ^= 1;
         fs::write(directory.join("controller"), bytes).unwrap();

@@ -76,7 +76,7 @@ impl Observations {
 /// Why something that should happen does not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Obstacle {
+pub enum BlockReason {
     MajorityUnreachable,
     /// No node can take over these replicas of `node`.
     NoTarget {
@@ -90,7 +90,7 @@ pub enum Obstacle {
     },
 }
 
-impl fmt::Display for Obstacle {
+impl fmt::Display for BlockReason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::MajorityUnreachable => formatter
@@ -113,7 +113,7 @@ impl fmt::Display for Obstacle {
 pub struct Plan {
     /// Has the version of the current map if there is nothing to change.
     pub map: ClusterMap,
-    pub obstacles: Vec<Obstacle>,
+    pub block_reasons: Vec<BlockReason>,
 }
 
 /// Returns the map that follows `map`. `raft_members` stay in it.
@@ -134,9 +134,9 @@ pub fn plan_changes(
         }
     }
     if !observations.is_complete(map) {
-        return Plan { map: next, obstacles: Vec::new() };
+        return Plan { map: next, block_reasons: Vec::new() };
     } else if !observations.is_majority_reachable(map) {
-        return Plan { map: next, obstacles: vec![Obstacle::MajorityUnreachable] };
+        return Plan { map: next, block_reasons: vec![BlockReason::MajorityUnreachable] };
     }
     for (shard, config) in map.iter_shards().zip(&map.shards) {
         if config.replacement.is_some_and(|it| must_abort(map, observations, shard, it))

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pagegate_protocol::{ClusterMap, NodeId, ShardConfig, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Health, Observations, Obstacle, Plan};
+use super::{BlockReason, Health, Observations, Plan};
 use crate::ControllerOptions;
 
 #[derive(Default)]
@@ -61,26 +61,26 @@ impl<'a> Placement<'a> {
 
     pub fn begin_replacements(mut self) -> Plan {
         let (observations, draining_ids) = (self.observations, self.map.draining_nodes.clone());
-        let mut obstacles = Vec::new();
+        let mut block_reasons = Vec::new();
         let is_dead = |id| observations.get_health(id) == Health::Dead;
         let is_draining = |id| draining_ids.contains(&id) && !is_dead(id);
-        if !self.evacuate_nodes(is_dead, true, &mut obstacles)
-            && !self.evacuate_nodes(is_draining, false, &mut obstacles)
+        if !self.drain_nodes(is_dead, true, &mut block_reasons)
+            && !self.drain_nodes(is_draining, false, &mut block_reasons)
         {
             while let Some((shard, leaving, joining)) = self.find_rebalancing_move() {
                 self.begin_replacement(shard, leaving, joining);
             }
         }
-        Plan { map: self.map, obstacles }
+        Plan { map: self.map, block_reasons }
     }
 
     /// Starts to replace the members for which `must_leave` holds. Returns whether any of them has
     /// started or waits only for a free node, so that work of a lower priority must wait.
-    fn evacuate_nodes(
+    fn drain_nodes(
         &mut self,
         must_leave: impl Fn(NodeId) -> bool,
         is_urgent: bool,
-        obstacles: &mut Vec<Obstacle>,
+        block_reasons: &mut Vec<BlockReason>,
     ) -> bool {
         let mut has_work = false;
         let (mut no_target_counts, mut no_source_counts) = (BTreeMap::new(), BTreeMap::new());
@@ -113,11 +113,13 @@ impl<'a> Placement<'a> {
             }
         }
         let no_targets = no_target_counts.into_iter();
-        obstacles
-            .extend(no_targets.map(|(node, shard_count)| Obstacle::NoTarget { node, shard_count }));
+        block_reasons.extend(
+            no_targets.map(|(node, shard_count)| BlockReason::NoTarget { node, shard_count }),
+        );
         let no_sources = no_source_counts.into_iter();
-        obstacles
-            .extend(no_sources.map(|(node, shard_count)| Obstacle::NoSource { node, shard_count }));
+        block_reasons.extend(
+            no_sources.map(|(node, shard_count)| BlockReason::NoSource { node, shard_count }),
+        );
         has_work
     }
 

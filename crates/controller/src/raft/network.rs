@@ -1,4 +1,7 @@
 //! `openraft`'s messages, in both directions.
+//!
+//! `openraft` leaves timeouts to the network. Every call has that of [`Peers::call`], because the
+//! one in `RPCOption` is a fraction of a heartbeat and would not cover a handshake and an fsync.
 
 use std::sync::Arc;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pagegate_controller::ControllerOptions;
 use pagegate_controller::planner::{
-    Health, Observations, Obstacle, choose_initial_voters, choose_voters, plan_changes,
+    BlockReason, Health, Observations, choose_initial_voters, choose_voters, plan_changes,
 };
 use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, Replacement, ShardId};
@@ -16,7 +16,7 @@ pub struct Fleet {
     pub map: ClusterMap,
     pub voters: BTreeSet<NodeId>,
     pub down_ids: BTreeSet<NodeId>,
-    pub obstacles: Vec<Obstacle>,
+    pub block_reasons: Vec<BlockReason>,
     /// Every replacement that was begun.
     pub copies: Vec<Replacement>,
     pub random: StdRng,
@@ -39,7 +39,7 @@ impl Fleet {
             voters: choose_initial_voters(&map),
             map,
             down_ids: BTreeSet::new(),
-            obstacles: Vec::new(),
+            block_reasons: Vec::new(),
             copies: Vec::new(),
             random: StdRng::seed_from_u64(seed),
             copy_probability: 0.5,
@@ -93,7 +93,7 @@ impl Fleet {
         self.observations.advance_time(&self.map, Duration::from_secs(1));
         let plan = plan_changes(&self.map, &self.observations, &self.voters, &self.options);
         self.check_transition(&plan.map, &copied);
-        (self.map, self.obstacles) = (plan.map, plan.obstacles);
+        (self.map, self.block_reasons) = (plan.map, plan.block_reasons);
 
         if let Some(leader) = self.voters.difference(&self.down_ids).next() {
             self.voters = choose_voters(&self.map, &self.observations, &self.voters, *leader);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fleet::{Fleet, build_node};
 use pagegate_controller::ControllerOptions;
-use pagegate_controller::planner::{FailureDetector, Health, Obstacle, check_removal};
+use pagegate_controller::planner::{BlockReason, FailureDetector, Health, check_removal};
 use pagegate_protocol::NodeId;
 use rand::RngExt;
 
@@ -38,7 +38,10 @@ fn random_faults_and_operations_end_repaired_and_balanced() {
         // The longest backoff of a node that returned.
         fleet.run_seconds(30 * 64);
         fleet.run_until_stable();
-        assert!(fleet.map.draining_nodes.is_empty() && fleet.obstacles.is_empty(), "seed {seed}");
+        assert!(
+            fleet.map.draining_nodes.is_empty() && fleet.block_reasons.is_empty(),
+            "seed {seed}"
+        );
         for node in &fleet.map.nodes {
             for other in fleet.map.nodes.iter().filter(|other| other.zone == node.zone) {
                 assert!(fleet.get_load(node.id) <= fleet.get_load(other.id) + 1, "seed {seed}");
@@ -121,8 +124,8 @@ fn nothing_changes_while_or_right_after_most_nodes_are_unreachable() {
     fleet.down_ids = (4..9).map(NodeId).collect();
     fleet.run_seconds(600);
     assert_eq!(
-        (&fleet.obstacles[..], &fleet.voters),
-        (&[Obstacle::MajorityUnreachable][..], &voters)
+        (&fleet.block_reasons[..], &fleet.voters),
+        (&[BlockReason::MajorityUnreachable][..], &voters)
     );
     fleet.down_ids = [NodeId(8)].into();
     fleet.run_seconds(20);
@@ -154,7 +157,7 @@ fn lost_zone_is_reported_and_blocks_removals() {
     let mut fleet = Fleet::new(4, 3, 16, 1);
     fleet.down_ids.insert(NodeId(1));
     fleet.run_until_stable();
-    assert_eq!(fleet.obstacles, [Obstacle::NoTarget { node: NodeId(1), shard_count: 16 }]);
+    assert_eq!(fleet.block_reasons, [BlockReason::NoTarget { node: NodeId(1), shard_count: 16 }]);
     assert!(check_removal(&fleet.map, NodeId(0), &[]).is_ok());
     assert!(check_removal(&fleet.map, NodeId(0), &[NodeId(3)]).unwrap_err().contains("live nodes"));
     assert!(check_removal(&fleet.map, NodeId(1), &[]).unwrap_err().contains("in 2 zones"));

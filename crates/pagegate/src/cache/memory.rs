@@ -30,7 +30,7 @@ impl MemoryBudget {
     }
 
     /// Returns whether idle databases may keep pages that they could not save locally.
-    pub fn is_plentiful(&self) -> bool {
+    pub fn is_below_half_limit(&self) -> bool {
         self.get_page_count() < self.page_limit / 2
     }
 

@@ -210,9 +210,9 @@ impl PageCache {
         self.budget.must_shrink(self.slots.len()) && self.free_page()
     }
 
-    /// Frees one page unless memory is plentiful. Returns whether it did.
+    /// Frees one page if the host uses half of its memory limit or more. Returns whether it did.
     pub fn shrink_while_idle(&mut self) -> bool {
-        !self.slots.is_empty() && !self.budget.is_plentiful() && self.free_page()
+        !self.slots.is_empty() && !self.budget.is_below_half_limit() && self.free_page()
     }
 
     fn free_page(&mut self) -> bool {

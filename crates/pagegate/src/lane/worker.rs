@@ -221,7 +221,8 @@ impl Worker {
                 false
             }
         };
-        if !is_bulk {
+        // The reads of a bulk connection that ended move to another replica at once.
+        if !is_bulk || !is_up {
             self.client.handle_link(node, is_up, now, &mut self.output);
         }
     }

@@ -60,7 +60,7 @@ pub(super) struct Opener {
     first_delete: Option<Generation>,
     phase: Phase,
     deadline: Duration,
-    /// The latest obstacle, for the error message.
+    /// The latest failure, for the error message.
     last_problem: Option<String>,
 }
 

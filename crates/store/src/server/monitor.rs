@@ -62,10 +62,13 @@ pub(super) async fn run_monitor(server: Arc<Server>, listener: Option<TcpListene
 
 async fn render_page(server: Arc<Server>, path: String) -> Page {
     match path.as_str() {
-        "/metrics" => Page::Metrics(render_metrics(&server, &assess_cluster(&server).await)),
-        "/readyz" => {
-            assess_cluster(&server).await.restart_obstacle.map_or(Page::Ok, Page::Unavailable)
+        "/metrics" => {
+            Page::Metrics(render_metrics(&server, &compute_cluster_health(&server).await))
         }
+        "/readyz" => compute_cluster_health(&server)
+            .await
+            .not_ready_reason
+            .map_or(Page::Ok, Page::Unavailable),
         "/healthz" => {
             let probe = move || server.node.try_lock_for(LOCK_TIMEOUT).is_some();
             match tokio::task::spawn_blocking(probe).await {
@@ -79,7 +82,7 @@ async fn render_page(server: Arc<Server>, path: String) -> Page {
 
 /// Polls every node that has a shard, this one included. Concurrent calls share a poll, but no call
 /// gets the result of one that began before it: a stale "ready" could stop a second member.
-async fn assess_cluster(server: &Server) -> ClusterHealth {
+async fn compute_cluster_health(server: &Server) -> ClusterHealth {
     let (monitor, call_time) = (&server.monitor, Instant::now());
     let mut latest_poll = monitor.latest_poll.lock().await;
     if let Some((_, health)) = latest_poll.as_ref().filter(|(time, _)| *time >= call_time) {
@@ -90,7 +93,7 @@ async fn assess_cluster(server: &Server) -> ClusterHealth {
     let nodes = ids.iter().filter_map(|id| map.resolve_node(*id, &monitor.configured_nodes));
     let nodes: Vec<_> = nodes.cloned().collect();
     let statuses = fetch_statuses(&monitor.connector, nodes, STATUS_TIMEOUT).await;
-    let health = ClusterHealth::assess(&map, &statuses, |_, status, _| {
+    let health = ClusterHealth::from_statuses(&map, &statuses, |_, status, _| {
         map.version > 0 && status.map_version > 0
     });
     *latest_poll = Some((start_time, health.clone()));
@@ -114,7 +117,7 @@ fn render_metrics(server: &Server, health: &ClusterHealth) -> String {
             health.unavailable_shards.len() as u64,
         ),
         ("moving_shards", "Shards of the cluster that are replacing a member", moving_count as u64),
-        ("ready", "Whether any one node may restart", health.restart_obstacle.is_none().into()),
+        ("ready", "Whether any one node may restart", health.not_ready_reason.is_none().into()),
         ("shards", "Shards of this node", status.shard_count.into()),
         (
             "incomplete_shards",

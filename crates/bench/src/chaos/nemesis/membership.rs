@@ -201,7 +201,7 @@ impl Nemesis {
         };
         let is_finished = status.is_controller_idle()
             && status.under_replicated_shards == 0
-            && status.list_obstacles().is_empty()
+            && status.list_block_reasons().is_empty()
             && status.nodes.iter().all(is_current);
         (!is_finished).then(|| status.to_string())
     }

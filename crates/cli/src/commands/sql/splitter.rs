@@ -38,6 +38,8 @@ pub struct Splitter {
     start: Option<(usize, usize)>,
     context: Context,
     newline_count: usize,
+    /// Whether the previous byte is a carriage return in a line comment.
+    follows_comment_return: bool,
     is_finished: bool,
 }
 
@@ -64,6 +66,13 @@ impl Splitter {
     pub fn pop_statement(&mut self) -> Result<Option<Statement>> {
         while let Some((length, context)) = self.scan_token() {
             let byte = self.buffer[self.offset];
+            // SQLite ends a comment only at LF, so it would skip the rest of a file with CR alone.
+            ensure!(
+                !self.follows_comment_return || matches!(byte, b'\r' | b'\n'),
+                "line {}: a comment ends with CR alone; use LF or CRLF line endings",
+                self.newline_count + 1
+            );
+            self.follows_comment_return = self.context == Context::LineComment && byte == b'\r';
             let is_token = length == 1 && !byte.is_ascii_whitespace();
             if self.context == Context::Code && is_token {
                 self.start.get_or_insert((self.offset, self.newline_count + 1));

@@ -54,7 +54,11 @@ fn end_of_input_completes_a_statement_but_not_a_comment() {
 
 #[test]
 fn invalid_bytes_are_reported_with_their_line() {
-    for (input, expected) in [(b"\nSELECT '\0';", "NUL"), (b"\nSELECT '\xff';", "UTF-8")] {
+    for (input, expected) in [
+        (&b"\nSELECT '\0';"[..], "NUL"),
+        (b"\nSELECT '\xff';", "UTF-8"),
+        (b"-- a\r\r\n-- b\rSELECT 1;\r", "CR alone"),
+    ] {
         let mut splitter = Splitter::default();
         splitter.append(input);
         let message = splitter.pop_statement().unwrap_err().to_string();
