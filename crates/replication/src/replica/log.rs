@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{
     DatabaseId, Generation, Head, LogState, Position, Record, RecordKind, Snapshot,
 };
@@ -128,6 +129,13 @@ impl Log {
         (record.generation, record.previous) == (self.head.generation, self.head.position)
             && record.kind == RecordKind::Batch
             && record.previous.index > 0
+    }
+
+    /// Loads the memory that the next record will occupy into the CPU's cache.
+    pub(super) fn prefetch_tail(&self) {
+        if let Some(last) = self.records.back() {
+            AddressRange::from_value(last).get_successor().prefetch_for_write();
+        }
     }
 
     /// Applies `change`. One that does not fit, as after a gap in the WAL, has no effect.
