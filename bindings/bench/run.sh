@@ -3,6 +3,8 @@
 set -eu
 cd "$(dirname "$0")/../sqlite-extension"
 export PAGEGATE_PROFILE="${PAGEGATE_PROFILE:-release}"
-../node/build.sh
+# Both scripts select the same packages, so that Cargo builds them once.
+extra_packages="-p pagegate-node"
+../node/build.sh -p pagegate-sqlite
 . ./setup.sh
 PYTHONPATH=$PWD/tests exec .venv/bin/python ../bench/compare.py "$@"

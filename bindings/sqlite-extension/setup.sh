@@ -1,7 +1,8 @@
 # shellcheck shell=sh
 # Sourced by the other scripts, in this directory. Builds with the Cargo profile PAGEGATE_PROFILE,
 # and installs the drivers into .venv and node_modules.
-cargo build --profile "$PAGEGATE_PROFILE" -p pagegate-sqlite -p pagegate-cli
+# shellcheck disable=SC2086
+cargo build --profile "$PAGEGATE_PROFILE" -p pagegate-sqlite -p pagegate-cli ${extra_packages:-}
 
 # Debian's Python can load extensions, which some other builds cannot.
 [ -x .venv/bin/pip ] || "${PAGEGATE_PYTHON:-/usr/bin/python3}" -m venv .venv

@@ -56,7 +56,11 @@ impl NativeDatabase {
         self.runner.take();
         runner.cancel_call();
         let error = convert_error(reason.into());
-        Some(Stop { code: error.status.into(), message: error.reason.clone(), flushed: flushed as f64 })
+        Some(Stop {
+            code: error.status.into(),
+            message: error.reason.clone(),
+            flushed: flushed as f64,
+        })
     }
 
     /// Throws if the generation has stopped or is being closed.

@@ -68,7 +68,9 @@ impl NativeHost {
         let (host, notifier) = (self.host.clone(), self.notifier.clone());
         let options = OpenOptions { create, epoch: epoch.map(|epoch| epoch.get_u64().1) };
         let future = async move { host.open_with(&name, options).await };
-        spawn_promise(env, future, move |database| NativeDatabase::new(database, database_id, notifier))
+        spawn_promise(env, future, move |database| {
+            NativeDatabase::new(database, database_id, notifier)
+        })
     }
 
     #[napi]

@@ -12,7 +12,9 @@ use pagegate::rusqlite::Connection;
 use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_stmt};
 use smallvec::SmallVec;
 
-use crate::error::{CodedError, CodedResult, build_arity_error, build_usage_error, get_sqlite_code_name};
+use crate::error::{
+    CodedError, CodedResult, build_arity_error, build_usage_error, get_sqlite_code_name,
+};
 use crate::values::{Scope, Values};
 
 /// The flags of `execute`. `lib/native.ts` repeats them.

@@ -160,6 +160,20 @@ test("a timeout fails every waiter, and warns if nobody listens", async () => {
   assert.match(String((await warning)[0]), /1 commit\(s\) of database "timeout" may be lost/);
 });
 
+test("more acknowledgements than one batch of events are all delivered", async () => {
+  const databases = await Promise.all(
+    listIntegers(600).map((index) => createDatabase(host, `batch/${index}`)),
+  );
+  const calls = databases.map((db) => appendRow(db, 0));
+  // The event loop is blocked until every acknowledgement has become an event.
+  const hasPendingCommit = (db: Database) =>
+    db.getOutcome(`${db.generation}:${db.committed}`) === "pending";
+  while (databases.some(hasPendingCommit));
+  await Promise.all(calls.map(async (call) => (await call).durable()));
+  assert(databases.every((db) => db.flushed === 2));
+  await Promise.all(databases.map((db) => db.close()));
+});
+
 test("no wake-up is lost among many databases", async () => {
   const runActor = async (index: number) => {
     const db = await createDatabase(host, `many/${index}`);

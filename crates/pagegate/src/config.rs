@@ -52,6 +52,10 @@ pub struct HostConfig {
     /// The rate at which the pages of opened databases are copied to the local files in the
     /// background. With 0, pages are fetched only on demand. Default: 128.
     pub prefetch_mib_per_s: usize,
+    /// How long a database is unused before its pages move from memory to the local files. Its next
+    /// transaction reads them back. Default: `"30s"`.
+    #[serde(with = "humantime_serde")]
+    pub idle_timeout: Duration,
     /// How long pending commits may make no progress before the generation stops. Default: `"30s"`.
     #[serde(with = "humantime_serde")]
     pub durability_timeout: Duration,
@@ -87,6 +91,7 @@ impl Default for HostConfig {
             cache_directory: None,
             local_file_limit_mib: 128 << 10,
             prefetch_mib_per_s: 128,
+            idle_timeout: Duration::from_secs(30),
             durability_timeout: client.durability_timeout,
             open_timeout: client.open_timeout,
             flusher_thread_count: core_count.div_ceil(16),
@@ -148,6 +153,7 @@ impl HostConfig {
         }
         let durations = [
             ("durability_timeout", self.durability_timeout, Duration::from_millis(1)..=MAX_TIMEOUT),
+            ("idle_timeout", self.idle_timeout, Duration::from_secs(1)..=MAX_TIMEOUT),
             ("open_timeout", self.open_timeout, Duration::from_millis(1)..=MAX_TIMEOUT),
             ("frame_delay", self.frame_delay, Duration::ZERO..=Duration::from_millis(50)),
         ];

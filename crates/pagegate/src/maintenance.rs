@@ -1,7 +1,7 @@
 //! Background work: copying the pages of opened databases, and trimming those that are idle.
 //! Neither costs any CPU while every database is complete and idle.
 
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -14,8 +14,7 @@ use crate::session::Session;
 
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A database is idle after this many trim intervals without use.
-const IDLE_INTERVAL_COUNT: u8 = 5;
+const IDLE_MARKER: u32 = u32::MAX;
 
 /// The heap is trimmed only after this many databases have become idle or were closed.
 const MIN_HEAP_TRIM_DATABASE_COUNT: usize = 64;
@@ -23,13 +22,13 @@ const MIN_HEAP_TRIM_DATABASE_COUNT: usize = 64;
 /// A demand fetch may queue behind this many requests of the background copy.
 const MAX_CONCURRENT_PREFETCH_COUNT: usize = 8;
 
-/// The number of trim intervals since a database was used. At `IDLE_INTERVAL_COUNT`, and only
-/// then, the database is not in the list of `trim_sessions`.
-pub(crate) struct Activity(AtomicU8);
+/// The number of trim intervals since a database was used, or `IDLE_MARKER` exactly while the
+/// database is not in the list of `trim_sessions`.
+pub(crate) struct Activity(AtomicU32);
 
 impl Default for Activity {
     fn default() -> Self {
-        Self(AtomicU8::new(IDLE_INTERVAL_COUNT))
+        Self(AtomicU32::new(IDLE_MARKER))
     }
 }
 
@@ -54,9 +53,7 @@ impl Maintenance {
 
     pub fn mark_used(&self, session: &Arc<Session>) {
         let Activity(interval_count) = &session.activity;
-        if interval_count.load(Relaxed) > 0
-            && interval_count.swap(0, Relaxed) == IDLE_INTERVAL_COUNT
-        {
+        if interval_count.load(Relaxed) > 0 && interval_count.swap(0, Relaxed) == IDLE_MARKER {
             drop(self.activations.send(Arc::downgrade(session)));
         }
     }
@@ -101,12 +98,16 @@ fn trim_heap() {
 
 /// Frees what `session` holds beyond its needs. Returns whether it is still in use.
 fn trim_session(session: &Session) -> bool {
-    let interval_count = session.activity.0.fetch_add(1, Relaxed) + 1;
+    let idle_timeout = session.services.config.idle_timeout;
+    let increment = |count: u32| {
+        if JANITOR_INTERVAL * (count + 1) < idle_timeout { count + 1 } else { IDLE_MARKER }
+    };
+    let interval_count = increment(session.activity.0.update(Relaxed, Relaxed, increment));
     if interval_count > 1 {
         session.writer.account.trim();
     }
     while session.cache.lock().shrink_to_budget() {}
-    if interval_count < IDLE_INTERVAL_COUNT {
+    if interval_count < IDLE_MARKER {
         return true;
     }
     if let Some(release_connection_memory) = session.release_connection_memory.get() {

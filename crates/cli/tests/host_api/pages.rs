@@ -1,4 +1,5 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use pagegate::rusqlite;
 use pagegate::{Database, HostConfig};
@@ -104,7 +105,8 @@ async fn random_updates_survive_tiny_caches() {
 #[tokio::test(flavor = "multi_thread")]
 async fn local_pages_are_reused_only_at_the_same_head() {
     let cluster = TestCluster::start().await;
-    let (host, mut db, items) = open_cold(&cluster, 3000, |_| {}).await;
+    let (host, mut db, items) =
+        open_cold(&cluster, 3000, |config| config.idle_timeout = Duration::from_secs(2)).await;
     let page_count = query_value::<i64>(&mut db, "PRAGMA page_count").await as u64;
     let count_fetched = || host.get_statistics().fetched_page_count;
     wait_until("the background copy is complete", async || count_fetched() >= page_count).await;
