@@ -13,6 +13,7 @@ use std::task::{Context, Poll, Waker};
 use napi::sys::napi_value;
 use pagegate::rusqlite::{self, Connection};
 use pagegate::{Database, Error, Gated, NonblockingDatabase, StopReason};
+use pagegate_protocol::cpu_cache;
 use rustc_hash::FxHashMap;
 
 use crate::error::{
@@ -117,6 +118,8 @@ pub fn start_call(scope: Scope, arguments: &[napi_value]) -> CodedResult<napi_va
         return Err(build_arity_error());
     };
     let runner = CallRunner::find_runner(scope, database_id)?;
+    cpu_cache::prefetch(&*runner);
+    runner.statements.prefetch_recent();
     let owner = runner.clone();
     let call: Call = if scope.read_boolean(is_autocommit)? {
         Box::pin(async move { owner.database.execute(|c| owner.run_body(c)).await })

@@ -10,6 +10,7 @@ use std::ptr::{null, null_mut};
 use napi::sys::napi_value;
 use pagegate::rusqlite::Connection;
 use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_stmt};
+use pagegate_protocol::cpu_cache::AddressRange;
 use smallvec::SmallVec;
 
 use crate::error::{
@@ -23,6 +24,11 @@ const READS_ALL_ROWS: u32 = 2;
 const PREFERS_BIGINT: u32 = 4;
 
 const INLINE_SLOT_COUNT: usize = 8;
+
+/// How many statements of a call are prefetched for the next one.
+const PREFETCHED_STATEMENT_COUNT: usize = 8;
+/// An estimate of the size of `sqlite3_stmt`.
+const STATEMENT_BYTES: usize = 304;
 
 thread_local! {
     /// The database whose body is running.
@@ -40,9 +46,24 @@ const EMPTY_SLOT: Slot = Slot { statement: null_mut(), reported_version: None };
 
 /// The compiled statements of one database. JavaScript assigns the slots.
 #[derive(Default)]
-pub struct Statements(RefCell<SmallVec<[Slot; INLINE_SLOT_COUNT]>>);
+pub struct Statements {
+    slots: RefCell<SmallVec<[Slot; INLINE_SLOT_COUNT]>>,
+    /// The addresses of the statements that ran last, by their slot modulo the length; 0 for none.
+    recent_addresses: [Cell<usize>; PREFETCHED_STATEMENT_COUNT],
+}
 
 impl Statements {
+    /// Loads the statements of the previous call into the CPU's cache.
+    pub fn prefetch_recent(&self) {
+        static OPT: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("OPT").map_or(1, |v| v.parse().unwrap())); // EXPERIMENT
+        if *OPT == 0 { return; } // EXPERIMENT
+        for start in self.recent_addresses.iter().map(Cell::get).filter(|address| *address != 0) { if *OPT == 2 { AddressRange { start, length: STATEMENT_BYTES }.prefetch_for_write(); } } // EXPERIMENT
+        for start in self.recent_addresses.iter().map(Cell::take).filter(|address| *address != 0) {
+            AddressRange { start, length: STATEMENT_BYTES }.prefetch_for_write();
+            if *OPT == 2 { unsafe { let w = start as *const usize; AddressRange { start: *w.add(17), length: 24 * (*w.add(18) as u32 as usize).min(40) }.prefetch(); AddressRange { start: *w.add(13), length: 400 }.prefetch(); AddressRange { start: *w.add(16), length: 168 }.prefetch(); } } // EXPERIMENT
+        }
+    }
+
     /// Makes these statements the target of this module's functions while `closure` runs.
     pub fn activate<T>(&self, connection: &Connection, closure: impl FnOnce() -> T) -> T {
         // SAFETY: the handle is used only while `connection` is borrowed.
@@ -54,7 +75,7 @@ impl Statements {
 
     /// The caller holds the connection's lock.
     pub fn finalize_all(&self) {
-        for slot in self.0.take() {
+        for slot in self.slots.take() {
             // SAFETY: the statement is valid or null, and is not used again.
             unsafe { ffi::sqlite3_finalize(slot.statement) };
         }
@@ -137,7 +158,7 @@ impl Call<'_> {
             }
             return Err(build_usage_error("sql contains more than one statement; use exec()"));
         }
-        let mut slots = self.statements.0.borrow_mut();
+        let mut slots = self.statements.slots.borrow_mut();
         if slots.len() <= slot_index {
             slots.resize(slot_index + 1, EMPTY_SLOT);
         }
@@ -162,9 +183,11 @@ impl Call<'_> {
         };
         let scope = self.scope;
         let (slot_index, flags) = (scope.read_u32(slot_index)? as usize, scope.read_u32(flags)?);
-        let slot = self.statements.0.borrow().get(slot_index).map(|slot| slot.statement);
+        let slot = self.statements.slots.borrow().get(slot_index).map(|slot| slot.statement);
         let statement = slot.filter(|statement| !statement.is_null());
         let statement = statement.ok_or_else(|| build_usage_error("the slot has no statement"))?;
+        let recent_index = slot_index % PREFETCHED_STATEMENT_COUNT;
+        self.statements.recent_addresses[recent_index].set(statement.addr());
         let prefers_bigint = flags & PREFERS_BIGINT != 0;
         // SAFETY: the statement is valid, and this thread holds its connection.
         unsafe {
@@ -213,7 +236,7 @@ impl Call<'_> {
 
     /// Reports the column names on first use, and after a schema change has recompiled the statement.
     fn report_changed_columns(&self, slot_index: usize, receive: napi_value) -> CodedResult<()> {
-        let Slot { statement, reported_version } = self.statements.0.borrow()[slot_index];
+        let Slot { statement, reported_version } = self.statements.slots.borrow()[slot_index];
         // SAFETY: the statement is valid, and this thread holds its connection.
         unsafe {
             let version = ffi::sqlite3_stmt_status(statement, ffi::SQLITE_STMTSTATUS_REPREPARE, 0);
@@ -222,7 +245,7 @@ impl Call<'_> {
                 self.report_names(receive, count, |index| {
                     ffi::sqlite3_column_name(statement, index)
                 })?;
-                self.statements.0.borrow_mut()[slot_index].reported_version = Some(version);
+                self.statements.slots.borrow_mut()[slot_index].reported_version = Some(version);
             }
         }
         Ok(())

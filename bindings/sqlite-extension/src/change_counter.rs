@@ -70,13 +70,10 @@ impl FirstPage {
         let digest = self.compute_digest(bytes);
         if self.digest != Some(digest) {
             self.record_change(0);
-            let mut sector = [0; MIN_PAGE_SIZE];
-            sector.copy_from_slice(&bytes[..MIN_PAGE_SIZE]);
-            sector[..PREFIX_LENGTH].copy_from_slice(&digest.prefix);
-            file.write(0, bytes)?;
-            file.write(0, &sector)?;
+            file.write(0, &[&digest.prefix, &bytes[PREFIX_LENGTH..]].concat())?;
             self.digest = Some(digest);
         }
+        file.record_omitted_write(0, bytes);
         Ok(())
     }
 

@@ -134,6 +134,11 @@ impl SharedFile {
         self.0.write(offset, bytes).map_err(convert_failure)
     }
 
+    /// Makes later transactions prefetch the buffer `bytes`, as [`Self::write`] does.
+    pub fn record_omitted_write(&mut self, offset: u64, bytes: &[u8]) {
+        self.0.record_omitted_write(offset, bytes);
+    }
+
     pub fn truncate(&mut self, file_size: u64) -> Result<(), Error> {
         self.0.truncate(file_size).map_err(convert_failure)
     }

@@ -114,6 +114,11 @@ impl DatabaseFile {
         self.predictor.prefetch_pages();
     }
 
+    /// Records a write of SQLite's that does not reach [`Self::write`], for [`Self::prefetch_pages`].
+    pub fn record_omitted_write(&mut self, offset: u64, bytes: &[u8]) {
+        self.predictor.record_write(offset, bytes);
+    }
+
     /// Drops the uncommitted writes and the reservation.
     pub fn discard_transaction(&mut self) {
         if let Some(staging) = self.staging.take() {
