@@ -1,5 +1,5 @@
 #!/bin/sh
-# Runs every test: the Rust tests and doctests, then the test.sh of each binding.
+# Runs every test: the Rust tests and doctests, the test.sh of each binding, and a chaos run with all.
 set -eu
 cd "$(dirname "$0")/.."
 
@@ -22,6 +22,7 @@ run_suite cargo test --locked --workspace --no-fail-fast
 for script in bindings/*/test.sh; do
     if [ -e "$script" ]; then run_suite "$script"; fi
 done
+run_suite scripts/test-chaos.sh
 
 if [ -n "$failures" ]; then
     echo "Failed test suites:$failures" >&2

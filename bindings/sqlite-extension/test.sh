@@ -5,7 +5,7 @@ cd "$(dirname "$0")"
 : "${PAGEGATE_PROFILE:=dev}"
 . ./setup.sh
 
-source_directories="tests bench ../../examples/python"
+source_directories="tests bench chaos ../../examples/python"
 # shellcheck disable=SC2086
 {
     .venv/bin/ruff check --quiet --config pyproject.toml $source_directories

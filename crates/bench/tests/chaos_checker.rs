@@ -40,6 +40,7 @@ impl History {
             [0, 1].map(|offset| Timestamp { clock_id: 1, time_ns: time_ns + offset });
         let call = Call {
             location: label.into(),
+            binding: self.0.binding.clone(),
             database: if label.contains("import") { "imported" } else { "room" }.into(),
             open_index: open.map(|open| self.find_index(open)),
             request,
@@ -258,6 +259,28 @@ fn write_of_a_killed_process_may_survive_or_not() {
         history.add_open("second", SECOND, recovered.len() as u64, recovered);
         assert_eq!(history.list_violated(), []);
     }
+}
+
+#[test]
+fn write_without_a_ticket_may_survive_but_a_failed_one_may_not() {
+    let stop = Failure::DurabilityTimeout;
+    let violations = [Promise::CommitPrefix, Promise::ExactContents, Promise::RefusalLeavesNoTrace];
+    for (response, expected) in
+        [(Response::Unticketed(stop.clone()), &[][..]), (Response::Failed(stop), &violations)]
+    {
+        let mut history = History(Process::default());
+        history.add_open("first", FIRST, 0, &[]);
+        history.add_write("first", 1, response);
+        history.add_open("second", SECOND, 1, &[1]);
+        assert_eq!(history.list_violated(), expected);
+    }
+}
+
+#[test]
+fn every_binding_must_exercise_durability() {
+    let idle = Process { binding: "idle".into(), ..Process::default() };
+    let unexercised = check_history(&[build_correct_history().0, idle]).list_unexercised();
+    assert!(unexercised.contains(&Promise::Durability) && !unexercised.contains(&Promise::Delete));
 }
 
 #[test]

@@ -75,7 +75,7 @@ async fn check_finds_a_change_that_no_history_records() {
 
 #[test]
 fn history_may_be_torn_only_where_a_process_was_killed() {
-    let start = r#"[1,{"Start":{"clock_id":1}}]"#;
+    let start = r#"[1,{"Start":{"clock_id":1,"binding":"rust"}}]"#;
     let call = r#"[2,{"Call":{"index":0,"database":"a","open_index":null,"request":"Delete"}}]"#;
     let (torn, finish) = (&call[..20], r#"[3,"Finish"]"#);
     let file = tempfile::NamedTempFile::new().unwrap();

@@ -102,7 +102,7 @@ impl Actor {
             let index = if self.random.random_bool(0.5) { self.home_index } else { skewed as u32 };
             let name = format!("{}room/{index}", self.options.name_prefix);
             if self.random.random_bool(0.3) {
-                self.client.host.discard_local_state(&name);
+                self.client.discard_local_state(&name).await;
             }
             if let Some(handle) = self.open_database(&name).await {
                 self.use_database(&name, handle, index % DELETABLE_INTERVAL == 1).await;
@@ -119,7 +119,7 @@ impl Actor {
             epoch: self.random.random_bool(0.3).then_some(epoch),
         };
         let handle = self.client.open_database(name, options).await?;
-        self.databases.entry(name.into()).or_default().epoch = handle.database.generation().epoch;
+        self.databases.entry(name.into()).or_default().epoch = handle.epoch;
         Some(handle)
     }
 
@@ -130,7 +130,7 @@ impl Actor {
         }
         let tickets = std::mem::take(&mut self.databases.entry(name.into()).or_default().tickets);
         for (ticket, write_id) in tickets {
-            self.client.query_outcome(handle, ticket, write_id);
+            handle.query_outcome(ticket, write_id).await;
         }
         true
     }
@@ -141,7 +141,7 @@ impl Actor {
         }
         let end = Instant::now() + Duration::from_millis(100 << self.random.random_range(0..8));
         while Instant::now() < end && !self.is_stopping.load(Ordering::Relaxed) {
-            if handle.database.get_stop_reason().is_some() {
+            if handle.is_stopped() {
                 self.use_superseded_handle(name, &mut handle).await;
                 break;
             }
@@ -149,11 +149,11 @@ impl Actor {
             match entry.expect("the weights are positive").0 {
                 Operation::Write(size) => self.run_write(name, &mut handle, size).await,
                 Operation::RollBack(size) => {
-                    self.client.run_write(&mut handle, Write::generate(size), true).await;
+                    handle.run_write(Write::generate(size), true).await;
                 }
                 Operation::Read => _ = self.run_read(&mut handle).await,
-                Operation::Vacuum => self.client.run_vacuum(&mut handle).await,
-                Operation::ConfirmOwnership => self.client.confirm_ownership(&mut handle).await,
+                Operation::Vacuum => handle.run_vacuum().await,
+                Operation::ConfirmOwnership => handle.confirm_ownership().await,
                 Operation::Export => _ = self.client.export_database(name).await,
                 Operation::GetStatus => self.client.query_status(name).await,
                 Operation::List => self.client.find_in_list(name).await,
@@ -173,7 +173,7 @@ impl Actor {
                     }
                 }
                 Operation::StaleOpen => {
-                    if let epoch @ Some(_) = handle.database.generation().epoch.checked_sub(1) {
+                    if let epoch @ Some(_) = handle.epoch.checked_sub(1) {
                         self.client.open_database(name, OpenOptions { create: true, epoch }).await;
                     }
                 }
@@ -185,9 +185,8 @@ impl Actor {
             }
             sleep(self.interval.mul_f64(self.random.random_range(0.0..2.0))).await;
         }
-        // Dropping a database flushes it in the background.
         if self.random.random_bool(0.7) {
-            self.client.close_database(handle).await;
+            handle.close_database().await;
         }
     }
 
@@ -195,18 +194,19 @@ impl Actor {
     async fn use_superseded_handle(&mut self, name: &str, handle: &mut Handle) {
         self.run_write(name, handle, WriteSize::Small).await;
         self.run_read(handle).await;
-        self.client.confirm_ownership(handle).await;
+        handle.confirm_ownership().await;
         self.run_write(name, handle, WriteSize::Small).await;
     }
 
     async fn run_read(&mut self, handle: &mut Handle) -> bool {
-        let selection: [bool; TABLE_COUNT] = [0.7, 0.5, 0.15].map(|p| self.random.random_bool(p));
-        self.client.run_read(handle, selection).await
+        let selection: [bool; TABLE_COUNT] =
+            [0.7, 0.5, 0.15, 0.8].map(|p| self.random.random_bool(p));
+        handle.run_read(selection).await
     }
 
     async fn run_write(&mut self, name: &str, handle: &mut Handle, size: WriteSize) {
         let write = Write::generate(size);
-        if let Some(ticket) = self.client.run_write(handle, write, false).await {
+        if let Some(ticket) = handle.run_write(write, false).await {
             let tickets = &mut self.databases.entry(name.into()).or_default().tickets;
             tickets.push((ticket, write.id));
             tickets.drain(..tickets.len().saturating_sub(RETAINED_TICKET_COUNT));

@@ -1,36 +1,20 @@
-//! The public API of the host library, with every call and result recorded.
+//! The public API of a binding, with every call and result recorded.
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use pagegate::{Database, Error, Gated, Host, OpenOptions, StopReason, TicketId};
+use pagegate::{OpenOptions, TicketId};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags};
 use tokio::task::JoinSet;
 
-use super::contents::{Snapshot, TABLE_COUNT, Write, WriteId, read_snapshot};
-use super::history::{Event, Failure, Outcome, Recorder, Request, Response};
+use super::binding::{Binding, Capability, Command, Reply};
+use super::contents::{TABLE_COUNT, Write, WriteId};
+use super::history::{Event, Failure, Recorder, Request, Response};
+use super::script::Script;
 
-impl From<Error> for Failure {
-    fn from(error: Error) -> Self {
-        match error {
-            Error::Refused => Self::Refused,
-            Error::TooLarge { .. } => Self::TooLarge,
-            Error::Stopped(StopReason::Fenced(generation)) => Self::Fenced(generation.into()),
-            Error::Stopped(StopReason::DurabilityTimeout) => Self::DurabilityTimeout,
-            Error::Unavailable(reason) => Self::Unavailable(reason),
-            Error::NotFound(_) => Self::NotFound,
-            Error::StaleEpoch { current, .. } => Self::StaleEpoch { current },
-            error => Self::Unexpected(error.to_string()),
-        }
-    }
-}
-
-impl From<rusqlite::Error> for Failure {
-    fn from(error: rusqlite::Error) -> Self {
-        Self::Unexpected(error.to_string())
-    }
-}
+const NO_TABLES: [bool; TABLE_COUNT] = [false; TABLE_COUNT];
 
 impl From<std::io::Error> for Failure {
     fn from(error: std::io::Error) -> Self {
@@ -38,35 +22,27 @@ impl From<std::io::Error> for Failure {
     }
 }
 
-/// Why the closure of a transaction returned an error.
-enum Abort {
-    /// The workload asked for a rollback, after it found this state.
-    Requested(WriteId),
-    Sql(rusqlite::Error),
-}
-
-impl From<rusqlite::Error> for Abort {
-    fn from(error: rusqlite::Error) -> Self {
-        Self::Sql(error)
-    }
-}
-
+/// A method whose command the binding lacks does nothing.
 pub(super) struct Client {
-    pub host: Host,
+    binding: Binding,
     pub recorder: Recorder,
     /// The tasks that record the results of tickets.
     waiters: Mutex<JoinSet<()>>,
 }
 
-/// An open database, and the index of the call that opened it.
+/// An open database. Dropping it does not close the database, which flushes in the background.
 pub(super) struct Handle {
-    pub database: Database,
+    client: Arc<Client>,
+    name: String,
+    /// The index of the call that opened it.
     open_index: usize,
+    pub epoch: u64,
+    is_stopped: Arc<AtomicBool>,
 }
 
 impl Client {
-    pub fn new(host: Host, recorder: Recorder) -> Arc<Self> {
-        Arc::new(Self { host, recorder, waiters: Mutex::default() })
+    pub fn new(binding: Binding, recorder: Recorder) -> Arc<Self> {
+        Arc::new(Self { binding, recorder, waiters: Mutex::default() })
     }
 
     pub async fn wait_for_tickets(&self) {
@@ -74,158 +50,87 @@ impl Client {
         waiters.join_all().await;
     }
 
-    fn start_call(&self, handle: &Handle, request: Request) -> usize {
-        self.recorder.record_call(handle.database.name().as_str(), Some(handle.open_index), request)
+    /// Runs a command whose reply has no ticket.
+    async fn run_command(&self, command: Command) -> Result<Reply, Failure> {
+        Ok(self.binding.run_command(command).await?.0)
     }
 
     /// Returns whether the call succeeded.
-    fn finish_call(&self, index: usize, result: Result<Response, impl Into<Failure>>) -> bool {
+    fn finish_call(&self, index: usize, result: Result<Response, Failure>) -> bool {
         let is_ok = result.is_ok();
-        let response = result.unwrap_or_else(|error| Response::Failed(error.into()));
+        let response = result.unwrap_or_else(Response::Failed);
         self.recorder.record_event(&Event::Return { index, response });
         is_ok
     }
 
-    /// Records a gated result at once, and the result of its ticket in the background.
-    fn finish_gated_call(
+    pub async fn open_database(
         self: &Arc<Self>,
-        index: usize,
-        result: Result<Gated<rusqlite::Result<Snapshot>>, Error>,
-    ) -> Option<TicketId> {
-        let (snapshot, ticket) = match result.map(Gated::into_parts_without_durability) {
-            Ok(parts) => parts,
-            Err(error) => {
-                self.finish_call(index, Err(error));
-                return None;
-            }
+        name: &str,
+        options: OpenOptions,
+    ) -> Option<Handle> {
+        let OpenOptions { create, epoch } = options;
+        let open_index = self.recorder.record_call(name, None, Request::Open { create, epoch });
+        let command = Command::Open { handle: open_index, name: name.into(), create, epoch };
+        let result = self.run_command(command).await;
+        let handle = match &result {
+            Ok(Reply::Opened(ticket)) => Some(Handle {
+                client: self.clone(),
+                name: name.into(),
+                open_index,
+                epoch: ticket.generation.epoch,
+                is_stopped: Arc::default(),
+            }),
+            _ => None,
         };
-        let id = ticket.id();
-        let response = snapshot.map(|snapshot| Response::Gated { sequence: id.sequence, snapshot });
-        if !self.finish_call(index, response) {
-            return None;
-        }
-        let client = self.clone();
-        let mut waiters = self.waiters.lock();
-        while waiters.try_join_next().is_some() {}
-        waiters.spawn(async move {
-            let result = ticket.await.map_err(Failure::from);
-            client.recorder.record_event(&Event::Resolve { index, result });
-        });
-        Some(id)
-    }
-
-    pub async fn open_database(&self, name: &str, options: OpenOptions) -> Option<Handle> {
-        let request = Request::Open { create: options.create, epoch: options.epoch };
-        let open_index = self.recorder.record_call(name, None, request);
-        let mut handle = None;
-        let result = self.host.open_with(name, options).await.map(|database| {
-            let (generation, sequence) = (database.generation().into(), database.committed());
-            handle = Some(Handle { database, open_index });
-            Response::Opened { generation, sequence }
-        });
-        self.finish_call(open_index, result);
+        self.finish_call(open_index, result.and_then(|reply| convert_reply(reply, NO_TABLES)));
         handle
     }
 
-    /// Applies `write` in a transaction, and commits it unless `rolls_back`.
-    pub async fn run_write(
-        self: &Arc<Self>,
-        handle: &mut Handle,
-        write: Write,
-        rolls_back: bool,
-    ) -> Option<TicketId> {
-        let request = if rolls_back { Request::RollBack(write) } else { Request::Write(write) };
-        let index = self.start_call(handle, request);
-        let result = handle.database.transaction(|transaction| {
-            let parent = write.apply_to(transaction)?;
-            if rolls_back { Err(Abort::Requested(parent)) } else { Ok(parent) }
-        });
-        let to_snapshot = |result| match result {
-            Ok(state) | Err(Abort::Requested(state)) => {
-                Ok(Snapshot { state, ..Default::default() })
-            }
-            Err(Abort::Sql(error)) => Err(error),
-        };
-        self.finish_gated_call(index, result.await.map(|gated| gated.map(to_snapshot)))
-    }
-
-    /// Returns whether the read succeeded.
-    pub async fn run_read(
-        self: &Arc<Self>,
-        handle: &mut Handle,
-        selection: [bool; TABLE_COUNT],
-    ) -> bool {
-        let index = self.start_call(handle, Request::Read);
-        let result = handle.database.execute(|connection| read_snapshot(connection, selection));
-        self.finish_gated_call(index, result.await).is_some()
-    }
-
-    pub async fn run_vacuum(self: &Arc<Self>, handle: &mut Handle) {
-        let index = self.start_call(handle, Request::Vacuum);
-        let result = handle.database.execute(|connection| {
-            let snapshot = read_snapshot(connection, [false; TABLE_COUNT])?;
-            connection.execute_batch("VACUUM")?;
-            Ok(snapshot)
-        });
-        self.finish_gated_call(index, result.await);
-    }
-
-    /// `ticket` is that of `write_id`, from an earlier generation.
-    pub fn query_outcome(&self, handle: &Handle, ticket: TicketId, write_id: WriteId) {
-        let request = Request::GetOutcome { generation: ticket.generation.into(), write_id };
-        let index = self.start_call(handle, request);
-        let outcome = match handle.database.get_outcome(ticket) {
-            Ok(pagegate::Outcome::Survived) => Ok(Outcome::Survived),
-            Ok(pagegate::Outcome::Lost) => Ok(Outcome::Lost),
-            Ok(pagegate::Outcome::Expired) => Ok(Outcome::Expired),
-            result => Err(Failure::Unexpected(format!("get_outcome returned {result:?}"))),
-        };
-        self.finish_call(index, outcome.map(Response::Outcome));
-    }
-
-    pub async fn confirm_ownership(&self, handle: &mut Handle) {
-        let index = self.start_call(handle, Request::ConfirmOwnership);
-        let result = handle.database.confirm_ownership().await;
-        self.finish_call(index, result.map(|()| Response::Done));
-    }
-
-    /// Returns whether every commit became durable.
-    pub async fn close_database(&self, handle: Handle) -> bool {
-        let index = self.start_call(&handle, Request::Close);
-        self.finish_call(index, handle.database.close().await.map(|()| Response::Done))
+    async fn run_host_call(
+        &self,
+        capability: Capability,
+        name: &str,
+        request: Request,
+        command: Command,
+    ) {
+        if self.binding.has_capability(capability) {
+            let index = self.recorder.record_call(name, None, request);
+            let result = self.run_command(command).await.and_then(|reply| match reply {
+                Reply::Names(names) if names.iter().any(|it| it == name) => Ok(Response::Done),
+                Reply::Names(_) => Err(Failure::NotFound),
+                reply => convert_reply(reply, NO_TABLES),
+            });
+            self.finish_call(index, result);
+        }
     }
 
     pub async fn delete_database(&self, name: &str) {
-        let index = self.recorder.record_call(name, None, Request::Delete);
-        self.finish_call(index, self.host.delete(name).await.map(|()| Response::Done));
+        let command = Command::Delete { name: name.into() };
+        self.run_host_call(Capability::Catalog, name, Request::Delete, command).await;
     }
 
     pub async fn query_status(&self, name: &str) {
-        let index = self.recorder.record_call(name, None, Request::GetStatus);
-        let result = self.host.get_database_status(name).await.map(|status| Response::Status {
-            generation: status.generation.into(),
-            sequence: status.commit_sequence,
-        });
-        self.finish_call(index, result);
+        let command = Command::GetStatus { name: name.into() };
+        self.run_host_call(Capability::GetStatus, name, Request::GetStatus, command).await;
     }
 
     /// Lists all databases, and records whether `name` is among them.
     pub async fn find_in_list(&self, name: &str) {
-        let index = self.recorder.record_call(name, None, Request::List);
-        let result = self.host.list().await.map_err(Failure::from).and_then(|list| {
-            let entry = list.iter().find(|entry| entry.name.as_str() == name);
-            entry.map(|_| Response::Done).ok_or(Failure::NotFound)
-        });
-        self.finish_call(index, result);
+        self.run_host_call(Capability::Catalog, name, Request::List, Command::List).await;
     }
 
-    /// Exports the database and reads the file with stock SQLite. Returns whether the store answered.
+    /// Exports the database and reads the file with stock SQLite. Returns false if the store did
+    /// not answer.
     pub async fn export_database(&self, name: &str) -> bool {
+        if !self.binding.has_capability(Capability::Catalog) {
+            return true;
+        }
         let index = self.recorder.record_call(name, None, Request::Export);
         let result = run_with_temporary_file(async |path| {
-            self.host.export(name, path).await?;
+            self.run_command(Command::Export { name: name.into(), path: path.into() }).await?;
             let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-            Ok(Response::Exported(read_snapshot(&connection, [true; TABLE_COUNT])?))
+            let result = Script::from_selection([true; TABLE_COUNT]).run_on(&connection)?;
+            Ok(Response::Exported(result.into_snapshot([true; TABLE_COUNT])))
         });
         let result = result.await;
         let is_answered = !matches!(result, Err(Failure::Unavailable(_)));
@@ -234,17 +139,139 @@ impl Client {
     }
 
     pub async fn import_database(&self, name: &str, write: Write) {
+        if !self.binding.has_capability(Capability::Catalog) {
+            return;
+        }
         let index = self.recorder.record_call(name, None, Request::Import(write));
         let result = run_with_temporary_file(async |path| {
             let connection = Connection::open(path)?;
             connection.execute_batch("PRAGMA synchronous = OFF")?;
-            write.apply_to(&connection)?;
+            Script::from_write(write).run_on(&connection)?;
             drop(connection);
-            self.host.import(path, name).await?;
+            self.run_command(Command::Import { name: name.into(), path: path.into() }).await?;
             Ok(Response::Done)
         });
         self.finish_call(index, result.await);
     }
+
+    pub async fn discard_local_state(&self, name: &str) {
+        if self.binding.has_capability(Capability::DiscardLocalState) {
+            let _ = self.run_command(Command::DiscardLocalState { name: name.into() }).await;
+        }
+    }
+
+    pub async fn sample_backlog(&self, limit_bytes: usize) {
+        if self.binding.has_capability(Capability::GetPeakBacklog)
+            && let Ok(Reply::PeakBacklogBytes(peak_bytes)) =
+                self.run_command(Command::GetPeakBacklog).await
+        {
+            self.recorder.record_event(&Event::Backlog { peak_bytes, limit_bytes });
+        }
+    }
+}
+
+impl Handle {
+    /// Returns whether a call or a ticket has reported that the generation stopped.
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Ordering::Relaxed)
+    }
+
+    /// Records the reply at once, and the result of its ticket in the background. Returns `None`
+    /// after a failure, and otherwise the ticket of a gated reply.
+    async fn run_call(
+        &mut self,
+        request: Request,
+        command: Command,
+        selection: [bool; TABLE_COUNT],
+    ) -> Option<Option<TicketId>> {
+        let (client, is_stopped) = (self.client.clone(), self.is_stopped.clone());
+        let index = client.recorder.record_call(&self.name, Some(self.open_index), request);
+        let (reply, resolution) = match client.binding.run_command(command).await {
+            Ok(parts) => parts,
+            Err(failure) => {
+                is_stopped.fetch_or(failure.is_stop(), Ordering::Relaxed);
+                client.finish_call(index, Err(failure));
+                return None;
+            }
+        };
+        let ticket = if let Reply::Gated { ticket, .. } = reply { Some(ticket) } else { None };
+        let is_ok = client.finish_call(index, convert_reply(reply, selection));
+        if let Some(resolution) = resolution {
+            let mut waiters = self.client.waiters.lock();
+            while waiters.try_join_next().is_some() {}
+            waiters.spawn(async move {
+                let result = resolution.await;
+                is_stopped.fetch_or(result.is_err(), Ordering::Relaxed);
+                client.recorder.record_event(&Event::Resolve { index, result });
+            });
+        }
+        is_ok.then_some(ticket)
+    }
+
+    /// Applies `write` in a transaction, and commits it unless `rolls_back`.
+    pub async fn run_write(&mut self, write: Write, rolls_back: bool) -> Option<TicketId> {
+        let request = if rolls_back { Request::RollBack(write) } else { Request::Write(write) };
+        let (handle, script) = (self.open_index, Script::from_write(write));
+        self.run_call(request, Command::Write { handle, script, rolls_back }, NO_TABLES).await?
+    }
+
+    /// Returns whether the read succeeded.
+    pub async fn run_read(&mut self, selection: [bool; TABLE_COUNT]) -> bool {
+        let (handle, script) = (self.open_index, Script::from_selection(selection));
+        let call = self.run_call(Request::Read, Command::Read { handle, script }, selection);
+        call.await.flatten().is_some()
+    }
+
+    pub async fn run_vacuum(&mut self) {
+        self.run_call(Request::Vacuum, Command::Vacuum { handle: self.open_index }, NO_TABLES)
+            .await;
+    }
+
+    /// `ticket` is that of `write_id`, from an earlier generation.
+    pub async fn query_outcome(&mut self, ticket: TicketId, write_id: WriteId) {
+        let request = Request::GetOutcome { generation: ticket.generation.into(), write_id };
+        let command = Command::GetOutcome { handle: self.open_index, ticket: ticket.to_string() };
+        self.run_call(request, command, NO_TABLES).await;
+    }
+
+    pub async fn confirm_ownership(&mut self) {
+        if self.client.binding.has_capability(Capability::ConfirmOwnership) {
+            let command = Command::ConfirmOwnership { handle: self.open_index };
+            self.run_call(Request::ConfirmOwnership, command, NO_TABLES).await;
+        }
+    }
+
+    /// Returns whether every commit became durable.
+    pub async fn close_database(mut self) -> bool {
+        let command = Command::Close { handle: self.open_index };
+        self.run_call(Request::Close, command, NO_TABLES).await.is_some()
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        let (client, handle) = (self.client.clone(), self.open_index);
+        tokio::spawn(async move { client.run_command(Command::Release { handle }).await });
+    }
+}
+
+/// `selection` marks the tables that a gated reply has read.
+fn convert_reply(reply: Reply, selection: [bool; TABLE_COUNT]) -> Result<Response, Failure> {
+    Ok(match reply {
+        Reply::Done => Response::Done,
+        Reply::Opened(TicketId { generation, sequence }) => {
+            Response::Opened { generation: generation.into(), sequence }
+        }
+        Reply::Gated { ticket, result } => {
+            Response::Gated { sequence: ticket.sequence, snapshot: result.into_snapshot(selection) }
+        }
+        Reply::Unticketed(failure) => Response::Unticketed(failure),
+        Reply::Outcome(outcome) => Response::Outcome(outcome),
+        Reply::Status { generation, sequence } => {
+            Response::Status { generation: generation.into(), sequence }
+        }
+        reply => return Err(Failure::Unexpected(format!("the reply is {reply:?}"))),
+    })
 }
 
 async fn run_with_temporary_file(

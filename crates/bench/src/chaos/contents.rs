@@ -1,14 +1,14 @@
-//! The contents of a database: the rows that a write changes, the SQL that applies and reads them,
-//! and a model that predicts them without SQLite.
+//! The contents of a database: the rows that a write changes, and a model that predicts them
+//! without SQLite.
 //!
 //! Every write stores its identifier in table `head`, and its changes are a function of that
 //! identifier. The contents are therefore a function of the chain of writes that ends at the head.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
-use rusqlite::{Connection, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -18,22 +18,19 @@ pub type WriteId = u64;
 /// The state of a database without any write.
 pub const EMPTY_STATE: WriteId = 0;
 
-pub const TABLE_COUNT: usize = 3;
+pub const TABLE_COUNT: usize = 4;
 
 /// The name and the number of keys of each table.
-const TABLES: [(&str, usize); TABLE_COUNT] = [("small", 512), ("medium", 128), ("large", 4)];
+pub(super) const TABLES: [(&str, usize); TABLE_COUNT] =
+    [("small", 512), ("medium", 128), ("large", 4), ("document", DOCUMENT_COUNT)];
 
-const SCHEMA: &str = "
-    CREATE TABLE head (key INTEGER PRIMARY KEY, write_id INTEGER NOT NULL);
-    CREATE TABLE small (key INTEGER PRIMARY KEY, value BLOB NOT NULL);
-    CREATE INDEX small_by_value ON small (value);
-    CREATE TABLE medium (key INTEGER PRIMARY KEY, value BLOB NOT NULL);
-    CREATE TABLE large (key INTEGER PRIMARY KEY, value BLOB NOT NULL);";
+const DOCUMENT_TABLE_INDEX: usize = 3;
+const DOCUMENT_COUNT: usize = 32;
 
 /// How much a write changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteSize {
-    /// A few rows in two tables and an index.
+    /// A few rows in three tables and an index.
     Small,
     /// Also one row that needs several chunks.
     Chunked,
@@ -49,19 +46,64 @@ pub struct Write {
     pub size: WriteSize,
 }
 
-struct RowChange {
-    table_index: usize,
-    key: usize,
+pub(super) struct RowChange {
+    pub table_index: usize,
+    pub key: usize,
     /// `None` deletes the row.
-    value: Option<Vec<u8>>,
+    pub value: Option<Vec<u8>>,
+}
+
+/// An edit inside a row of table `document`. It shifts the rest of the row, and usually its
+/// neighbours in the page. An absent row is created with the bytes of `insertion`.
+pub(super) struct Splice {
+    pub key: usize,
+    /// The length of the unchanged prefix, modulo the row's length.
+    pub offset: usize,
+    pub insertion: Vec<u8>,
+    /// The old bytes that are omitted after the prefix. A negative count repeats bytes instead.
+    pub skipped_count: isize,
+    /// The result is truncated to this length.
+    pub max_length: usize,
+}
+
+impl Splice {
+    fn generate(random: &mut impl Rng) -> Self {
+        let key = random.random_range(0..DOCUMENT_COUNT);
+        let mut insertion = vec![0; random.random_range(1..=64)];
+        random.fill_bytes(&mut insertion);
+        // Runs and repetitions give a patch encoder several plausible sources for a copy.
+        let mask = [0xff, 0xff, 0x01, 0x00][key % 4];
+        insertion.iter_mut().for_each(|byte| *byte &= mask);
+        let reach = if random.random_bool(0.1) { 1500_i32 } else { 40 };
+        Self {
+            key,
+            offset: random.random_range(0..1 << 20),
+            insertion,
+            skipped_count: random.random_range(-reach..=reach) as isize,
+            // From many rows in a page to a row with two overflow pages.
+            max_length: if random.random_bool(0.01) { 50 } else { 100 << (key / 4) },
+        }
+    }
+
+    fn apply_to(&self, value: &[u8]) -> Vec<u8> {
+        if value.is_empty() {
+            return self.insertion.clone();
+        }
+        let offset = self.offset % value.len();
+        let suffix = &value[offset.saturating_add_signed(self.skipped_count).min(value.len())..];
+        let mut result = [&value[..offset], &self.insertion, suffix].concat();
+        result.truncate(self.max_length);
+        result
+    }
 }
 
 impl Write {
+    /// The identifier is exact as a JavaScript number.
     pub fn generate(size: WriteSize) -> Self {
-        Self { id: rand::random_range(1..1 << 62), size }
+        Self { id: rand::random_range(1..1 << 53), size }
     }
 
-    fn list_changes(self) -> Vec<RowChange> {
+    pub(super) fn list_changes(self) -> Vec<RowChange> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(self.id);
         let mut changes = Vec::new();
         let mut add_change = |table_index: usize, key, lengths: Option<RangeInclusive<usize>>| {
@@ -89,22 +131,9 @@ impl Write {
         changes
     }
 
-    /// Applies the write, and returns the state that it found.
-    pub fn apply_to(self, connection: &Connection) -> Result<WriteId> {
-        let parent = read_head(connection)?;
-        if parent == EMPTY_STATE {
-            connection.execute_batch(SCHEMA)?;
-        }
-        for RowChange { table_index, key, value } in self.list_changes() {
-            let (table, key) = (TABLES[table_index].0, key as i64);
-            match value {
-                Some(value) => connection
-                    .execute(&format!("REPLACE INTO {table} VALUES (?, ?)"), (key, value))?,
-                None => connection.execute(&format!("DELETE FROM {table} WHERE key = ?"), [key])?,
-            };
-        }
-        connection.execute("REPLACE INTO head VALUES (0, ?)", [self.id as i64])?;
-        Ok(parent)
+    pub(super) fn list_splices(self) -> Vec<Splice> {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(!self.id);
+        (0..random.random_range(1..=4)).map(|_| Splice::generate(&mut random)).collect()
     }
 }
 
@@ -118,57 +147,44 @@ pub struct Snapshot {
     pub integrity_error: Option<String>,
 }
 
-fn read_head(connection: &Connection) -> Result<WriteId> {
-    if !connection.query_row("SELECT count(*) > 0 FROM sqlite_schema", [], |row| row.get(0))? {
-        return Ok(EMPTY_STATE);
-    }
-    connection.query_row("SELECT write_id FROM head", [], |row| Ok(row.get::<_, i64>(0)? as u64))
+/// Returns the CRC-32 of zlib, which Node.js and Python have built in.
+pub(super) fn compute_checksum(value: &[u8]) -> u64 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32IsoHdlc, value)
 }
 
-fn compute_table_digest(connection: &Connection, table: &str) -> Result<u64> {
-    let mut statement = connection.prepare(&format!("SELECT key, value FROM {table}"))?;
-    let mut hashes = statement.query_map([], |row| {
-        Ok(xxh3_64_with_seed(&row.get::<_, Vec<u8>>(1)?, row.get::<_, i64>(0)? as u64))
-    })?;
-    hashes.try_fold(0, |sum: u64, hash| Ok(sum.wrapping_add(hash?)))
+pub(super) fn compute_row_hash(key: u64, checksum: u64) -> u64 {
+    xxh3_64_with_seed(&checksum.to_le_bytes(), key)
 }
 
-/// Reads the head, and every row of the tables that `selection` marks.
-pub fn read_snapshot(connection: &Connection, selection: [bool; TABLE_COUNT]) -> Result<Snapshot> {
-    let mut snapshot = Snapshot { state: read_head(connection)?, ..Snapshot::default() };
-    if snapshot.state == EMPTY_STATE {
-        return Ok(snapshot);
-    }
-    for index in (0..TABLE_COUNT).filter(|index| selection[*index]) {
-        snapshot.digests[index] = Some(compute_table_digest(connection, TABLES[index].0)?);
-    }
-    if selection == [true; TABLE_COUNT] {
-        let result: String =
-            connection.query_row("PRAGMA integrity_check", [], |row| row.get(0))?;
-        snapshot.integrity_error = (result != "ok").then_some(result);
-    }
-    Ok(snapshot)
-}
-
-/// The hash of every row, or 0 for an absent one.
 #[derive(Clone)]
-pub struct Model([Vec<u64>; TABLE_COUNT]);
+pub struct Model {
+    /// The hash of every row, or 0 for an absent one.
+    hashes: [Vec<u64>; TABLE_COUNT],
+    /// An absent row is empty.
+    documents: [Arc<[u8]>; DOCUMENT_COUNT],
+}
 
 impl Default for Model {
     fn default() -> Self {
-        Self(TABLES.map(|(_, key_count)| vec![0; key_count]))
+        let hashes = TABLES.map(|(_, key_count)| vec![0; key_count]);
+        Self { hashes, documents: Default::default() }
     }
 }
 
 impl Model {
     pub fn apply_write(&mut self, write: Write) {
+        let hash_row = |key, value: &[u8]| compute_row_hash(key as u64, compute_checksum(value));
         for RowChange { table_index, key, value } in write.list_changes() {
-            self.0[table_index][key] =
-                value.map_or(0, |value| xxh3_64_with_seed(&value, key as u64));
+            self.hashes[table_index][key] = value.map_or(0, |value| hash_row(key, &value));
+        }
+        for splice in write.list_splices() {
+            let document = &mut self.documents[splice.key];
+            *document = splice.apply_to(document).into();
+            self.hashes[DOCUMENT_TABLE_INDEX][splice.key] = hash_row(splice.key, document);
         }
     }
 
     pub fn compute_digests(&self) -> [u64; TABLE_COUNT] {
-        self.0.each_ref().map(|hashes| hashes.iter().copied().fold(0, u64::wrapping_add))
+        self.hashes.each_ref().map(|hashes| hashes.iter().copied().fold(0, u64::wrapping_add))
     }
 }

@@ -6,6 +6,7 @@
 use std::fs::{self, File};
 use std::io::Write as _;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -61,6 +62,9 @@ pub enum Response {
         sequence: u64,
         snapshot: Snapshot,
     },
+    /// The call completed, but the generation stopped before the client could take its ticket. The
+    /// outcome of a write is unknown.
+    Unticketed(Failure),
     Outcome(Outcome),
     Exported(Snapshot),
     Status {
@@ -73,6 +77,7 @@ pub enum Response {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Survived,
     Lost,
@@ -85,6 +90,8 @@ pub enum Failure {
     TooLarge,
     Fenced(Generation),
     DurabilityTimeout,
+    /// The client closed the generation to open the database again, as the extension requires.
+    Superseded,
     Unavailable(String),
     NotFound,
     StaleEpoch {
@@ -96,7 +103,7 @@ pub enum Failure {
 
 impl Failure {
     pub fn is_stop(&self) -> bool {
-        matches!(self, Self::Fenced(_) | Self::DurabilityTimeout)
+        matches!(self, Self::Fenced(_) | Self::DurabilityTimeout | Self::Superseded)
     }
 }
 
@@ -125,6 +132,8 @@ impl Timestamp {
 pub struct Call {
     /// The file and line of the call, for reports.
     pub location: String,
+    /// The name of the binding that made the call.
+    pub binding: Arc<str>,
     pub database: String,
     /// The index, in its process, of the open that returned the call's `Database`.
     pub open_index: Option<usize>,
@@ -147,14 +156,18 @@ impl Call {
         }
     }
 
-    /// Returns when the call or its ticket reported that the generation had stopped, and why.
-    pub fn find_stop(&self) -> Option<(Timestamp, &Failure)> {
+    /// Returns when the call or its ticket failed, and why.
+    pub fn find_any_failure(&self) -> Option<(Timestamp, &Failure)> {
         match (&self.response, &self.resolution) {
-            (Some((time, Response::Failed(failure))), _) | (_, Some((time, Err(failure)))) => {
-                failure.is_stop().then_some((*time, failure))
-            }
+            (Some((time, Response::Failed(failure) | Response::Unticketed(failure))), _)
+            | (_, Some((time, Err(failure)))) => Some((*time, failure)),
             _ => None,
         }
+    }
+
+    /// Returns when the call or its ticket reported that the generation had stopped, and why.
+    pub fn find_stop(&self) -> Option<(Timestamp, &Failure)> {
+        self.find_any_failure().filter(|(_, failure)| failure.is_stop())
     }
 
     pub fn is_durable(&self) -> bool {
@@ -169,6 +182,7 @@ impl Call {
 /// The history of one client process.
 #[derive(Clone, Debug, Default)]
 pub struct Process {
+    pub binding: Arc<str>,
     pub calls: Vec<Call>,
     /// Each sample is the peak backlog and the host's limit, in bytes.
     pub backlog_samples: Vec<(usize, usize)>,
@@ -181,7 +195,7 @@ pub struct Process {
 /// One line of a history. Each call's index is the number of earlier calls of its process.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Event {
-    Start { clock_id: u64 },
+    Start { clock_id: u64, binding: Arc<str> },
     Call { index: usize, database: String, open_index: Option<usize>, request: Request },
     Return { index: usize, response: Response },
     Resolve { index: usize, result: Result<(), Failure> },
@@ -199,7 +213,7 @@ pub(super) struct Recorder {
 
 impl Recorder {
     /// With `syncs_calls`, each call is fsynced before it is made.
-    pub fn create(path: &Path, clock_id: u64, syncs_calls: bool) -> Result<Self> {
+    pub fn create(path: &Path, clock_id: u64, binding: &str, syncs_calls: bool) -> Result<Self> {
         let mut file = (File::options().create(true).append(true).open(path))
             .with_context(|| format!("cannot open history {path:?}"))?;
         // The previous process may have left an incomplete line.
@@ -207,7 +221,7 @@ impl Recorder {
         let path = std::path::absolute(path)?;
         File::open(path.parent().context("the history has no parent directory")?)?.sync_all()?;
         let recorder = Self { file, call_count: Mutex::new(0), syncs_calls };
-        recorder.record_event(&Event::Start { clock_id });
+        recorder.record_event(&Event::Start { clock_id, binding: binding.into() });
         Ok(recorder)
     }
 
@@ -262,9 +276,9 @@ pub fn read_history(path: &Path) -> Result<Vec<Process>> {
             malformed_location.get_or_insert(location);
             continue;
         };
-        if let Event::Start { clock_id: id } = event {
+        if let Event::Start { clock_id: id, binding } = event {
             (clock_id, malformed_location) = (id, None);
-            processes.push(Process::default());
+            processes.push(Process { binding, ..Process::default() });
         } else if let Some(malformed) = &malformed_location {
             ensure!(!matches!(event, Event::Finish), "{malformed}: malformed event");
         } else {
@@ -287,6 +301,7 @@ impl Process {
                 }
                 self.calls.push(Call {
                     location: location.into(),
+                    binding: self.binding.clone(),
                     database,
                     open_index,
                     request,

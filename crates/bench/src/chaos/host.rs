@@ -1,14 +1,15 @@
 //! The two kinds of client process: a host under load, and the reader of the final contents.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
-use pagegate::{BacklogPolicy, DatabaseName, Host, HostConfig, OpenOptions};
+use pagegate::{DatabaseName, HostConfig, OpenOptions};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use tokio::sync::oneshot;
@@ -16,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::actor::{ACTORS_PER_HOST, Actor};
+use super::binding::Binding;
 use super::client::Client;
 use super::contents::{TABLE_COUNT, Write, WriteSize};
 use super::history::{Event, Process, Recorder, Request};
@@ -32,35 +34,58 @@ pub(super) fn generate_clock_id() -> u64 {
     rand::random::<u64>() >> 1
 }
 
-/// Sets limits that the workload reaches, on two of three hosts.
-fn constrain_host(config: &mut HostConfig, host_index: u32) {
-    config.flusher_thread_count = 2;
-    (config.durability_timeout, config.open_timeout) =
-        (Duration::from_secs(8), Duration::from_secs(8));
+/// Returns the `[host]` table. Two of three hosts get limits that the workload reaches.
+fn build_host_settings(host_index: u32) -> toml::Table {
+    let mut settings = toml::toml! {
+        flusher_thread_count = 2
+        host_backlog_mib = 1024
+        durability_timeout = "8s"
+        open_timeout = "8s"
+    };
     if host_index.is_multiple_of(3) {
-        return;
+        return settings;
     }
-    (config.database_backlog_mib, config.host_backlog_mib) = (1, 4);
-    (config.page_cache_mib, config.sqlite_cache_kib) = (1, 40);
-    (config.durability_timeout, config.open_timeout) =
-        (Duration::from_secs(2), Duration::from_secs(4));
-    if host_index % 3 == 1 {
-        (config.backlog_policy, config.prefetch_mib_per_s) = (BacklogPolicy::Refuse, 0);
+    settings.extend(toml::toml! {
+        database_backlog_mib = 1
+        host_backlog_mib = 4
+        page_cache_mib = 1
+        sqlite_cache_kib = 40
+        durability_timeout = "2s"
+        open_timeout = "4s"
+    });
+    settings.extend(if host_index % 3 == 1 {
+        toml::toml! {
+            backlog_policy = "refuse"
+            prefetch_mib_per_s = 0
+        }
     } else {
-        config.local_file_limit_mib = 0;
-    }
+        toml::toml! { local_file_limit_mib = 0 }
+    });
+    settings
+}
+
+/// Writes the host's configuration beside `cluster`, whose paths are relative to its directory.
+fn write_host_config(cluster: &Path, host_index: u32) -> Result<PathBuf> {
+    let text = fs::read_to_string(cluster).with_context(|| format!("cannot read {cluster:?}"))?;
+    let mut config: toml::Table = text.parse().with_context(|| format!("invalid {cluster:?}"))?;
+    let table = config.entry("host").or_insert(toml::Table::new().into()).as_table_mut();
+    table.context("`host` is not a table")?.extend(build_host_settings(host_index));
+    let path = cluster.with_file_name(format!("chaos-host-{host_index}.toml"));
+    fs::write(&path, config.to_string()).with_context(|| format!("cannot write {path:?}"))?;
+    Ok(path)
 }
 
 /// Runs the actors for `options.duration`, then proves that the host can still commit.
 pub(super) async fn run_host(options: HostOptions) -> Result<()> {
     let probe_name = format!("{}probe/{:016x}", options.load.name_prefix, rand::random::<u64>());
     probe_name.parse::<DatabaseName>().context("invalid --name-prefix")?;
-    let mut config = HostConfig::from_file(&options.cluster)?;
-    constrain_host(&mut config, options.index);
-    let limit_bytes = config.host_backlog_mib << 20;
+    let config_path = write_host_config(&options.cluster, options.index)?;
+    let limit_bytes = HostConfig::from_file(&config_path)?.host_backlog_mib << 20;
     let clock_id = options.parent_clock_id.unwrap_or_else(generate_clock_id);
-    let recorder = Recorder::create(&options.history, clock_id, options.sync_history)?;
-    let client = Client::new(Host::connect(config).await?, recorder);
+    let binding = Binding::connect(&config_path, options.driver.as_deref()).await?;
+    let recorder =
+        Recorder::create(&options.history, clock_id, binding.get_name(), options.sync_history)?;
+    let client = Client::new(binding, recorder);
 
     let is_stopping = Arc::new(AtomicBool::new(false));
     let mut seeds = Xoshiro256PlusPlus::seed_from_u64(
@@ -77,8 +102,7 @@ pub(super) async fn run_host(options: HostOptions) -> Result<()> {
     let sample_backlog = async {
         loop {
             sleep(SAMPLE_INTERVAL).await;
-            let peak_bytes = client.host.get_statistics().peak_backlog_bytes;
-            client.recorder.record_event(&Event::Backlog { peak_bytes, limit_bytes });
+            client.sample_backlog(limit_bytes).await;
         }
     };
     tokio::select! {
@@ -113,8 +137,9 @@ pub(super) async fn verify_databases(
         *databases.entry(call.database.as_str()).or_default() |=
             matches!(call.request, Request::Import(_));
     }
-    let host = Host::connect(HostConfig::from_file(cluster)?).await?;
-    run_probes(&Client::new(host, Recorder::create(history, clock_id, false)?), databases).await;
+    let binding = Binding::connect(cluster, None).await?;
+    let recorder = Recorder::create(history, clock_id, binding.get_name(), false)?;
+    run_probes(&Client::new(binding, recorder), databases).await;
     Ok(())
 }
 
@@ -143,7 +168,7 @@ async fn run_probes(client: &Arc<Client>, databases: BTreeMap<&str, bool>) {
 async fn read_and_write(client: &Arc<Client>, name: &str) -> bool {
     let options = OpenOptions { create: true, epoch: None };
     let Some(mut handle) = client.open_database(name, options).await else { return false };
-    client.run_read(&mut handle, [true; TABLE_COUNT]).await
-        && client.run_write(&mut handle, Write::generate(WriteSize::Small), false).await.is_some()
-        && client.close_database(handle).await
+    handle.run_read([true; TABLE_COUNT]).await
+        && handle.run_write(Write::generate(WriteSize::Small), false).await.is_some()
+        && handle.close_database().await
 }

@@ -62,9 +62,11 @@ async fn run_in_directory(options: &LocalOptions, directory: &Path) -> Result<()
     let cluster_path = (membership.as_ref())
         .map_or_else(|| cluster.get_config_path(), |it| it.host_config_path.clone());
     let (load, clock_id) = (options.load.clone(), generate_clock_id());
-    let hosts = HostProcesses::start(options.hosts, cluster_path, directory, clock_id, load)?;
+    let drivers = options.drivers.iter().cloned().map(Some);
+    let drivers = (0..options.hosts).map(|_| None).chain(drivers).collect();
+    let hosts = HostProcesses::start(drivers, cluster_path, directory, clock_id, load)?;
     let mut paths = hosts.list_history_paths();
-    let mut nemesis = Nemesis::new(cluster, hosts, membership, directory, options.load.seed)?;
+    let mut nemesis = Nemesis::new(cluster, hosts, membership, directory, options)?;
 
     let result = async {
         inject_faults(&mut nemesis, options.duration).await?;

@@ -1,10 +1,11 @@
 //! `pagegate-bench chaos`: records what clients send and get back under faults, and checks that
 //! history against each [`checker::Promise`].
 //!
-//! `actor` generates the load and `client` records it in a [`history`]. On one machine, `local`
-//! starts the processes and `nemesis` injects the faults.
+//! `actor` generates the load, `client` records it in a [`history`], and a `binding` runs it. On
+//! one machine, `local` starts the processes and `nemesis` injects the faults.
 
 mod actor;
+mod binding;
 pub mod checker;
 mod client;
 pub mod contents;
@@ -15,6 +16,7 @@ mod host_processes;
 mod local;
 mod nemesis;
 mod options;
+mod script;
 
 use std::collections::BTreeSet;
 use std::io::Write;

@@ -30,9 +30,12 @@ pub(super) struct LocalOptions {
     /// promise has not been exercised.
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
     pub duration: Duration,
-    /// The number of host processes.
+    /// The number of hosts that use the Rust library.
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u32).range(2..=64))]
     pub hosts: u32,
+    /// Adds a host whose calls run in this driver, a shell command. It may be repeated.
+    #[arg(long = "driver", value_name = "COMMAND")]
+    pub drivers: Vec<String>,
     /// The initial and the smallest number of storage nodes.
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u32).range(3..=64))]
     pub nodes: u32,
@@ -67,9 +70,12 @@ pub(super) struct LoadOptions {
 
 #[derive(Args)]
 pub(super) struct HostOptions {
-    /// The client configuration, cluster.toml.
+    /// The client configuration, cluster.toml. The host writes a copy with its limits beside it.
     #[arg(long, env = "PAGEGATE_CLUSTER", value_name = "FILE")]
     pub cluster: PathBuf,
+    /// The shell command of a driver that runs the calls in place of the Rust library.
+    #[arg(long, value_name = "COMMAND")]
+    pub driver: Option<String>,
     /// The file to append to. A restarted host may reuse it; concurrent hosts may not.
     #[arg(long, value_name = "FILE")]
     pub history: PathBuf,

@@ -39,15 +39,15 @@ fn check_recovery(database: &DatabaseHistory<'_>, report: &mut Report) {
                 continue;
             }
         }
-        let location = &previous.open.location;
-        let context = format_args!("recovered {recovered:?}; {location} reported {durable:?}");
+        let location = &next.open.location;
+        let context = format_args!("it reported {durable:?}; {location} recovered {recovered:?}");
         let is_prefix = previous.initial_state == Some(recovered.state)
             || previous.writes.iter().any(|write| write.id == recovered.state);
-        report.check_call(Promise::CommitPrefix, is_prefix, next.open, context);
+        report.check_call(Promise::CommitPrefix, is_prefix, previous.open, context);
         if durable.state != EMPTY_STATE {
             let holds = database.states.includes_write(recovered.state, durable.state)
                 && recovered.sequence >= durable.sequence;
-            report.check_call(Promise::Durability, holds, next.open, context);
+            report.check_call(Promise::Durability, holds, previous.open, context);
         }
     }
 }

@@ -22,7 +22,7 @@ use session::Session;
 
 /// Checks `processes`, which must be all the clients that ever used their databases.
 pub fn check_history(processes: &[Process]) -> Report {
-    let mut report = Report::new();
+    let mut report = Report::new(processes);
     let mut databases: BTreeMap<&str, (Vec<Session<'_>>, Vec<&Call>)> = BTreeMap::new();
     for process in processes {
         check_process(process, &mut report);
@@ -51,13 +51,15 @@ pub fn check_history(processes: &[Process]) -> Report {
 
 fn check_process(process: &Process, report: &mut Report) {
     for (peak_bytes, limit_bytes) in &process.backlog_samples {
-        report.add_case(Promise::BoundedBacklog, peak_bytes <= limit_bytes, || {
-            format!("a host whose backlog reached {peak_bytes} of {limit_bytes} bytes")
-        });
+        report.add_case(
+            Promise::BoundedBacklog,
+            &process.binding,
+            peak_bytes <= limit_bytes,
+            || format!("a host whose backlog reached {peak_bytes} of {limit_bytes} bytes"),
+        );
     }
     for call in &process.calls {
-        let ticket_failure = call.resolution.as_ref().and_then(|(_, result)| result.as_ref().err());
-        if let Some(failure) = call.get_failure().or(ticket_failure) {
+        if let Some((_, failure)) = call.find_any_failure() {
             let holds = !matches!(failure, Failure::Unexpected(_));
             report.check_call(
                 Promise::ExpectedErrors,

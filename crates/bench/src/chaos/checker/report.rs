@@ -1,11 +1,12 @@
-//! The promises, and the number of cases and violations of each.
+//! The promises, and the number of cases and violations of each in each binding.
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 
-use crate::chaos::history::Call;
+use crate::chaos::history::{Call, Process};
 
-/// The violations of one promise that a report describes.
+/// The violations of one promise and binding that a report describes.
 const MAX_EXAMPLE_COUNT: usize = 3;
 
 macro_rules! define_promises {
@@ -56,6 +57,19 @@ define_promises! {
     Progress: "After the faults, every host and every database commits again",
 }
 
+/// Every binding must exercise these promises. The others need a case in any one.
+const PROMISES_OF_EVERY_BINDING: [Promise; 9] = [
+    Promise::Durability,
+    Promise::CommitPrefix,
+    Promise::ExactContents,
+    Promise::ReadOwnWrites,
+    Promise::TicketSequence,
+    Promise::PermanentStop,
+    Promise::SingleWriter,
+    Promise::SurvivedOutcome,
+    Promise::RollbackLeavesNoTrace,
+];
+
 #[derive(Debug, Default)]
 struct Tally {
     case_count: usize,
@@ -63,22 +77,35 @@ struct Tally {
     examples: Vec<String>,
 }
 
-/// The result of a check.
+#[derive(Debug, Default)]
+struct Column {
+    resolved_ticket_count: usize,
+    /// Has only the promises with a case.
+    tallies: BTreeMap<Promise, Tally>,
+}
+
+/// The result of a check, by the name of the binding.
 #[derive(Debug)]
-pub struct Report(BTreeMap<Promise, Tally>);
+pub struct Report(BTreeMap<Arc<str>, Column>);
 
 impl Report {
-    pub(super) fn new() -> Self {
-        Self(Promise::ALL.iter().map(|promise| (*promise, Tally::default())).collect())
+    pub(super) fn new(processes: &[Process]) -> Self {
+        let mut columns = BTreeMap::<_, Column>::new();
+        for process in processes {
+            columns.entry(process.binding.clone()).or_default().resolved_ticket_count +=
+                process.calls.iter().filter(|call| call.is_durable()).count();
+        }
+        Self(columns)
     }
 
     pub(super) fn add_case(
         &mut self,
         promise: Promise,
+        binding: &Arc<str>,
         holds: bool,
         describe: impl Fn() -> String,
     ) {
-        let tally = self.0.entry(promise).or_default();
+        let tally = self.0.entry(binding.clone()).or_default().tallies.entry(promise).or_default();
         tally.case_count += 1;
         tally.violation_count += usize::from(!holds);
         if !holds && tally.examples.len() < MAX_EXAMPLE_COUNT {
@@ -94,35 +121,60 @@ impl Report {
         call: &Call,
         context: fmt::Arguments<'_>,
     ) {
-        self.add_case(promise, holds, || {
+        self.add_case(promise, &call.binding, holds, || {
             let Call { location, database, request, resolution, .. } = call;
             let (response, ticket) = (call.get_response(), resolution.as_ref().map(|pair| &pair.1));
             format!("{location}: {request:?} on {database:?} returned {response:?}, ticket {ticket:?}; {context}")
         });
     }
 
+    fn iter_tallies(&self, promise: Promise) -> impl Iterator<Item = &Tally> {
+        self.0.values().filter_map(move |column| column.tallies.get(&promise))
+    }
+
+    fn count_violations(&self, promise: Promise) -> usize {
+        self.iter_tallies(promise).map(|tally| tally.violation_count).sum()
+    }
+
     pub fn list_violated(&self) -> Vec<Promise> {
-        self.0.iter().filter(|(_, tally)| tally.violation_count > 0).map(|entry| *entry.0).collect()
+        Promise::ALL.iter().copied().filter(|promise| self.count_violations(*promise) > 0).collect()
     }
 
     pub fn list_unexercised(&self) -> Vec<Promise> {
-        self.0.iter().filter(|(_, tally)| tally.case_count == 0).map(|entry| *entry.0).collect()
+        let is_unexercised = |promise: &Promise| {
+            let binding_count = self.iter_tallies(*promise).count();
+            binding_count == 0
+                || binding_count < self.0.len() && PROMISES_OF_EVERY_BINDING.contains(promise)
+        };
+        Promise::ALL.iter().copied().filter(is_unexercised).collect()
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(formatter, "{:>9} {:>10}  Promise", "Cases", "Violations")?;
-        for (promise, Tally { case_count, violation_count, .. }) in &self.0 {
-            let description = promise.get_description();
-            writeln!(
-                formatter,
-                "{case_count:>9} {violation_count:>10}  {promise:?}: {description}"
-            )?;
+        self.0.keys().try_for_each(|binding| write!(formatter, "{binding:>10}"))?;
+        writeln!(formatter, " Violations  Promise")?;
+        for column in self.0.values() {
+            write!(formatter, "{:>10}", column.resolved_ticket_count)?;
         }
-        for (promise, tally) in &self.0 {
-            for example in &tally.examples {
-                writeln!(formatter, "\n{promise:?} is violated at {example}")?;
+        writeln!(formatter, "{:13}(resolved tickets)", "")?;
+        for &promise in Promise::ALL {
+            for column in self.0.values() {
+                let case_count = column.tallies.get(&promise).map_or(0, |tally| tally.case_count);
+                write!(formatter, "{case_count:>10}")?;
+            }
+            let (count, description) = (self.count_violations(promise), promise.get_description());
+            writeln!(formatter, " {count:>10}  {promise:?}: {description}")?;
+        }
+        for (binding, column) in &self.0 {
+            for (promise, Tally { violation_count, examples, .. }) in &column.tallies {
+                if *violation_count > 0 {
+                    writeln!(
+                        formatter,
+                        "\n{promise:?} is violated in {binding}, {violation_count} times:"
+                    )?;
+                }
+                examples.iter().try_for_each(|example| writeln!(formatter, "  {example}"))?;
             }
         }
         Ok(())

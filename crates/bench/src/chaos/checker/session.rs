@@ -19,7 +19,7 @@ pub(super) struct Session<'a> {
     pub calls: Vec<&'a Call>,
     /// What the first read found. A session without one has not written anything.
     pub initial_state: Option<WriteId>,
-    /// The writes that committed, in order, and a last one whose call never returned.
+    /// The writes that committed, in order, and a last one whose outcome is unknown.
     pub writes: Vec<Write>,
     /// In commit order. The first is the initial state, which is durable when the open returns.
     pub durable_points: Vec<DurablePoint>,
@@ -69,7 +69,9 @@ impl<'a> Session<'a> {
                         durable_points.push(DurablePoint { time, state: *state, sequence });
                     }
                 }
-                (Request::Write(write), None) => writes.push(*write),
+                (Request::Write(write), None | Some((_, Response::Unticketed(_)))) => {
+                    writes.push(*write)
+                }
                 (Request::Close, &Some((time, Response::Done))) => {
                     durable_points.extend(current_state.map(|state| DurablePoint {
                         time,

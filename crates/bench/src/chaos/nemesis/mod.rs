@@ -4,6 +4,7 @@
 //! node's status shows every shard complete. Every other kind of fault continues meanwhile. A
 //! destroyed node counts as a damaged disk until it is in no shard.
 
+mod disk;
 mod membership;
 
 use std::collections::BTreeMap;
@@ -12,9 +13,9 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use pagegate_cli::local_cluster::{LocalCluster, to_node_id};
-use pagegate_protocol::admin::Fault;
+use pagegate_protocol::admin::{Fault, Latency};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -23,9 +24,9 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{Instant, sleep, timeout};
 
 pub(super) use self::membership::Membership;
-use super::damage::{copy_directory, empty_directory, flip_bit};
 use super::host::PROGRESS_TIMEOUT;
 use super::host_processes::HostProcesses;
+use super::options::LocalOptions;
 
 /// The nodes' `scrub_interval`.
 pub(super) const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
@@ -50,6 +51,8 @@ pub(super) enum FaultKind {
     WipeDisk,
     RollBackDisk,
     FlipBit,
+    /// A wipe after which hosts reach only that node and a lagging one, and its catch-up is slow.
+    WipeWithSlowSource,
     AddNode,
     RemoveNode,
     DestroyNode,
@@ -61,7 +64,7 @@ pub(super) enum FaultKind {
 
 use FaultKind::*;
 
-const DISK_FAULTS: [FaultKind; 3] = [WipeDisk, RollBackDisk, FlipBit];
+const DISK_FAULTS: [FaultKind; 4] = [WipeDisk, RollBackDisk, FlipBit, WipeWithSlowSource];
 const MEMBERSHIP_FAULTS: [FaultKind; 3] = [AddNode, RemoveNode, DestroyNode];
 const OTHER_FAULTS: [FaultKind; 11] = [
     KillHost,
@@ -95,6 +98,8 @@ pub(super) struct Nemesis {
     pub hosts: HostProcesses,
     pub fault_counts: BTreeMap<FaultKind, usize>,
     random: Xoshiro256PlusPlus,
+    /// The round trip of a node without a fault.
+    latency: Latency,
     directory: PathBuf,
     log: File,
     outages: Vec<Outage>,
@@ -110,7 +115,7 @@ impl Nemesis {
         hosts: HostProcesses,
         membership: Option<Membership>,
         directory: &Path,
-        seed: u64,
+        options: &LocalOptions,
     ) -> Result<Self> {
         let mut kinds = [&DISK_FAULTS[..], &OTHER_FAULTS].concat();
         if membership.is_some() {
@@ -120,7 +125,8 @@ impl Nemesis {
             cluster,
             hosts,
             fault_counts: kinds.into_iter().map(|kind| (kind, 0)).collect(),
-            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            random: Xoshiro256PlusPlus::seed_from_u64(options.load.seed),
+            latency: options.latency,
             directory: directory.into(),
             log: File::create(directory.join("faults.log"))?,
             outages: Vec::new(),
@@ -159,9 +165,7 @@ impl Nemesis {
             let gap = self.draw_duration(100, 2000);
             self.wait_for(gap).await?;
         }
-        while !self.outages.is_empty() {
-            self.wait_for(POLL_INTERVAL).await?;
-        }
+        self.wait_for_outages().await?;
         if change.is_some() {
             self.finish_change(restarts_nodes).await?;
         }
@@ -251,6 +255,7 @@ impl Nemesis {
             WipeDisk | RollBackDisk | FlipBit | DestroyNode => {
                 return self.damage_disk(kind, node).await;
             }
+            WipeWithSlowSource => return self.wipe_with_slow_source(node).await,
             AddNode | RemoveNode | KillDuringChange | DamageDuringChange => {
                 unreachable!("the membership module injects {kind:?}")
             }
@@ -283,58 +288,26 @@ impl Nemesis {
         let mut is_applied = false;
         for index in node.map_or_else(|| self.list_nodes(), |node| vec![node]) {
             if !self.has_outage(index) {
-                let admin = self.cluster.get_admin();
-                let call = admin.inject_fault(Some(to_node_id(index)), fault.clone());
-                let is_ok = matches!(timeout(INJECTION_TIMEOUT, call).await, Ok(Ok(())));
-                self.write_log(&format!("node {index}: {fault:?}, applied: {is_ok}"))?;
-                is_applied |= is_ok;
+                is_applied |= self.apply_fault(index, fault.clone()).await?;
             }
         }
         self.count_fault(kind, is_applied);
         Ok(())
     }
 
-    /// Damages the disk of `node` while another node is partitioned, so that the most recent
-    /// commits are then on a single reachable replica at most.
-    async fn damage_disk(&mut self, kind: FaultKind, node: usize) -> Result<()> {
-        let node_directory = self.cluster.get_node_directory(node);
-        let copy_path = self.directory.join(format!("node-{node}-copy"));
-        // A new copy has the node's current incarnation, so its peers cannot detect the rollback.
-        if kind == RollBackDisk && (self.random.random_bool(0.7) || !copy_path.exists()) {
-            self.start_outage(Target::Node(node), false, Duration::ZERO).await?;
-            copy_directory(&node_directory, &copy_path)?;
+    /// Returns whether `node` applied `fault`.
+    async fn apply_fault(&mut self, node: usize, fault: Fault) -> Result<bool> {
+        let call = self.cluster.get_admin().inject_fault(Some(to_node_id(node)), fault.clone());
+        let is_applied = matches!(timeout(INJECTION_TIMEOUT, call).await, Ok(Ok(())));
+        self.write_log(&format!("node {node}: {fault:?}, applied: {is_applied}"))?;
+        Ok(is_applied)
+    }
+
+    async fn wait_for_outages(&mut self) -> Result<()> {
+        while !self.outages.is_empty() {
+            self.wait_for(POLL_INTERVAL).await?;
         }
-        let mut nodes = self.list_nodes();
-        let smaller_count = nodes.partition_point(|index| *index < node);
-        nodes.rotate_left(smaller_count);
-        let other = nodes[self.random.random_range(1..nodes.len())];
-        let (delay, extra) = (self.draw_duration(300, 1500), self.draw_duration(0, 2000));
-        if self.random.random_bool(0.6) {
-            let nodes = nodes.into_iter().map(to_node_id).collect();
-            let fault = Fault::Partition { hosts: true, nodes, duration: delay + extra };
-            self.send_fault(Partition, Some(other), fault).await?;
-        }
-        self.wait_for(delay).await?;
-        if self.membership.is_some() {
-            let is_changing = self.wait_for_changing_node(&[node]).await?.is_some();
-            self.count_fault(DamageDuringChange, is_changing);
-        }
-        let duration = self.draw_duration(0, 500);
-        self.start_outage(Target::Node(node), true, duration).await?;
-        let damage = match kind {
-            WipeDisk => empty_directory(&node_directory).map(|()| Some("wiped".into())),
-            DestroyNode => {
-                self.destroy_node(node)?;
-                empty_directory(&node_directory).map(|()| Some("destroyed".into()))
-            }
-            RollBackDisk => {
-                copy_directory(&copy_path, &node_directory).map(|()| Some("rolled back".into()))
-            }
-            _ => flip_bit(&node_directory, &mut Xoshiro256PlusPlus::from_rng(&mut self.random)),
-        };
-        let damage = damage.with_context(|| format!("cannot damage {node_directory:?}"))?;
-        self.count_fault(kind, damage.is_some());
-        self.write_log(&format!("node {node}: {kind:?}: {damage:?}"))
+        Ok(())
     }
 
     /// Kills or pauses `target` for `duration`. A process that is already killed stays so.

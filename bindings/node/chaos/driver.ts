@@ -1,0 +1,222 @@
+/**
+ * Runs the calls of a `pagegate-bench chaos` host on this package. The protocol is defined in
+ * crates/bench/src/chaos/binding. With `--skip-wait` it reports every commit as durable at once, to
+ * prove that the checker notices.
+ */
+
+import { createInterface } from "node:readline";
+import { crc32 } from "node:zlib";
+import {
+  type Database,
+  type Gated,
+  type GateSocket,
+  Host,
+  type OutputGate,
+  PagegateError,
+  type SqlValue,
+} from "pagegate";
+
+/** A string parameter is a blob in hexadecimal. */
+interface Script {
+  schema: string | null;
+  statements: { sql: string; parameters: (number | string)[] }[];
+}
+
+interface ScriptResult {
+  state: number;
+  results: SqlValue[][][];
+}
+
+type HandleCommand = { handle: number } & (
+  | { operation: "write"; script: Script; rolls_back: boolean }
+  | { operation: "read"; script: Script }
+  | { operation: "get_outcome"; ticket: string }
+  | { operation: "vacuum" | "confirm_ownership" | "close" | "release" }
+);
+
+type Command =
+  | HandleCommand
+  | { operation: "open"; handle: number; name: string; create: boolean; epoch: number | null }
+  | { operation: "delete"; name: string }
+  | { operation: "export" | "import"; name: string; path: string }
+  | { operation: "list" | "get_peak_backlog" };
+
+const SKIPS_WAIT = process.argv.includes("--skip-wait");
+const SOCKET_OPEN = 1;
+
+class RollbackRequest extends Error {
+  constructor(readonly result: ScriptResult) {
+    super("the command requested a rollback");
+  }
+}
+
+function printLine(value: unknown): void {
+  process.stdout.write(`${JSON.stringify(value)}\n`);
+}
+
+function convertError(error: unknown): { code: string; message: string } {
+  return { code: error instanceof PagegateError ? error.code : "OTHER", message: String(error) };
+}
+
+function runScript(db: Database, { schema, statements }: Script): ScriptResult {
+  const queryNumber = (sql: string) => Number(db.prepare(sql).pluck().get());
+  const isEmpty = queryNumber("SELECT count(*) FROM sqlite_schema") === 0;
+  const state = isEmpty ? 0 : queryNumber("SELECT write_id FROM head");
+  if (isEmpty) {
+    if (schema === null) return { state, results: [] };
+    db.exec(schema);
+  }
+  const results = statements.map(({ sql, parameters }) => {
+    const values = parameters.map((it) => (typeof it === "string" ? Buffer.from(it, "hex") : it));
+    const rows = db.prepare(sql).raw().all(values);
+    return rows.map((row) => row.map((it) => (it instanceof Buffer ? crc32(it) : it)));
+  });
+  return { state, results };
+}
+
+/** A database, and the socket of its output gate. A message is the identifier of a command. */
+class Room implements GateSocket {
+  readonly readyState = SOCKET_OPEN;
+  readonly bufferedAmount = 0;
+  readonly #gate: OutputGate;
+  /** The commands whose messages the gate must release, in order. */
+  readonly #pendingIds = new Set<number>();
+
+  constructor(readonly db: Database) {
+    this.#gate = db.gate(this, { maxMessageCount: 1 << 20 });
+    // A listener suppresses the warning about unflushed commits.
+    db.on("stop", () => undefined);
+  }
+
+  send(data: string | Uint8Array): void {
+    const [expectedId] = this.#pendingIds;
+    if (Number(data) !== expectedId) {
+      console.error(`the gate released message ${String(data)} and not ${String(expectedId)}`);
+      process.exit(1);
+    }
+    this.#pendingIds.delete(expectedId);
+    printLine([expectedId, "durable"]);
+  }
+
+  close(code?: number): void {
+    const error = convertError(this.db.stopError ?? `the gate closed with code ${String(code)}`);
+    for (const id of this.#pendingIds) printLine([id, { ticket_error: error }]);
+    this.#pendingIds.clear();
+  }
+
+  addEventListener(): void {
+    // Only the gate closes this socket.
+  }
+
+  async runCommand(id: number, command: HandleCommand): Promise<unknown> {
+    const { db } = this;
+    switch (command.operation) {
+      case "write":
+        if (command.rolls_back) return this.#rollBack(id, command.script);
+        return this.#runTransaction(id, command.script);
+      case "read":
+        return this.#runTransaction(id, command.script);
+      case "vacuum": {
+        const head = await db.transaction(() => runScript(db, { schema: null, statements: [] }));
+        const gated = await db.execute("VACUUM");
+        this.#pendingIds.add(id);
+        this.#gate.send(String(id));
+        return buildGatedReply(gated.map(() => head.getValueWithoutDurability()));
+      }
+      case "get_outcome":
+        return { outcome: db.getOutcome(command.ticket) };
+      case "confirm_ownership":
+        await db.confirmOwnership();
+        return "done";
+      case "close":
+        await db.close();
+        return "done";
+      case "release":
+        rooms.delete(command.handle);
+        return "done";
+    }
+  }
+
+  /** Half of the commands are answered through the gate, and the others through `durable()`. */
+  async #runTransaction(id: number, script: Script): Promise<unknown> {
+    const usesGate = !SKIPS_WAIT && Math.random() < 0.5;
+    if (usesGate) this.#pendingIds.add(id);
+    try {
+      const gated = await this.db.transaction(() => {
+        if (usesGate) this.#gate.send(String(id));
+        return runScript(this.db, script);
+      });
+      if (!usesGate) {
+        (SKIPS_WAIT ? Promise.resolve() : gated.durable()).then(
+          () => printLine([id, "durable"]),
+          (error: unknown) => printLine([id, { ticket_error: convertError(error) }]),
+        );
+      }
+      return buildGatedReply(gated);
+    } catch (error) {
+      this.#pendingIds.delete(id);
+      throw error;
+    }
+  }
+
+  /** The body's message must never leave, and its error arrives only once it is durable. */
+  async #rollBack(id: number, script: Script): Promise<unknown> {
+    try {
+      return await this.db.transaction(() => {
+        this.#gate.send(String(id));
+        throw new RollbackRequest(runScript(this.db, script));
+      });
+    } catch (error) {
+      if (!(error instanceof RollbackRequest)) throw error;
+      printLine([id, "durable"]);
+      return { gated: { ticket: this.db.ticket().id, ...error.result } };
+    }
+  }
+}
+
+function buildGatedReply(gated: Gated<ScriptResult>): unknown {
+  return { gated: { ticket: gated.ticket.id, ...gated.getValueWithoutDurability() } };
+}
+
+async function runCommand(id: number, command: Command): Promise<unknown> {
+  switch (command.operation) {
+    case "open": {
+      const { handle, name, create, epoch } = command;
+      const db = await host.open(name, { create, epoch: epoch ?? undefined });
+      rooms.set(handle, new Room(db));
+      return { opened: db.ticket().id };
+    }
+    case "delete":
+      await host.delete(command.name);
+      return "done";
+    case "export":
+      await host.export(command.name, command.path);
+      return "done";
+    case "import":
+      await host.import(command.path, command.name);
+      return "done";
+    case "list":
+      return { names: (await host.list()).map(({ name }) => name) };
+    case "get_peak_backlog":
+      return { peak_backlog_bytes: host.getStatistics().peakBacklogBytes };
+    default: {
+      const room = rooms.get(command.handle);
+      if (!room) throw new Error(`handle ${command.handle} is not open`);
+      return room.runCommand(id, command);
+    }
+  }
+}
+
+const rooms = new Map<number, Room>();
+const host = await Host.connect();
+printLine({ name: "node", capabilities: ["catalog", "confirm_ownership", "get_peak_backlog"] });
+// The host may exit before it has read every reply.
+process.stdout.on("error", () => process.exit());
+for await (const line of createInterface(process.stdin)) {
+  const [id, command] = JSON.parse(line) as [number, Command];
+  runCommand(id, command).then(
+    (reply) => printLine([id, { reply }]),
+    (error: unknown) => printLine([id, { error: convertError(error) }]),
+  );
+}
+process.exit();

@@ -1,0 +1,217 @@
+"""Runs the calls of a `pagegate-bench chaos` host on the extension at PAGEGATE_EXTENSION.
+
+The protocol is defined in crates/bench/src/chaos/binding. With `--skip-wait` it reports every
+commit as durable at once, to prove that the checker notices.
+"""
+
+import contextlib
+import json
+import os
+import random
+import sqlite3
+import sys
+import threading
+import zlib
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+from urllib.parse import quote
+
+JsonObject = dict[str, Any]
+
+SKIPS_WAIT = "--skip-wait" in sys.argv
+BUSY_TIMEOUT_S = 0.2
+STOPPED_CODE = "SQLITE_IOERR_VNODE"
+# The documented result code, the text that tells its causes apart, and the protocol's code.
+ERROR_CODES = [
+    (STOPPED_CODE, "fenced by", "STOPPED_FENCED"),
+    (STOPPED_CODE, "durability_timeout", "STOPPED_DURABILITY_TIMEOUT"),
+    (STOPPED_CODE, "was closed", "SUPERSEDED"),
+    ("SQLITE_BUSY", "", "REFUSED"),
+    ("SQLITE_FULL", "", "TOO_LARGE"),
+    ("SQLITE_IOERR_READ", "", "UNAVAILABLE"),
+    # A failed open has the first code, and a failed `pagegate_reopen` the second.
+    *(
+        (sqlite_code, text, code)
+        for sqlite_code in ["SQLITE_CANTOPEN", "SQLITE_ERROR"]
+        for text, code in [
+            ("is unavailable", "UNAVAILABLE"),
+            ("does not exist", "NOT_FOUND"),
+            ("is below the database's epoch", "STALE_EPOCH"),
+        ]
+    ),
+]
+
+output_lock = threading.Lock()
+
+
+def print_line(value: object) -> None:
+    line = json.dumps(value)
+    with output_lock:
+        try:
+            print(line, flush=True)
+        except BrokenPipeError:
+            os._exit(0)
+
+
+def convert_error(error: Exception) -> JsonObject:
+    actual_code, message = getattr(error, "sqlite_errorname", repr(type(error))), str(error)
+    codes = (code for name, text, code in ERROR_CODES if name == actual_code and text in message)
+    return {"code": next(codes, actual_code), "message": message}
+
+
+def connect(uri: str) -> sqlite3.Connection:
+    return sqlite3.connect(
+        uri, uri=True, timeout=BUSY_TIMEOUT_S, isolation_level=None, check_same_thread=False
+    )
+
+
+def query_value(connection: sqlite3.Connection, sql: str, *parameters: object) -> Any:  # noqa: ANN401
+    [(value,)] = connection.execute(sql, parameters).fetchall()
+    return value
+
+
+def run_script(connection: sqlite3.Connection, script: JsonObject) -> JsonObject:
+    is_empty = query_value(connection, "SELECT count(*) FROM sqlite_schema") == 0
+    state = 0 if is_empty else query_value(connection, "SELECT write_id FROM head")
+    if is_empty:
+        if script["schema"] is None:
+            return {"state": state, "results": []}
+        # `executescript` would commit the transaction.
+        for sql in script["schema"].split(";"):
+            connection.execute(sql)
+    results = []
+    for statement in script["statements"]:
+        values = [bytes.fromhex(v) if isinstance(v, str) else v for v in statement["parameters"]]
+        rows = connection.execute(statement["sql"], values)
+        results.append([[zlib.crc32(v) if isinstance(v, bytes) else v for v in r] for r in rows])
+    return {"state": state, "results": results}
+
+
+class Generation:
+    """A pool of connections, and a thread that waits for their tickets in order."""
+
+    def __init__(self, uri: str) -> None:
+        self.uri = uri
+        self.ticket_connection, self.waiter_connection, *self.pool = map(connect, [uri] * 4)
+        self.waiter = ThreadPoolExecutor(1)
+
+    def take_ticket(self) -> str:
+        """Raises with the reason if the generation has stopped."""
+        return str(query_value(self.ticket_connection, "SELECT pagegate_ticket()"))
+
+    def report_ticket(self, command_id: int, ticket: str) -> None:
+        try:
+            if not SKIPS_WAIT:
+                query_value(self.waiter_connection, "SELECT pagegate_wait(?)", ticket)
+            print_line([command_id, "durable"])
+        except sqlite3.Error as error:
+            print_line([command_id, {"ticket_error": convert_error(error)}])
+
+    def run_transaction(self, command_id: int, command: JsonObject) -> JsonObject:
+        index, operation = random.randrange(len(self.pool)), command["operation"]
+        connection = self.pool[index]
+        try:
+            if operation == "write":
+                connection.execute(random.choice(["BEGIN", "BEGIN IMMEDIATE"]))
+            script = command.get("script", {"schema": None, "statements": []})
+            result = run_script(connection, script)
+            if operation == "write":
+                connection.execute("ROLLBACK" if command["rolls_back"] else "COMMIT")
+            elif operation == "vacuum":
+                connection.execute("VACUUM")
+        except sqlite3.Error as error:
+            connection.rollback()
+            if operation == "vacuum" and error.sqlite_errorname == "SQLITE_IOERR":
+                # VACUUM runs nested statements, of whose errors SQLite keeps the primary code.
+                self.take_ticket()
+                error.sqlite_errorname = "SQLITE_IOERR_READ"
+            if error.sqlite_errorname == STOPPED_CODE:
+                # Only this query has the reason in its message.
+                self.take_ticket()
+            elif error.sqlite_errorname == "SQLITE_IOERR_READ":
+                # The connection may have failed for good.
+                self.pool[index] = connect(self.uri)
+            raise
+        try:
+            ticket = query_value(connection, "SELECT pagegate_ticket()")
+        except sqlite3.Error as error:
+            return {"unticketed": convert_error(error)}
+        self.waiter.submit(self.report_ticket, command_id, ticket)
+        return {"gated": {"ticket": ticket, **result}}
+
+
+class Database:
+    """The generations of one name. A process has one at a time, so its commands share a thread."""
+
+    def __init__(self) -> None:
+        self.worker = ThreadPoolExecutor(1)
+        self.control = connect(":memory:")
+        self.generations: dict[int, Generation] = {}
+        self.latest: Generation | None = None
+
+    def open_generation(self, name: str, create: bool, epoch: int | None) -> Generation:
+        has_stopped = False
+        try:
+            query_value(self.control, "SELECT pagegate_close(?)", name)
+        except sqlite3.Error as error:
+            if error.sqlite_errorname != STOPPED_CODE:
+                raise
+            has_stopped = True
+        if self.latest:
+            # A later generation would answer the remaining tickets with their outcomes instead.
+            self.latest.waiter.shutdown()
+        self.latest = None
+        if has_stopped:
+            query_value(self.control, "SELECT pagegate_reopen(?, ?)", name, epoch)
+        uri = f"file:{quote(name)}?vfs=pagegate&mode={'rwc' if create else 'rw'}"
+        self.latest = Generation(uri if epoch is None else f"{uri}&epoch={epoch}")
+        return self.latest
+
+    def run_command(self, command_id: int, name: str, command: JsonObject) -> object:
+        handle, operation = command["handle"], command["operation"]
+        if operation == "open":
+            generation = self.open_generation(name, command["create"], command["epoch"])
+            ticket = generation.take_ticket()
+            self.generations[handle] = generation
+            return {"opened": ticket}
+        generation = self.generations[handle]
+        if operation == "get_outcome":
+            sql = "SELECT pagegate_status(?)"
+            status = query_value(generation.pool[0], sql, command["ticket"])
+            return {"outcome": "survived" if status == "durable" else status}
+        if operation == "close":
+            # This raises if `name` refers to a later generation by now.
+            generation.take_ticket()
+            query_value(self.control, "SELECT pagegate_close(?)", name)
+            return "done"
+        if operation == "release":
+            del self.generations[handle]
+            return "done"
+        return generation.run_transaction(command_id, command)
+
+    def answer_command(self, command_id: int, name: str, command: JsonObject) -> None:
+        try:
+            print_line([command_id, {"reply": self.run_command(command_id, name, command)}])
+        except Exception as error:
+            print_line([command_id, {"error": convert_error(error)}])
+
+
+def main() -> None:
+    with contextlib.closing(sqlite3.connect(":memory:")) as loader:
+        loader.enable_load_extension(True)
+        loader.load_extension(os.environ["PAGEGATE_EXTENSION"])
+    print_line({"name": "extension", "capabilities": []})
+    databases: dict[str, Database] = defaultdict(Database)
+    names: dict[int, str] = {}
+    for line in sys.stdin:
+        command_id, command = json.loads(line)
+        if command["operation"] == "open":
+            names[command["handle"]] = command["name"]
+        name = names[command["handle"]]
+        databases[name].worker.submit(databases[name].answer_command, command_id, name, command)
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    main()

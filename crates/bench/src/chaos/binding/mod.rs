@@ -1,0 +1,157 @@
+//! The operations of a host, and the two ways to run them: on the Rust library in this process, or
+//! on another binding in a driver process.
+
+mod driver;
+mod library;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use futures::future::BoxFuture;
+use pagegate::{Generation, TicketId};
+use serde::{Deserialize, Deserializer, Serialize};
+
+use super::history::{Failure, Outcome};
+use super::script::{Script, ScriptResult};
+use driver::Driver;
+use library::Library;
+
+/// `handle` identifies an open database. The commands of one handle are sequential.
+#[derive(Serialize)]
+#[serde(tag = "operation", rename_all = "snake_case")]
+pub(super) enum Command {
+    Open {
+        handle: usize,
+        name: String,
+        create: bool,
+        epoch: Option<u64>,
+    },
+    Write {
+        handle: usize,
+        script: Script,
+        rolls_back: bool,
+    },
+    Read {
+        handle: usize,
+        script: Script,
+    },
+    /// Reads the head, and runs `VACUUM`.
+    Vacuum {
+        handle: usize,
+    },
+    GetOutcome {
+        handle: usize,
+        ticket: String,
+    },
+    ConfirmOwnership {
+        handle: usize,
+    },
+    Close {
+        handle: usize,
+    },
+    /// Frees the handle. A generation that was not closed keeps flushing.
+    Release {
+        handle: usize,
+    },
+    Delete {
+        name: String,
+    },
+    GetStatus {
+        name: String,
+    },
+    List,
+    Export {
+        name: String,
+        path: PathBuf,
+    },
+    Import {
+        name: String,
+        path: PathBuf,
+    },
+    DiscardLocalState {
+        name: String,
+    },
+    GetPeakBacklog,
+}
+
+/// The commands that some bindings lack.
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Capability {
+    ConfirmOwnership,
+    /// `Delete`, `List`, `Export` and `Import`.
+    Catalog,
+    GetStatus,
+    DiscardLocalState,
+    GetPeakBacklog,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Reply {
+    Done,
+    /// A ticket for the state that the open recovered.
+    Opened(#[serde(deserialize_with = "parse_ticket")] TicketId),
+    Gated {
+        #[serde(deserialize_with = "parse_ticket")]
+        ticket: TicketId,
+        #[serde(flatten)]
+        result: ScriptResult,
+    },
+    /// See [`Response::Unticketed`](super::history::Response::Unticketed).
+    Unticketed(#[serde(deserialize_with = "driver::parse_failure")] Failure),
+    Outcome(Outcome),
+    #[serde(skip)]
+    Status {
+        generation: Generation,
+        sequence: u64,
+    },
+    Names(Vec<String>),
+    PeakBacklogBytes(usize),
+}
+
+fn parse_ticket<'de, D: Deserializer<'de>>(deserializer: D) -> Result<TicketId, D::Error> {
+    String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+}
+
+/// The result of the ticket of a [`Reply::Gated`].
+pub(super) type Resolution = BoxFuture<'static, Result<(), Failure>>;
+
+pub(super) enum Binding {
+    Library(Library),
+    Driver(Driver),
+}
+
+impl Binding {
+    /// `driver` is a shell command. Without one, the binding is the Rust library.
+    pub async fn connect(config_path: &Path, driver: Option<&str>) -> Result<Self> {
+        Ok(match driver {
+            None => Self::Library(Library::connect(config_path).await?),
+            Some(command) => Self::Driver(Driver::start(command, config_path).await?),
+        })
+    }
+
+    pub fn get_name(&self) -> &str {
+        match self {
+            Self::Library(_) => "rust",
+            Self::Driver(driver) => &driver.greeting.name,
+        }
+    }
+
+    pub fn has_capability(&self, capability: Capability) -> bool {
+        match self {
+            Self::Library(_) => true,
+            Self::Driver(driver) => driver.greeting.capabilities.contains(&capability),
+        }
+    }
+
+    pub async fn run_command(
+        &self,
+        command: Command,
+    ) -> Result<(Reply, Option<Resolution>), Failure> {
+        match self {
+            Self::Library(library) => library.run_command(command).await,
+            Self::Driver(driver) => driver.run_command(command).await,
+        }
+    }
+}
