@@ -55,7 +55,10 @@ function printLine(value: unknown): void {
 }
 
 function convertError(error: unknown): { code: string; message: string } {
-  return { code: error instanceof PagegateError ? error.code : "OTHER", message: String(error) };
+  return {
+    code: error instanceof PagegateError ? String(error.code) : "OTHER",
+    message: String(error),
+  };
 }
 
 function runScript(db: Database, { schema, statements }: Script): ScriptResult {
@@ -69,7 +72,7 @@ function runScript(db: Database, { schema, statements }: Script): ScriptResult {
   const results = statements.map(({ sql, parameters }) => {
     const values = parameters.map((it) => (typeof it === "string" ? Buffer.from(it, "hex") : it));
     const rows = db.prepare(sql).raw().all(values);
-    return rows.map((row) => row.map((it) => (it instanceof Buffer ? crc32(it) : it)));
+    return rows.map((row) => row.map((it) => (Buffer.isBuffer(it) ? crc32(it) : it)));
   });
   return { state, results };
 }

@@ -119,7 +119,7 @@ pub(super) type Resolution = BoxFuture<'static, Result<(), Failure>>;
 
 pub(super) enum Binding {
     Library(Library),
-    Driver(Driver),
+    Driver(Box<Driver>),
 }
 
 impl Binding {
@@ -127,7 +127,7 @@ impl Binding {
     pub async fn connect(config_path: &Path, driver: Option<&str>) -> Result<Self> {
         Ok(match driver {
             None => Self::Library(Library::connect(config_path).await?),
-            Some(command) => Self::Driver(Driver::start(command, config_path).await?),
+            Some(command) => Self::Driver(Driver::start(command, config_path).await?.into()),
         })
     }
 

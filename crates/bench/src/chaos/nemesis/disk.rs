@@ -4,15 +4,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use pagegate_cli::local_cluster::to_node_id;
-use pagegate_protocol::admin::{Fault, Latency};
+use pagegate_protocol::admin::{Fault, Latency, ShardCondition};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
+use tokio::time::{Instant, timeout_at};
 
 use super::FaultKind::{self, *};
-use super::{Nemesis, Target};
+use super::{Nemesis, POLL_INTERVAL, Target};
 use crate::chaos::damage::{copy_directory, empty_directory, flip_bit};
 
-const SLOW_CATCH_UP_TIME: Duration = Duration::from_secs(5);
+const ISOLATION_TIME: Duration = Duration::from_secs(3);
+/// It leaves time for a partition between the summary of a source and its first transfer.
 const SLOW_SOURCE_LATENCY: Latency =
     Latency { min: Duration::from_millis(200), max: Duration::from_millis(400) };
 
@@ -60,18 +62,18 @@ impl Nemesis {
         self.write_log(&format!("node {node}: {kind:?}: {damage:?}"))
     }
 
-    /// Leaves the most recent commits only on nodes that hosts cannot reach, and from which the
-    /// wiped `node` copies slowly. An open loses them if `node` votes before it has caught up.
-    pub(super) async fn wipe_with_slow_source(&mut self, node: usize) -> Result<()> {
+    /// Leaves the most recent commits only on source nodes that are cut off as soon as the wiped
+    /// `node` has their summaries. An open loses them if `node` votes before it has caught up.
+    pub(super) async fn wipe_with_lost_source(&mut self, node: usize) -> Result<()> {
         // A node with an outage would miss its part.
         self.wait_for_outages().await?;
         let mut sources = self.list_nodes();
         sources.retain(|index| *index != node);
         let lagging = sources.swap_remove(self.random.random_range(0..sources.len()));
-        let duration = SLOW_CATCH_UP_TIME;
+        self.wait_for_summaries(lagging).await?;
         let build_partition = |hosts, nodes: &[usize]| {
             let nodes = nodes.iter().copied().map(to_node_id).collect();
-            Fault::Partition { hosts, nodes, duration }
+            Fault::Partition { hosts, nodes, duration: ISOLATION_TIME }
         };
         self.apply_fault(lagging, build_partition(true, &self.list_nodes())).await?;
         let lag = self.draw_duration(1000, 2000);
@@ -89,11 +91,29 @@ impl Nemesis {
             self.apply_fault(source, build_partition(true, &[lagging])).await?;
         }
         self.apply_fault(lagging, build_partition(false, &sources)).await?;
-        self.wait_for(duration).await?;
+        self.wait_for_summaries(node).await?;
         for source in sources {
+            self.apply_fault(source, build_partition(true, &[lagging, node])).await?;
             self.apply_fault(source, Fault::SetLatency(self.latency)).await?;
         }
-        self.count_fault(WipeWithSlowSource, true);
+        self.wait_for(ISOLATION_TIME).await?;
+        self.count_fault(WipeWithLostSource, true);
+        Ok(())
+    }
+
+    /// Waits until `node` has its peers' summaries for every shard, at most for `ISOLATION_TIME`.
+    async fn wait_for_summaries(&mut self, node: usize) -> Result<()> {
+        let deadline = Instant::now() + ISOLATION_TIME;
+        while Instant::now() < deadline {
+            self.wait_for(POLL_INTERVAL).await?;
+            let query = self.cluster.get_admin().get_node_status(to_node_id(node));
+            if let Ok(Ok(status)) = timeout_at(deadline, query).await
+                && !(status.incomplete_shards.iter())
+                    .any(|(_, condition)| matches!(condition, ShardCondition::WaitingForPeers(_)))
+            {
+                break;
+            }
+        }
         Ok(())
     }
 }

@@ -51,8 +51,8 @@ pub(super) enum FaultKind {
     WipeDisk,
     RollBackDisk,
     FlipBit,
-    /// A wipe after which hosts reach only that node and a lagging one, and its catch-up is slow.
-    WipeWithSlowSource,
+    /// A wipe after which hosts reach only that node and a lagging one, and it cannot catch up.
+    WipeWithLostSource,
     AddNode,
     RemoveNode,
     DestroyNode,
@@ -64,7 +64,7 @@ pub(super) enum FaultKind {
 
 use FaultKind::*;
 
-const DISK_FAULTS: [FaultKind; 4] = [WipeDisk, RollBackDisk, FlipBit, WipeWithSlowSource];
+const DISK_FAULTS: [FaultKind; 4] = [WipeDisk, RollBackDisk, FlipBit, WipeWithLostSource];
 const MEMBERSHIP_FAULTS: [FaultKind; 3] = [AddNode, RemoveNode, DestroyNode];
 const OTHER_FAULTS: [FaultKind; 11] = [
     KillHost,
@@ -255,7 +255,7 @@ impl Nemesis {
             WipeDisk | RollBackDisk | FlipBit | DestroyNode => {
                 return self.damage_disk(kind, node).await;
             }
-            WipeWithSlowSource => return self.wipe_with_slow_source(node).await,
+            WipeWithLostSource => return self.wipe_with_lost_source(node).await,
             AddNode | RemoveNode | KillDuringChange | DamageDuringChange => {
                 unreachable!("the membership module injects {kind:?}")
             }
