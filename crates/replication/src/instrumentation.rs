@@ -23,6 +23,7 @@ pub enum Bug {
     SkipFsyncOnRecovery,
     SkipImageFsync,
     DropTailAtCheckpoint,
+    CopiesInSnapshot,
     CompleteBeforeCopy,
     ReportCopyBeforeFsync,
     QuorumOfOldSetOnly,
@@ -33,6 +34,7 @@ pub enum Bug {
     CopyFromOldIncarnation,
     CopyWithoutPromises,
     RestartCoversOneSet,
+    ExportUnconfirmedTail,
 }
 
 impl Bug {
@@ -55,6 +57,7 @@ impl Bug {
         Self::SkipFsyncOnRecovery,
         Self::SkipImageFsync,
         Self::DropTailAtCheckpoint,
+        Self::CopiesInSnapshot,
         Self::CompleteBeforeCopy,
         Self::ReportCopyBeforeFsync,
         Self::QuorumOfOldSetOnly,
@@ -65,6 +68,7 @@ impl Bug {
         Self::CopyFromOldIncarnation,
         Self::CopyWithoutPromises,
         Self::RestartCoversOneSet,
+        Self::ExportUnconfirmedTail,
     ];
 }
 
