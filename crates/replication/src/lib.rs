@@ -14,5 +14,6 @@ pub mod export;
 pub mod instrumentation;
 mod quorum;
 pub mod replica;
+mod sorted_map;
 
 pub use quorum::Votes;

@@ -16,7 +16,7 @@ use std::sync::Arc;
 pub(crate) use local_files::{LocalFiles, LocalPages};
 pub(crate) use memory::MemoryBudget;
 use pagegate_protocol::patch::{Patch, ZERO_PAGE};
-use pagegate_protocol::{DatabaseName, Page, count_pages};
+use pagegate_protocol::{DatabaseName, Page, count_pages, cpu_cache};
 use rustc_hash::FxHashMap;
 
 /// While the cache is pinned and the local files are full, it may grow to this many pages beyond
@@ -93,6 +93,13 @@ impl PageCache {
         let slot = &mut self.slots[slot_index];
         slot.is_referenced = true;
         Some(&slot.page)
+    }
+
+    /// Loads the page into the CPU's cache if it is in memory.
+    pub fn prefetch_page(&self, page_index: u32) {
+        if let Some(slot_index) = self.slot_indexes.get(&page_index) {
+            cpu_cache::prefetch(&*self.slots[*slot_index as usize].page);
+        }
     }
 
     fn load_page(&mut self, page_index: u32) -> Option<usize> {
@@ -210,9 +217,9 @@ impl PageCache {
         self.budget.must_shrink(self.slots.len()) && self.free_page()
     }
 
-    /// Frees one page unless memory is plentiful. Returns whether it did.
+    /// Frees one page if the host uses half of its memory limit or more. Returns whether it did.
     pub fn shrink_while_idle(&mut self) -> bool {
-        !self.slots.is_empty() && !self.budget.is_plentiful() && self.free_page()
+        !self.slots.is_empty() && !self.budget.is_below_half_limit() && self.free_page()
     }
 
     fn free_page(&mut self) -> bool {
