@@ -100,7 +100,7 @@ fn trim_heap() {
 fn trim_session(session: &Session) -> bool {
     let idle_timeout = session.services.config.idle_timeout;
     let increment = |count: u32| {
-        if JANITOR_INTERVAL * (count + 1) < idle_timeout { count + 1 } else { IDLE_MARKER }
+        if TRIM_INTERVAL * (count + 1) < idle_timeout { count + 1 } else { IDLE_MARKER }
     };
     let interval_count = increment(session.activity.0.update(Relaxed, Relaxed, increment));
     if interval_count > 1 {
