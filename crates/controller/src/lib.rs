@@ -5,6 +5,7 @@
 //! for a database involves the controller, and no failure of it stops its node.
 #![forbid(unsafe_code)]
 
+mod connections;
 mod leader;
 mod member;
 pub mod message;
@@ -13,6 +14,8 @@ mod options;
 mod peers;
 pub mod planner;
 mod raft;
+#[cfg(test)]
+mod simulation_tests;
 mod voters;
 
 use std::io;
@@ -21,9 +24,9 @@ use std::sync::Arc;
 use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::{ClusterMap, NodeId};
 
+pub use connections::{CallError, call_controller};
 pub use member::Controller;
 pub use options::ControllerOptions;
-pub use peers::{CallError, call_controller};
 pub use raft::state::FormatError;
 
 /// The storage node that a [`Controller`] runs in.

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::sleep;
 
+use crate::connections::{ConnectionPool, Transport};
 use crate::message::{
     ControllerStatus, LeaderStatus, Message, OperatorRequest, Phase, Refusal, WaitReason,
 };
@@ -64,7 +65,19 @@ impl Controller {
         configured_map: Arc<ClusterMap>,
         state_file: Option<&[u8]>,
     ) -> Result<Self, FormatError> {
-        let peers = Arc::new(Peers::new(node.clone(), connector, &configured_map.nodes));
+        let transport = Box::new(ConnectionPool::new(connector));
+        Self::with_transport(own_id, options, node, transport, configured_map, state_file)
+    }
+
+    pub(crate) fn with_transport(
+        own_id: NodeId,
+        options: ControllerOptions,
+        node: Arc<dyn LocalNode>,
+        transport: Box<dyn Transport>,
+        configured_map: Arc<ClusterMap>,
+        state_file: Option<&[u8]>,
+    ) -> Result<Self, FormatError> {
+        let peers = Arc::new(Peers::new(node.clone(), transport, &configured_map.nodes));
         let stored_state = match state_file.map(State::decode_file).transpose() {
             Err(error @ FormatError::Damaged) => {
                 tracing::warn!(%error, "the state will be copied from the other voters");

@@ -1,0 +1,351 @@
+//! Runs whole controllers, with `openraft`, on a simulated network and clock. Nodes crash, are
+//! partitioned, and return with an old or empty disk, while an operator keeps changing the map.
+//! Every applied entry and every served map must belong to one history.
+//!
+//! A seed fixes the faults. It does not fix `openraft`'s election timeouts or the order of tasks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use pagegate_protocol::admin::NodeStatus;
+use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, Role, codec};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+use crate::connections::{Transport, decode_response};
+use crate::message::{ControllerStatus, Message, OperatorRequest, Phase};
+use crate::raft::state::State;
+use crate::raft::{LogId, Proposal};
+use crate::{CallError, Controller, ControllerOptions, LocalNode};
+
+const ROUND_COUNT: usize = 4;
+const FAULTS_PER_ROUND: usize = 25;
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// What a node's data directory holds.
+#[derive(Clone)]
+struct Disk {
+    state_file: Option<Vec<u8>>,
+    map: Arc<ClusterMap>,
+}
+
+#[derive(Default)]
+struct History {
+    maps: BTreeMap<u64, Arc<ClusterMap>>,
+    applied_entries: BTreeMap<u64, (LogId, u64)>,
+    voter_sets: BTreeSet<Vec<NodeId>>,
+    violations: Vec<String>,
+}
+
+impl History {
+    fn record_map(&mut self, map: &Arc<ClusterMap>) {
+        if self.maps.entry(map.version).or_insert_with(|| map.clone()) != map {
+            self.violations.push(format!("two maps have version {}", map.version));
+        }
+    }
+
+    fn record_state(&mut self, state: &State) {
+        self.record_map(&state.machine.map);
+        self.voter_sets.insert(state.machine.meta.last_membership.voter_ids().collect());
+        let log_id = state.get_last_applied().expect("the initial entry is applied");
+        let entry = (log_id, state.machine.map.version);
+        let previous = *self.applied_entries.entry(log_id.index).or_insert(entry);
+        if previous != entry {
+            self.violations.push(format!("both {previous:?} and {entry:?} were applied"));
+        }
+    }
+}
+
+struct RunningProcess {
+    process: Arc<Process>,
+    controller: Arc<Controller>,
+    _shutdown: oneshot::Sender<()>,
+}
+
+struct Cluster {
+    initial_map: Arc<ClusterMap>,
+    random: Mutex<StdRng>,
+    /// Every version of each node's disk, oldest first.
+    disks: Mutex<Vec<Vec<Disk>>>,
+    processes: Mutex<BTreeMap<NodeId, RunningProcess>>,
+    /// The nodes on one side of the partition.
+    isolated_ids: Mutex<BTreeSet<NodeId>>,
+    has_slow_messages: AtomicBool,
+    history: Mutex<History>,
+}
+
+/// One start of a node. After its crash it neither writes nor sends.
+struct Process {
+    id: NodeId,
+    cluster: Weak<Cluster>,
+    has_crashed: AtomicBool,
+}
+
+impl Process {
+    fn get_cluster(&self) -> Option<Arc<Cluster>> {
+        self.cluster.upgrade().filter(|_| !self.has_crashed.load(Relaxed))
+    }
+
+    fn update_disk(&self, update: impl FnOnce(&mut Disk, &mut History)) -> io::Result<()> {
+        let cluster = self.cluster.upgrade().ok_or(io::ErrorKind::BrokenPipe)?;
+        let versions = &mut cluster.disks.lock()[self.id.0 as usize];
+        if self.has_crashed.load(Relaxed) {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        let mut disk = versions.last().expect("a node has a disk").clone();
+        update(&mut disk, &mut cluster.history.lock());
+        versions.push(disk);
+        Ok(())
+    }
+}
+
+impl LocalNode for Process {
+    fn get_map(&self) -> Arc<ClusterMap> {
+        self.cluster.upgrade().expect("the test holds the cluster").get_disk(self.id).map
+    }
+
+    fn install_map(&self, map: Arc<ClusterMap>) {
+        let _ = self.update_disk(|disk, history| {
+            history.record_map(&map);
+            if map.version > disk.map.version {
+                disk.map = map;
+            }
+        });
+    }
+
+    /// Every copy of a shard is complete at once.
+    fn get_status(&self) -> NodeStatus {
+        let map = self.get_map();
+        let joined_shards = map.iter_shards().zip(&map.shards).filter_map(|(shard, config)| {
+            (config.replacement?.joining == self.id).then_some((shard, config.epoch))
+        });
+        let copied_shards = joined_shards.collect();
+        NodeStatus { map_version: map.version, copied_shards, ..NodeStatus::default() }
+    }
+
+    fn is_partitioned(&self, _peer: NodeId) -> bool {
+        false
+    }
+
+    fn write_state_file(&self, bytes: &[u8]) -> io::Result<()> {
+        self.update_disk(|disk, history| {
+            history.record_state(&State::decode_file(bytes).expect("the file is intact"));
+            disk.state_file = Some(bytes.to_vec());
+        })
+    }
+}
+
+impl Transport for Arc<Process> {
+    /// A message in flight outlives its sender's crash and its caller's timeout.
+    fn exchange_message<'a>(
+        &'a self,
+        peer: &'a NodeInfo,
+        message: &'a Message,
+    ) -> BoxFuture<'a, Result<Vec<u8>, CallError>> {
+        let (sender, receiver, payload) = (self.id, peer.id, codec::encode(message));
+        let delivery = self.get_cluster().map(|cluster| {
+            tokio::spawn(async move {
+                cluster.delay_message(sender, receiver).await?;
+                let reply = cluster.handle_request(receiver, Role::Node(sender), &payload).await?;
+                cluster.delay_message(receiver, sender).await.map(|()| reply)
+            })
+        });
+        Box::pin(async move {
+            let reply = match delivery {
+                Some(delivery) => delivery.await.ok().flatten(),
+                None => None,
+            };
+            Ok(reply.ok_or(io::Error::from(io::ErrorKind::ConnectionReset))?)
+        })
+    }
+
+    fn close_idle_connections(&self, _peer: Option<NodeId>) {}
+}
+
+impl Cluster {
+    fn new(seed: u64) -> Arc<Self> {
+        let node_count = [3, 4, 6][seed as usize % 3];
+        let build_node =
+            |id| NodeInfo { id: NodeId(id), address: format!("node:{id}"), zone: id.to_string() };
+        let map =
+            Arc::new(ClusterMap::build((0..node_count).map(build_node).collect(), 4).unwrap());
+        let empty_disk = Disk { state_file: None, map: map.clone() };
+        Arc::new(Self {
+            initial_map: map,
+            random: Mutex::new(StdRng::seed_from_u64(seed)),
+            disks: Mutex::new(vec![vec![empty_disk]; node_count as usize]),
+            processes: Mutex::default(),
+            isolated_ids: Mutex::default(),
+            has_slow_messages: AtomicBool::new(false),
+            history: Mutex::default(),
+        })
+    }
+
+    fn list_ids(&self) -> Vec<NodeId> {
+        self.initial_map.nodes.iter().map(|node| node.id).collect()
+    }
+
+    fn draw_number(&self, range: Range<usize>) -> usize {
+        self.random.lock().random_range(range)
+    }
+
+    fn get_disk(&self, id: NodeId) -> Disk {
+        self.disks.lock()[id.0 as usize].last().expect("a node has a disk").clone()
+    }
+
+    /// Returns `None` if the message is lost.
+    async fn delay_message(&self, sender: NodeId, receiver: NodeId) -> Option<()> {
+        let is_slow = self.has_slow_messages.load(Relaxed) && self.draw_number(0..10) == 0;
+        let delay_ms = self.draw_number(1..if is_slow { 4000 } else { 40 });
+        sleep(Duration::from_millis(delay_ms as u64)).await;
+        let isolated_ids = self.isolated_ids.lock();
+        (isolated_ids.contains(&sender) == isolated_ids.contains(&receiver)).then_some(())
+    }
+
+    async fn handle_request(&self, id: NodeId, role: Role, payload: &[u8]) -> Option<Vec<u8>> {
+        let get_parts = |it: &RunningProcess| (it.process.clone(), it.controller.clone());
+        let (process, controller) = self.processes.lock().get(&id).map(get_parts)?;
+        let reply = controller.handle_request(role, payload).await;
+        process.get_cluster().map(|_| reply)
+    }
+
+    async fn call_as_operator(&self, id: NodeId, request: OperatorRequest) -> Option<Vec<u8>> {
+        self.handle_request(id, Role::Admin, &codec::encode(&Message::Operator(request))).await
+    }
+
+    fn start_node(self: &Arc<Self>, id: NodeId) {
+        if self.processes.lock().contains_key(&id) {
+            return;
+        }
+        let (cluster, has_crashed) = (Arc::downgrade(self), AtomicBool::new(false));
+        let process = Arc::new(Process { id, cluster, has_crashed });
+        let controller = Controller::with_transport(
+            id,
+            ControllerOptions { failure_timeout: Duration::from_secs(2), ..Default::default() },
+            process.clone(),
+            Box::new(process.clone()),
+            self.initial_map.clone(),
+            self.get_disk(id).state_file.as_deref(),
+        );
+        let controller = Arc::new(controller.unwrap());
+        let (_shutdown, shutdown) = oneshot::channel();
+        let running = RunningProcess { process, controller: controller.clone(), _shutdown };
+        self.processes.lock().insert(id, running);
+        tokio::spawn(async move { controller.run(async { shutdown.await.unwrap_or(()) }).await });
+    }
+
+    fn crash_node(&self, id: NodeId) {
+        let _disks = self.disks.lock();
+        if let Some(running) = self.processes.lock().remove(&id) {
+            running.process.has_crashed.store(true, Relaxed);
+        }
+    }
+
+    fn roll_back_disk(&self, id: NodeId) {
+        self.crash_node(id);
+        let versions = &mut self.disks.lock()[id.0 as usize];
+        let max_lost_count = [3, 30, usize::MAX][self.draw_number(0..3)].min(versions.len());
+        versions.truncate(versions.len() - self.draw_number(0..max_lost_count));
+    }
+
+    /// Only `victim` loses data, as the failure model has one lost disk at a time.
+    fn inject_fault(self: &Arc<Self>, victim: NodeId, random: &mut StdRng) {
+        let ids = self.list_ids();
+        let id = *ids.choose(random).unwrap();
+        match random.random_range(0..10) {
+            0 => self.crash_node(id),
+            1 => *self.isolated_ids.lock() = ids.sample(random, ids.len() / 2).copied().collect(),
+            2 => self.isolated_ids.lock().clear(),
+            3..6 => {
+                self.roll_back_disk(victim);
+                self.start_node(victim);
+            }
+            6 => ids.iter().for_each(|id| self.crash_node(*id)),
+            _ => ids.iter().for_each(|id| self.start_node(*id)),
+        }
+    }
+
+    /// Proposes a different next map on every node. Only a leader accepts it.
+    fn propose_maps(self: &Arc<Self>) {
+        for (id, running) in &*self.processes.lock() {
+            let Ok(raft) = running.controller.get_raft() else { continue };
+            let base = running.controller.storage.expect_state().machine.map.clone();
+            let mut next = ClusterMap { version: base.version + 1, ..ClusterMap::clone(&base) };
+            next.nodes[0].address = format!("proposal-{id}:{}", self.draw_number(1..65536));
+            let proposal = Proposal { base_version: base.version, map: next.into() };
+            tokio::spawn(async move { raft.client_write(proposal).await.is_ok() });
+        }
+    }
+
+    /// Ends every fault, and waits until a leader is idle and all its voters have recovered.
+    async fn wait_for_recovery(self: &Arc<Self>, seed: u64) {
+        self.isolated_ids.lock().clear();
+        self.has_slow_messages.store(false, Relaxed);
+        self.list_ids().into_iter().for_each(|id| self.start_node(id));
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            let mut statuses = Vec::<ControllerStatus>::new();
+            for id in self.list_ids() {
+                let reply = self.call_as_operator(id, OperatorRequest::GetStatus).await;
+                statuses.push(decode_response(&reply.unwrap()).unwrap());
+            }
+            let violations = self.history.lock().violations.clone();
+            assert!(violations.is_empty(), "seed {seed}: {violations:?}");
+            let is_active = |id: &NodeId| statuses[id.0 as usize].phase == Phase::Active;
+            let mut leaders = statuses.iter().filter_map(|status| status.leader.as_ref());
+            if leaders.any(|leader| leader.is_idle && leader.voters.iter().all(is_active)) {
+                return;
+            }
+            assert!(Instant::now() < deadline, "seed {seed}: no recovery: {statuses:#?}");
+        }
+    }
+}
+
+/// Returns the number of maps and of voter sets.
+async fn run_seed(cluster: &Arc<Cluster>, seed: u64) -> (usize, usize) {
+    let mut random = StdRng::seed_from_u64(seed);
+    cluster.wait_for_recovery(seed).await;
+    for _ in 0..ROUND_COUNT {
+        let victim = *cluster.list_ids().choose(&mut random).unwrap();
+        cluster.has_slow_messages.store(true, Relaxed);
+        for _ in 0..FAULTS_PER_ROUND {
+            cluster.inject_fault(victim, &mut random);
+            for _ in 0..random.random_range(0..16) {
+                cluster.propose_maps();
+                sleep(Duration::from_millis(random.random_range(0..1000))).await;
+            }
+        }
+        cluster.wait_for_recovery(seed).await;
+    }
+    let history = cluster.history.lock();
+    (history.maps.len(), history.voter_sets.len())
+}
+
+/// `FIRST_SEED` and `SEED_COUNT` in the environment select another run.
+#[test]
+fn maps_form_one_history_under_crashes_partitions_and_disk_rollbacks() {
+    let read_variable =
+        |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let (first_seed, seed_count) = (read_variable("FIRST_SEED", 0), read_variable("SEED_COUNT", 6));
+    let (mut map_count, mut voter_change_count) = (0, 0);
+    for seed in first_seed..first_seed + seed_count {
+        // The runtime is dropped first, and its tasks with it.
+        let cluster = Cluster::new(seed);
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_time().start_paused(true).build().unwrap();
+        let (maps, voter_sets) = runtime.block_on(run_seed(&cluster, seed));
+        (map_count, voter_change_count) = (map_count + maps, voter_change_count + voter_sets - 1);
+    }
+    println!("{seed_count} seeds, {map_count} maps, {voter_change_count} further voter sets");
+    assert!(map_count > 20 * seed_count as usize && voter_change_count > 0);
+}
