@@ -53,11 +53,15 @@ pub struct PagegateEngine {
     statement_cache_capacity: usize,
 }
 
-fn connect_phase_host(environment: &Environment, phase: &str) -> Result<Host> {
-    let setup = &environment.setup;
-    let cluster_file = setup.cluster_file.as_deref().context("no cluster file is configured")?;
+fn connect_phase_host(
+    environment: &Environment,
+    phase: &str,
+    options: toml::Table,
+) -> Result<Host> {
+    let cluster_file =
+        environment.setup.cluster_file.as_deref().context("no cluster file is configured")?;
     let directory = environment.directory.join(phase);
-    let connection = connect_host(cluster_file, setup.host_options.parse()?, &directory);
+    let connection = connect_host(cluster_file, options, &directory);
     environment.runtime.block_on(connection)
 }
 
@@ -82,7 +86,8 @@ impl Engine for PagegateEngine {
     const CAN_MOVE: bool = true;
 
     fn create(environment: Environment) -> Result<Self> {
-        let host = connect_phase_host(&environment, "load")?;
+        let host =
+            connect_phase_host(&environment, "load", environment.setup.host_options.parse()?)?;
         let capacity = environment.schedule.workload.compute_statement_cache_capacity();
         Ok(Self { environment, host, statement_cache_capacity: capacity })
     }
@@ -166,7 +171,8 @@ impl Engine for PagegateEngine {
     fn prepare_verification(&mut self, sessions: Vec<(u32, Database)>) -> Result<()> {
         drop(sessions);
         self.environment.runtime.block_on(self.host.drain(CLOSE_TIMEOUT));
-        self.host = connect_phase_host(&self.environment, "verification")?;
+        // With a small cache from `--host-option`, each scan would fetch the database again.
+        self.host = connect_phase_host(&self.environment, "verification", toml::Table::new())?;
         Ok(())
     }
 
