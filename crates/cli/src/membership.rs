@@ -13,8 +13,9 @@ use pagegate_transport::config::validate_nodes;
 use serde::de::DeserializeOwned;
 
 use crate::admin::AdminClient;
-use crate::cluster_files::{ClusterDirectory, update_config};
+use crate::cluster_files::ClusterDirectory;
 use crate::cluster_status::ClusterStatus;
+use crate::config_file::update_config;
 use crate::local_cluster::directory::{choose_added_node, is_local_node};
 
 /// Covers several elections.
@@ -130,7 +131,7 @@ async fn call_leader<T: DeserializeOwned>(
                 }
             },
             (None, Some(errors)) => bail!("no storage node answered, and {outcome}: {}", errors[0]),
-            (None, None) => status.list_obstacles().join("; "),
+            (None, None) => status.list_block_reasons().join("; "),
         };
         ensure!(
             Instant::now() < deadline,

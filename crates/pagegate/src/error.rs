@@ -33,7 +33,7 @@ pub enum Error {
     /// The transaction uses a feature that cannot be made durable. Nothing was applied.
     #[error("{0} is not supported; nothing was applied")]
     Unsupported(&'static str),
-    /// The generation has stopped for good. The outcome of its pending commits is unknown; see
+    /// The generation has stopped permanently. The outcome of its pending commits is unknown; see
     /// [`Database::get_outcome`](crate::Database::get_outcome).
     #[error("the generation stopped: {0}")]
     Stopped(StopReason),
@@ -49,7 +49,8 @@ pub enum Error {
         /// Covers the transactions that committed.
         ticket: Ticket,
     },
-    /// `execute_blocking` left a transaction open, and only it can continue that transaction.
+    /// `execute_blocking` left a transaction open. Only it can continue that transaction, and no
+    /// ticket covers its writes yet.
     #[error("a transaction that execute_blocking began is still open")]
     TransactionOpen,
     /// One of the library's own statements failed, for example on a corrupt database.

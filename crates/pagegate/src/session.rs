@@ -4,6 +4,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{DatabaseName, Generation, LogState};
 use pagegate_replication::client::{OpenMode, OpenRequest, StopReason};
 use parking_lot::Mutex;
@@ -16,7 +17,7 @@ use crate::maintenance::Activity;
 use crate::services::Services;
 use crate::ticket::wait_until_stopped;
 use crate::vfs::LockTable;
-use crate::{BacklogPolicy, Error, Outcome, Ticket, TicketId};
+use crate::{BacklogPolicy, Error, OpenOptions, Outcome, Ticket, TicketId};
 
 pub(crate) struct Session {
     pub name: DatabaseName,
@@ -41,9 +42,9 @@ impl Session {
     pub async fn open(
         services: &Arc<Services>,
         name: DatabaseName,
-        mode: OpenMode,
-        epoch: Option<u64>,
+        OpenOptions { create, epoch }: OpenOptions,
     ) -> Result<Arc<Self>, Error> {
+        let mode = if create { OpenMode::ExistingOrCreate } else { OpenMode::Existing };
         wait_for_pending_closes(services, &name).await;
         let retained = services.local_files.take_retained(&name);
         let cached_head_hash = retained.as_ref().map(|(head_hash, _)| *head_hash);
@@ -76,6 +77,20 @@ impl Session {
         services.maintenance.mark_used(&session);
         services.maintenance.start_prefetch(&session);
         Ok(session)
+    }
+
+    /// Returns the memory that every commit uses.
+    pub fn list_working_set(&self) -> [AddressRange; 3] {
+        let Writer { progress, account, .. } = &self.writer;
+        [
+            AddressRange::from_value(self),
+            AddressRange::from_arc(progress),
+            AddressRange::from_value(&**account),
+        ]
+    }
+
+    pub fn prefetch_state(&self) {
+        self.list_working_set().into_iter().for_each(AddressRange::prefetch_for_write);
     }
 
     pub fn get_generation(&self) -> Generation {

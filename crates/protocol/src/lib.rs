@@ -1,10 +1,11 @@
 //! The data types that hosts and storage nodes share. This crate performs no I/O.
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 pub mod admin;
 mod cluster_map;
 pub mod codec;
 pub mod compact;
+pub mod cpu_cache;
 pub mod health;
 mod identifiers;
 mod map_change;

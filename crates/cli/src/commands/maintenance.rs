@@ -5,26 +5,27 @@ use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
+use pagegate_fs::Access;
 use pagegate_protocol::Role;
 use pagegate_transport::ClusterConfig;
 
 use super::output::{print_diagnostic, print_line};
 use crate::admin::AdminClient;
-use crate::cluster_files::{ClusterDirectory, replace_file};
+use crate::cluster_files::ClusterDirectory;
 use crate::cluster_status::ClusterStatus;
+use crate::config_file::replace_file;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the cluster must stay ready. It exceeds the longest delay before a host reconnects.
 const STABLE_DURATION: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
-const SECRET_FILE_MODE: u32 = 0o600;
 
 /// Returns once any one node can be stopped without stopping a shard.
 pub async fn wait_until_ready(admin: &AdminClient, timeout: Duration) -> Result<()> {
     let start_time = Instant::now();
     let (mut report_time, mut ready_since) = (start_time, None);
     loop {
-        match find_restart_obstacle(admin.get_cluster_status().await) {
+        match find_not_ready_reason(admin.get_cluster_status().await) {
             None if ready_since.get_or_insert_with(Instant::now).elapsed() >= STABLE_DURATION => {
                 return print_line("ready: every shard has three complete replicas");
             }
@@ -43,10 +44,10 @@ pub async fn wait_until_ready(admin: &AdminClient, timeout: Duration) -> Result<
 }
 
 /// A controller without a leader moves no shard, and a restart may be what it needs.
-fn find_restart_obstacle(status: ClusterStatus) -> Option<String> {
+fn find_not_ready_reason(status: ClusterStatus) -> Option<String> {
     let is_changing = status.controller.is_some() && !status.is_controller_idle();
     let describe = || "the controller is moving shards or changing its voters".to_owned();
-    status.restart_obstacle.or_else(|| is_changing.then(describe))
+    status.not_ready_reason.or_else(|| is_changing.then(describe))
 }
 
 /// Replaces each credential file of the directory of `config_path` atomically. It needs no running
@@ -58,7 +59,7 @@ pub async fn renew_certificates(config_path: &Path, day_count: u32) -> Result<()
     let lifetime = Duration::from_secs(24 * 3600) * day_count;
     let renew_credential = |role, path: &Path| {
         let pem = authority.issue_credential(role, lifetime)?;
-        replace_file(path, &pem, SECRET_FILE_MODE)
+        replace_file(path, &pem, Access::Private)
     };
     renew_credential(Role::Host, &config.host_credential)?;
     if let Some(path) = &config.admin_credential {

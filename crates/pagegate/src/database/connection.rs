@@ -1,12 +1,16 @@
 //! The SQLite connection of a [`Database`](crate::Database), and one run of a closure on it.
 
+use std::ffi::{c_int, c_void};
 use std::mem::ManuallyDrop;
 use std::ptr::NonNull;
 use std::sync::Arc;
 
+use pagegate_protocol::cpu_cache::AddressRange;
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, DropBehavior, OpenFlags, Statement, Transaction, ffi};
+use rusqlite::{
+    Connection, DropBehavior, OpenFlags, Statement, Transaction, TransactionState, ffi,
+};
 
 use super::hooks::Hooks;
 use crate::Error;
@@ -15,14 +19,14 @@ use crate::vfs::{self, DatabaseFile, Failure};
 const STATEMENT_CACHE_CAPACITY: usize = 64;
 
 pub(super) struct SqlConnection {
-    borrowers: ManuallyDrop<Borrowers>,
+    handles: ManuallyDrop<TransactionHandles>,
     /// From `Box::leak`.
     connection: NonNull<Connection>,
     pub hooks: Arc<Hooks>,
 }
 
 /// These borrow the connection. Creating a `Transaction` parses BEGIN, so one serves every call.
-struct Borrowers {
+struct TransactionHandles {
     transaction: Transaction<'static>,
     begin: Statement<'static>,
     commit: Statement<'static>,
@@ -40,6 +44,7 @@ impl SqlConnection {
         let connection = vfs::open_with(file.clone(), |vfs_name| {
             Connection::open_with_flags_and_vfs("main", flags, vfs_name)
         })?;
+        disable_lookaside(&connection);
         connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
         connection.execute_batch(&format!(
             "PRAGMA main.locking_mode = EXCLUSIVE; PRAGMA main.journal_mode = MEMORY;
@@ -48,12 +53,10 @@ impl SqlConnection {
         // SAFETY: `hooks` is dropped after the connection, here and in `drop`.
         let hooks = unsafe { Hooks::install(connection.handle(), file) };
         let connection = NonNull::from(Box::leak(Box::new(connection)));
-        // SAFETY: the borrowers are dropped before the connection, and never leave this type with
+        // SAFETY: the handles are dropped before the connection, and never leave this type with
         // their `'static` lifetime.
-        match Borrowers::new(unsafe { connection.as_ref() }) {
-            Ok(borrowers) => {
-                Ok(Self { borrowers: ManuallyDrop::new(borrowers), connection, hooks })
-            }
+        match TransactionHandles::new(unsafe { connection.as_ref() }) {
+            Ok(handles) => Ok(Self { handles: ManuallyDrop::new(handles), connection, hooks }),
             Err(error) => {
                 // SAFETY: the pointer came from a `Box`, and nothing borrows it any longer.
                 drop(unsafe { Box::from_raw(connection.as_ptr()) });
@@ -62,8 +65,36 @@ impl SqlConnection {
         }
     }
 
+    /// Returns the memory that every call uses. The sizes of SQLite's structures are estimates.
+    pub fn list_working_set(&self) -> [AddressRange; 5] {
+        const HANDLE_BYTES: usize = 768;
+        // SQLite allocates the pager and its page cache before the file, and the journal after it.
+        const PAGER_BYTES: usize = 448;
+        const FILE_BYTES: usize = 384;
+        let mut file = std::ptr::null_mut::<ffi::sqlite3_file>();
+        // SAFETY: the connection is open, and this operation stores one pointer in its argument.
+        let handle = unsafe {
+            let handle = self.get_connection().handle();
+            let operation = ffi::SQLITE_FCNTL_FILE_POINTER;
+            ffi::sqlite3_file_control(handle, std::ptr::null(), operation, (&raw mut file).cast());
+            handle
+        };
+        [
+            AddressRange::from_value(self.get_connection()),
+            AddressRange { start: handle.addr(), length: HANDLE_BYTES },
+            AddressRange::from_value(&*self.hooks),
+            AddressRange::from_value(&*self.hooks.file),
+            AddressRange { start: file.addr(), length: FILE_BYTES }.extend(PAGER_BYTES, 0),
+        ]
+    }
+
     pub fn get_connection(&self) -> &Connection {
-        &self.borrowers.transaction
+        &self.handles.transaction
+    }
+
+    pub fn is_in_write_transaction(&self) -> bool {
+        let state = self.get_connection().transaction_state(None::<&str>);
+        !matches!(state, Ok(TransactionState::None | TransactionState::Read))
     }
 
     /// Runs `closure` between BEGIN and COMMIT. The caller rolls back whatever is left open.
@@ -72,16 +103,16 @@ impl SqlConnection {
         closure: impl FnOnce(&Transaction<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
         self.hooks.is_aborted.set(false);
-        self.borrowers.begin.raw_execute()?;
+        self.handles.begin.raw_execute()?;
         self.hooks.is_managed.set(true);
-        let value = closure(&self.borrowers.transaction)?;
+        let value = closure(&self.handles.transaction)?;
         self.hooks.is_managed.set(false);
         if self.hooks.is_aborted.get() || self.get_connection().is_autocommit() {
             return Err(build_abort_error(
                 "the transaction was rolled back before the closure returned",
             ));
         }
-        self.borrowers.commit.raw_execute()?;
+        self.handles.commit.raw_execute()?;
         Ok(value)
     }
 
@@ -131,7 +162,7 @@ impl SqlConnection {
     }
 }
 
-impl Borrowers {
+impl TransactionHandles {
     fn new(connection: &'static Connection) -> rusqlite::Result<Self> {
         let mut transaction = connection.unchecked_transaction()?;
         transaction.set_drop_behavior(DropBehavior::Ignore);
@@ -143,12 +174,20 @@ impl Borrowers {
 
 impl Drop for SqlConnection {
     fn drop(&mut self) {
-        // SAFETY: the borrowers are dropped once, before the connection, which came from a `Box`.
+        // SAFETY: the handles are dropped once, before the connection, which came from a `Box`.
         unsafe {
-            ManuallyDrop::drop(&mut self.borrowers);
+            ManuallyDrop::drop(&mut self.handles);
             drop(Box::from_raw(self.connection.as_ptr()));
         }
     }
+}
+
+/// A connection's own allocator pool is rarely in the CPU's cache, and the thread's is.
+fn disable_lookaside(connection: &Connection) {
+    let (option, buffer) = (ffi::SQLITE_DBCONFIG_LOOKASIDE, std::ptr::null_mut::<c_void>());
+    // SAFETY: the connection is open, and the option takes a buffer, a slot size and a slot count.
+    // It fails without effect if the pool is in use.
+    unsafe { ffi::sqlite3_db_config(connection.handle(), option, buffer, 0 as c_int, 0 as c_int) };
 }
 
 fn build_abort_error<E: From<rusqlite::Error>>(message: &str) -> E {

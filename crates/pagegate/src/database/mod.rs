@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use connection::SqlConnection;
 pub use nonblocking::NonblockingDatabase;
+use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{DatabaseName, Generation};
 use pagegate_replication::client::StopReason;
 use parking_lot::Mutex;
@@ -30,9 +31,11 @@ use crate::{Error, Gated, Outcome, Ticket, TicketId};
 /// yet. Dropping the database flushes its commits in the background, for as long as the process
 /// lives; [`Self::close`] also reports whether that succeeded.
 pub struct Database {
-    /// The janitor shares it, to free SQLite's cache while the database is idle.
+    /// The maintenance task shares it, to free SQLite's cache while the database is idle.
     connection: Arc<Mutex<SqlConnection>>,
     session: Arc<Session>,
+    /// The memory that each call first loads into the CPU's cache.
+    working_set: [AddressRange; 9],
 }
 
 impl Database {
@@ -62,7 +65,10 @@ impl Database {
             }
         };
         session.release_connection_memory.get_or_init(|| Box::new(release_memory));
-        Ok(Self { connection, session })
+        let mut working_set = [AddressRange::from_value(&*connection); 9];
+        working_set[..3].copy_from_slice(&session.list_working_set());
+        working_set[4..].copy_from_slice(&connection.lock().list_working_set());
+        Ok(Self { connection, session, working_set })
     }
 
     /// Runs `closure` in a transaction, and commits it locally if the closure returns `Ok`. The
@@ -108,10 +114,11 @@ impl Database {
     /// Runs `closure` exactly once in autocommit mode, and blocks the thread while it waits for a
     /// page or for backlog space.
     ///
-    /// A transaction may stay open until a later call of this method. A ticket covers committed
-    /// transactions only: the writes of an open one are durable with the ticket of the call that
-    /// commits it. After an error has rolled back an explicit transaction, writes fail until the
-    /// next BEGIN, COMMIT or ROLLBACK, or until the end of the call that began the transaction.
+    /// A transaction may stay open until a later call of this method. Its writes are durable with
+    /// the ticket of the call that commits it, so the ticket of a call that leaves a write
+    /// transaction open fails with [`Error::TransactionOpen`]. After an error has rolled back an
+    /// explicit transaction, writes fail until the next BEGIN, COMMIT or ROLLBACK, or until the end
+    /// of the call that began the transaction.
     ///
     /// # Errors
     /// Those of [`Self::execute`]. Each of them, and a panic, rolls back the open transaction.
@@ -153,6 +160,7 @@ impl Database {
         keeps_transaction: bool,
         run: impl FnOnce(&mut SqlConnection) -> T,
     ) -> Result<Gated<T>, Failure> {
+        self.working_set.iter().for_each(|range| range.prefetch_for_write());
         self.session.check_running()?;
         self.session.services.maintenance.mark_used(&self.session);
         let mut connection = self.connection.lock();
@@ -172,7 +180,10 @@ impl Database {
             is_aborted.set(false);
         }
         let value = result.unwrap_or_else(|panic| resume_unwind(panic));
-        let ticket = self.session.issue_ticket();
+        let mut ticket = self.session.issue_ticket();
+        if keeps_transaction && connection.is_in_write_transaction() {
+            ticket.mark_uncommitted();
+        }
         match failure {
             None => Ok(Gated::new(value, ticket)),
             Some(Failure::Error(cause)) if has_committed && !matches!(cause, Error::Stopped(_)) => {
