@@ -24,6 +24,10 @@ use crate::Error;
 
 const MAX_GRANULE_BYTES: usize = 16 << 10;
 
+/// While half of the quiet databases' reserve is free, one of them may hold this many shares of it.
+/// Busy databases are counted in the shares, but never use theirs.
+const MAX_BORROWED_SHARE_COUNT: usize = 3;
+
 pub(crate) struct HostBacklog {
     limit_bytes: usize,
     busy_limit_bytes: usize,
@@ -115,7 +119,14 @@ impl HostBacklog {
 
     fn get_priority(&self, backlog_bytes: usize) -> Priority {
         let share_bytes = self.get_reserve_bytes() / self.account_count.load(Relaxed).max(1);
-        if backlog_bytes <= share_bytes { Priority::Quiet } else { Priority::Busy }
+        let is_half_free = || {
+            let state = self.state.lock();
+            state.used_bytes - state.queued_bytes
+                <= self.busy_limit_bytes + self.get_reserve_bytes() / 2
+        };
+        let is_quiet = backlog_bytes <= share_bytes
+            || (backlog_bytes <= MAX_BORROWED_SHARE_COUNT * share_bytes && is_half_free());
+        if is_quiet { Priority::Quiet } else { Priority::Busy }
     }
 
     fn has_space(&self, state: &HostState, bytes: usize, priority: Priority) -> bool {

@@ -33,6 +33,20 @@ fn quiet_database_commits_while_busy_ones_wait() {
 }
 
 #[test]
+fn databases_exceed_their_share_only_within_half_of_the_reserve() {
+    let host = HostBacklog::new(16 * MIB, 16 * MIB);
+    let accounts: [_; 16] = std::array::from_fn(|_| Account::new(host.clone()));
+    let share_bytes = host.get_reserve_bytes() / accounts.len();
+    let used_bytes = accounts.each_ref().map(|account| {
+        while account.try_reserve(0, 1024) {}
+        account.get_used_bytes()
+    });
+    assert_eq!(used_bytes[0], 14 * MIB);
+    assert_eq!(used_bytes[1..3], [3 * share_bytes; 2]);
+    assert_eq!(used_bytes[4..11], [share_bytes; 7]);
+}
+
+#[test]
 fn send_queues_of_many_slow_nodes_leave_space_for_a_large_commit() {
     let host = HostBacklog::new(1024 * MIB, 16 * MIB);
     let accounts: Vec<_> = (0..2000).map(|_| Account::new(host.clone())).collect();
