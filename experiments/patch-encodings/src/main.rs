@@ -1,5 +1,7 @@
 //! Runs a workload on stock SQLite, and encodes the pages that each commit writes.
 
+mod checkpoints;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -15,7 +17,7 @@ const WAL_HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
 const DATABASE_COUNT: u32 = 4;
 /// The commits of a database that a checkpoint merges.
-const CHECKPOINT_COMMIT_COUNT: usize = 1500;
+const CHECKPOINT_COMMIT_COUNT: usize = 1000;
 
 /// Returns the seeded file, and SQLite's WAL after `commit_count` transactions.
 fn run_workload(workload: &Workload, actor: u32, commit_count: u64) -> Result<(Vec<u8>, Vec<u8>)> {
@@ -76,14 +78,20 @@ fn report_encoding(
 }
 
 fn main() -> Result<()> {
-    let path = std::env::args().nth(1).context("usage: WORKLOAD COMMIT_COUNT")?;
-    let commit_count = std::env::args().nth(2).context("usage: WORKLOAD COMMIT_COUNT")?.parse()?;
-    let (workload, _) = Workload::from_file(Path::new(&path), &Overrides::default())?;
+    let path = std::env::args().nth(1).context("usage: WORKLOAD COMMITS [MIB]")?;
+    let commit_count = std::env::args().nth(2).context("usage: WORKLOAD COMMITS [MIB]")?.parse()?;
+    let max_size_mib = std::env::args().nth(3).map(|text| text.parse()).transpose()?;
+    let overrides = Overrides { max_size_mib, ..Overrides::default() };
+    let (workload, _) = Workload::from_file(Path::new(&path), &overrides)?;
     let (mut databases, mut elapsed) = (Vec::new(), Duration::ZERO);
     for actor in 0..DATABASE_COUNT {
         let (file, wal) = run_workload(&workload, actor, commit_count)?;
-        let runs = (0..5).map(|_| encode_commits(&file, &wal));
+        let runs = (0..3).map(|_| encode_commits(&file, &wal));
         let (lists, duration) = runs.min_by_key(|(_, duration)| *duration).unwrap();
+        let (bytes, time) = checkpoints::run_checkpoints(&file, &lists, CHECKPOINT_COMMIT_COUNT)?;
+        let (size_mib, count) = (file.len() >> 20, lists.len() as u64);
+        let time_ns = time.as_nanos() as u64 / count;
+        println!("checkpoints of {size_mib} MiB: {} bytes, {time_ns} ns", bytes / count);
         databases.push(lists);
         elapsed += duration;
     }
