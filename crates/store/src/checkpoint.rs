@@ -20,6 +20,10 @@ use crate::outbox::Outbox;
 /// runs, so that a WAL write never waits behind more than one image write.
 const JOB_COUNT: usize = 3;
 const LOGS_PER_JOB: usize = 4;
+/// A checkpoint spreads its jobs over this share of the time since the previous one started. The
+/// disk then sees no burst, and memory is freed about as fast as new records take it.
+const PACED_SHARE: f64 = 0.6;
+const MAX_DELAY_PER_LOG: Duration = Duration::from_micros(2500);
 /// A log with a larger unfoldable tail, as during an import, is left for the next checkpoint once,
 /// so that the manifest does not copy a batch that is about to complete.
 const MAX_COPIED_TAIL_BYTES: usize = 1 << 20;
@@ -48,6 +52,8 @@ struct WalMark {
 #[derive(Debug)]
 struct Round {
     start: WalMark,
+    start_time: Duration,
+    delay_per_log: Duration,
     /// The lowest LSN that a deferred or failed log still needs.
     needed_lsn: u64,
     queue: VecDeque<(DatabaseId, u64)>,
@@ -58,13 +64,17 @@ struct Round {
 
 impl Round {
     /// Returns whether another job may start. The checkpoint should end before the next is due.
-    fn has_capacity(&self, outbox: &Outbox, options: &StorageOptions) -> bool {
+    fn has_capacity(&self, outbox: &Outbox, options: &StorageOptions, now: Duration) -> bool {
         let started_count = (self.log_count - self.queue.len()) as u64;
         let allowed_bytes =
             options.checkpoint_wal_bytes / self.log_count.max(1) as u64 * started_count;
         let is_behind =
             outbox.wal_offset - self.start.offset > allowed_bytes || outbox.is_storage_full;
-        self.job_count < if is_behind { JOB_COUNT } else { 1 }
+        if is_behind {
+            return self.job_count < JOB_COUNT;
+        }
+        let due_time = self.start_time + self.delay_per_log * started_count as u32;
+        self.job_count == 0 && (now >= due_time || self.queue.is_empty())
     }
 }
 
@@ -80,6 +90,7 @@ pub(crate) struct Checkpointer {
     previous_starts: [WalMark; 2],
     /// When the last checkpoint ended; `None` before the first, which starts at once.
     last_end: Option<Duration>,
+    last_start_time: Option<Duration>,
     has_failed: bool,
     pub completed_count: u64,
 }
@@ -94,6 +105,7 @@ impl Checkpointer {
             durable,
             previous_starts: [durable; 2],
             last_end: None,
+            last_start_time: None,
             has_failed: false,
             completed_count: 0,
         }
@@ -137,8 +149,12 @@ impl Checkpointer {
         if self.round.is_none() && self.is_due(outbox, options, now) {
             let start = WalMark { lsn: outbox.next_lsn, offset: outbox.wal_offset };
             let queue = VecDeque::from(replica.list_dirty_logs());
+            let interval = now.saturating_sub(self.last_start_time.replace(now).unwrap_or(now));
+            let delay_per_log = interval.mul_f64(PACED_SHARE / queue.len().max(1) as f64);
             self.round = Some(Round {
                 start,
+                start_time: now,
+                delay_per_log: delay_per_log.min(MAX_DELAY_PER_LOG),
                 needed_lsn: start.lsn,
                 log_count: queue.len(),
                 queue,
@@ -150,7 +166,7 @@ impl Checkpointer {
             // A later record could clear `has_lost_state` before the recovered logs are durable.
             self.manifest.shards = replica.iter_shard_records().collect();
         }
-        let round = self.round.as_mut().filter(|round| round.has_capacity(outbox, options))?;
+        let round = self.round.as_mut().filter(|round| round.has_capacity(outbox, options, now))?;
         let mut logs: Vec<(Capture, Log)> = Vec::new();
         while logs.len() < LOGS_PER_JOB
             && let Some((id, dirty_since)) = round.queue.pop_front()

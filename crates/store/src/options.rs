@@ -20,7 +20,7 @@ pub struct StorageOptions {
     pub repair_bytes_per_s: NonZeroU64,
     /// The free disk space, beyond what the next checkpoint needs, below which commits are refused.
     pub reserved_disk_bytes: u64,
-    /// The patches that a page image stacks on a page before it stores the whole page again.
+    /// The patches that a page image stacks on a page before it merges them into one.
     pub max_patch_depth: u8,
     /// The bytes of superseded data that a page image of any size may hold.
     pub image_slack_bytes: u64,

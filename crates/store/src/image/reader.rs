@@ -78,16 +78,16 @@ impl<'a> ViewReader<'a> {
     }
 
     /// Calls `consume` with patches, oldest first, that include every change to a page after
-    /// `since_index`.
+    /// `since_index`, and with the piece of the first one if that is stored.
     fn with_patches<T>(
         &self,
         page_index: u32,
         since_index: u64,
-        consume: impl FnOnce(&[Patch<'_>]) -> T,
+        consume: impl FnOnce(&[Patch<'_>], Option<Piece>) -> T,
     ) -> Result<T, StorageError> {
         let recent = self.find_recent(page_index);
         let reset_offset = recent.iter().rposition(|(_, patch)| patch.is_reset);
-        let mut stored = Vec::new();
+        let (mut stored, mut oldest) = (Vec::new(), None);
         if reset_offset.is_none() {
             let mut next = Some(
                 self.table.find_piece(page_index).ok_or_else(|| report_lost_page(page_index))?,
@@ -95,18 +95,18 @@ impl<'a> ViewReader<'a> {
             while let Some(piece) = next.filter(|piece| piece.log_index > since_index) {
                 let (bytes, previous) = self.read_piece(page_index, piece)?;
                 stored.push(bytes);
-                next = previous;
+                (oldest, next) = (Some(piece), previous);
             }
         }
         let recent =
             recent[reset_offset.unwrap_or(0)..].iter().filter(|(index, _)| *index > since_index);
         let stored = stored.iter().rev().flat_map(|bytes| patch::iter_patches(bytes));
-        Ok(consume(&stored.chain(recent.map(|(_, patch)| *patch)).collect::<Vec<_>>()))
+        Ok(consume(&stored.chain(recent.map(|(_, patch)| *patch)).collect::<Vec<_>>(), oldest))
     }
 
     /// Returns a page, verified against the checksum that its writer computed.
     fn read_page(&self, page_index: u32) -> Result<(Page, u32), StorageError> {
-        let build = |patches: &[Patch<'_>]| {
+        let build = |patches: &[Patch<'_>], _| {
             Some((patch::build_page(patches.iter().copied())?, patches.last()?.checksum))
         };
         self.with_patches(page_index, 0, build)?.ok_or_else(|| report_lost_page(page_index))
@@ -122,7 +122,7 @@ impl<'a> ViewReader<'a> {
         list: &mut Vec<u8>,
     ) -> Result<(), StorageError> {
         let start = list.len();
-        self.with_patches(page_index, since_index, |patches| {
+        self.with_patches(page_index, since_index, |patches, _| {
             patch::merge_page_patches(patches.iter().copied(), list);
         })?;
         let merged = patch::iter_patches(&list[start..]).next();
@@ -136,6 +136,31 @@ impl<'a> ViewReader<'a> {
             patch::iter_patches(&encoded).for_each(|old| patch::replace_copies(old, &page, list));
         }
         Ok(())
+    }
+
+    /// Appends to `list` one patch with all changes since a page was last stored whole. Returns the
+    /// piece on which it applies, or `None` if the patch holds the whole page because that is
+    /// hardly longer. The page is verified.
+    pub fn collapse_pieces(
+        &self,
+        page_index: u32,
+        list: &mut Vec<u8>,
+    ) -> Result<Option<Piece>, StorageError> {
+        self.with_patches(page_index, 0, |patches, oldest| {
+            patch::build_page(patches.iter().copied())?;
+            let start = list.len();
+            patch::merge_page_patches(patches[1..].iter().copied(), list);
+            let length = list.len() - start;
+            let base = oldest.filter(|base| length > 0 && length < usize::from(base.length) / 2);
+            if base.is_some() {
+                count_branch("image: pieces collapsed on a whole page");
+            } else {
+                list.truncate(start);
+                patch::merge_page_patches(patches.iter().copied(), list);
+            }
+            Some(base)
+        })?
+        .ok_or_else(|| report_lost_page(page_index))
     }
 
     fn select_hot_pages(&self) -> BTreeSet<u32> {

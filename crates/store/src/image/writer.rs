@@ -13,7 +13,7 @@ use crate::{DiskFile, StorageError};
 
 /// A long write is synced in steps of this size, so that it never fills the disk's queue ahead of
 /// a WAL write.
-const WRITE_BYTES: usize = 2 << 20;
+const WRITE_BYTES: usize = 512 << 10;
 /// The length above which an image is compacted even on a full disk. Offsets have 32 bits.
 const MAX_APPENDED_LENGTH: u64 = 2 * MAX_FILE_SIZE;
 
@@ -78,12 +78,12 @@ impl LayerWriter {
         let mut merged = Vec::new();
         for group in reader.recent.chunk_by(|left, right| left.1.page_index == right.1.page_index) {
             let (log_index, last) = group[group.len() - 1];
-            let previous = reader.table.find_piece(last.page_index);
+            let mut previous = reader.table.find_piece(last.page_index);
             merged.clear();
             if previous.is_some_and(|previous| previous.depth < max_depth) {
                 patch::merge_page_patches(group.iter().map(|(_, patch)| *patch), &mut merged);
             } else {
-                reader.merge_changes(last.page_index, 0, &mut merged)?;
+                previous = reader.collapse_pieces(last.page_index, &mut merged)?;
             }
             self.add_piece(&merged, log_index, previous)?;
         }
@@ -104,8 +104,8 @@ impl LayerWriter {
 impl Images {
     /// Returns whether `image` holds so much superseded data that it should be rewritten.
     fn needs_compaction(&self, image: ImageLocation, file_size: u64, may_compact: bool) -> bool {
-        // Between 1.25 and 1.75 times the size, so that similar databases compact at different times.
-        let sixty_fourths = 80 + (image.file_number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 59);
+        // Between 1.5 and 2 times the size, so that similar databases compact at different times.
+        let sixty_fourths = 96 + (image.file_number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 59);
         let limit = file_size * sixty_fourths / 64 + self.options.image_slack_bytes;
         // On a full disk only an image that shrinks to a fraction is worth the temporary space.
         image.length > if may_compact { limit } else { (4 * limit).min(MAX_APPENDED_LENGTH) }
