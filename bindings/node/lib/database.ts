@@ -4,7 +4,7 @@ import { executeScript } from "./native.js";
 import { type GateSocket, OutputGate, type OutputGateOptions } from "./output-gate.js";
 import { checkNoActiveCall, getActiveCall, runSynchronousBody, type Session } from "./session.js";
 import { Statement, StatementCache } from "./statement.js";
-import { type Gated, Ticket, UNREACHABLE_SEQUENCE } from "./ticket.js";
+import { type Gated, Ticket } from "./ticket.js";
 import type { Outcome, SqlArgument, SqlValue } from "./types.js";
 
 /** Rejects an async function at compile time. */
@@ -126,12 +126,18 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     >;
   }
 
-  /** Returns a ticket for every commit so far. After a stop it fails, even if all were durable. */
+  /**
+   * Returns a ticket for the commits of every call made so far, including calls that are waiting.
+   * After a stop it fails, even if all were durable.
+   */
   ticket(): Ticket {
     checkNoActiveCall("ticket()");
     const session = this.#session;
-    const awaitedSequence = session.getStopError() ? UNREACHABLE_SEQUENCE : session.committed;
-    return new Ticket(session, session.committed, awaitedSequence);
+    const ticket = new Ticket(session);
+    session.runAfterCalls(() => {
+      ticket.assignSequence(session.committed, session.getStopError() !== undefined);
+    });
+    return ticket;
   }
 
   /** Wraps an open WebSocket. From then on, send only through the gate. */

@@ -1,7 +1,7 @@
-import type { StoppedError } from "./errors.js";
+import { type StoppedError, UsageError } from "./errors.js";
 
 /** A sequence that is never flushed. */
-export const UNREACHABLE_SEQUENCE = Infinity;
+const UNREACHABLE_SEQUENCE = Infinity;
 
 interface Waiter {
   sequence: number;
@@ -93,16 +93,33 @@ export class Progress {
  */
 export class Ticket implements Promise<void> {
   readonly #progress: Progress;
-  readonly #awaitedSequence: number;
+  /** Undefined while an earlier call is waiting. */
+  #sequence: number | undefined;
+  #awaitedSequence = UNREACHABLE_SEQUENCE;
   #promise: Promise<void> | undefined;
-  /** The number of commits that the ticket covers, counted over all generations. */
-  readonly sequence: number;
+  /** Starts the wait of `#promise`, if that was created before the sequence was known. */
+  #startWait: (() => void) | undefined;
 
   /** @internal */
-  constructor(progress: Progress, sequence: number, awaitedSequence = sequence) {
+  constructor(progress: Progress) {
     this.#progress = progress;
-    this.#awaitedSequence = awaitedSequence;
-    this.sequence = sequence;
+  }
+
+  /** @internal Called once. After a stop the ticket fails, even if `sequence` is durable. */
+  assignSequence(sequence: number, isStopped: boolean): this {
+    this.#sequence = sequence;
+    if (!isStopped) this.#awaitedSequence = sequence;
+    this.#startWait?.();
+    return this;
+  }
+
+  /**
+   * The number of commits that the ticket covers, counted over all generations. For a ticket from
+   * `Database.ticket()`, this and `id` throw `UsageError` until the earlier calls have ended.
+   */
+  get sequence(): number {
+    if (this.#sequence !== undefined) return this.#sequence;
+    throw new UsageError("the ticket follows a call that is still waiting; await that call first");
   }
 
   /** An identifier that outlives the process, for `Database.getOutcome`. */
@@ -118,7 +135,12 @@ export class Ticket implements Promise<void> {
     onDurable?: ((value: undefined) => T | PromiseLike<T>) | null,
     onStopped?: ((error: unknown) => E | PromiseLike<E>) | null,
   ): Promise<T | E> {
-    this.#promise ??= this.#progress.waitFor(this.#awaitedSequence, undefined);
+    this.#promise ??= new Promise((resolve, reject) => {
+      this.#startWait = () => {
+        this.#progress.addWaiter(this.#awaitedSequence, undefined, resolve, reject);
+      };
+      if (this.#sequence !== undefined) this.#startWait();
+    });
     return (this.#promise as Promise<undefined>).then(onDurable, onStopped);
   }
 
@@ -154,7 +176,7 @@ export class Gated<T> {
 
   /** The ticket that releases the value. */
   get ticket(): Ticket {
-    return new Ticket(this.#progress, this.#sequence);
+    return new Ticket(this.#progress).assignSequence(this.#sequence, false);
   }
 
   /** Resolves with the value once it is durable, or rejects with `StoppedError`. */

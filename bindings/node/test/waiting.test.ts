@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { after, test } from "node:test";
-import { type Database, type Host, RetryableError, StoppedError } from "pagegate";
+import { type Database, type Host, RetryableError, StoppedError, UsageError } from "pagegate";
 import { Cluster, isPending } from "./cluster.js";
 
 const cluster = await Cluster.start();
@@ -81,6 +81,27 @@ test("a full backlog delays calls in order, and close() finishes them", async ()
   assert.deepEqual(await readStoredRows("backlog"), listIntegers(13));
 });
 
+test("a ticket covers the earlier calls that are still waiting", async () => {
+  const writer = await createDatabase(host, "queued");
+  for (const n of listIntegers(8)) await appendRow(writer, n, 1_000_000);
+  await writer.close();
+  const coldHost = await cluster.connectHost('prefetch_mib_per_s = 0\ndurability_timeout = "60s"');
+  const db = await coldHost.open("queued");
+  const { call, ticket } = await cluster.runStalled(async () => {
+    const call = db.transaction(() =>
+      db.exec("INSERT INTO log SELECT 8, sum(length(hex(data))) FROM log"),
+    );
+    const ticket = db.ticket();
+    assert(await isPending(ticket));
+    assert(!ticket.isDurable);
+    assert.throws(() => ticket.id, UsageError);
+    return { call, ticket };
+  });
+  await ticket;
+  assert.equal(ticket.id, (await call).ticket.id);
+  assert.deepEqual(await readStoredRows("queued"), listIntegers(9));
+});
+
 test("a refusal is retryable and applies nothing", async () => {
   const db = await createDatabase(
     await cluster.connectHost('database_backlog_mib = 1\nbacklog_policy = "refuse"'),
@@ -152,8 +173,9 @@ test("a timeout fails every waiter, and warns if nobody listens", async () => {
     // Neither of these is awaited. The test runner fails on an unhandled rejection.
     const ignored = [gated.ticket, db.ticket()];
     await new Promise((resolve) => setTimeout(resolve, 2000));
-    const waits = [gated.durable(), appendRow(db, 1, 700_000), appendRow(db, 2)];
-    await Promise.all(waits.map((wait) => assert.rejects(wait, StoppedError)));
+    const waits = [gated.durable(), appendRow(db, 1, 700_000), appendRow(db, 2), db.ticket()];
+    ignored.push(db.ticket());
+    await Promise.all(waits.map((wait) => assert.rejects(async () => wait, StoppedError)));
     assert(ignored.every((ticket) => !ticket.isDurable));
   });
   assert.equal(db.stopError?.code, "STOPPED_DURABILITY_TIMEOUT");

@@ -6,7 +6,6 @@
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::{null, null_mut};
-use std::sync::Arc;
 
 use pagegate::Error;
 use pagegate::extension::{
@@ -16,7 +15,7 @@ use pagegate::rusqlite::ffi::{self, SQLITE_LOCK_NONE, SQLITE_OK, sqlite3};
 
 use crate::change_counter::{FirstPage, VERSION_RANGE};
 use crate::error::SqlError;
-use crate::registry::{self, Slot};
+use crate::registry::{self, ClusterId};
 use crate::target::Target;
 use crate::{api, process};
 
@@ -43,7 +42,7 @@ pub struct ConnectionFile {
 unsafe impl Send for ConnectionFile {}
 
 pub struct Binding {
-    pub slot: Arc<Slot>,
+    pub cluster_id: ClusterId,
     pub database: SharedDatabase,
     file: SharedFile,
     /// Set when a failure made SQLite roll back a transaction that the application may believe to
@@ -92,10 +91,10 @@ impl ConnectionFile {
     pub fn bind(&mut self) -> Result<(), SqlError> {
         process::check_not_forked()?;
         let target = self.target.as_ref().map_err(SqlError::clone)?;
-        let (slot, database) = registry::open_database(target)
+        let (cluster_id, database) = registry::open_database(target)
             .map_err(|error| SqlError::from_error(&error, &target.name, ffi::SQLITE_CANTOPEN))?;
         self.binding = Some(Binding {
-            slot,
+            cluster_id,
             file: database.open_file(),
             database,
             failure: None,

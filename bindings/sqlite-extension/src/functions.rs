@@ -166,7 +166,7 @@ impl Call<'_> {
         let name = name.map_err(|error: NameError| build_error(error.to_string()))?;
         let mut slots = registry::list_slots(&name);
         if let Some(binding) = self.binding {
-            slots.retain(|slot| slot.cluster_id == binding.slot.cluster_id);
+            slots.retain(|slot| slot.cluster_id == binding.cluster_id);
         }
         if slots.len() > 1 {
             return Err(build_error(format!(
@@ -221,11 +221,13 @@ fn reopen_database(call: &Call<'_>) -> Result<Value, SqlError> {
     let (name, slot) = call.resolve_name()?;
     let epoch = call.get_unsigned(1, "epoch")?;
     let result = slot.map_or(Ok(false), |slot| slot.reopen(epoch));
+    registry::remove_unused_slots(&name);
     result.map(Value::Boolean).map_err(convert_error(&name))
 }
 
 fn close_database(call: &Call<'_>) -> Result<Value, SqlError> {
     let (name, slot) = call.resolve_name()?;
     let result = slot.map_or(Ok(false), |slot| slot.close());
+    registry::remove_unused_slots(&name);
     result.map(Value::Boolean).map_err(convert_error(&name))
 }

@@ -18,7 +18,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use crate::process;
 use crate::target::Target;
 
-type ClusterId = String;
+pub type ClusterId = String;
 
 static HOSTS: Mutex<BTreeMap<(ClusterId, PathBuf), Host>> = Mutex::new(BTreeMap::new());
 static SLOTS: Mutex<BTreeMap<DatabaseName, Vec<Arc<Slot>>>> = Mutex::new(BTreeMap::new());
@@ -38,29 +38,20 @@ pub struct Slot {
 struct History {
     /// The host of the latest open.
     host: Option<Host>,
+    /// The scheduler epoch of the latest generation.
+    epoch: Option<u64>,
     /// This slot's keys in `GENERATIONS`.
     generations: Vec<Generation>,
 }
 
 /// Returns the running generation of `target`, and opens one if the name has none.
-pub fn open_database(target: &Target) -> Result<(Arc<Slot>, SharedDatabase), Error> {
+pub fn open_database(target: &Target) -> Result<(ClusterId, SharedDatabase), Error> {
     process::install_handlers();
     let config = load_config(&target.cluster_path)?;
-    let slot = find_or_create_slot(load_cluster_id(&config)?, &target.name);
-    let mut history = slot.transition.lock();
-    let database = match slot.get_database() {
-        Some(database) => database.check_running().map(|()| database)?,
-        None => {
-            let path = target.cluster_path.canonicalize();
-            let key = (slot.cluster_id.clone(), path.unwrap_or(target.cluster_path.clone()));
-            let host = history.host.insert(find_or_start_host(key, config)?);
-            let database = SharedDatabase::open(host, target.name.clone(), target.options)?;
-            slot.install_database(&mut history, &database);
-            database
-        }
-    };
-    drop(history);
-    Ok((slot, database))
+    let cluster_id = load_cluster_id(&config)?;
+    let result = find_or_create_slot(cluster_id.clone(), &target.name).open(target, config);
+    remove_unused_slots(&target.name);
+    Ok((cluster_id, result?))
 }
 
 fn find_or_start_host(key: (ClusterId, PathBuf), config: HostConfig) -> Result<Host, Error> {
@@ -83,11 +74,23 @@ fn find_or_create_slot(cluster_id: ClusterId, name: &DatabaseName) -> Arc<Slot> 
     slot
 }
 
+/// Frees the slots of `name` that have no generation and that no thread is using.
+pub fn remove_unused_slots(name: &DatabaseName) {
+    let mut all_slots = SLOTS.lock();
+    let Some(slots) = all_slots.get_mut(name) else { return };
+    // A slot is cloned only under the lock.
+    slots
+        .retain_mut(|slot| Arc::get_mut(slot).is_none_or(|slot| slot.database.get_mut().is_some()));
+    if slots.is_empty() {
+        all_slots.remove(name);
+    }
+}
+
 pub fn list_hosts() -> Vec<Host> {
     HOSTS.lock().values().cloned().collect()
 }
 
-/// Returns the slots of `name`, one for each cluster in which the process has used it.
+/// Returns the slots of `name`, one for each cluster in which it has a generation.
 pub fn list_slots(name: &DatabaseName) -> Vec<Arc<Slot>> {
     SLOTS.lock().get(name).cloned().unwrap_or_default()
 }
@@ -102,7 +105,26 @@ impl Slot {
         self.database.read().clone()
     }
 
-    fn install_database(&self, history: &mut History, database: &SharedDatabase) {
+    fn open(&self, target: &Target, config: HostConfig) -> Result<SharedDatabase, Error> {
+        let mut history = self.transition.lock();
+        if let Some(database) = self.get_database() {
+            return database.check_running().map(|()| database);
+        }
+        let path = target.cluster_path.canonicalize();
+        let key = (self.cluster_id.clone(), path.unwrap_or(target.cluster_path.clone()));
+        let host = history.host.insert(find_or_start_host(key, config)?);
+        let database = SharedDatabase::open(host, target.name.clone(), target.options)?;
+        self.install_database(&mut history, &database, target.options.epoch);
+        Ok(database)
+    }
+
+    fn install_database(
+        &self,
+        history: &mut History,
+        database: &SharedDatabase,
+        epoch: Option<u64>,
+    ) {
+        history.epoch = epoch;
         *self.database.write() = Some(database.clone());
         history.generations.push(database.get_generation());
         let entries = history.generations.iter().map(|generation| (*generation, database.clone()));
@@ -117,16 +139,18 @@ impl Slot {
     }
 
     /// Replaces a stopped generation. Returns false, and does nothing, if there is none. After an
-    /// error the name stays failed.
+    /// error the name stays failed. `epoch` defaults to that of the stopped generation, so that a
+    /// previous owner cannot fence the one that the scheduler has chosen since.
     pub fn reopen(&self, epoch: Option<u64>) -> Result<bool, Error> {
         let mut history = self.transition.lock();
         let stopped = self.get_database().filter(|database| database.check_running().is_err());
         let (Some(stopped), Some(host)) = (stopped, &history.host) else { return Ok(false) };
         // This frees its pages, and fails with the reason of the stop.
         let _ = stopped.close();
+        let epoch = epoch.or(history.epoch);
         let options = OpenOptions { create: false, epoch };
         match SharedDatabase::open(host, stopped.get_name().clone(), options) {
-            Ok(database) => self.install_database(&mut history, &database),
+            Ok(database) => self.install_database(&mut history, &database, epoch),
             Err(Error::NotFound(_)) => self.clear_database(&mut history),
             Err(error) => return Err(error),
         }

@@ -204,3 +204,21 @@ def test_name_is_not_a_path(cluster: Cluster, name: str) -> None:
     db.execute("CREATE TABLE t AS SELECT 1")
     wait_for_durability(db)
     assert cluster.recover_rows(name, "SELECT * FROM t") == ["1"]
+
+
+def test_reopen_keeps_the_scheduler_epoch(cluster: Cluster, name: str) -> None:
+    db = connect(f"{cluster.build_uri(name)}&epoch=5")
+    db.execute("CREATE TABLE t (v)")
+    wait_for_durability(db)
+    script = f".load {cluster.library}\n.open {cluster.build_uri(name)}&epoch=6\nSELECT * FROM t;"
+    cluster.run_program(["sqlite3", "-bail"], script)
+    wait_until_stopped(db)
+    with pytest.raises(sqlite3.OperationalError, match="epoch"):
+        db.execute("SELECT pagegate_reopen(?)", [name])
+    assert query_value(db, "SELECT pagegate_reopen(?, 7)", name) == 1
+
+    # The next default is the epoch of that reopen.
+    db = connect(cluster.build_uri(name))
+    cluster.recover_rows(name, "SELECT * FROM t")
+    wait_until_stopped(db)
+    assert query_value(db, "SELECT pagegate_reopen(?)", name) == 1
