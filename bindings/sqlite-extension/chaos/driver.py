@@ -20,7 +20,8 @@ from urllib.parse import quote
 JsonObject = dict[str, Any]
 
 SKIPS_WAIT = "--skip-wait" in sys.argv
-BUSY_TIMEOUT_S = 0.2
+# A connection with the first timeout is refused at a full backlog; the others usually wait.
+BUSY_TIMEOUTS_S = [0.001, 0.2, 5.0]
 STOPPED_CODE = "SQLITE_IOERR_VNODE"
 # The documented result code, the text that tells its causes apart, and the protocol's code.
 ERROR_CODES = [
@@ -61,8 +62,9 @@ def convert_error(error: Exception) -> JsonObject:
 
 
 def connect(uri: str) -> sqlite3.Connection:
+    timeout_s = random.choice(BUSY_TIMEOUTS_S)
     return sqlite3.connect(
-        uri, uri=True, timeout=BUSY_TIMEOUT_S, isolation_level=None, check_same_thread=False
+        uri, uri=True, timeout=timeout_s, isolation_level=None, check_same_thread=False
     )
 
 

@@ -205,6 +205,9 @@ const MUTATIONS: &[Mutation] = &[
     (Promise::LargeTransaction, |h| h.set_failure("write 2", Failure::TooLarge)),
     (Promise::FreshExport, |h| h.set_response("export", Response::Exported(build_snapshot(&[1])))),
     (Promise::FreshExport, |h| h.set_failure("export", Failure::NotFound)),
+    (Promise::DurableExport, |h| {
+        h.set_response("export", Response::Exported(build_snapshot(&[1, 2, 3, 4])));
+    }),
     (Promise::FreshCatalog, |h| h.set_failure("list", Failure::NotFound)),
     (Promise::FreshCatalog, |h| h.set_failure("stale", Failure::NotFound)),
     (Promise::FreshCatalog, |h| {

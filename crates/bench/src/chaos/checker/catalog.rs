@@ -11,6 +11,9 @@ pub(super) fn check_catalog(database: &DatabaseHistory<'_>, report: &mut Report)
             Request::Import(write) => check_import(database, call, write.id, report),
             _ => check_freshness(database, call, report),
         }
+        if let Some(Response::Exported(snapshot)) = call.get_response() {
+            check_export_durability(database, call, snapshot.state, report);
+        }
     }
     for deletion in &database.deletions {
         let Some(bound) = deletion.upper_bound else { continue };
@@ -57,6 +60,27 @@ fn check_freshness(database: &DatabaseHistory<'_>, call: &Call, report: &mut Rep
         if call.request == Request::Export { Promise::FreshExport } else { Promise::FreshCatalog };
     let context = format_args!("{} opened it before; durable: {durable:?}", latest.open.location);
     report.check_call(promise, holds, call, context);
+}
+
+/// Compares the exported `state` with the generation after the one that wrote it.
+fn check_export_durability(
+    database: &DatabaseHistory<'_>,
+    export: &Call,
+    state: WriteId,
+    report: &mut Report,
+) {
+    let mut sessions = database.iter_observed_sessions();
+    let writer = sessions.find(|session| session.writes.iter().any(|write| write.id == state));
+    let Some((writer, next)) = writer.zip(sessions.next()) else { return };
+    let recovered = next.durable_points[0].state;
+    let may_be_deleted = database.deletions.iter().any(|deletion| {
+        deletion.may_follow(writer.generation) && deletion.may_precede(next.generation)
+    });
+    if recovered != EMPTY_STATE || !may_be_deleted {
+        let holds = database.states.includes_write(recovered, state);
+        let context = format_args!("{} recovered {recovered}", next.open.location);
+        report.check_call(Promise::DurableExport, holds, export, context);
+    }
 }
 
 /// An imported database has a name of its own, and is only ever exported.

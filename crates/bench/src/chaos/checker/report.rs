@@ -50,6 +50,7 @@ define_promises! {
     BoundedBacklog: "The backlog stays within host_backlog_mib",
     LargeTransaction: "A transaction above database_backlog_mib is admitted if it fits the host",
     FreshExport: "An export has every commit that was durable before it",
+    DurableExport: "The next generation has every commit that an export showed",
     FreshCatalog: "Open, list and status reflect every earlier create and durable commit",
     Delete: "After a delete, the next generation starts empty",
     AtomicImport: "An import is complete or absent, and present once it has returned",
