@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use pagegate::Error;
 use pagegate::extension::{
-    MainFile, SharedDatabase, SharedFile, finish_read, is_unsupported_journal_mode,
+    MainFile, SharedDatabase, SharedFile, SqliteHeader, finish_read, is_unsupported_journal_mode,
 };
 use pagegate::rusqlite::ffi::{self, SQLITE_LOCK_NONE, SQLITE_OK, sqlite3};
 
@@ -191,14 +191,9 @@ impl Binding {
 
     /// Returns whether the header's page count is below the size of the file.
     fn is_truncation_pending(&mut self) -> Result<bool, Error> {
-        let mut header = [0; 32];
+        let mut header = [0; SqliteHeader::SIZE];
         self.file.read(0, &mut header)?;
-        let page_size = match u16::from_be_bytes([header[16], header[17]]) {
-            1 => 1 << 16,
-            size => u64::from(size),
-        };
-        let page_count = u32::from_be_bytes([header[28], header[29], header[30], header[31]]);
-        Ok(u64::from(page_count) * page_size < self.file.get_size())
+        Ok(SqliteHeader(&header).get_database_size() < self.file.get_size())
     }
 }
 

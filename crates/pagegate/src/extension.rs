@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use crate::services::join_task;
 use crate::session::Session;
+pub use crate::sqlite_header::SqliteHeader;
 use crate::vfs::{DatabaseFile, Failure, block_on};
 pub use crate::vfs::{
     MainFile, Router, UNSUPPORTED_CODE, build_vfs, finish_read, is_unsupported_journal_mode,

@@ -187,8 +187,7 @@ impl Host {
     /// call returns. The file may have any page size, a WAL or a hot journal, and is not changed.
     /// Concurrent imports wait for each other, so that their memory is bounded.
     ///
-    /// The file is read without SQLite's locks. Closing it releases the POSIX locks of any
-    /// connection to it in this process, so close those first.
+    /// The file is read without SQLite's locks, so no connection may write to it meanwhile.
     ///
     /// # Errors
     /// Nothing is published after [`Error::InvalidFile`] (truncated, not a database, or modified

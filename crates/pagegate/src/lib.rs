@@ -40,6 +40,7 @@ mod progress;
 mod query;
 mod services;
 mod session;
+mod sqlite_header;
 mod ticket;
 #[cfg(test)]
 mod unit_tests;

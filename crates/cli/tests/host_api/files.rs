@@ -1,5 +1,5 @@
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::Duration;
 
@@ -206,10 +206,13 @@ async fn scratch_copy_of_an_import_is_private() {
     let host = cluster
         .connect_host_with(|config| config.cache_directory = Some(cache_directory.clone()))
         .await;
-    let path = cluster.get_scratch_path("source.db");
-    let _source = create_source(&path, "PRAGMA journal_mode = WAL");
+    let (live, crashed) = (cluster.get_scratch_path("live"), cluster.get_scratch_path("crashed"));
+    fs::create_dir(&live).unwrap();
+    let _source = create_source(&live.join("source.db"), "PRAGMA journal_mode = WAL");
+    copy_crash_state(&live, &crashed);
+    let path = crashed.join("source.db");
     // The copy waits at this empty journal until the test opens it.
-    let journal = cluster.get_scratch_path("source.db-journal");
+    let journal = crashed.join("source.db-journal");
     rustix::fs::mkfifoat(rustix::fs::CWD, &journal, 0o600.into()).unwrap();
     let import = tokio::spawn(async move { host.import(path, "room").await });
 
@@ -220,4 +223,28 @@ async fn scratch_copy_of_an_import_is_private() {
     import.await.unwrap().unwrap();
     assert_eq!(mode & 0o777, 0o700);
     assert!(find_entry().is_none());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_keeps_the_locks_of_a_connection_in_this_process() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let path = cluster.get_scratch_path("source.db");
+    let source = create_source(&path, "PRAGMA journal_mode = WAL");
+    let inode = format!(":{} ", path.metadata().unwrap().ino());
+    let read_lock = |entry: fs::DirEntry| fs::read_to_string(entry.path()).unwrap_or_default();
+    let is_locked = || {
+        fs::read_dir("/proc/self/fdinfo")
+            .unwrap()
+            .flatten()
+            .any(|it| read_lock(it).contains(&inode))
+    };
+    assert!(is_locked());
+    host.import(&path, "first").await.unwrap();
+    assert!(is_locked());
+
+    drop(source);
+    host.import(&path, "second").await.unwrap();
+    let mut descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
+    assert!(!descriptors.any(|entry| fs::read_link(entry.path()).is_ok_and(|it| it == path)));
 }

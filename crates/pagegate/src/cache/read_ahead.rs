@@ -5,6 +5,7 @@ use pagegate_protocol::{PAGE_SIZE, Page, count_pages};
 use rustc_hash::FxHashSet;
 
 use super::PageCache;
+use crate::sqlite_header::SqliteHeader;
 
 const MIN_READ_AHEAD_PAGE_COUNT: usize = 16;
 const MAX_READ_AHEAD_PAGE_COUNT: usize = 4096;
@@ -12,9 +13,7 @@ const MAX_READ_AHEAD_PAGE_COUNT: usize = 4096;
 /// Bounds the search for a missed page's parent. An open installs the interior pages first.
 const MAX_SEARCHED_SLOT_COUNT: usize = 1024;
 
-/// Offsets in the database header, and in the header of an interior b-tree page.
-const PAGE_SIZE_OFFSET: usize = 16;
-const FREELIST_TRUNK_OFFSET: usize = 32;
+/// Offsets in the header of an interior b-tree page.
 const CELL_COUNT_OFFSET: usize = 3;
 const RIGHT_CHILD_OFFSET: usize = 8;
 const CELL_POINTERS_OFFSET: usize = 12;
@@ -29,8 +28,9 @@ impl PageCache {
         let limit =
             (MIN_READ_AHEAD_PAGE_COUNT << (2 * miss_count.min(8))).min(MAX_READ_AHEAD_PAGE_COUNT);
         let header = self.slot_indexes.get(&0).map(|index| &*self.slots[*index as usize].page);
-        let header = header.filter(|page| read_u16(page, PAGE_SIZE_OFFSET) == Some(PAGE_SIZE));
-        let freelist_trunk = header.and_then(|page| read_page_index(page, FREELIST_TRUNK_OFFSET));
+        let header = header.and_then(|page| page.first_chunk().map(SqliteHeader));
+        let header = header.filter(|header| header.get_page_size() == PAGE_SIZE);
+        let freelist_trunk = header.and_then(SqliteHeader::get_freelist_trunk);
         let siblings = header.and_then(|_| self.find_siblings(page_index, limit / 4));
         let candidates = std::iter::once(page_index)
             .chain(freelist_trunk)

@@ -3,6 +3,7 @@
 mod export;
 mod import;
 mod source;
+mod source_file;
 mod target;
 
 use std::path::{Path, PathBuf};

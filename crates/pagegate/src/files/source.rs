@@ -9,12 +9,11 @@ use std::time::{Duration, SystemTime};
 use pagegate_protocol::MAX_FILE_SIZE;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
+use super::source_file::SourceFile;
 use super::{RECOVERY_SUFFIXES, append_suffix};
 use crate::Error;
-use crate::vfs::FORMAT_VERSION_RANGE;
+use crate::sqlite_header::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};
 
-const MAGIC: &[u8] = b"SQLite format 3\0";
-const HEADER_SIZE: usize = 100;
 const MIN_PAGE_SIZE: usize = 512;
 
 /// Two writes within this time may leave the same modification time.
@@ -76,8 +75,8 @@ fn read_versions(path: &Path) -> Result<[Version; 3], Error> {
 
 fn read_file(path: &Path) -> Result<Vec<u8>, Error> {
     let describe = Error::wrap_io("read", path);
-    let file = fs::File::open(path).map_err(&describe)?;
-    let length = file.metadata().map_err(&describe)?.len();
+    let file = SourceFile::open(path).map_err(&describe)?;
+    let length = path.metadata().map_err(&describe)?.len();
     if length > MAX_FILE_SIZE {
         return Err(Error::FileTooLarge);
     }
@@ -101,7 +100,7 @@ fn recover_copy(path: &Path, scratch_directory: &Path) -> Result<Vec<u8>, Error>
         let source_path = append_suffix(path, suffix);
         // `fs::copy` would also copy read-only permissions.
         let copy_file = || {
-            let mut source = fs::File::open(&source_path)?;
+            let mut source = SourceFile::open(&source_path)?;
             std::io::copy(&mut source, &mut fs::File::create(append_suffix(&copy_path, suffix))?)
         };
         if source_path.exists() {
@@ -144,24 +143,20 @@ fn normalize_image(image: &mut Vec<u8>) -> Result<(), String> {
     if !image.starts_with(&MAGIC[..MAGIC.len().min(length)]) {
         return Err("it is not an SQLite database".into());
     }
-    let Some(header) = image.first_chunk::<HEADER_SIZE>() else {
+    let Some(header) = image.first_chunk().map(SqliteHeader) else {
         return Err(format!("it is truncated: {length} bytes is less than a header"));
     };
-    let read_u32 = |offset: usize| u32::from_be_bytes(header.as_chunks().0[offset / 4]);
-    let page_size = match read_u32(16) >> 16 {
-        1 => 65536,
-        page_size => page_size as usize,
-    };
+    let page_size = header.get_page_size();
     if page_size < MIN_PAGE_SIZE || !page_size.is_power_of_two() {
         return Err(format!("its header has the invalid page size {page_size}"));
     }
-    if header[FORMAT_VERSION_RANGE].iter().any(|version| *version > 2) {
+    if image[FORMAT_VERSION_RANGE].iter().any(|version| *version > 2) {
         return Err("its file format version is above 2".into());
     }
-    // The header's page count is valid if the change counter equals the "version valid for" field.
-    let expected_length = match read_u32(28) as usize {
-        page_count if page_count > 0 && read_u32(24) == read_u32(92) => page_count * page_size,
-        _ => length.next_multiple_of(page_size),
+    let expected_length = if header.has_valid_size() {
+        header.get_database_size() as usize
+    } else {
+        length.next_multiple_of(page_size)
     };
     if length < expected_length {
         return Err(format!("it is truncated: it has {length} of {expected_length} bytes"));

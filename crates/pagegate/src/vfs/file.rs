@@ -25,9 +25,7 @@ use super::page_predictor::PagePredictor;
 use super::staging::{AbsentPage, SECTOR_SIZE, Staging, split_range};
 use crate::Error;
 use crate::session::Session;
-
-/// The offsets of the database header's write and read versions, which are 2 in WAL mode.
-pub(crate) const FORMAT_VERSION_RANGE: std::ops::Range<usize> = 18..20;
+use crate::sqlite_header::FORMAT_VERSION_RANGE;
 
 const MAX_REUSED_PATCH_BYTES: usize = 64 << 10;
 

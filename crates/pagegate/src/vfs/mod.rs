@@ -20,7 +20,7 @@ mod tests;
 use std::ffi::{CStr, c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-pub(crate) use file::{DatabaseFile, FORMAT_VERSION_RANGE, Failure, block_on};
+pub(crate) use file::{DatabaseFile, Failure, block_on};
 use io_methods::{Contents, Journal, OpenFile, open_file};
 pub use io_methods::{MainFile, finish_read};
 pub(crate) use locks::LockTable;
