@@ -8,7 +8,7 @@ use pagegate_protocol::{ClusterMap, NodeId, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::planner::{BlockReason, Health};
-use crate::raft::network::RaftMessage;
+use crate::raft::RaftMessage;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {

@@ -1,10 +1,9 @@
 //! Fetches absent pages from the store. The task that asked for the pages installs them, so the
 //! flusher thread never waits for a database's lock or for the local disk.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pagegate_protocol::{FetchedPage, Page, count_pages};
+use pagegate_protocol::{FetchedPage, Page};
 
 use crate::Error;
 use crate::session::Session;
@@ -55,49 +54,8 @@ impl Session {
             self.cache.lock().install_page(page_index, page, request_sequence);
         }
     }
-
-    /// Returns the first absent pages from `start_index` on for which the local files have space.
-    pub fn plan_prefetch(&self, start_index: u32) -> Option<Prefetch> {
-        self.check_running().ok()?;
-        let mut cache = self.cache.lock();
-        let candidates = start_index..count_pages(cache.get_file_size());
-        let mut pages: Vec<_> =
-            candidates.filter(|index| cache.is_absent(*index)).take(REQUEST_PAGE_COUNT).collect();
-        pages.retain(|index| cache.allocate_local_page(*index));
-        Some(Prefetch {
-            next_index: pages.last()? + 1,
-            pages,
-            min_flushed: cache.get_eviction_sequence(),
-            request_sequence: cache.get_sequence(),
-        })
-    }
-
-    /// Copies the pages of `prefetch` to the local files. Returns false if a write fails.
-    pub async fn run_prefetch(self: &Arc<Self>, prefetch: Prefetch) -> Result<bool, Error> {
-        let pages = self.writer.fetch_pages(prefetch.pages, prefetch.min_flushed).await?;
-        self.services.fetched_page_count.fetch_add(pages.len() as u64, Relaxed);
-        // Holding the lock for one page at a time bounds the delay of a concurrent commit.
-        let session = self.clone();
-        let save_pages = move || {
-            iter_pages(&pages).all(|(page_index, page)| {
-                let mut cache = session.cache.lock();
-                session.check_running().is_ok()
-                    && cache.save_page(page_index, page, prefetch.request_sequence)
-            })
-        };
-        Ok(self.services.run_blocking(save_pages).await)
-    }
 }
 
-/// One request of the background copy.
-pub(crate) struct Prefetch {
-    pub pages: Vec<u32>,
-    /// Where the next request starts.
-    pub next_index: u32,
-    min_flushed: u64,
-    request_sequence: u64,
-}
-
-fn iter_pages(pages: &[FetchedPage]) -> impl Iterator<Item = (u32, &Page)> {
+pub(crate) fn iter_pages(pages: &[FetchedPage]) -> impl Iterator<Item = (u32, &Page)> {
     pages.iter().filter_map(|page| Some((page.page_index, page.bytes.as_array()?)))
 }

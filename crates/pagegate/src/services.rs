@@ -16,9 +16,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::backlog::{Account, HostBacklog};
 use crate::cache::{LocalFiles, MemoryBudget};
+use crate::idle::IdleTracker;
 use crate::lane::{ClusterView, Lane, LaneConfig, spawn_lane};
-use crate::maintenance::Maintenance;
 use crate::metrics::HostMetrics;
+use crate::page_prefetch::PagePrefetcher;
 use crate::session::Session;
 use crate::{Error, HostConfig};
 
@@ -39,7 +40,8 @@ pub(crate) struct Services {
     pub backlog: Arc<HostBacklog>,
     pub memory: Arc<MemoryBudget>,
     pub local_files: Arc<LocalFiles>,
-    pub maintenance: Maintenance,
+    pub idle_tracker: IdleTracker,
+    pub page_prefetcher: PagePrefetcher,
     pub metrics: Arc<HostMetrics>,
     /// One permit for each MiB of files that imports and exports may hold in memory.
     file_memory: Arc<Semaphore>,
@@ -76,7 +78,8 @@ impl Services {
             ),
             memory: Arc::new(MemoryBudget::new((config.page_cache_mib << 20) / PAGE_SIZE)),
             local_files,
-            maintenance: Maintenance::start(runtime.handle(), config.prefetch_mib_per_s),
+            idle_tracker: IdleTracker::start(runtime.handle()),
+            page_prefetcher: PagePrefetcher::start(runtime.handle(), config.prefetch_mib_per_s),
             metrics: Arc::new(HostMetrics::new()),
             file_memory: Arc::new(Semaphore::new(get_file_memory_mib(&config))),
             fetched_page_count: AtomicU64::new(0),

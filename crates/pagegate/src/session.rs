@@ -12,8 +12,8 @@ use tokio::sync::OnceCell;
 use tokio::task::JoinHandle;
 
 use crate::cache::{LocalPages, PageCache};
+use crate::idle::Activity;
 use crate::lane::{Writer, build_open_request};
-use crate::maintenance::Activity;
 use crate::services::Services;
 use crate::ticket::wait_until_stopped;
 use crate::vfs::LockTable;
@@ -74,8 +74,8 @@ impl Session {
         });
         session.install_pages(&opened.hot_pages, commit_sequence);
         services.register_session(&session);
-        services.maintenance.mark_used(&session);
-        services.maintenance.start_prefetch(&session);
+        services.idle_tracker.mark_used(&session);
+        services.page_prefetcher.add_session(&session);
         Ok(session)
     }
 

@@ -52,7 +52,12 @@ pub async fn export_directory(config_path: &Path, prefix: &str, directory: &Path
     let mut transfers = Transfers::new();
     for database in host.list().await? {
         if let Some(remainder) = database.name.as_str().strip_prefix(&prefix) {
-            let file_name = format!("{}.db", utf8_percent_encode(remainder, ESCAPED_CHARACTERS));
+            let mut file_name =
+                format!("{}.db", utf8_percent_encode(remainder, ESCAPED_CHARACTERS));
+            // An import would take it for the macOS attributes of another file.
+            if file_name.starts_with("._") {
+                file_name.replace_range(..1, "%2E");
+            }
             transfers.insert(database.name, directory.join(file_name));
         }
     }

@@ -83,3 +83,18 @@ async fn directory_round_trip_keeps_names_and_reports_each_bad_file() {
     assert_eq!(cluster.run_sql("new/eu/1", "SELECT x FROM t").await, "first\n");
     assert_eq!(cluster.run_sql("new/../a%", "SELECT x FROM t").await, "second\n");
 }
+
+#[tokio::test]
+async fn directory_round_trip_keeps_a_name_that_resembles_file_attributes() {
+    let cluster = TestCluster::start().await;
+    let copy = cluster.get_scratch_path("copy");
+    for name in ["old/a", "old/._a"] {
+        cluster.run_sql(name, "CREATE TABLE t(x);").await;
+    }
+    cluster.build_command(&["export", "-r", "old", format_path(&copy)]).expect_success().await;
+    let import = cluster.build_command(&["import", format_path(&copy), "new"]);
+    assert_eq!(import.expect_success().await, "imported 2 databases\n");
+    assert!(
+        cluster.build_command(&["list"]).expect_success().await.starts_with("new/._a\nnew/a\n")
+    );
+}

@@ -154,16 +154,18 @@ async fn unsafe_modes_and_writes_to_two_databases_are_refused() {
 async fn write_in_an_open_transaction_is_not_reported_as_durable() {
     let cluster = TestCluster::start().await;
     let mut db = open_seeded(&cluster, 1).await;
-    let mut run_gated = async |sql: &str| {
-        db.execute_blocking(|connection| connection.execute_batch(sql)).unwrap().durable().await
+    let mut run_gated = |sql: &str| {
+        let gated = db.execute_blocking(|connection| connection.execute_batch(sql)).unwrap();
+        assert_eq!(gated.ticket().wait_blocking().is_ok(), gated.ticket().is_durable());
+        gated.durable_blocking()
     };
-    assert!(matches!(run_gated("BEGIN; SELECT * FROM item").await, Ok(Ok(()))));
+    assert!(matches!(run_gated("BEGIN; SELECT * FROM item"), Ok(Ok(()))));
     // The error skips the COMMIT, so the next statement joins the open transaction.
     for sql in [&format!("{INSERT_ROW}; SELECT missing; COMMIT"), INSERT_ROW] {
-        let result = run_gated(sql).await;
+        let result = run_gated(sql);
         assert!(matches!(result, Err(Error::TransactionOpen)), "{result:?}");
     }
-    assert!(matches!(run_gated("COMMIT").await, Ok(Ok(()))));
+    assert!(matches!(run_gated("COMMIT"), Ok(Ok(()))));
     assert_eq!(query_value::<i64>(&mut db, COUNT_ROWS).await, 3);
     assert_store_matches(&cluster, db).await;
 }

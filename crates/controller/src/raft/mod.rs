@@ -10,6 +10,7 @@ pub mod storage;
 use std::fmt;
 use std::sync::Arc;
 
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use openraft::{Config, EmptyNode, SnapshotPolicy};
 use pagegate_protocol::{ClusterMap, NodeId};
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,15 @@ impl fmt::Display for Proposal {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "map version {}", self.map.version)
     }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum RaftMessage {
+    Append(AppendEntriesRequest<Types>),
+    Vote(VoteRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Snapshot(Vote, state::Machine),
+    TransferLeader(TransferLeaderRequest<Types>),
 }
 
 pub fn build_config() -> Arc<Config> {

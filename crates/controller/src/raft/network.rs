@@ -14,23 +14,14 @@ use openraft::raft::{
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use pagegate_protocol::{NodeId, codec};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use super::state::Machine;
 use super::storage::Storage;
-use super::{Raft, Types, Vote};
+use super::{Raft, RaftMessage, Types, Vote};
 use crate::message::Message;
 use crate::peers::Peers;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub enum RaftMessage {
-    Append(AppendEntriesRequest<Types>),
-    Vote(VoteRequest<Types>),
-    PreVote(VoteRequest<Types>),
-    Snapshot(Vote, Machine),
-    TransferLeader(TransferLeaderRequest<Types>),
-}
 
 /// Returns the encoded response to `message`.
 pub async fn handle_message(raft: &Raft, message: RaftMessage) -> Result<Vec<u8>, String> {

@@ -31,7 +31,7 @@ use crate::{Error, Gated, Outcome, Ticket, TicketId};
 /// yet. Dropping the database flushes its commits in the background, for as long as the process
 /// lives; [`Self::close`] also reports whether that succeeded.
 pub struct Database {
-    /// The maintenance task shares it, to free SQLite's cache while the database is idle.
+    /// The idle tracker shares it, to free SQLite's cache while the database is idle.
     connection: Arc<Mutex<SqlConnection>>,
     session: Arc<Session>,
     /// The memory that each call first loads into the CPU's cache.
@@ -162,7 +162,7 @@ impl Database {
     ) -> Result<Gated<T>, Failure> {
         self.working_set.iter().for_each(|range| range.prefetch_for_write());
         self.session.check_running()?;
-        self.session.services.maintenance.mark_used(&self.session);
+        self.session.services.idle_tracker.mark_used(&self.session);
         let mut connection = self.connection.lock();
         let continues_transaction = !connection.get_connection().is_autocommit();
         if continues_transaction && !keeps_transaction {

@@ -141,7 +141,7 @@ impl DatabaseFile {
             self.session.prefetch_state();
             self.prefetch_pages();
         }
-        self.session.services.maintenance.mark_used(&self.session);
+        self.session.services.idle_tracker.mark_used(&self.session);
         self.session.locks.lock().lock(&mut self.lock_level, level)
     }
 

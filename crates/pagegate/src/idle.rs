@@ -1,14 +1,11 @@
-//! Background work: copying the pages of opened databases, and trimming those that are idle.
-//! Neither costs any CPU while every database is complete and idle.
+//! Frees the memory of databases that are not in use. It costs no CPU while all are idle.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use pagegate_protocol::PAGE_SIZE;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
-use tokio::time::Instant;
+use tokio::sync::mpsc;
 
 use crate::session::Session;
 
@@ -18,9 +15,6 @@ const IDLE_MARKER: u32 = u32::MAX;
 
 /// The heap is trimmed only after this many databases have become idle or were closed.
 const MIN_HEAP_TRIM_DATABASE_COUNT: usize = 64;
-
-/// A demand fetch may queue behind this many requests of the background copy.
-const MAX_CONCURRENT_PREFETCH_COUNT: usize = 8;
 
 /// The number of trim intervals since a database was used, or `IDLE_MARKER` exactly while the
 /// database is not in the list of `trim_sessions`.
@@ -32,23 +26,15 @@ impl Default for Activity {
     }
 }
 
-/// A database and the page at which its copy continues.
-type PrefetchJob = (Weak<Session>, u32);
-
-pub(crate) struct Maintenance {
+pub(crate) struct IdleTracker {
     activations: mpsc::UnboundedSender<Weak<Session>>,
-    prefetch_jobs: mpsc::UnboundedSender<PrefetchJob>,
 }
 
-impl Maintenance {
-    pub fn start(runtime: &Handle, prefetch_mib_per_s: usize) -> Self {
+impl IdleTracker {
+    pub fn start(runtime: &Handle) -> Self {
         let (activations, receiver) = mpsc::unbounded_channel();
         runtime.spawn(trim_sessions(receiver));
-        let (prefetch_jobs, receiver) = mpsc::unbounded_channel();
-        if prefetch_mib_per_s > 0 {
-            runtime.spawn(run_prefetcher(receiver, prefetch_mib_per_s << 20));
-        }
-        Self { activations, prefetch_jobs }
+        Self { activations }
     }
 
     pub fn mark_used(&self, session: &Arc<Session>) {
@@ -56,10 +42,6 @@ impl Maintenance {
         if interval_count.load(Relaxed) > 0 && interval_count.swap(0, Relaxed) == IDLE_MARKER {
             drop(self.activations.send(Arc::downgrade(session)));
         }
-    }
-
-    pub fn start_prefetch(&self, session: &Arc<Session>) {
-        drop(self.prefetch_jobs.send((Arc::downgrade(session), 0)));
     }
 }
 
@@ -117,28 +99,4 @@ fn trim_session(session: &Session) -> bool {
     // Without local space, an idle database keeps its pages only below half of the memory limit.
     while session.activity.0.load(Relaxed) > 0 && session.cache.lock().shrink_while_idle() {}
     false
-}
-
-/// Serves the databases in turn, one request each, at `bytes_per_s` in total.
-async fn run_prefetcher(mut jobs: mpsc::UnboundedReceiver<PrefetchJob>, bytes_per_s: usize) {
-    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_PREFETCH_COUNT));
-    let mut next_request_time = Instant::now();
-    while let Some((weak_session, start_index)) = jobs.recv().await {
-        tokio::time::sleep_until(next_request_time).await;
-        let permit = permits.clone().acquire_owned().await;
-        let Some(session) = weak_session.upgrade() else { continue };
-        let Some(prefetch) = session.plan_prefetch(start_index) else { continue };
-        let duration_s = (prefetch.pages.len() * PAGE_SIZE) as f64 / bytes_per_s as f64;
-        next_request_time = Instant::now() + Duration::from_secs_f64(duration_s);
-        tokio::spawn(async move {
-            let next_index = prefetch.next_index;
-            let next_index = match session.run_prefetch(prefetch).await {
-                Ok(true) => next_index,
-                Err(error) if error.is_retryable() => start_index,
-                Ok(false) | Err(_) => return,
-            };
-            drop(permit);
-            drop(session.services.maintenance.prefetch_jobs.send((weak_session, next_index)));
-        });
-    }
 }
