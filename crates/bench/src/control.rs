@@ -44,6 +44,8 @@ pub struct Setup {
     /// Entries of the `[host]` table, as TOML.
     pub host_options: String,
     pub name_prefix: String,
+    /// Whether the run has `--placement affine`.
+    pub is_affine: bool,
     /// Whether the host sends [`Notice::Outcomes`].
     pub reports_outcomes: bool,
 }

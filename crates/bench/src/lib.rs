@@ -3,6 +3,7 @@
 //! [`run`] is the coordinator. It starts the storage nodes and the [`host`] processes, takes them
 //! through seeding, load and verification over the [`control`] protocol, and prints the report.
 
+mod affinity;
 pub mod capacity;
 pub mod chaos;
 pub mod control;

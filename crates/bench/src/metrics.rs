@@ -37,7 +37,7 @@ impl Histogram {
         self.0.value_at_quantile(quantile)
     }
 
-    fn merge_histogram(&mut self, other: &Self) {
+    pub fn merge_histogram(&mut self, other: &Self) {
         self.0.add(&other.0).expect("the histogram resizes");
     }
 }

@@ -1,5 +1,5 @@
-//! The arrivals and events of every actor, as a pure function of the workload, the seed and the
-//! host count. Times are nanoseconds from the start of the warm-up.
+//! The arrivals and events of every actor, as a pure function of the workload, the seed, the host
+//! count and the placement. Times are nanoseconds from the start of the warm-up.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +10,7 @@ use rand_distr::Exp1;
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 
+use crate::affinity::{choose_neighbour, select_home_host};
 use crate::random::{Stream, create_generator};
 use crate::workload::{Action, Event, Program, Workload};
 
@@ -76,6 +77,8 @@ pub struct Schedule {
     /// The end of the arrivals.
     pub end_ns: u64,
     actors: Vec<ActorSchedule>,
+    /// Whether actors are placed by the keys of their names.
+    pub is_affine: bool,
 }
 
 fn convert_to_nanos(seconds: f64) -> u64 {
@@ -83,7 +86,19 @@ fn convert_to_nanos(seconds: f64) -> u64 {
 }
 
 impl Schedule {
+    /// Builds a schedule with arbitrary placement.
     pub fn build(workload: Workload, seed: u64, host_count: u32) -> Result<Self> {
+        Self::build_with_affinity(workload, seed, host_count, None)
+    }
+
+    /// With the `affine_name_prefix` of the databases, each actor starts on the host of its placement
+    /// key and moves only among that host's neighbours.
+    pub fn build_with_affinity(
+        workload: Workload,
+        seed: u64,
+        host_count: u32,
+        affine_name_prefix: Option<&str>,
+    ) -> Result<Self> {
         let per_host = workload.actors_per_host;
         let actor_count = per_host
             .checked_mul(host_count)
@@ -96,8 +111,14 @@ impl Schedule {
             "--heavy-actors {} exceeds the {actor_count} actors",
             workload.heavy_actor_count
         );
-        let mut hosts: Vec<u32> = (0..actor_count).map(|actor| actor / per_host).collect();
-        hosts.shuffle(&mut create_generator(seed, Stream::Placement, 0, 0));
+        let hosts: Vec<u32> = if let Some(prefix) = affine_name_prefix {
+            let select_host = |actor| select_home_host(prefix, actor, host_count);
+            (0..actor_count).map(select_host).collect::<Result<_>>()?
+        } else {
+            let mut hosts: Vec<_> = (0..actor_count).map(|actor| actor / per_host).collect();
+            hosts.shuffle(&mut create_generator(seed, Stream::Placement, 0, 0));
+            hosts
+        };
         let actors = (0..actor_count)
             .map(|actor| ActorSchedule {
                 initial_host: hosts[actor as usize],
@@ -109,7 +130,8 @@ impl Schedule {
             .collect();
         let warmup_ns = workload.warmup.as_nanos() as u64;
         let end_ns = warmup_ns + workload.duration.as_nanos() as u64;
-        let mut schedule = Self { workload, seed, warmup_ns, end_ns, actors };
+        let is_affine = affine_name_prefix.is_some();
+        let mut schedule = Self { workload, seed, warmup_ns, end_ns, actors, is_affine };
         schedule.apply_events(hosts, host_count)?;
         Ok(schedule)
     }
@@ -158,14 +180,20 @@ impl Schedule {
             let eligible_count = self.count_eligible_actors();
             for offset in index::sample(&mut random, eligible_count, selected_count) {
                 let actor = self.actors.len() - eligible_count + offset;
-                let pauses = &mut self.actors[actor].pauses;
+                let ActorSchedule { pauses, initial_host, .. } = &mut self.actors[actor];
                 if let Some(rate) = event.rate {
                     bursts[actor].extend([(start_ns, rate, 1), (end_ns, rate, -1)]);
                 } else if pauses.last().is_none_or(|pause| pause.end_ns <= start_ns) {
                     let destination = (event.action == Action::Move).then(|| {
-                        let offset = random.random_range(1..host_count.max(2));
-                        current_hosts[actor] = (current_hosts[actor] + offset) % host_count;
-                        current_hosts[actor]
+                        let current = &mut current_hosts[actor];
+                        *current = if self.is_affine {
+                            let others = (0..host_count).filter(|host| host != current);
+                            choose_neighbour(*initial_host, others, random.random())
+                                .unwrap_or(*current)
+                        } else {
+                            (*current + random.random_range(1..host_count.max(2))) % host_count
+                        };
+                        *current
                     });
                     pauses.push(Pause { start_ns, end_ns, destination });
                 }

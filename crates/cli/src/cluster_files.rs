@@ -7,12 +7,13 @@
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::Write;
+use std::num::NonZeroU32;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use pagegate_protocol::admin::Latency;
-use pagegate_protocol::{NodeId, NodeInfo, Role};
+use pagegate_protocol::{DEFAULT_RANGES_PER_NODE, NodeId, NodeInfo, Role};
 use pagegate_transport::config::{CONFIG_FORMAT, validate_nodes};
 use pagegate_transport::credentials::{Authority, format_role};
 use pagegate_transport::{ClusterConfig, NodeConfig};
@@ -27,6 +28,7 @@ const CA_KEY_PATH: &str = "credentials/ca.key";
 pub struct ClusterSpecification {
     pub nodes: Vec<NodeInfo>,
     pub shard_count: u32,
+    pub ranges_per_node: NonZeroU32,
     /// Whether a node listens on every interface, rather than only on its address in `nodes`.
     pub listens_on_all_interfaces: bool,
     /// The directory, on each node's machine, in which that node creates `node-i/`. `None` is the
@@ -105,6 +107,7 @@ impl ClusterDirectory {
         let mut specification = ClusterSpecification {
             nodes: config.nodes.clone(),
             shard_count: config.shard_count,
+            ranges_per_node: DEFAULT_RANGES_PER_NODE,
             listens_on_all_interfaces: true,
             data_root: None,
             latency: Latency::default(),
@@ -117,6 +120,7 @@ impl ClusterDirectory {
             let template: NodeConfig = read_config(&self.get_node_config_path(node.id))?;
             specification.listens_on_all_interfaces = template.listen != node.address;
             specification.data_root = template.data_directory.parent().map(Path::to_owned);
+            specification.ranges_per_node = template.ranges_per_node;
             specification.latency = template.latency;
             specification.fault_injection = template.fault_injection;
             (specification.storage, specification.controller) =
@@ -217,6 +221,7 @@ fn build_node_config(specification: &ClusterSpecification, node: &NodeInfo) -> N
         shard_count: specification.shard_count,
         ca: CA_CERTIFICATE_PATH.into(),
         credential: get_relative_credential_path(Role::Node(node.id)),
+        ranges_per_node: specification.ranges_per_node,
         latency: specification.latency,
         fault_injection: specification.fault_injection,
         seeds_only: false,

@@ -9,7 +9,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use pagegate_protocol::admin::NodeStatus;
-use pagegate_protocol::{ClusterMap, NodeId};
+use pagegate_protocol::{ClusterMap, NodeId, Replacement};
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 
 use crate::message::{LeaderStatus, Message};
@@ -17,9 +17,13 @@ use crate::planner::{self, Observations};
 use crate::raft::{Proposal, Raft};
 use crate::{Controller, voters};
 
-/// Also the interval at which a node is polled while it joins a shard.
+/// Also the interval at which a node is polled while a replacement depends on it.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A poll is overdue after this time plus `OVERDUE_FACTOR` times the duration of the node's previous
+/// poll. The second term keeps a slow network from aborting every replacement.
+const MIN_OVERDUE_TIME: Duration = Duration::from_millis(250);
+const OVERDUE_FACTOR: u32 = 2;
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A leader that no quorum has acknowledged for this long may be isolated, and does nothing.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
@@ -76,7 +80,10 @@ struct Leader<'a> {
     term: u64,
     observations: Observations,
     polls: FuturesUnordered<BoxFuture<'a, (NodeId, Option<NodeStatus>)>>,
-    polled_ids: BTreeSet<NodeId>,
+    /// The start of each poll in progress.
+    poll_starts: BTreeMap<NodeId, Instant>,
+    /// The duration of each node's previous poll.
+    poll_durations: BTreeMap<NodeId, Duration>,
     /// The change of the map or of the voters that is in progress, if any.
     changes: FuturesUnordered<BoxFuture<'a, ()>>,
     /// The map of the previous step, whose nodes all receive the next one.
@@ -94,7 +101,8 @@ impl<'a> Leader<'a> {
             term,
             observations: Observations::new(&controller.options),
             polls: FuturesUnordered::new(),
-            polled_ids: BTreeSet::new(),
+            poll_starts: BTreeMap::new(),
+            poll_durations: BTreeMap::new(),
             changes: FuturesUnordered::new(),
             previous_map: controller.storage.expect_state().machine.map.clone(),
             last_round: None,
@@ -111,7 +119,7 @@ impl<'a> Leader<'a> {
         loop {
             tokio::select! {
                 Some((id, status)) = self.polls.next() => {
-                    self.polled_ids.remove(&id);
+                    self.poll_durations.extend(self.poll_starts.remove(&id).map(|start| (id, start.elapsed())));
                     self.observations.record_poll(id, status);
                     has_news = true;
                 }
@@ -126,7 +134,7 @@ impl<'a> Leader<'a> {
                 }
                 _ = ticks.tick() => {
                     self.start_polls();
-                    if has_news {
+                    if self.record_overdue_polls() || has_news {
                         self.run_step(last_step.elapsed());
                         (has_news, last_step) = (false, Instant::now());
                     }
@@ -145,10 +153,18 @@ impl<'a> Leader<'a> {
             self.controller.peers.add_addresses(&map);
             ids.extend(map.nodes.iter().chain(&previous_map.nodes).map(|node| node.id));
         } else {
-            let joining = map.shards.iter().filter_map(|config| Some(config.replacement?.joining));
-            ids.extend(joining.filter(|id| self.observations.get_status(*id).is_some()));
+            let is_reachable = |id: &NodeId| self.observations.get_status(*id).is_some();
+            for config in &map.shards {
+                let Some(Replacement { leaving, joining }) = config.replacement else { continue };
+                // If a staying member fails, an abort helps only while the leaving one runs.
+                let is_watched =
+                    |id: &NodeId| *id == joining || *id != leaving && is_reachable(&leaving);
+                ids.extend(config.iter_nodes().filter(is_watched).filter(is_reachable));
+            }
         }
-        for id in ids.into_iter().filter(|id| self.polled_ids.insert(*id)) {
+        ids.retain(|id| !self.poll_starts.contains_key(id));
+        for id in ids {
+            self.poll_starts.insert(id, Instant::now());
             let version = self.observations.get_status(id).map(|status| status.map_version);
             let new_map = (version < Some(map.version)).then(|| map.clone());
             let controller = self.controller;
@@ -160,6 +176,18 @@ impl<'a> Leader<'a> {
             };
             self.polls.push(poll.boxed());
         }
+    }
+
+    /// Returns whether a poll has become overdue since the last call.
+    fn record_overdue_polls(&mut self) -> bool {
+        let mut has_news = false;
+        for (id, start) in &self.poll_starts {
+            let previous = self.poll_durations.get(id).copied().unwrap_or_default();
+            if start.elapsed() > MIN_OVERDUE_TIME + previous * OVERDUE_FACTOR {
+                has_news |= self.observations.record_overdue_poll(*id);
+            }
+        }
+        has_news
     }
 
     fn has_quorum(&self) -> bool {

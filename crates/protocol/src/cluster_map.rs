@@ -1,11 +1,12 @@
 //! The assignment of databases to shards, and of shards to nodes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::initial_placement::{DEFAULT_RANGES_PER_NODE, place_shards};
 use crate::{DatabaseId, NodeId, REPLICA_COUNT, ShardConfig, ShardId};
 
 /// A storage node's entry in the cluster map.
@@ -80,38 +81,31 @@ impl ClusterMap {
         Ok(Self { version: 0, nodes, draining_nodes: BTreeSet::new(), shards })
     }
 
-    /// Builds version 1 from the cluster's initial nodes; any other list gives a map of another
-    /// cluster. Each shard takes the least loaded nodes in distinct zones; a hash breaks ties, so
-    /// that a node shares shards with many others. The order of `nodes` has no effect.
+    /// Calls [`Self::build_with_ranges`] with [`DEFAULT_RANGES_PER_NODE`].
     pub fn build(nodes: Vec<NodeInfo>, shard_count: u32) -> Result<Self, MapError> {
+        Self::build_with_ranges(nodes, shard_count, DEFAULT_RANGES_PER_NODE)
+    }
+
+    /// Builds version 1 from the cluster's initial nodes; any other arguments give a map of another
+    /// cluster. The order of `nodes` has no effect. The loads are as even as distinct zones allow,
+    /// and each node's shards form about `ranges_per_node` ranges.
+    pub fn build_with_ranges(
+        nodes: Vec<NodeInfo>,
+        shard_count: u32,
+        ranges_per_node: NonZeroU32,
+    ) -> Result<Self, MapError> {
         let Self { nodes, draining_nodes, .. } = Self::from_seeds(nodes, shard_count)?;
         let zone_count = nodes.iter().map(|node| &node.zone).collect::<BTreeSet<_>>().len();
         if zone_count < REPLICA_COUNT {
             return Err(MapError::TooFewZones(zone_count));
         }
-        let mut loads = BTreeMap::<NodeId, u32>::new();
-        let place_shard = |shard: u32| {
-            let mut used_zones = Vec::new();
-            std::array::from_fn(|_| {
-                let node = nodes
-                    .iter()
-                    .filter(|node| !used_zones.contains(&&node.zone))
-                    .min_by_key(|node| {
-                        let hash = xxh3_64_with_seed(&node.id.0.to_le_bytes(), shard.into());
-                        (loads.get(&node.id).copied(), hash)
-                    })
-                    .expect("there are at least REPLICA_COUNT zones");
-                used_zones.push(&node.zone);
-                *loads.entry(node.id).or_default() += 1;
-                node.id
-            })
-        };
-        let shards = (0..shard_count).map(place_shard).map(|members| ShardConfig::new(1, members));
-        Ok(Self { version: 1, shards: shards.collect(), nodes, draining_nodes })
+        let shards = place_shards(&nodes, shard_count, ranges_per_node).into_iter();
+        let shards = shards.map(|members| ShardConfig::new(1, members)).collect();
+        Ok(Self { version: 1, shards, nodes, draining_nodes })
     }
 
     pub fn get_node(&self, id: NodeId) -> Option<&NodeInfo> {
-        self.nodes.iter().find(|node| node.id == id)
+        self.nodes.binary_search_by_key(&id, |node| node.id).ok().map(|index| &self.nodes[index])
     }
 
     /// Returns how to reach node `id`. An entry of `configured`, the list in the caller's

@@ -1,6 +1,7 @@
 //! Names and identifiers.
 
 use std::fmt;
+use std::num::NonZeroU32;
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -34,6 +35,18 @@ impl DatabaseName {
     pub fn to_id(&self) -> DatabaseId {
         let digest = Sha256::digest(self.0.as_bytes());
         DatabaseId::from_bytes(digest[..16].try_into().expect("SHA-256 has 32 bytes"))
+    }
+
+    /// Returns the first 32 bits of the name's SHA-256, big-endian. Databases with adjacent keys are
+    /// stored on the same nodes, so a host that owns a range of keys sends to few nodes.
+    pub fn to_placement_key(&self) -> u32 {
+        (self.to_id().high >> 32) as u32
+    }
+
+    /// Divides the placement keys into `host_count` equal ranges, and returns the index of the range
+    /// that contains this name. It is a hint for a scheduler; any host can open any database.
+    pub fn select_host(&self, host_count: NonZeroU32) -> u32 {
+        ((u64::from(self.to_placement_key()) * u64::from(host_count.get())) >> 32) as u32
     }
 }
 

@@ -7,6 +7,7 @@ pub mod codec;
 pub mod compact;
 pub mod health;
 mod identifiers;
+mod initial_placement;
 mod map_change;
 mod message;
 pub mod patch;
@@ -18,6 +19,7 @@ pub use cluster_map::{ClusterMap, MapError, NodeInfo};
 pub use identifiers::{
     DatabaseId, DatabaseName, Generation, NameError, NodeId, Role, SessionId, ShardId,
 };
+pub use initial_placement::DEFAULT_RANGES_PER_NODE;
 pub use message::{
     FetchedPage, ListedDatabase, LogSummary, PageSelection, PullRequest, Reply, Request,
     ShardSummary,

@@ -2,10 +2,11 @@
 //!
 //! A relative path in a file is relative to that file's directory. `from_file` resolves it.
 
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use pagegate_protocol::admin::Latency;
-use pagegate_protocol::{ClusterMap, MapError, NodeId, NodeInfo, Role};
+use pagegate_protocol::{ClusterMap, DEFAULT_RANGES_PER_NODE, MapError, NodeId, NodeInfo, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -96,6 +97,10 @@ pub struct NodeConfig {
     pub data_directory: PathBuf,
     #[serde(default = "get_default_shard_count")]
     pub shard_count: u32,
+    /// The ranges of consecutive shards that each node has in the cluster's first map. It must be
+    /// equal on all initial nodes, and never change.
+    #[serde(default = "get_default_ranges_per_node")]
+    pub ranges_per_node: NonZeroU32,
     /// The certificate of the cluster's certificate authority.
     pub ca: PathBuf,
     pub credential: PathBuf,
@@ -137,8 +142,11 @@ impl NodeConfig {
 
     /// Returns the map that the node has until it learns a newer one.
     pub fn build_map(&self) -> Result<ClusterMap, ConfigError> {
-        let build = if self.seeds_only { ClusterMap::from_seeds } else { ClusterMap::build };
-        Ok(build(self.nodes.clone(), self.shard_count)?)
+        let nodes = self.nodes.clone();
+        Ok(match self.seeds_only {
+            true => ClusterMap::from_seeds(nodes, self.shard_count)?,
+            false => ClusterMap::build_with_ranges(nodes, self.shard_count, self.ranges_per_node)?,
+        })
     }
 
     /// Loads the node's credential for connections to its peers.
@@ -178,6 +186,10 @@ pub fn validate_address(address: &str) -> Result<(), String> {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(()),
         _ => Err(format!("address {address:?} is not HOST:PORT")),
     }
+}
+
+fn get_default_ranges_per_node() -> NonZeroU32 {
+    DEFAULT_RANGES_PER_NODE
 }
 
 fn get_default_shard_count() -> u32 {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -17,8 +18,10 @@ use rustix::time::{
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-/// The delayed bytes at which a connection stops reading its socket.
+/// The delayed bytes, of all connections of a [`LatencyControl`], at which they stop reading.
 const MAX_DELAYED_BYTES: usize = 64 << 20;
+/// The bytes that a connection may delay regardless, so that others cannot block it.
+const MIN_DELAYED_BYTES: usize = 256 << 10;
 
 /// Bounds the reads before each delivery, so that a fast sender cannot postpone due frames.
 const MAX_READS_PER_DELIVERY: usize = 16;
@@ -28,20 +31,23 @@ const MAX_DELAY: Duration = Duration::from_secs(24 * 3600);
 
 /// The injected round trip of any number of connections. It can change while they are open.
 #[derive(Clone, Debug, Default)]
-pub struct LatencyControl(Arc<Mutex<Latency>>);
+pub struct LatencyControl {
+    latency: Arc<Mutex<Latency>>,
+    delayed_bytes: Arc<AtomicUsize>,
+}
 
 impl LatencyControl {
     pub fn new(latency: Latency) -> Self {
-        Self(Arc::new(Mutex::new(latency)))
+        Self { latency: Arc::new(Mutex::new(latency)), delayed_bytes: Arc::default() }
     }
 
     /// Sets the round trip of the frames that arrive from now on.
     pub fn set(&self, latency: Latency) {
-        *self.0.lock() = latency;
+        *self.latency.lock() = latency;
     }
 
     fn sample_delay(&self) -> Duration {
-        let Latency { min, max } = *self.0.lock();
+        let Latency { min, max } = *self.latency.lock();
         let delay = if min < max { rand::random_range(min..=max) } else { min };
         delay.min(MAX_DELAY)
     }
@@ -70,7 +76,9 @@ impl DelayQueue {
     ) -> Poll<io::Result<Option<Bytes>>> {
         let mut read_count = 0;
         loop {
-            let can_read = self.end.is_none() && self.delayed_bytes < MAX_DELAYED_BYTES;
+            let has_space = self.delayed_bytes < MIN_DELAYED_BYTES
+                || self.control.delayed_bytes.load(Relaxed) < MAX_DELAYED_BYTES;
+            let can_read = self.end.is_none() && has_space;
             let input = if can_read { poll_input(context) } else { Poll::Pending };
             let has_read = input.is_ready();
             match input {
@@ -80,6 +88,7 @@ impl DelayQueue {
                         return Poll::Ready(Ok(Some(frame)));
                     }
                     self.delayed_bytes += compute_charge(&frame);
+                    self.control.delayed_bytes.fetch_add(compute_charge(&frame), Relaxed);
                     self.frames.push_back((Instant::now() + delay, frame));
                 }
                 Poll::Ready(result) => self.end = Some(result.map(drop)),
@@ -91,6 +100,7 @@ impl DelayQueue {
             }
             if let Some((_, frame)) = self.frames.pop_front_if(|(due, _)| *due <= Instant::now()) {
                 self.delayed_bytes -= compute_charge(&frame);
+                self.control.delayed_bytes.fetch_sub(compute_charge(&frame), Relaxed);
                 return Poll::Ready(Ok(Some(frame)));
             }
             if !has_read {
@@ -109,6 +119,12 @@ impl DelayQueue {
             Some(end) => Poll::Ready(std::mem::replace(end, Ok(())).map(|()| None)),
             None => Poll::Pending,
         }
+    }
+}
+
+impl Drop for DelayQueue {
+    fn drop(&mut self) {
+        self.control.delayed_bytes.fetch_sub(self.delayed_bytes, Relaxed);
     }
 }
 

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 
 use crate::{Connector, RpcClient};
 
-/// Longer than a record's flight, and shorter than the interval between two comparisons of a shard.
+/// Longer than the copy of a few records from a peer.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(250);
 
 /// Returns the status of each of `nodes`. It opens new connections, so an answer also shows that
@@ -29,8 +29,8 @@ pub async fn fetch_statuses(
 
 /// Returns the status of `node`, or an error that names it.
 ///
-/// Under load, each periodic comparison with a peer marks the logs whose latest records are still in
-/// flight as catching up. That condition is therefore reported only if a second status confirms it.
+/// When a database moves, its new owner's first record can overtake the last one of the old owner, and
+/// the replica catches up for a round trip. That condition is reported only if a second status has it.
 pub async fn fetch_status(
     connector: &Connector,
     node: &NodeInfo,

@@ -11,6 +11,7 @@ use pagegate::{Database, Error, Host, HostConfig, Outcome, Ticket};
 use pagegate_transport::ClusterConfig;
 
 use super::{Engine, Environment, ExecutionError, TicketFailure};
+use crate::affinity::format_database_name;
 use crate::schedule::Request;
 use crate::seeding::seed_file;
 use crate::verification::{Outcomes, verify_database};
@@ -71,7 +72,7 @@ fn classify_error(error: Error) -> ExecutionError {
 
 impl PagegateEngine {
     fn format_name(&self, actor: u32) -> String {
-        format!("{}{actor}", self.environment.setup.name_prefix)
+        format_database_name(&self.environment.setup.name_prefix, actor)
     }
 }
 

@@ -128,7 +128,13 @@ fn serve_run(
     };
     setup.cluster_file = cluster_file.or(setup.cluster_file);
     let workload = Workload::parse(&setup.workload_text, &setup.overrides)?;
-    let schedule = Arc::new(Schedule::build(workload, setup.seed, setup.host_count)?);
+    let affine_name_prefix = setup.is_affine.then_some(&*setup.name_prefix);
+    let schedule = Arc::new(Schedule::build_with_affinity(
+        workload,
+        setup.seed,
+        setup.host_count,
+        affine_name_prefix,
+    )?);
     let actors = schedule.list_initial_actors(setup.host_index);
     Footprint {
         engine: setup.engine,

@@ -15,7 +15,7 @@ use super::placement::{Placement, choose_host};
 use super::progress::start_phase;
 use super::store::{Store, StoreSample};
 use crate::control::{Command, HostDescription, HostSample, Notice, Setup};
-use crate::metrics::{Windows, list_window_boundaries};
+use crate::metrics::{Histogram, WARMUP_WINDOW, Windows, list_window_boundaries};
 use crate::schedule::Schedule;
 
 /// The time that hosts get to start their load threads.
@@ -45,6 +45,8 @@ pub struct Measurements {
     pub interrupted_count: u64,
     pub descriptions: Vec<HostDescription>,
     pub windows: Windows,
+    /// For each host, its tickets after the warm-up.
+    pub host_tickets: BTreeMap<usize, Histogram>,
     /// For each host, a sample at each window boundary.
     pub host_samples: BTreeMap<usize, Vec<HostSample>>,
     /// A sample at each window boundary, if there are storage nodes.
@@ -134,7 +136,8 @@ impl<'a> Coordinator<'a> {
         let connected_hosts = self.hosts.list_connected_hosts();
         for state in self.placement.iter_states() {
             let initial_host = self.schedule.get_initial_host(state.actor) as usize;
-            shares[choose_host(state.actor, initial_host, &connected_hosts)].push(state.clone());
+            shares[choose_host(self.schedule, state.actor, initial_host, &connected_hosts)]
+                .push(state.clone());
         }
         let take_share = |host: usize| Command::Verify(std::mem::take(&mut shares[host]));
         self.run_database_phase("verifying", take_share).await?;
@@ -260,6 +263,13 @@ impl<'a> Coordinator<'a> {
             }
             Notice::Windows(windows) => {
                 for (index, window) in windows {
+                    if index != WARMUP_WINDOW {
+                        measurements
+                            .host_tickets
+                            .entry(host)
+                            .or_default()
+                            .merge_histogram(&window.ticket);
+                    }
                     measurements.windows.entry(index).or_default().merge_window(&window);
                 }
             }
@@ -269,7 +279,8 @@ impl<'a> Coordinator<'a> {
             Notice::Handoff { destination, state } => {
                 measurements.cross_host_move_count += 1;
                 let connected_hosts = self.hosts.list_connected_hosts();
-                let destination = choose_host(state.actor, destination as usize, &connected_hosts);
+                let destination =
+                    choose_host(self.schedule, state.actor, destination as usize, &connected_hosts);
                 self.placement.move_actor(&state, destination);
                 self.hosts.send_command(destination, Command::Adopt(state));
             }
@@ -301,7 +312,8 @@ impl<'a> Coordinator<'a> {
         ensure!(!connected_hosts.is_empty(), "every host is lost");
         let states = self.placement.list_running_actors(lost_host);
         let (actor_count, detected_s) = (states.len(), self.convert_to_timeline(Instant::now()));
-        for (state, &host) in states.into_iter().zip(connected_hosts.iter().cycle()) {
+        for state in states {
+            let host = choose_host(self.schedule, state.actor, lost_host, &connected_hosts);
             self.recovering_actors.insert(state.actor, self.measurements.lost_hosts.len());
             self.placement.move_actor(&state, host);
             self.hosts.send_command(host, Command::Recover(state));

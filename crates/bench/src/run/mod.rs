@@ -23,6 +23,7 @@ use crate::system;
 use crate::workload::{Workload, check_on_sqlite};
 use coordinator::Coordinator;
 use hosts::{HostProcesses, Hosts};
+use options::PlacementKind;
 pub use options::RunOptions;
 use report::Report;
 use store::Store;
@@ -32,9 +33,16 @@ pub fn run_benchmark(options: RunOptions) -> Result<()> {
     options.validate()?;
     let (workload, workload_text) =
         Workload::from_file(&options.workload, &options.get_overrides())?;
-    let schedule = Schedule::build(workload, options.seed, options.hosts)?;
+    let name_prefix = match options.cluster {
+        Some(_) => format!("bench-{:016x}/", rand::random::<u64>()),
+        None => "room/".to_owned(),
+    };
+    let affine_name_prefix = (options.placement == PlacementKind::Affine).then_some(&*name_prefix);
+    let schedule =
+        Schedule::build_with_affinity(workload, options.seed, options.hosts, affine_name_prefix)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let report = runtime.block_on(run_in_directory(&options, &schedule, workload_text))?;
+    let report =
+        runtime.block_on(run_in_directory(&options, &schedule, workload_text, name_prefix))?;
     let text = if options.json { serde_json::to_string(&report)? } else { report.to_string() };
     writeln!(std::io::stdout(), "{text}")?;
     ensure!(
@@ -50,14 +58,11 @@ async fn run_in_directory(
     options: &RunOptions,
     schedule: &Schedule,
     workload_text: String,
+    name_prefix: String,
 ) -> Result<Report> {
     let signal = pagegate_cli::listen_for_shutdown()?;
     let directory = system::create_run_directory(options.data_dir.as_deref())?;
     check_before_start(options, schedule, directory.path())?;
-    let name_prefix = match options.cluster {
-        Some(_) => format!("bench-{:016x}/", rand::random::<u64>()),
-        None => "room/".to_owned(),
-    };
     let mut processes = HostProcesses::default();
     // These outlive `run`, so that hosts are killed before they can report a lost connection.
     let (mut store, mut hosts) = (None, None);
@@ -79,6 +84,7 @@ async fn run_in_directory(
             cluster_file: store.as_ref().map(|store| store.cluster_file.clone()),
             host_options: options.get_host_table().to_string(),
             name_prefix: name_prefix.clone(),
+            is_affine: schedule.is_affine,
             reports_outcomes: options.host_timeout.is_some(),
         };
         let node_count = store.as_ref().map_or(0, Store::get_node_count);

@@ -14,6 +14,15 @@ use crate::workload::Overrides;
 
 const MIN_HOST_TIMEOUT: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum PlacementKind {
+    /// Each actor starts on a random host, and moves to any other.
+    Arbitrary,
+    /// Each host has a range of placement keys, and actors move to the hosts of nearby ranges.
+    Affine,
+}
+
 #[derive(clap::Args)]
 pub struct RunOptions {
     /// A file in the format of workloads/FORMAT.md.
@@ -28,6 +37,9 @@ pub struct RunOptions {
     /// The number of host processes.
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     pub hosts: u32,
+    /// How actors are assigned to hosts.
+    #[arg(long, value_enum, default_value = "arbitrary")]
+    pub placement: PlacementKind,
     /// The number of storage processes [default: 3]
     #[arg(long, conflicts_with = "cluster", value_parser = value_parser!(u32).range(3..=1000))]
     pub nodes: Option<u32>,
@@ -112,6 +124,7 @@ impl RunOptions {
         let pagegate_flags = [
             ("--cluster", self.cluster.is_some()),
             ("--host-timeout", self.host_timeout.is_some()),
+            ("--placement affine", self.placement == PlacementKind::Affine),
             ("--fault", !self.fault.is_empty()),
             ("--host-option", !self.host_option.is_empty()),
             ("--storage-option", !self.storage_option.is_empty()),

@@ -1,5 +1,6 @@
 //! Where each actor runs, and the state from which another host continues it.
 
+use crate::affinity::choose_neighbour;
 use crate::control::ActorState;
 use crate::schedule::Schedule;
 use crate::verification::Outcomes;
@@ -49,10 +50,22 @@ impl Placement {
 }
 
 /// Returns `preferred_host` if it is one of `connected_hosts`, which is not empty. Otherwise it
-/// spreads the actors over those.
-pub fn choose_host(actor: u32, preferred_host: usize, connected_hosts: &[usize]) -> usize {
+/// spreads the actors over those, or with affine placement over the nearest of them.
+pub fn choose_host(
+    schedule: &Schedule,
+    actor: u32,
+    preferred_host: usize,
+    connected_hosts: &[usize],
+) -> usize {
     if connected_hosts.contains(&preferred_host) {
-        return preferred_host;
+        preferred_host
+    } else if schedule.is_affine {
+        let candidates = connected_hosts.iter().map(|&host| host as u32);
+        // The low bits of `actor` select its thread on that host.
+        let selector = actor >> 8;
+        let neighbour = choose_neighbour(schedule.get_initial_host(actor), candidates, selector);
+        neighbour.expect("connected_hosts is not empty") as usize
+    } else {
+        connected_hosts[actor as usize % connected_hosts.len()]
     }
-    connected_hosts[actor as usize % connected_hosts.len()]
 }

@@ -5,7 +5,7 @@ use serde::Serialize;
 
 use super::coordinator::{LostHost, Measurements};
 use super::fault::FaultOption;
-use super::options::RunOptions;
+use super::options::{PlacementKind, RunOptions};
 use super::store::StoreSample;
 use crate::MIB;
 use crate::control::{HostDescription, HostSample};
@@ -77,6 +77,7 @@ pub struct Report {
     pub workload: String,
     pub engine: EngineKind,
     pub hosts: u32,
+    pub placement: PlacementKind,
     pub nodes: usize,
     pub actor_count: u32,
     pub seed: u64,
@@ -96,6 +97,8 @@ pub struct Report {
     pub durable_per_s: f64,
     pub commit_us: Percentiles,
     pub ticket_ms: Percentiles,
+    /// `ticket_ms` of each host.
+    pub host_ticket_ms: Vec<Percentiles>,
     pub open_ms: Percentiles,
     pub heavy_ms: Percentiles,
     pub worst_window_ticket_p99_ms: f64,
@@ -176,6 +179,7 @@ impl Report {
             workload: schedule.workload.name.clone(),
             engine: options.engine,
             hosts: options.hosts,
+            placement: options.placement,
             nodes: node_count,
             actor_count: schedule.get_actor_count(),
             seed: options.seed,
@@ -194,6 +198,9 @@ impl Report {
             durable_per_s: round_figure(total.durable_count as f64 / duration_s),
             commit_us: Percentiles::compute(&total.commit, 1.0),
             ticket_ms: Percentiles::compute(&total.ticket, MICROS_PER_MILLI),
+            host_ticket_ms: (measurements.host_tickets.values())
+                .map(|tickets| Percentiles::compute(tickets, MICROS_PER_MILLI))
+                .collect(),
             open_ms: Percentiles::compute(&total.open, MICROS_PER_MILLI),
             heavy_ms: Percentiles::compute(&total.heavy, MICROS_PER_MILLI),
             worst_window_ticket_p99_ms: find_worst_p99_ms(&timeline),

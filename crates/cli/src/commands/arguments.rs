@@ -1,12 +1,13 @@
 //! The command-line grammar. The doc comments are the help text.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{ArgGroup, Args, Parser, Subcommand};
 use humantime::parse_duration;
-use pagegate_protocol::DatabaseName;
 use pagegate_protocol::admin::Latency;
+use pagegate_protocol::{DEFAULT_RANGES_PER_NODE, DatabaseName};
 use pagegate_transport::config::DEFAULT_SHARD_COUNT;
 use pagegate_transport::expiry::{DEFAULT_LIFETIME_DAYS, MAX_LIFETIME_DAYS};
 
@@ -73,6 +74,16 @@ pub enum Command {
         name: Option<DatabaseName>,
         #[arg(long)]
         json: bool,
+    },
+    /// Print the placement key of each name, without a cluster
+    ///
+    /// Databases with adjacent keys share nodes, so give each host a range of keys.
+    Placement {
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<DatabaseName>,
+        /// Divide the keys into N equal ranges, and print the index of each name's range instead
+        #[arg(long, value_name = "N")]
+        hosts: Option<NonZeroU32>,
     },
     /// Inject a fault into nodes that run with `fault_injection = true`
     Fault {
@@ -184,6 +195,10 @@ pub struct InitArguments {
     /// The number of shards, fixed for the life of the cluster
     #[arg(long, value_name = "N", default_value_t = DEFAULT_SHARD_COUNT)]
     pub shards: u32,
+    /// The ranges of consecutive shards on each node. Fewer let a host send to fewer nodes; more give
+    /// the repair of a lost node more sources
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_RANGES_PER_NODE)]
+    pub ranges_per_node: NonZeroU32,
     /// The round trip added to every connection: 25ms or 15ms..40ms
     #[arg(long, value_name = "L")]
     pub latency: Option<Latency>,

@@ -86,6 +86,7 @@ pub fn initialize_cluster(arguments: InitArguments) -> Result<()> {
     let specification = ClusterSpecification {
         nodes: nodes.collect::<Result<_>>()?,
         shard_count: arguments.shards,
+        ranges_per_node: arguments.ranges_per_node,
         listens_on_all_interfaces: true,
         data_root: arguments.data_dir.map(std::path::absolute).transpose()?,
         latency: arguments.latency.unwrap_or_default(),

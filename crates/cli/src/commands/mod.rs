@@ -8,6 +8,7 @@ mod file_transfer;
 mod maintenance;
 mod membership;
 mod output;
+mod placement;
 mod sql;
 
 use std::path::{Path, PathBuf};
@@ -121,6 +122,7 @@ async fn run_command(command: Command, config_path: Option<PathBuf>) -> Result<(
         }
         Command::List { json } => databases::list_databases(get_config_path()?, json).await,
         Command::Delete { name } => databases::delete_database(get_config_path()?, &name).await,
+        Command::Placement { names, hosts } => placement::print_placement(&names, hosts),
         Command::Status { name, json } => {
             databases::print_status(get_config_path()?, name.as_ref(), json).await
         }

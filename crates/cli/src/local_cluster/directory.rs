@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, ensure};
+use pagegate_protocol::DEFAULT_RANGES_PER_NODE;
 use pagegate_protocol::{NodeId, NodeInfo, REPLICA_COUNT};
 use pagegate_transport::{ClusterConfig, NodeConfig};
 
@@ -28,6 +29,7 @@ pub(super) fn prepare_directory(options: &LocalClusterOptions) -> Result<(Cluste
         directory.initialize(&ClusterSpecification {
             nodes: choose_nodes(options)?,
             shard_count: options.shard_count,
+            ranges_per_node: DEFAULT_RANGES_PER_NODE,
             listens_on_all_interfaces: false,
             data_root: None,
             latency: options.latency,

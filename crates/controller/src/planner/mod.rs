@@ -23,20 +23,29 @@ pub struct Observations {
     detector: FailureDetector,
     /// The answer of each node whose last poll succeeded.
     statuses: BTreeMap<NodeId, NodeStatus>,
+    /// The nodes whose current poll has taken much longer than usual, but has not failed yet.
+    overdue_ids: BTreeSet<NodeId>,
 }
 
 impl Observations {
     pub fn new(options: &ControllerOptions) -> Self {
-        Self { detector: FailureDetector::new(options.failure_timeout), statuses: BTreeMap::new() }
+        let detector = FailureDetector::new(options.failure_timeout);
+        Self { detector, statuses: BTreeMap::new(), overdue_ids: BTreeSet::new() }
     }
 
     /// `status` is `None` if the node did not answer.
     pub fn record_poll(&mut self, id: NodeId, status: Option<NodeStatus>) {
         self.detector.record_poll(id, status.as_ref().is_some_and(|it| it.disk_error.is_none()));
+        self.overdue_ids.remove(&id);
         match status {
             Some(status) => self.statuses.insert(id, status),
             None => self.statuses.remove(&id),
         };
+    }
+
+    /// Records that the current poll of `id` is overdue. Returns whether that is new.
+    pub fn record_overdue_poll(&mut self, id: NodeId) -> bool {
+        self.overdue_ids.insert(id)
     }
 
     pub fn advance_time(&mut self, map: &ClusterMap, elapsed: std::time::Duration) {
@@ -64,6 +73,10 @@ impl Observations {
     fn is_majority_reachable(&self, map: &ClusterMap) -> bool {
         let members: BTreeSet<_> = map.shards.iter().flat_map(|config| config.members).collect();
         2 * members.iter().filter(|id| self.statuses.contains_key(id)).count() > members.len()
+    }
+
+    fn is_responsive(&self, id: NodeId) -> bool {
+        self.statuses.contains_key(&id) && !self.overdue_ids.contains(&id)
     }
 
     fn has_complete_replica(&self, id: NodeId, shard: ShardId) -> bool {
@@ -162,8 +175,11 @@ fn must_abort(
     let is_reachable = |id| observations.get_status(id).is_some();
     let is_dead = |id| observations.get_health(id) == Health::Dead;
     // Until the copy is complete a quorum needs both staying members, while the old set needs any
-    // two. So these aborts do not wait for `failure_timeout`.
-    let is_blocked_by = |id| !is_reachable(id) && (is_reachable(leaving) || is_dead(id));
+    // two. So these aborts wait neither for `failure_timeout` nor for the poll's timeout.
+    let is_blocked_by = |id| {
+        (!observations.is_responsive(id) && is_reachable(leaving))
+            || (!is_reachable(id) && is_dead(id))
+    };
     !is_reachable(joining)
         || is_dead(joining)
         || map.draining_nodes.contains(&joining)

@@ -1,5 +1,6 @@
 //! Chooses which replicas move where: those of dead nodes first, then those of draining nodes, and
-//! only then those that even out the load.
+//! only then those that even out the load. Of equally good moves it takes one that keeps consecutive
+//! shards on the same nodes, so that a host with a range of placement keys sends to few nodes.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,6 +10,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Health, Observations, Obstacle, Plan};
 use crate::ControllerOptions;
+
+/// The load of a target, and then the number of its shards that are adjacent to the moving one.
+type TargetCost = (u32, Reverse<i32>);
 
 #[derive(Default)]
 struct Usage {
@@ -95,9 +99,7 @@ impl<'a> Placement<'a> {
             // Of several members that must leave, one that does not answer cannot be a source.
             let is_reachable = |id: &NodeId| self.observations.get_status(*id).is_some();
             let Some(leaving) = leaving_ids.min_by_key(is_reachable) else { continue };
-            let Some(min_load) =
-                self.iter_targets(shard, leaving).map(|id| self.get_load(id)).min()
-            else {
+            let Some(lowest_cost) = self.find_lowest_cost(shard, leaving) else {
                 *no_target_counts.entry(leaving).or_default() += 1;
                 continue;
             };
@@ -107,8 +109,8 @@ impl<'a> Placement<'a> {
             }
             has_work = true;
             // A repair takes any free node. Otherwise waiting for the best one saves a second copy.
-            let max_load = if is_urgent { u32::MAX } else { min_load };
-            if let Some(joining) = self.choose_target(shard, leaving, max_load) {
+            let max_cost = (!is_urgent).then_some(lowest_cost);
+            if let Some(joining) = self.choose_target(shard, leaving, max_cost) {
                 self.begin_replacement(shard, leaving, joining);
             }
         }
@@ -132,20 +134,39 @@ impl<'a> Placement<'a> {
                 let is_stable = |id| self.observations.get_health(id) == Health::Up;
                 if members.into_iter().all(is_stable)
                     && self.has_sources(shard, leaving)
-                    && let Some(load) =
-                        self.iter_targets(shard, leaving).map(|id| self.get_load(id)).min()
+                    && let Some(cost @ (load, Reverse(gained_count))) =
+                        self.find_lowest_cost(shard, leaving)
                     && self.get_load(leaving) >= load + 2
                 {
-                    moves.push((self.get_load(leaving) - load, load, shard, leaving));
+                    let adjacency_gain = gained_count - self.count_adjacent_shards(shard, leaving);
+                    let benefit = (self.get_load(leaving) - load, adjacency_gain);
+                    moves.push((benefit, cost, shard, leaving));
                 }
             }
         }
         // A smaller move could be undone once the nodes of the largest one are free.
-        let max_difference = moves.iter().map(|entry| entry.0).max()?;
-        moves.retain(|entry| entry.0 == max_difference);
-        moves.into_iter().find_map(|(_, load, shard, leaving)| {
-            Some((shard, leaving, self.choose_target(shard, leaving, load)?))
+        let max_benefit = moves.iter().map(|entry| entry.0).max()?;
+        moves.retain(|entry| entry.0 == max_benefit);
+        moves.into_iter().find_map(|(_, cost, shard, leaving)| {
+            Some((shard, leaving, self.choose_target(shard, leaving, Some(cost))?))
         })
+    }
+
+    /// Returns how many of the two shards next to `shard` node `id` has or is joining.
+    fn count_adjacent_shards(&self, shard: ShardId, id: NodeId) -> i32 {
+        let indexes = [shard.0.wrapping_sub(1), shard.0 + 1].into_iter();
+        let configs = indexes.filter_map(|index| self.map.shards.get(index as usize));
+        configs.filter(|config| get_final_members(config).contains(&id)).count() as i32
+    }
+
+    fn compute_cost(&self, shard: ShardId, target: NodeId) -> TargetCost {
+        (self.get_load(target), Reverse(self.count_adjacent_shards(shard, target)))
+    }
+
+    fn find_lowest_cost(&self, shard: ShardId, leaving: NodeId) -> Option<TargetCost> {
+        let min_load = self.iter_targets(shard, leaving).map(|id| self.get_load(id)).min()?;
+        let targets = self.iter_targets(shard, leaving).filter(|id| self.get_load(*id) == min_load);
+        targets.map(|id| self.compute_cost(shard, id)).min()
     }
 
     fn get_load(&self, id: NodeId) -> u32 {
@@ -165,8 +186,9 @@ impl<'a> Placement<'a> {
     }
 
     fn has_sources(&self, shard: ShardId, leaving: NodeId) -> bool {
-        self.iter_staying(shard, leaving)
-            .all(|id| self.observations.has_complete_replica(id, shard))
+        self.iter_staying(shard, leaving).all(|id| {
+            self.observations.is_responsive(id) && self.observations.has_complete_replica(id, shard)
+        })
     }
 
     /// Iterates over the nodes that can replace `leaving` and keep the zones of `shard` distinct.
@@ -176,15 +198,21 @@ impl<'a> Placement<'a> {
         targets.filter(move |id| *id != leaving && !zones.contains(&&self.zones[id]))
     }
 
-    /// Returns the least loaded free target, if the staying members are free too. A hash breaks
-    /// ties, so that a node shares shards with many others and its own repair has many sources.
-    fn choose_target(&self, shard: ShardId, leaving: NodeId, max_load: u32) -> Option<NodeId> {
+    /// Returns the free target of the lowest cost, if the staying members are free too. A hash breaks
+    /// ties, so that a node's repair has several sources.
+    fn choose_target(
+        &self,
+        shard: ShardId,
+        leaving: NodeId,
+        max_cost: Option<TargetCost>,
+    ) -> Option<NodeId> {
         let is_free = |id: NodeId| self.usages[&id].change_count < self.max_change_count;
         self.iter_staying(shard, leaving).all(is_free).then_some(())?;
-        let targets = self.iter_targets(shard, leaving);
-        targets.filter(|id| is_free(*id) && self.get_load(*id) <= max_load).max_by_key(|id| {
-            (Reverse(self.get_load(*id)), xxh3_64_with_seed(&id.0.to_le_bytes(), shard.0.into()))
-        })
+        let targets = self.iter_targets(shard, leaving).filter(|id| is_free(*id));
+        let hash_node = |id: NodeId| xxh3_64_with_seed(&id.0.to_le_bytes(), shard.0.into());
+        let ranked = targets.map(|id| (self.compute_cost(shard, id), hash_node(id), id));
+        let (cost, _, id) = ranked.min()?;
+        max_cost.is_none_or(|max_cost| cost <= max_cost).then_some(id)
     }
 
     fn begin_replacement(&mut self, shard: ShardId, leaving: NodeId, joining: NodeId) {

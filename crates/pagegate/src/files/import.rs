@@ -1,19 +1,24 @@
 //! Creates a database from an SQLite file, in one commit.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use pagegate_protocol::{DatabaseName, PAGE_SIZE, patch};
+use pagegate_protocol::{DatabaseName, PAGE_SIZE, Request, patch};
 use pagegate_replication::client::{OpenMode, compute_commit_charge};
 
 use super::source::read_database;
 use super::{RECOVERY_SUFFIXES, append_suffix};
 use crate::cache::{LocalFiles, LocalPages};
-use crate::catalog::query_state;
-use crate::lane::build_open_request;
+use crate::catalog::query_state_on_lane;
+use crate::lane::{Lane, build_open_request};
 use crate::services::Services;
 use crate::ticket::wait_until_stopped;
 use crate::{Error, Ticket};
+
+/// The longest wait of an import for a member that is connected but does not answer.
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct EncodedFile {
     file_size: u64,
@@ -37,12 +42,17 @@ pub(crate) async fn import_database(
     let (account, charge) = (services.create_account(), compute_commit_charge(patches.len()));
     account.check_size(charge)?;
 
+    let lane = services.select_lane();
     // The open would fence the owner of an existing database.
-    if query_state(services, &name).await?.1.exists {
+    let (state, ()) = tokio::join!(
+        query_state_on_lane(services, lane, &name),
+        wait_for_members(services, lane, &name)
+    );
+    if state?.1.exists {
         return Err(Error::AlreadyExists(name));
     }
     let request = build_open_request(name.clone(), OpenMode::Import);
-    let (writer, opened) = services.select_lane().open(request, account).await?;
+    let (writer, opened) = lane.open(request, account).await?;
     tokio::select! {
         reason = wait_until_stopped(writer.progress.clone()) => return Err(reason.into()),
         () = writer.account.reserve(charge) => {}
@@ -53,6 +63,40 @@ pub(crate) async fn import_database(
         local.retain(name, position.hash);
     }
     Ok(())
+}
+
+/// Waits until each connected member of the shard of `name` has read what `lane` sent it earlier.
+///
+/// An import completes at two acknowledgements. Without this wait, a series of imports would build a
+/// queue in front of the slowest member, and every open that needs that node would wait behind it.
+async fn wait_for_members(services: &Services, lane: &Arc<Lane>, name: &DatabaseName) {
+    let (mut maps, database) = (services.cluster.subscribe(), name.to_id());
+    let map = maps.borrow().clone();
+    let shard = map.get_shard(database);
+    let config = map.get_config(shard);
+    let (mut exchange, mut pending_ids) = (lane.start_exchange(), BTreeSet::from(config.members));
+    for id in config.members {
+        exchange.send(
+            id,
+            Request::Query { database, config_epoch: config.epoch, token: exchange.token },
+        );
+    }
+    let receive_replies = async {
+        loop {
+            let id = tokio::select! {
+                Ok((id, _)) = exchange.receive() => id,
+                () = services.cluster.wait_until_down(&pending_ids) => return,
+                // A node does not answer a request of an earlier epoch.
+                _ = maps.wait_for(|map| map.get_config(shard) != config) => return,
+            };
+            pending_ids.remove(&id);
+        }
+    };
+    drop(
+        services
+            .apply_timeout(MEMBER_TIMEOUT.min(services.config.open_timeout), receive_replies)
+            .await,
+    );
 }
 
 fn encode_file(path: PathBuf, local_files: Arc<LocalFiles>) -> Result<EncodedFile, Error> {

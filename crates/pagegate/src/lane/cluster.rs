@@ -1,5 +1,6 @@
 //! The host's view of the cluster: the newest map that any of its lanes has received.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pagegate_protocol::{ClusterMap, NodeId, NodeInfo};
@@ -9,11 +10,17 @@ pub(crate) struct ClusterView {
     /// The nodes of the configuration file.
     seeds: Vec<NodeInfo>,
     map: watch::Sender<Arc<ClusterMap>>,
+    /// The nodes whose latest connection, on any lane, failed or ended.
+    down_ids: watch::Sender<BTreeSet<NodeId>>,
 }
 
 impl ClusterView {
     pub fn new(seed_map: ClusterMap) -> Self {
-        Self { seeds: seed_map.nodes.clone(), map: watch::Sender::new(Arc::new(seed_map)) }
+        Self {
+            seeds: seed_map.nodes.clone(),
+            map: watch::Sender::new(Arc::new(seed_map)),
+            down_ids: watch::Sender::default(),
+        }
     }
 
     pub fn get_map(&self) -> Arc<ClusterMap> {
@@ -35,6 +42,15 @@ impl ClusterView {
             }
             is_adopted
         });
+    }
+
+    pub fn record_link(&self, id: NodeId, is_up: bool) {
+        self.down_ids.send_if_modified(|ids| if is_up { ids.remove(&id) } else { ids.insert(id) });
+    }
+
+    /// Resolves once no node of `ids` is connected.
+    pub async fn wait_until_down(&self, ids: &BTreeSet<NodeId>) {
+        drop(self.down_ids.subscribe().wait_for(|down_ids| ids.is_subset(down_ids)).await);
     }
 
     /// Returns how to reach node `id`, unless it has been removed from the cluster.

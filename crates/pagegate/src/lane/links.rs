@@ -149,6 +149,9 @@ impl Links {
     }
 
     pub fn record_event(&mut self, node: NodeId, is_bulk: bool, event: &LinkEvent) {
+        if !is_bulk && !matches!(event, LinkEvent::Frame(_)) {
+            self.cluster.record_link(node, matches!(event, LinkEvent::Up));
+        }
         if let Some(channels) = self.channels.get_mut(&node) {
             let channel = &mut channels[usize::from(is_bulk)];
             (channel.is_down, channel.unanswered_since) =

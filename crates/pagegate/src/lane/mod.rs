@@ -122,7 +122,7 @@ impl Lane {
         self.submit(Command::Shutdown);
     }
 
-    /// Asks every known node for a newer map.
+    /// Asks some of the known nodes for a newer map.
     pub fn refresh_map(&self) {
         self.submit(Command::RefreshMap);
     }

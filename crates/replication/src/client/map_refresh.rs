@@ -12,15 +12,19 @@ use crate::instrumentation::count_branch;
 
 /// The least time between two requests to nodes that reported a newer map.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a session waits before every node is asked for its map, and the interval of those
+/// How long a session waits before other nodes are asked for their map, and the interval of those
 /// requests. All of the shard's former members may be gone.
 pub(super) const STALL_INTERVAL: Duration = Duration::from_millis(500);
+/// The nodes that one refresh asks. Asking all would connect each host to each node at once.
+const REFRESH_NODE_COUNT: usize = 8;
 
 /// The earliest times of the next requests for the map.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct MapRefresh {
     next_request: Duration,
     next_broadcast: Duration,
+    /// The index in the map of the first node that the next refresh asks.
+    next_node_index: usize,
 }
 
 impl Client {
@@ -50,12 +54,16 @@ impl Client {
         }
     }
 
-    /// Asks every known node for a newer map, unless that was done within the last 500 ms.
+    /// Asks the next few known nodes for a newer map, unless that was done within the last 500 ms.
     pub fn refresh_map(&mut self, now: Duration, output: &mut impl ClientOutput) {
         if now >= self.map_refresh.next_broadcast {
             count_branch("client: every node asked for its map");
             self.map_refresh.next_broadcast = now + STALL_INTERVAL;
-            let nodes: Vec<_> = self.map.nodes.iter().map(|node| node.id).collect();
+            let (known, first) = (&self.map.nodes, self.map_refresh.next_node_index);
+            let count = known.len().min(REFRESH_NODE_COUNT);
+            let nodes: Vec<_> =
+                known.iter().cycle().skip(first).take(count).map(|it| it.id).collect();
+            self.map_refresh.next_node_index = (first + count) % known.len();
             output.send(&nodes, &Request::GetMap { known_version: self.map.version });
         }
     }

@@ -61,6 +61,8 @@ pub(super) struct CatchUp {
     /// Records of one generation that arrived after a gap, by index, with their durable index.
     buffer: BTreeMap<u64, (Record, u64)>,
     pull: Option<Pull>,
+    /// Whether only a comparison found the lag, and the missing records may still be in flight.
+    is_unconfirmed: bool,
     is_queued: bool,
     next_pull: Duration,
     failure_count: u32,
@@ -109,6 +111,21 @@ impl Pulls {
             Box::new(CatchUp { next_pull: first_pull, ..CatchUp::default() })
         });
         catch_up.target = catch_up.target.max(target);
+        catch_up.is_unconfirmed = false;
+        catch_up
+    }
+
+    /// As [`Self::add_target`], for a lag that a comparison with a peer found. A new catch-up is not
+    /// reported before `first_pull`, because under load one replica always has a record first.
+    pub fn add_unconfirmed_target<'a>(
+        &mut self,
+        database: &'a mut Database,
+        target: Rank,
+        first_pull: Duration,
+    ) -> &'a mut CatchUp {
+        let is_unconfirmed = database.catch_up.as_ref().is_none_or(|state| state.is_unconfirmed);
+        let catch_up = self.add_target(database, target, first_pull);
+        catch_up.is_unconfirmed = is_unconfirmed;
         catch_up
     }
 
@@ -226,7 +243,10 @@ impl Replica {
 
     /// Returns why the logs of `shard` are incomplete, if any is.
     pub(super) fn find_catch_up_condition(&self, shard: ShardId) -> Option<ShardCondition> {
-        let lagging = self.pulls.lagging.range(self.map.get_id_range(shard));
+        let is_confirmed = |id: &&DatabaseId| {
+            self.databases[*id].catch_up.as_ref().is_some_and(|catch_up| !catch_up.is_unconfirmed)
+        };
+        let lagging = self.pulls.lagging.range(self.map.get_id_range(shard)).filter(is_confirmed);
         let has_no_source = |id: &&DatabaseId| {
             let database = &self.databases[*id];
             database.catch_up.as_ref().is_some_and(|catch_up| {
@@ -377,7 +397,7 @@ impl Replica {
                     expired_tokens.push(pull.token);
                 }
             } else if !catch_up.is_queued && now >= catch_up.next_pull {
-                catch_up.is_queued = true;
+                (catch_up.is_queued, catch_up.is_unconfirmed) = (true, false);
                 self.pulls.queue.push_back(*id);
             }
         }

@@ -134,7 +134,11 @@ impl Replica {
                     count_branch("restart: lagging log found by comparison");
                     let database = Self::get_or_insert(&mut self.databases, log.database);
                     let first_pull = now + LAG_GRACE_PERIOD;
-                    let catch_up = self.pulls.add_target(database, log.head.get_rank(), first_pull);
+                    let catch_up = self.pulls.add_unconfirmed_target(
+                        database,
+                        log.head.get_rank(),
+                        first_pull,
+                    );
                     catch_up.source.get_or_insert(node);
                     catch_up.file_size = log.file_size;
                     catch_up.is_reported_empty = log.file_size == 0;
