@@ -37,7 +37,9 @@ fn run_with_lost_host(flags: &str, signal: Signal) -> Output {
 
 #[test]
 fn moves_and_verifies_the_actors_of_a_killed_or_silent_host() {
-    for (signal, timeout) in [(Signal::KILL, "60s"), (Signal::STOP, "6s")] {
+    for (signal, timeout) in
+        [(Signal::KILL, "60s"), (Signal::STOP, "6s"), (Signal::KILL, "60s --placement affine")]
+    {
         let output = run_with_lost_host(&format!("--host-timeout {timeout} --period-s 4"), signal);
         let report = parse_verified_report(&output);
         assert_eq!(report["lost_hosts"].as_array().unwrap().len(), 1);

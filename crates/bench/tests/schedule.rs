@@ -215,3 +215,24 @@ fn heavy_actors_alone_run_heavy_transactions_and_move() {
     }
     assert_eq!(move_count, 3);
 }
+
+#[test]
+fn affine_actors_start_on_the_host_of_their_key_and_move_nearby() {
+    let text = SMALL_WORKLOAD.to_owned() + &format_event("move", 0.5, [0.0, 0.1, 0.0]);
+    let workload = Workload::parse(&text, &Overrides::default()).unwrap();
+    let schedule = Schedule::build_with_affinity(workload, 1, 20, Some("room/")).unwrap();
+    let mut move_count = 0;
+    for actor in 0..schedule.get_actor_count() {
+        let name: pagegate::DatabaseName = format!("room/{actor}").parse().unwrap();
+        let home_host = name.select_host(20.try_into().unwrap());
+        assert_eq!(schedule.get_initial_host(actor), home_host);
+        let mut current_host = home_host;
+        for step in list_steps(&schedule, actor) {
+            if let Step::Close { destination: Some(host), .. } = step {
+                assert!(host != current_host && host.abs_diff(home_host) <= 4, "actor {actor}");
+                (current_host, move_count) = (host, move_count + 1);
+            }
+        }
+    }
+    assert!(move_count > schedule.get_actor_count());
+}

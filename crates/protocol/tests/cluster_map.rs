@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use pagegate_protocol::{
-    ClusterMap, DatabaseId, Incarnations, MapError, NodeId, NodeInfo, ShardId,
+    ClusterMap, DatabaseId, DatabaseName, Incarnations, MapError, NodeId, NodeInfo, ShardId,
 };
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -39,6 +39,27 @@ proptest! {
     }
 
     #[test]
+    fn each_node_has_few_ranges_in_any_layout_of_zones(
+        zones in prop::collection::vec(0..7u32, 0..30),
+        shard_count in 1..300u32,
+        ranges_per_node in 1..6u32,
+    ) {
+        let mut nodes = build_nodes(3 + zones.len() as u32, 3);
+        nodes[3..].iter_mut().zip(zones).for_each(|(node, zone)| node.zone = format!("zone-{zone}"));
+        let ranges = ranges_per_node.try_into().unwrap();
+        let map = ClusterMap::build_with_ranges(nodes.clone(), shard_count, ranges).unwrap();
+        for config in &map.shards {
+            let zones = config.members.map(|id| &map.get_node(id).unwrap().zone);
+            prop_assert_eq!(BTreeSet::from(zones).len(), 3);
+        }
+        for node in &nodes {
+            let runs = map.shards.chunk_by(|left, right| left.contains(node.id) == right.contains(node.id));
+            // A range that wraps around the end of its section is two runs.
+            prop_assert!(runs.filter(|run| run[0].contains(node.id)).count() as u32 <= 2 * ranges_per_node);
+        }
+    }
+
+    #[test]
     fn the_id_range_of_a_shard_is_exact(shard_count in 1..300u32, bytes: [u8; 16]) {
         let map = ClusterMap::build(build_nodes(3, 3), shard_count).unwrap();
         let id = DatabaseId::from_bytes(bytes);
@@ -49,6 +70,26 @@ proptest! {
             prop_assert_eq!(range.contains(&id), map.get_shard(id) == shard);
         }
     }
+}
+
+#[test]
+fn a_host_with_a_range_of_placement_keys_uses_few_nodes() {
+    let map = ClusterMap::build(build_nodes(150, 3), 4096).unwrap();
+    let mut host_nodes = vec![BTreeSet::new(); 100];
+    for index in 0..50_000 {
+        let name: DatabaseName = format!("room/{index}").parse().unwrap();
+        let members = map.get_members(map.get_shard(name.to_id()));
+        host_nodes[name.select_host(100.try_into().unwrap()) as usize].extend(members);
+    }
+    assert!(host_nodes.iter().all(|nodes| (3..=9).contains(&nodes.len())), "{host_nodes:?}");
+}
+
+#[test]
+fn the_placement_key_is_the_start_of_the_sha_256() {
+    let name: DatabaseName = "abc".parse().unwrap();
+    assert_eq!(name.to_placement_key(), 0xba78_16bf);
+    let hosts = [1, 100, u32::MAX].map(|count| name.select_host(count.try_into().unwrap()));
+    assert_eq!(hosts, [0, 72, 0xba78_16be]);
 }
 
 #[test]

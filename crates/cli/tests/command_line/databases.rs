@@ -83,3 +83,13 @@ async fn directory_round_trip_keeps_names_and_reports_each_bad_file() {
     assert_eq!(cluster.run_sql("new/eu/1", "SELECT x FROM t").await, "first\n");
     assert_eq!(cluster.run_sql("new/../a%", "SELECT x FROM t").await, "second\n");
 }
+
+#[tokio::test]
+async fn placement_prints_the_key_or_the_host_of_each_name() {
+    let cluster = TestCluster::start().await;
+    let keys = cluster.build_command(&["placement", "abc"]).expect_success().await;
+    assert_eq!(keys, format!("{}\tabc\n", 0xba78_16bf_u32));
+    let arguments = ["placement", "--hosts", "100", "abc", "abc"];
+    assert_eq!(cluster.build_command(&arguments).expect_success().await, "72\tabc\n72\tabc\n");
+    cluster.build_command(&["placement", "--hosts", "0", "abc"]).expect_failure("--hosts").await;
+}

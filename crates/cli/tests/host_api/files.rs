@@ -3,6 +3,7 @@ use std::path::Path;
 
 use pagegate::Error;
 use pagegate::rusqlite::Connection;
+use pagegate_protocol::admin::{Fault, Latency};
 
 use crate::support::TestCluster;
 use crate::{assert_store_matches, build_seed_sql, load_items, read_items, run_durably};
@@ -128,4 +129,23 @@ async fn export_tolerates_a_paused_node_and_protects_its_target() {
     fs::remove_file(journal).unwrap();
     host.export("room", &target).await.unwrap();
     assert!(read_items(&Connection::open(&target).unwrap()).unwrap() == load_items(&mut db).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_waits_for_a_slow_member_and_completes_without_a_paused_or_dead_one() {
+    let mut cluster = TestCluster::start().await;
+    let (host, path) = (cluster.connect_host().await, cluster.get_scratch_path("source.db"));
+    drop(create_source(&path, "PRAGMA page_size = 4096"));
+    let latency = std::time::Duration::from_secs(1);
+    let fault = Fault::SetLatency(Latency { min: latency, max: latency });
+    cluster.inject_fault(Some(2), fault).await;
+    let start = std::time::Instant::now();
+    host.import(&path, "slow").await.unwrap();
+    assert!(start.elapsed() >= latency);
+
+    cluster.pause_node(2).unwrap();
+    host.import(&path, "paused").await.unwrap();
+    cluster.kill_node(2).unwrap();
+    host.import(&path, "dead").await.unwrap();
+    assert_eq!(host.list().await.unwrap().len(), 3);
 }

@@ -109,3 +109,42 @@ async fn change_is_aborted_when_its_target_is_destroyed() {
     cluster.kill_node(0).unwrap();
     load.verify(&cluster).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn change_is_aborted_before_the_poll_of_a_paused_staying_member_fails() {
+    let mut cluster = TestCluster::start_with(|options| {
+        // The copy takes several round trips, so a status sees it in progress.
+        options.latency = "100ms".parse().unwrap();
+    })
+    .await;
+    let load = Load::start(&cluster).await;
+    let leader_id = get_leader(&wait_until_healthy(&cluster).await).id;
+    cluster.build_command(&["cluster", "add-node"]).expect_success().await;
+    cluster.synchronize_nodes().unwrap();
+    let admin = cluster.get_admin();
+    let paused_id = NodeId((leader_id.0 + 1) % 3);
+    let find_health_without_dependency = async || {
+        let status = admin.get_controller_status(leader_id).await.unwrap();
+        let has_dependency = status.map.shards.iter().any(|config| {
+            config.contains(paused_id)
+                && config.replacement.is_some_and(|it| it.leaving != paused_id)
+        });
+        let mut health = status.leader.unwrap().health.into_iter();
+        health.find(|(id, _)| *id == paused_id && !has_dependency).map(|(_, health)| health)
+    };
+    wait_until("a move needs the node", async || find_health_without_dependency().await.is_none())
+        .await;
+
+    cluster.pause_node(paused_id.0 as usize).unwrap();
+    let mut health = None;
+    wait_until("no move needs the node", async || {
+        health = find_health_without_dependency().await;
+        health.is_some()
+    })
+    .await;
+    assert_eq!(health, Some(Health::Up));
+    load.expect_progress().await;
+    cluster.resume_node(paused_id.0 as usize).unwrap();
+    wait_until_healthy(&cluster).await;
+    load.verify(&cluster).await;
+}

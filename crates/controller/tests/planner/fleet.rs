@@ -8,7 +8,7 @@ use pagegate_controller::planner::{
     Health, Observations, Obstacle, choose_initial_voters, choose_voters, plan_changes,
 };
 use pagegate_protocol::admin::NodeStatus;
-use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, Replacement, ShardId};
+use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, Replacement, ShardConfig, ShardId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -16,6 +16,8 @@ pub struct Fleet {
     pub map: ClusterMap,
     pub voters: BTreeSet<NodeId>,
     pub down_ids: BTreeSet<NodeId>,
+    /// The nodes whose polls neither answer nor fail.
+    pub overdue_ids: BTreeSet<NodeId>,
     pub obstacles: Vec<Obstacle>,
     /// Every replacement that was begun.
     pub copies: Vec<Replacement>,
@@ -39,6 +41,7 @@ impl Fleet {
             voters: choose_initial_voters(&map),
             map,
             down_ids: BTreeSet::new(),
+            overdue_ids: BTreeSet::new(),
             obstacles: Vec::new(),
             copies: Vec::new(),
             random: StdRng::seed_from_u64(seed),
@@ -52,6 +55,14 @@ impl Fleet {
 
     pub fn get_load(&self, id: NodeId) -> usize {
         self.map.shards.iter().filter(|config| config.members.contains(&id)).count()
+    }
+
+    /// Returns the number of ranges of consecutive shards, summed over the nodes.
+    pub fn count_ranges(&self) -> usize {
+        let count_starts = |pair: &[ShardConfig]| {
+            pair[1].members.iter().filter(|id| !pair[0].members.contains(id)).count()
+        };
+        3 + self.map.shards.windows(2).map(count_starts).sum::<usize>()
     }
 
     pub fn get_zone(&self, id: NodeId) -> &str {
@@ -85,6 +96,10 @@ impl Fleet {
             }
         }
         for id in self.map.nodes.iter().map(|node| node.id) {
+            if self.overdue_ids.contains(&id) {
+                self.observations.record_overdue_poll(id);
+                continue;
+            }
             let copied_shards = copied.get(&id).cloned().unwrap_or_default();
             let status =
                 NodeStatus { map_version: self.map.version, copied_shards, ..Default::default() };

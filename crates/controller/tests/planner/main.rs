@@ -150,6 +150,81 @@ fn change_is_aborted_when_its_target_or_a_staying_member_stops() {
 }
 
 #[test]
+fn change_is_aborted_and_not_repeated_while_a_staying_member_is_overdue() {
+    let mut fleet = Fleet::new(3, 3, 16, 1);
+    fleet.copy_probability = 0.0;
+    fleet.map.add_node(build_node(3, 1)).unwrap();
+    let count_changes =
+        |fleet: &Fleet| fleet.map.shards.iter().filter(|it| it.replacement.is_some()).count();
+    fleet.run_seconds(1);
+    assert!(count_changes(&fleet) > 0);
+    fleet.overdue_ids.insert(NodeId(0));
+    for _ in 0..3 {
+        fleet.run_seconds(1);
+        assert_eq!(count_changes(&fleet), 0);
+    }
+    fleet.overdue_ids.clear();
+    fleet.run_seconds(1);
+    assert!(count_changes(&fleet) > 0);
+}
+
+#[test]
+fn replacement_of_a_lost_node_gathers_its_scattered_shards() {
+    let mut fleet = Fleet::new(30, 3, 600, 1);
+    let initial_count = fleet.count_ranges();
+    fleet.down_ids.insert(NodeId(7));
+    fleet.run_until_stable();
+    let repaired_count = fleet.count_ranges();
+    fleet.map.add_node(build_node(30, 1)).unwrap();
+    fleet.run_until_stable();
+    let counts = (initial_count, repaired_count, fleet.count_ranges());
+    assert!(counts.1 > counts.0 + 20 && counts.2 <= counts.0 + 6, "{counts:?}");
+}
+
+#[test]
+fn nodes_that_are_added_together_receive_ranges() {
+    let mut fleet = Fleet::new(15, 3, 600, 1);
+    (15..30).for_each(|id| fleet.map.add_node(build_node(id, id % 3)).unwrap());
+    fleet.run_until_stable();
+    // 900 replicas have moved.
+    assert!(fleet.count_ranges() <= 30 * 5, "{} ranges", fleet.count_ranges());
+}
+
+#[test]
+#[ignore]
+fn print_fragmentation() {
+    for (name, start, step) in [("batch", 15, 15), ("three", 15, 3), ("single", 15, 1)] {
+        let mut fleet = Fleet::new(start, 3, 600, 1);
+        let initial = fleet.count_ranges();
+        for first in (start..30).step_by(step) {
+            (first..first + step as u32)
+                .for_each(|id| fleet.map.add_node(build_node(id, id % 3)).unwrap());
+            fleet.run_until_stable();
+        }
+        let nodes: usize = fleet
+            .map
+            .shards
+            .chunks(30)
+            .map(|c| c.iter().flat_map(|s| s.members).collect::<BTreeSet<_>>().len())
+            .sum();
+        println!(
+            "{name} {initial} {} copies {} nodes per host {}",
+            fleet.count_ranges(),
+            fleet.copies.len(),
+            nodes as f64 / 20.0
+        );
+    }
+    let mut fleet = Fleet::new(30, 3, 600, 1);
+    let a = fleet.count_ranges();
+    fleet.down_ids.insert(NodeId(7));
+    fleet.run_until_stable();
+    let b = fleet.count_ranges();
+    fleet.map.add_node(build_node(30, 1)).unwrap();
+    fleet.run_until_stable();
+    println!("{a} {b} {}", fleet.count_ranges());
+}
+
+#[test]
 fn lost_zone_is_reported_and_blocks_removals() {
     let mut fleet = Fleet::new(4, 3, 16, 1);
     fleet.down_ids.insert(NodeId(1));

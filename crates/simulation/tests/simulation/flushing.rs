@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagegate_protocol::admin::ShardCondition;
 use pagegate_replication::client::StopReason;
 use pagegate_simulation::Endpoint::{Host, Node};
 use pagegate_simulation::{LinkMode, Profile, SessionState, Simulation, Termination, Write};
@@ -123,4 +124,20 @@ pub fn a_large_batch_is_atomic_across_checkpoints_and_power_loss() {
         assert_eq!(recover_sequence(&mut simulation, 1), 1 + u64::from(is_completed));
         simulation.check_recovery();
     }
+}
+
+#[test]
+fn a_replica_that_is_one_record_behind_is_reported_only_if_the_lag_lasts() {
+    let (mut simulation, session) = start_cluster();
+    // Several comparisons with the peers fall within these rounds.
+    for _ in 0..60 {
+        set_host_links(&mut simulation, 0, &[C], LinkMode::Hold);
+        simulation.write_durably(session, Write::Small);
+        simulation.run_for(Duration::from_millis(200));
+        assert_eq!(find_condition(&simulation, C), None);
+        release_frames(&mut simulation, Host(0), Node(C));
+    }
+    simulation.write_durably(session, Write::Small);
+    hold_copies(&mut simulation, C);
+    assert_eq!(find_condition(&simulation, C), Some(ShardCondition::CatchingUp(1)));
 }

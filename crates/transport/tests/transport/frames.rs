@@ -71,6 +71,30 @@ async fn latency_change_applies_to_an_open_connection_without_reordering() {
     assert_eq!(reader.read_frame().await.unwrap().unwrap(), &b"second"[..]);
 }
 
+#[tokio::test]
+async fn delayed_frames_of_all_connections_share_one_limit() {
+    const CONNECTION_COUNT: usize = 4;
+    let control = LatencyControl::new("1h".parse().unwrap());
+    let fill_connection = async || {
+        let (mut writer, reader) = create_pipe().await;
+        let mut reader = reader.with_latency(control.clone());
+        let read_task = tokio::spawn(async move { reader.read_frame().await });
+        let (frame, mut written_mib) = (vec![0; 1 << 20], 0);
+        let timeout = Duration::from_millis(500);
+        while tokio::time::timeout(timeout, writer.write_frame(&frame)).await.is_ok() {
+            written_mib += 1;
+        }
+        (written_mib, read_task)
+    };
+    let mut connections = Vec::new();
+    for _ in 0..CONNECTION_COUNT {
+        connections.push(fill_connection().await);
+    }
+    // The limit is 64 MiB, and the rest is in socket buffers.
+    let total_mib: usize = connections.iter().map(|(written_mib, _)| written_mib).sum();
+    assert!(total_mib < 64 * CONNECTION_COUNT * 3 / 4, "{total_mib} MiB");
+}
+
 #[test]
 fn queue_drops_pushes_above_its_limit_unless_it_is_empty() {
     let queue = SendQueue::new(100);
