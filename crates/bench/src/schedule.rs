@@ -106,11 +106,12 @@ impl Schedule {
             .with_context(|| {
                 format!("{host_count} hosts x {per_host} actors exceed {MAX_ACTOR_COUNT} actors")
             })?;
-        ensure!(
-            workload.heavy_actor_count <= actor_count,
-            "--heavy-actors {} exceeds the {actor_count} actors",
-            workload.heavy_actor_count
-        );
+        for (flag, count) in [
+            ("--heavy-actors", workload.heavy_actor_count),
+            ("--quiet-actors", workload.quiet_actor_count),
+        ] {
+            ensure!(count <= actor_count, "{flag} {count} exceeds the {actor_count} actors");
+        }
         let hosts: Vec<u32> = if let Some(prefix) = affine_name_prefix {
             let select_host = |actor| select_home_host(prefix, actor, host_count);
             (0..actor_count).map(select_host).collect::<Result<_>>()?
@@ -138,6 +139,10 @@ impl Schedule {
 
     pub fn is_heavy(&self, actor: u32) -> bool {
         actor + self.workload.heavy_actor_count >= self.get_actor_count()
+    }
+
+    pub fn is_quiet(&self, actor: u32) -> bool {
+        actor + self.workload.quiet_actor_count >= self.get_actor_count()
     }
 
     /// Returns the number of actors from which events select. They are the last ones.

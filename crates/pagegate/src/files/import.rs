@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use pagegate_protocol::{DatabaseName, PAGE_SIZE, Request, patch};
@@ -11,10 +12,9 @@ use pagegate_replication::client::{OpenMode, compute_commit_charge};
 use super::source::read_database;
 use super::{RECOVERY_SUFFIXES, append_suffix};
 use crate::cache::{LocalFiles, LocalPages};
-use crate::catalog::query_state_on_lane;
 use crate::lane::{Lane, build_open_request};
+use crate::query::query_latest_state;
 use crate::services::Services;
-use crate::ticket::wait_until_stopped;
 use crate::{Error, Ticket};
 
 /// The longest wait of an import for a member that is connected but does not answer.
@@ -45,17 +45,18 @@ pub(crate) async fn import_database(
     let lane = services.select_lane();
     // The open would fence the owner of an existing database.
     let (state, ()) = tokio::join!(
-        query_state_on_lane(services, lane, &name),
+        query_latest_state(services, lane, &name),
         wait_for_members(services, lane, &name)
     );
-    if state?.1.exists {
+    if state?.exists {
         return Err(Error::AlreadyExists(name));
     }
     let request = build_open_request(name.clone(), OpenMode::Import);
     let (writer, opened) = lane.open(request, account).await?;
-    tokio::select! {
-        reason = wait_until_stopped(writer.progress.clone()) => return Err(reason.into()),
-        () = writer.account.reserve(charge) => {}
+    let reservation = writer.account.reserve(charge);
+    if services.apply_timeout(services.config.durability_timeout, reservation).await.is_err() {
+        services.backlog.refusal_count.fetch_add(1, Relaxed);
+        return Err(Error::Refused);
     }
     writer.commit(&mut patches, file_size);
     Ticket::new(writer.progress.clone(), opened.state.commit_sequence + 1).await?;
