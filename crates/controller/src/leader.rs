@@ -115,13 +115,13 @@ impl<'a> Leader<'a> {
         tracing::info!(term = self.term, "this node leads the controller");
         let mut ticks = tokio::time::interval(TICK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut has_news, mut last_step) = (false, Instant::now());
+        let (mut needs_step, mut last_step) = (false, Instant::now());
         loop {
             tokio::select! {
                 Some((id, status)) = self.polls.next() => {
                     self.poll_durations.extend(self.poll_starts.remove(&id).map(|start| (id, start.elapsed())));
                     self.observations.record_poll(id, status);
-                    has_news = true;
+                    needs_step = true;
                 }
                 Some(()) = self.changes.next() => {
                     // The interval counts from the end, so that a change of voters that keeps
@@ -129,14 +129,14 @@ impl<'a> Leader<'a> {
                     if std::mem::take(&mut self.is_changing_voters) {
                         self.last_voter_change = Some(Instant::now());
                     }
-                    has_news = true;
+                    needs_step = true;
                     self.start_polls();
                 }
                 _ = ticks.tick() => {
                     self.start_polls();
-                    if self.record_overdue_polls() || has_news {
+                    if self.record_overdue_polls() || needs_step {
                         self.run_step(last_step.elapsed());
-                        (has_news, last_step) = (false, Instant::now());
+                        (needs_step, last_step) = (false, Instant::now());
                     }
                 }
             }
@@ -180,14 +180,14 @@ impl<'a> Leader<'a> {
 
     /// Returns whether a poll has become overdue since the last call.
     fn record_overdue_polls(&mut self) -> bool {
-        let mut has_news = false;
+        let mut has_changed = false;
         for (id, start) in &self.poll_starts {
             let previous = self.poll_durations.get(id).copied().unwrap_or_default();
             if start.elapsed() > MIN_OVERDUE_TIME + previous * OVERDUE_FACTOR {
-                has_news |= self.observations.record_overdue_poll(*id);
+                has_changed |= self.observations.record_overdue_poll(*id);
             }
         }
-        has_news
+        has_changed
     }
 
     fn has_quorum(&self) -> bool {
@@ -227,7 +227,7 @@ impl<'a> Leader<'a> {
             term: self.term,
             voters: membership.voter_ids().collect(),
             health: health.clone().into_iter().collect(),
-            obstacles: plan.obstacles,
+            block_reasons: plan.block_reasons,
         });
         // With one entry in flight at a time, the log stays short while no quorum answers.
         if is_writing {

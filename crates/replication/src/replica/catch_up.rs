@@ -314,6 +314,7 @@ impl Replica {
                     continue;
                 }
                 count_branch("catch-up: paced copy started");
+                request.is_paced = true;
                 let start = self.pulls.next_paced_pull.max(now.saturating_sub(TICK_INTERVAL));
                 let duration = Duration::from_micros(file_size.saturating_mul(1_000_000) / rate);
                 self.pulls.next_paced_pull = start + duration;

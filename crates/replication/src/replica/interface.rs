@@ -99,6 +99,8 @@ pub struct ReadTask {
     pub token: u64,
     pub view: PageView,
     pub kind: ReadKind,
+    /// Whether the replies are sent at the repair rate.
+    pub is_paced: bool,
 }
 
 /// Receives the outputs of a [`Replica`](super::Replica).
@@ -108,6 +110,18 @@ pub struct ReadTask {
 pub trait ReplicaOutput {
     /// Returns the change's log sequence number (LSN), which increases with each call.
     fn persist(&mut self, change: &Change) -> u64;
+
+    /// Like [`Self::persist`], for a [`LogChange::Append`] of a batch on the head of `database`, in
+    /// that head's generation.
+    fn persist_extension(
+        &mut self,
+        database: DatabaseId,
+        record: &Record,
+        durable_index: u64,
+    ) -> u64 {
+        let record = record.clone();
+        self.persist(&Change::Log(database, LogChange::Append { record, durable_index }))
+    }
 
     fn send_reply(&mut self, connection: ConnectionId, reply: &Reply);
 

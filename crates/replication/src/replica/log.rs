@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{
     DatabaseId, Generation, Head, LogState, Position, Record, RecordKind, Snapshot,
 };
@@ -121,6 +122,20 @@ impl Log {
     /// Returns whether [`LogChange::Append`] of a record on `previous` keeps the invariants.
     pub fn can_append(&self, previous: Position) -> bool {
         previous.index >= self.durable_index && self.contains(previous)
+    }
+
+    /// Returns whether `record` is a batch on the last record, and of that record's generation.
+    pub fn is_extended_by(&self, record: &Record) -> bool {
+        (record.generation, record.previous) == (self.head.generation, self.head.position)
+            && record.kind == RecordKind::Batch
+            && record.previous.index > 0
+    }
+
+    /// Loads the memory that the next record will occupy into the CPU's cache.
+    pub(super) fn prefetch_tail(&self) {
+        if let Some(last) = self.records.back() {
+            AddressRange::from_value(last).get_successor().prefetch_for_write();
+        }
     }
 
     /// Applies `change`. One that does not fit, as after a gap in the WAL, has no effect.

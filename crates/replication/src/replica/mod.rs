@@ -10,12 +10,14 @@ mod restart;
 mod shard;
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
-use pagegate_protocol::{ClusterMap, DatabaseId, Incarnations, NodeId, Rank, Reply, ShardId};
+use pagegate_protocol::{
+    ClusterMap, DatabaseId, Incarnations, NodeId, Rank, Reply, Request, ShardId, cpu_cache,
+};
 
 use self::catch_up::Pulls;
 use self::database::Database;
@@ -23,11 +25,12 @@ pub use self::interface::*;
 pub use self::log::{BasePages, Log};
 use self::membership::Membership;
 use self::shard::Shard;
+use crate::sorted_map::SortedMap;
 
 /// The interval at which the caller invokes [`Replica::tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
-type Databases = BTreeMap<DatabaseId, Box<Database>>;
+type Databases = SortedMap<DatabaseId, Box<Database>>;
 
 /// The replicas on one node. The caller restores the state on disk with [`Self::restore_log`] and
 /// [`Self::replay`] before any other call.
@@ -57,7 +60,7 @@ impl Replica {
             node,
             map,
             membership: Membership::default(),
-            databases: BTreeMap::new(),
+            databases: Databases::default(),
             pulls: Pulls::default(),
             last_heard: BTreeMap::new(),
             start_token: start_nonce,
@@ -66,7 +69,17 @@ impl Replica {
     }
 
     fn get_or_insert(databases: &mut Databases, id: DatabaseId) -> &mut Database {
-        databases.entry(id).or_insert_with(|| Box::new(Database::new(id)))
+        databases.get_or_insert_with(id, || Box::new(Database::new(id)))
+    }
+
+    /// Loads the state that `requests` will append to into the CPU's cache.
+    pub fn prefetch_logs(&self, requests: &[Request]) {
+        let databases = requests.iter().filter_map(|request| match request {
+            Request::Append { database, .. } => self.databases.get(database),
+            _ => None,
+        });
+        databases.clone().for_each(|database| cpu_cache::prefetch(&**database));
+        databases.for_each(|database| database.log.prefetch_tail());
     }
 
     /// Restores a log from a checkpoint.
@@ -169,7 +182,14 @@ impl Replica {
     /// Iterates over the logs with an identifier above `after`, or over all of them.
     pub fn iter_logs(&self, after: Option<DatabaseId>) -> impl Iterator<Item = (DatabaseId, &Log)> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        self.databases.range((start, Bound::Unbounded)).map(|(id, database)| (*id, &database.log))
+        self.iter_logs_in((start, Bound::Unbounded))
+    }
+
+    pub fn iter_logs_in(
+        &self,
+        ids: impl RangeBounds<DatabaseId>,
+    ) -> impl Iterator<Item = (DatabaseId, &Log)> {
+        self.databases.range(ids).map(|(id, database)| (*id, &database.log))
     }
 
     pub fn count_logs(&self) -> usize {

@@ -288,7 +288,7 @@ impl Replica {
         if database.check_fence(connection, generation, output) {
             let view = database.find_view(generation, head)?;
             let kind = ReadKind::Pages { nonce: generation.nonce, selection };
-            output.start_read(ReadTask { connection, token, view, kind });
+            output.start_read(ReadTask { connection, token, view, kind, is_paced: false });
         }
         Ok(())
     }
@@ -335,7 +335,7 @@ impl Replica {
             return Err(DAMAGED.into());
         }
         let kind = ReadKind::Transfer(Box::new(transfer));
-        output.start_read(ReadTask { connection, token, view, kind });
+        output.start_read(ReadTask { connection, token, view, kind, is_paced: request.is_paced });
         Ok(())
     }
 }

@@ -109,7 +109,21 @@ fn run_jobs(server: &Server, pool: usize, context: &JobContext) -> Result<(), St
             continue;
         }
         let _patches = job.share_patches();
-        let completion = job.run(context, send)?;
+        let completion = if job.is_paced() {
+            let (mut destination, mut replies) = (None, Vec::new());
+            let completion = job.run(context, |connection, reply| {
+                destination = Some(connection);
+                replies.push(reply);
+            })?;
+            if let Some(queue) =
+                destination.and_then(|id| server.connections.read().get(&id).cloned())
+            {
+                server.pacer.send_replies(queue, replies);
+            }
+            completion
+        } else {
+            job.run(context, send)?
+        };
         server.update_node(|node, now| node.complete_job(completion, now));
     }
     Ok(())
