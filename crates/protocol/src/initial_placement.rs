@@ -37,7 +37,10 @@ pub(crate) fn place_shards(
         let mut replicas: Vec<_> =
             range.clone().flat_map(|shard| choose_least_loaded(nodes, &mut loads, shard)).collect();
         // Each section has another order, so that a node's ranges have different peers.
-        replicas.sort_by_cached_key(|node| (&node.zone, hash_node(node.id, section), node.id));
+        replicas.sort_by_cached_key(|node| {
+            let zone_hash = xxh3_64_with_seed(node.zone.as_bytes(), section);
+            (zone_hash, &node.zone, hash_node(node.id, section), node.id)
+        });
         let row_length = replicas.len() / REPLICA_COUNT;
         for (column, shard) in range.enumerate() {
             let mut members = std::array::from_fn(|row| replicas[row * row_length + column].id);

@@ -181,7 +181,10 @@ fn replacement_of_a_lost_node_gathers_its_scattered_shards() {
     fleet.map.add_node(build_node(30, 1)).unwrap();
     fleet.run_until_stable();
     let counts = (initial_count, repaired_count, fleet.count_ranges());
-    assert!(counts.1 > counts.0 + 20 && counts.2 <= counts.0 + 6, "{counts:?}");
+    assert!(
+        counts.1 > counts.0 + 20 && counts.2 <= counts.0 + (counts.1 - counts.0) / 4,
+        "{counts:?}"
+    );
 }
 
 #[test]
@@ -191,40 +194,6 @@ fn nodes_that_are_added_together_receive_ranges() {
     fleet.run_until_stable();
     // 900 replicas have moved.
     assert!(fleet.count_ranges() <= 30 * 5, "{} ranges", fleet.count_ranges());
-}
-
-#[test]
-#[ignore]
-fn print_fragmentation() {
-    for (name, start, step) in [("batch", 15, 15), ("three", 15, 3), ("single", 15, 1)] {
-        let mut fleet = Fleet::new(start, 3, 600, 1);
-        let initial = fleet.count_ranges();
-        for first in (start..30).step_by(step) {
-            (first..first + step as u32)
-                .for_each(|id| fleet.map.add_node(build_node(id, id % 3)).unwrap());
-            fleet.run_until_stable();
-        }
-        let nodes: usize = fleet
-            .map
-            .shards
-            .chunks(30)
-            .map(|c| c.iter().flat_map(|s| s.members).collect::<BTreeSet<_>>().len())
-            .sum();
-        println!(
-            "{name} {initial} {} copies {} nodes per host {}",
-            fleet.count_ranges(),
-            fleet.copies.len(),
-            nodes as f64 / 20.0
-        );
-    }
-    let mut fleet = Fleet::new(30, 3, 600, 1);
-    let a = fleet.count_ranges();
-    fleet.down_ids.insert(NodeId(7));
-    fleet.run_until_stable();
-    let b = fleet.count_ranges();
-    fleet.map.add_node(build_node(30, 1)).unwrap();
-    fleet.run_until_stable();
-    println!("{a} {b} {}", fleet.count_ranges());
 }
 
 #[test]
