@@ -126,14 +126,12 @@ impl Checkpointer {
         if self.has_failed {
             return elapsed >= RETRY_INTERVAL;
         }
-        // Nodes that hold the same shards see the same bytes. The salt keeps them out of step, so that
-        // a quorum rarely needs a node that is writing images.
-        let salt = self.manifest.wal_salt.rotate_left(self.completed_count as u32);
-        let threshold = options.checkpoint_wal_bytes - salt % (options.checkpoint_wal_bytes / 4);
-        let interval = match outbox.is_storage_full {
-            true => RETRY_INTERVAL,
-            false => options.checkpoint_interval / 128 * (128 - (salt % 64) as u32),
-        };
+        // Nodes that hold the same shards see the same bytes. The salt keeps them out of step.
+        let bytes = options.checkpoint_wal_bytes;
+        let threshold =
+            bytes - self.manifest.wal_salt.rotate_left(self.completed_count as u32) % (bytes / 4);
+        let interval =
+            if outbox.is_storage_full { RETRY_INTERVAL } else { options.checkpoint_interval };
         outbox.wal_offset - self.previous_starts[0].offset >= threshold
             || outbox.next_lsn > self.durable.lsn && elapsed >= interval
             // The scrub reads only images. Rewriting the manifest ends any damage to its copies.

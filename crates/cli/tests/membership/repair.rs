@@ -122,7 +122,7 @@ async fn change_is_aborted_before_the_poll_of_a_paused_staying_member_fails() {
     let leader_id = get_leader(&wait_until_healthy(&cluster).await).id;
     cluster.build_command(&["cluster", "add-node"]).expect_success().await;
     cluster.synchronize_nodes().unwrap();
-    let admin = AdminClient::from_file(&cluster.get_config_path()).unwrap();
+    let admin = AdminClient::from_file(cluster.get_config_path()).unwrap();
     let paused_id = NodeId((leader_id.0 + 1) % 3);
     let find_health_without_dependency = async || {
         let status = admin.get_controller_status(leader_id).await.unwrap();
