@@ -107,6 +107,11 @@ impl Job {
         }
     }
 
+    /// Returns whether the job's replies are sent at the repair rate.
+    pub fn is_paced(&self) -> bool {
+        matches!(self.0, Task::Read(ReadTask { is_paced: true, .. }))
+    }
+
     pub fn is_scrub(&self) -> bool {
         matches!(self.0, Task::Scrub { .. })
     }

@@ -98,3 +98,13 @@ async fn directory_round_trip_keeps_a_name_that_resembles_file_attributes() {
         cluster.build_command(&["list"]).expect_success().await.starts_with("new/._a\nnew/a\n")
     );
 }
+
+#[tokio::test]
+async fn placement_prints_the_key_or_the_host_of_each_name() {
+    let cluster = TestCluster::start().await;
+    let keys = cluster.build_command(&["placement", "abc"]).expect_success().await;
+    assert_eq!(keys, format!("{}\tabc\n", 0xba78_16bf_u32));
+    let arguments = ["placement", "--hosts", "100", "abc", "abc"];
+    assert_eq!(cluster.build_command(&arguments).expect_success().await, "72\tabc\n72\tabc\n");
+    cluster.build_command(&["placement", "--hosts", "0", "abc"]).expect_failure("--hosts").await;
+}
