@@ -73,8 +73,10 @@ impl Output {
 
     /// Releases the backlog and resolves the tickets of the progress that the client has reported.
     pub fn deliver_progress(&mut self) {
-        for running in self.undelivered.iter().filter_map(|entry| self.sessions.get(&entry.session))
-        {
+        let sessions =
+            self.undelivered.iter().filter_map(|entry| self.sessions.get(&entry.session));
+        sessions.clone().for_each(cpu_cache::prefetch);
+        for running in sessions {
             AddressRange::from_value(&*running.account).prefetch_for_write();
             AddressRange::from_value(&*running.progress).prefetch_for_write();
         }
@@ -124,7 +126,6 @@ impl ClientOutput for Output {
         }
         match event {
             Event::Progress { flushed, released_bytes } => {
-                self.sessions.get(&session).into_iter().for_each(cpu_cache::prefetch);
                 self.undelivered.push(SessionProgress { session, flushed, released_bytes });
             }
             Event::Opened(opened) => {

@@ -45,7 +45,9 @@ pub(crate) fn spawn_lane(config: LaneConfig) -> std::io::Result<Arc<Lane>> {
         match tokio::runtime::Builder::new_current_thread().enable_all().build() {
             Ok(runtime) => {
                 drop(sender);
-                runtime.block_on(worker.run());
+                // Waking the future of `block_on` takes a system call, and waking a task does not.
+                // A panic has been printed, and has failed every waiter.
+                drop(runtime.block_on(runtime.spawn(worker.run())));
                 runtime.shutdown_background();
             }
             Err(error) => drop(sender.send(error)),
@@ -101,8 +103,7 @@ impl Worker {
             let has_commits = !batch.patch_bytes.is_empty();
             self.handle_batch(&mut batch);
             self.output.links.flush();
-            // The first yield polls the sockets, and the second lets the links read from them.
-            tokio::task::yield_now().await;
+            // The links write, the runtime polls the sockets, and the links read.
             tokio::task::yield_now().await;
             while let Ok(event) = self.events.try_recv() {
                 self.handle_event(event);
