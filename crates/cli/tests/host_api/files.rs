@@ -7,7 +7,7 @@ use pagegate::extension::SharedDatabase;
 use pagegate::rusqlite::Connection;
 use pagegate::{Error, OpenOptions};
 use pagegate_protocol::NodeId;
-use pagegate_protocol::admin::Fault;
+use pagegate_protocol::admin::{Fault, Latency};
 
 use crate::support::{TestCluster, UNTIL_CLEARED, await_with_timeout, wait_until};
 use crate::{assert_store_matches, build_seed_sql, load_items, read_items, run_durably, try_sql};
@@ -247,4 +247,23 @@ async fn import_keeps_the_locks_of_a_connection_in_this_process() {
     host.import(&path, "second").await.unwrap();
     let mut descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
     assert!(!descriptors.any(|entry| fs::read_link(entry.path()).is_ok_and(|it| it == path)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_waits_for_a_slow_member_and_completes_without_a_paused_or_dead_one() {
+    let mut cluster = TestCluster::start().await;
+    let (host, path) = (cluster.connect_host().await, cluster.get_scratch_path("source.db"));
+    drop(create_source(&path, "PRAGMA page_size = 4096"));
+    let latency = Duration::from_secs(1);
+    let fault = Fault::SetLatency(Latency { min: latency, max: latency });
+    cluster.inject_fault(Some(2), fault).await;
+    let start = std::time::Instant::now();
+    host.import(&path, "slow").await.unwrap();
+    assert!(start.elapsed() >= latency);
+
+    cluster.pause_node(2).unwrap();
+    host.import(&path, "paused").await.unwrap();
+    cluster.kill_node(2).unwrap();
+    host.import(&path, "dead").await.unwrap();
+    assert_eq!(host.list().await.unwrap().len(), 3);
 }

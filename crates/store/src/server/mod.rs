@@ -7,6 +7,7 @@ mod dispatch;
 mod faults;
 mod group_commit;
 mod monitor;
+mod pacer;
 mod peers;
 mod workers;
 
@@ -37,6 +38,7 @@ struct Server {
     group_ready: Condvar,
     batches: mpsc::Sender<Option<dispatch::Batch>>,
     jobs: JobQueues,
+    pacer: pacer::Pacer,
     connections: RwLock<HashMap<ConnectionId, SendQueue>>,
     peers: RwLock<HashMap<NodeId, Link>>,
     disk: Arc<DirectoryDisk>,
@@ -123,6 +125,7 @@ pub async fn run_node(
         group_ready: Condvar::new(),
         batches,
         jobs: JobQueues::new(),
+        pacer: pacer::Pacer::new(options.repair_bytes_per_s),
         connections: RwLock::default(),
         peers: RwLock::default(),
         disk: disk.clone(),
