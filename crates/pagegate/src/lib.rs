@@ -33,13 +33,15 @@ mod fetch;
 mod files;
 mod gate;
 mod host;
+mod idle;
 mod lane;
-mod maintenance;
 mod metrics;
+mod page_prefetch;
 mod progress;
 mod query;
 mod services;
 mod session;
+mod sqlite_header;
 mod ticket;
 #[cfg(test)]
 mod unit_tests;

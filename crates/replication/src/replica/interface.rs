@@ -99,6 +99,8 @@ pub struct ReadTask {
     pub token: u64,
     pub view: PageView,
     pub kind: ReadKind,
+    /// Whether the replies are sent at the repair rate.
+    pub is_paced: bool,
 }
 
 /// Receives the outputs of a [`Replica`](super::Replica).

@@ -121,7 +121,7 @@ fn generate_request(
             Request::Pull {
                 database,
                 token,
-                request: PullRequest { head, durable_index, base_index },
+                request: PullRequest { head, durable_index, base_index, is_paced: false },
             }
         }
         5 => build_read(name, head, PageSelection::Hot),
