@@ -16,6 +16,7 @@ export {
   OutputGate,
   type OutputGateOptions,
 } from "./output-gate.js";
+export { getPlacementKey, selectHost } from "./placement.js";
 export { Statement } from "./statement.js";
 export { Gated, Ticket } from "./ticket.js";
 export type * from "./types.js";

@@ -54,6 +54,8 @@ interface Addon {
     ...parameters: unknown[]
   ) => unknown;
   executeScript: (sql: string) => void;
+  getPlacementKey: (name: string) => number;
+  selectHost: (name: string, hostCount: number) => number;
 }
 
 function loadAddon(): Addon {
@@ -66,4 +68,13 @@ function loadAddon(): Addon {
   }
 }
 
-export const { connect, startCall, resumeCall, compile, execute, executeScript } = loadAddon();
+export const {
+  connect,
+  startCall,
+  resumeCall,
+  compile,
+  execute,
+  executeScript,
+  getPlacementKey,
+  selectHost,
+} = loadAddon();

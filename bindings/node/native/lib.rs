@@ -7,6 +7,7 @@ mod error;
 mod exports;
 mod host;
 mod notifier;
+mod placement;
 mod statement;
 mod values;
 
@@ -14,6 +15,7 @@ pub use exports::export_functions;
 pub use host::connect;
 use napi::bindgen_prelude::create_custom_tokio_runtime;
 use napi_derive::module_init;
+pub use placement::{get_placement_key, select_host};
 
 /// The runtime only awaits opens, closes and catalog calls, so it needs no thread for each core.
 #[module_init]
