@@ -46,7 +46,7 @@ pub(crate) async fn query_status(
     services: &Services,
     name: DatabaseName,
 ) -> Result<DatabaseStatus, Error> {
-    let state = query_latest_state(services, services.select_lane(), &name).await?;
+    let state = query_latest_state(services, services.select_flusher(), &name).await?;
     if !state.exists {
         return Err(Error::NotFound(name));
     }
@@ -88,9 +88,9 @@ async fn list_shard(services: Arc<Services>, shard: ShardId) -> Result<Vec<Datab
         quorum.dedup_by_key(|(slot, _)| *slot);
         Some(quorum.into_iter().flat_map(|(_, listing)| listing).cloned().collect::<Vec<_>>())
     };
-    let lane = services.select_lane();
+    let flusher = services.select_flusher();
     let mut entries =
-        query_shard(&services, lane, shard, build_request, parse_reply, join_listings).await?;
+        query_shard(&services, flusher, shard, build_request, parse_reply, join_listings).await?;
     entries.sort_by_key(|entry| entry.head.get_rank());
     let mut file_sizes = BTreeMap::new();
     for entry in entries {

@@ -11,7 +11,7 @@ use pagegate_replication::client::OpenMode;
 use pagegate_transport::{ConnectError, RpcClient};
 use tokio::task::JoinSet;
 
-use crate::lane::build_open_request;
+use crate::flusher_thread::build_open_request;
 use crate::query::query_latest_state;
 use crate::services::Services;
 use crate::session::{Session, wait_for_pending_closes};
@@ -174,12 +174,12 @@ impl Host {
         wait_for_pending_closes(&self.services, &name).await;
         self.services.local_files.take_retained(&name);
         let request = build_open_request(name.clone(), OpenMode::Delete);
-        let lane = self.services.select_lane();
-        let (writer, _) = lane.open(request, self.services.create_account()).await?;
+        let flusher = self.services.select_flusher();
+        let (writer, _) = flusher.open(request, self.services.create_account()).await?;
         writer.close().await;
         // The nodes free the space once the close has reached one of them. A reply on the same
         // connection shows that it has, so the process may exit. The delete is durable regardless.
-        let _ = query_latest_state(&self.services, lane, &name).await;
+        let _ = query_latest_state(&self.services, flusher, &name).await;
         Ok(())
     }
 

@@ -18,7 +18,7 @@
 //!
 //! The path of a commit: `database` runs SQL; `vfs` stages the pages, admits the commit to the
 //! `backlog` and publishes it to the `session`, which updates its `cache` and hands the patches to
-//! a `lane`; the lane replicates them and resolves each `ticket`.
+//! a `flusher_thread`, which replicates them and resolves each `ticket`.
 #![warn(missing_docs)]
 
 mod backlog;
@@ -31,10 +31,10 @@ mod error;
 pub mod extension;
 mod fetch;
 mod files;
+mod flusher_thread;
 mod gate;
 mod host;
 mod idle;
-mod lane;
 mod metrics;
 mod page_prefetch;
 mod progress;

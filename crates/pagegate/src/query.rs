@@ -8,7 +8,7 @@ use pagegate_replication::Votes;
 use pagegate_replication::export::{HeadSearch, ReplicaState};
 
 use crate::Error;
-use crate::lane::Lane;
+use crate::flusher_thread::FlusherThread;
 use crate::services::Services;
 
 const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(100);
@@ -19,14 +19,14 @@ const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// replies and the node of each slot.
 pub(crate) async fn query_shard<T, R>(
     services: &Services,
-    lane: &Arc<Lane>,
+    flusher: &Arc<FlusherThread>,
     shard: ShardId,
     build_request: impl Fn(u32, u64) -> Request,
     parse_reply: impl Fn(Reply) -> Option<(T, Incarnations)>,
     mut find_result: impl FnMut(&Votes<T>, &[NodeId]) -> Option<R>,
 ) -> Result<R, Error> {
     let mut maps = services.cluster.subscribe();
-    let mut exchange = lane.start_exchange();
+    let mut exchange = flusher.start_exchange();
     let mut last_refusal = String::new();
     let collect = async {
         let mut resend_interval = MIN_RESEND_INTERVAL;
@@ -61,7 +61,7 @@ pub(crate) async fn query_shard<T, R>(
                     }
                 }
                 if resend_interval > MIN_RESEND_INTERVAL {
-                    lane.refresh_map();
+                    flusher.refresh_map();
                 }
                 resend_interval = (resend_interval * 2).min(MAX_RESEND_INTERVAL);
             }
@@ -70,30 +70,31 @@ pub(crate) async fn query_shard<T, R>(
     services.apply_timeout(services.config.open_timeout, collect).await.unwrap_or_else(|_| {
         let reason =
             format!("no quorum of shard {shard} answered within open_timeout{last_refusal}");
-        Err(lane.explain_timeout(reason))
+        Err(flusher.explain_timeout(reason))
     })
 }
 
 async fn query_database<R>(
     services: &Services,
-    lane: &Arc<Lane>,
+    flusher: &Arc<FlusherThread>,
     name: &DatabaseName,
     find_result: impl FnMut(&Votes<ReplicaState>, &[NodeId]) -> Option<R>,
 ) -> Result<R, Error> {
     let database = name.to_id();
     let shard = services.cluster.get_map().get_shard(database);
     let build_request = |config_epoch, token| Request::Query { database, config_epoch, token };
-    query_shard(services, lane, shard, build_request, ReplicaState::from_reply, find_result).await
+    query_shard(services, flusher, shard, build_request, ReplicaState::from_reply, find_result)
+        .await
 }
 
-/// Returns the state of the best of a quorum's logs of `name`, after every request that `lane` has
+/// Returns the state of the best of a quorum's logs of `name`, after every request that `flusher` has
 /// sent. It includes every durable commit, and may include commits that are later lost.
 pub(crate) async fn query_latest_state(
     services: &Services,
-    lane: &Arc<Lane>,
+    flusher: &Arc<FlusherThread>,
     name: &DatabaseName,
 ) -> Result<LogState, Error> {
-    query_database(services, lane, name, |votes, _| {
+    query_database(services, flusher, name, |votes, _| {
         let logs = votes.iter_quorums().next()?.map(|(_, state)| &state.log);
         logs.into_iter().max_by_key(|log| log.head.get_rank()).cloned()
     })
@@ -106,7 +107,7 @@ pub(crate) async fn query_durable_state(
     name: &DatabaseName,
 ) -> Result<(NodeId, LogState), Error> {
     let mut search = HeadSearch::default();
-    let result = query_database(services, services.select_lane(), name, |votes, nodes| {
+    let result = query_database(services, services.select_flusher(), name, |votes, nodes| {
         search.find_head(votes).map(|(slot, state)| (nodes[slot], state.clone()))
     });
     result.await.map_err(|error| match error {

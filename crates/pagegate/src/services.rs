@@ -16,8 +16,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::backlog::{Account, HostBacklog};
 use crate::cache::{LocalFiles, MemoryBudget};
+use crate::flusher_thread::{ClusterView, FlusherConfig, FlusherThread, spawn_flusher_thread};
 use crate::idle::IdleTracker;
-use crate::lane::{ClusterView, Lane, LaneConfig, spawn_lane};
 use crate::metrics::HostMetrics;
 use crate::page_prefetch::PagePrefetcher;
 use crate::session::Session;
@@ -48,8 +48,8 @@ pub(crate) struct Services {
     pub fetched_page_count: AtomicU64,
     /// The generations that have not been closed.
     sessions: Mutex<FxHashMap<DatabaseName, Vec<SessionEntry>>>,
-    lanes: Vec<Arc<Lane>>,
-    next_lane_index: AtomicUsize,
+    flushers: Vec<Arc<FlusherThread>>,
+    next_flusher_index: AtomicUsize,
     /// Runs timers and background work, so that callers need no particular runtime.
     pub runtime: Handle,
     owned_runtime: Option<Runtime>,
@@ -84,27 +84,29 @@ impl Services {
             file_memory: Arc::new(Semaphore::new(get_file_memory_mib(&config))),
             fetched_page_count: AtomicU64::new(0),
             sessions: Mutex::default(),
-            lanes: Vec::new(),
-            next_lane_index: AtomicUsize::new(0),
+            flushers: Vec::new(),
+            next_flusher_index: AtomicUsize::new(0),
             runtime: runtime.handle().clone(),
             owned_runtime: Some(runtime),
             config,
         };
         for _ in 0..services.config.flusher_thread_count {
-            services.lanes.push(spawn_lane(services.build_lane_config()).map_err(describe)?);
+            services
+                .flushers
+                .push(spawn_flusher_thread(services.build_flusher_config()).map_err(describe)?);
         }
-        services.runtime.spawn(refresh_map_periodically(services.lanes[0].clone()));
+        services.runtime.spawn(refresh_map_periodically(services.flushers[0].clone()));
         services.runtime.spawn(services.connector.clone().monitor_expiry());
         Ok(services)
     }
 
-    fn build_lane_config(&self) -> LaneConfig {
+    fn build_flusher_config(&self) -> FlusherConfig {
         let config = &self.config;
-        let lane_count = config.flusher_thread_count;
-        let queue_share_bytes = (config.host_backlog_mib << 20) / 8 / lane_count;
-        let short_queue_bytes = self.backlog.get_reserve_bytes() / lane_count / REPLICA_COUNT;
+        let thread_count = config.flusher_thread_count;
+        let queue_share_bytes = (config.host_backlog_mib << 20) / 8 / thread_count;
+        let short_queue_bytes = self.backlog.get_reserve_bytes() / thread_count / REPLICA_COUNT;
         let defaults = ClientOptions::default();
-        LaneConfig {
+        FlusherConfig {
             cluster: self.cluster.clone(),
             connector: self.connector.clone(),
             bulk_runtime: self.runtime.clone(),
@@ -123,9 +125,9 @@ impl Services {
         }
     }
 
-    /// Returns the lanes in turn.
-    pub fn select_lane(&self) -> &Arc<Lane> {
-        &self.lanes[self.next_lane_index.fetch_add(1, Relaxed) % self.lanes.len()]
+    /// Returns the flusher threads in turn.
+    pub fn select_flusher(&self) -> &Arc<FlusherThread> {
+        &self.flushers[self.next_flusher_index.fetch_add(1, Relaxed) % self.flushers.len()]
     }
 
     pub fn create_account(&self) -> Arc<Account> {
@@ -188,17 +190,17 @@ impl Services {
 
 impl Drop for Services {
     fn drop(&mut self) {
-        self.lanes.iter().for_each(|lane| lane.shut_down());
+        self.flushers.iter().for_each(|flusher| flusher.shut_down());
         if let Some(runtime) = self.owned_runtime.take() {
             runtime.shutdown_background();
         }
     }
 }
 
-async fn refresh_map_periodically(lane: Arc<Lane>) {
+async fn refresh_map_periodically(flusher: Arc<FlusherThread>) {
     loop {
         tokio::time::sleep(MAP_REFRESH_INTERVAL).await;
-        lane.refresh_map();
+        flusher.refresh_map();
     }
 }
 

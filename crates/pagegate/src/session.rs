@@ -12,8 +12,8 @@ use tokio::sync::OnceCell;
 use tokio::task::JoinHandle;
 
 use crate::cache::{LocalPages, PageCache};
+use crate::flusher_thread::{Writer, build_open_request};
 use crate::idle::Activity;
-use crate::lane::{Writer, build_open_request};
 use crate::services::Services;
 use crate::ticket::wait_until_stopped;
 use crate::vfs::LockTable;
@@ -51,7 +51,7 @@ impl Session {
         let request =
             OpenRequest { epoch, cached_head_hash, ..build_open_request(name.clone(), mode) };
         let (writer, opened) =
-            services.select_lane().open(request, services.create_account()).await?;
+            services.select_flusher().open(request, services.create_account()).await?;
 
         let local = match retained {
             Some((_, local)) if opened.is_cache_valid => local,

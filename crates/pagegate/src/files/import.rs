@@ -12,7 +12,7 @@ use pagegate_replication::client::{OpenMode, compute_commit_charge};
 use super::source::read_database;
 use super::{RECOVERY_SUFFIXES, append_suffix};
 use crate::cache::{LocalFiles, LocalPages};
-use crate::lane::{Lane, build_open_request};
+use crate::flusher_thread::{FlusherThread, build_open_request};
 use crate::query::query_latest_state;
 use crate::services::Services;
 use crate::{Error, Ticket};
@@ -42,17 +42,17 @@ pub(crate) async fn import_database(
     let (account, charge) = (services.create_account(), compute_commit_charge(patches.len()));
     account.check_size(charge)?;
 
-    let lane = services.select_lane();
+    let flusher = services.select_flusher();
     // The open would fence the owner of an existing database.
     let (state, ()) = tokio::join!(
-        query_latest_state(services, lane, &name),
-        wait_for_members(services, lane, &name)
+        query_latest_state(services, flusher, &name),
+        wait_for_members(services, flusher, &name)
     );
     if state?.exists {
         return Err(Error::AlreadyExists(name));
     }
     let request = build_open_request(name.clone(), OpenMode::Import);
-    let (writer, opened) = lane.open(request, account).await?;
+    let (writer, opened) = flusher.open(request, account).await?;
     let reservation = writer.account.reserve(charge);
     if services.apply_timeout(services.config.durability_timeout, reservation).await.is_err() {
         services.backlog.refusal_count.fetch_add(1, Relaxed);
@@ -66,16 +66,17 @@ pub(crate) async fn import_database(
     Ok(())
 }
 
-/// Waits until each connected member of the shard of `name` has read what `lane` sent it earlier.
+/// Waits until each connected member of the shard of `name` has read what `flusher thread` sent it earlier.
 ///
 /// An import completes at two acknowledgements. Without this wait, a series of imports would build a
 /// queue in front of the slowest member, and every open that needs that node would wait behind it.
-async fn wait_for_members(services: &Services, lane: &Arc<Lane>, name: &DatabaseName) {
+async fn wait_for_members(services: &Services, flusher: &Arc<FlusherThread>, name: &DatabaseName) {
     let (mut maps, database) = (services.cluster.subscribe(), name.to_id());
     let map = maps.borrow().clone();
     let shard = map.get_shard(database);
     let config = map.get_config(shard);
-    let (mut exchange, mut pending_ids) = (lane.start_exchange(), BTreeSet::from(config.members));
+    let (mut exchange, mut pending_ids) =
+        (flusher.start_exchange(), BTreeSet::from(config.members));
     for id in config.members {
         exchange.send(
             id,

@@ -1,4 +1,4 @@
-//! The host's Prometheus metrics. Committing threads record nothing; see [`LaneSampler`].
+//! The host's Prometheus metrics. Committing threads record nothing; see [`CommitSampler`].
 
 mod sampler;
 
@@ -13,20 +13,20 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
 use self::sampler::PendingCommits;
-pub(crate) use self::sampler::{LaneSampler, SessionSamples};
+pub(crate) use self::sampler::{CommitSampler, SessionSamples};
 use crate::services::Services;
 use crate::{Error, Host};
 
 const STOP_REASONS: [&str; 5] =
     ["closed", "fenced", "durability_timeout", "contradiction", "flusher_failed"];
 
-/// What the lanes of a host record.
+/// What the flusher threads of a host record.
 pub(crate) struct HostMetrics {
     ticket_latency: Histogram,
     commit_count: Counter,
     stop_counts: Family<[(&'static str, &'static str); 1], Counter>,
     pub connection_error_count: Counter,
-    /// One entry for each lane.
+    /// One entry for each flusher thread.
     pending_commits: Mutex<Vec<Arc<Mutex<PendingCommits>>>>,
 }
 
@@ -67,8 +67,8 @@ impl Host {
     pub fn render_metrics(&self) -> String {
         let (Services { metrics, config, cluster, connector, .. }, statistics) =
             (&*self.services, self.get_statistics());
-        let lanes = metrics.pending_commits.lock().clone();
-        let oldest_age = lanes.iter().map(|lane| lane.lock().compute_oldest_age()).max();
+        let flushers = metrics.pending_commits.lock().clone();
+        let oldest_age = flushers.iter().map(|flusher| flusher.lock().compute_oldest_age()).max();
         let mut exposition = Exposition::new("pagegate_host");
         exposition.add_gauge(
             "oldest_unflushed_commit_age_seconds",

@@ -1,4 +1,4 @@
-//! Measures commits on a lane's thread. An unsampled commit costs one increment and one comparison
+//! Measures commits on a flusher thread. An unsampled commit costs one increment and one comparison
 //! of thread-local integers.
 
 use std::collections::VecDeque;
@@ -19,7 +19,7 @@ const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(200);
 /// A generation, and its latest commit at the time of a snapshot.
 type PendingCommit = (Arc<Progress>, u64);
 
-/// One lane's snapshots, oldest first.
+/// One flusher thread's snapshots, oldest first.
 #[derive(Default)]
 pub(super) struct PendingCommits(VecDeque<(Instant, Vec<PendingCommit>)>);
 
@@ -41,8 +41,8 @@ impl PendingCommits {
     }
 }
 
-/// The part of the metrics that one lane owns.
-pub(crate) struct LaneSampler {
+/// The part of the metrics that one flusher thread owns.
+pub(crate) struct CommitSampler {
     pub metrics: Arc<HostMetrics>,
     pending_commits: Arc<Mutex<PendingCommits>>,
     commit_count: u64,
@@ -51,7 +51,7 @@ pub(crate) struct LaneSampler {
     next_snapshot_time: Instant,
 }
 
-impl LaneSampler {
+impl CommitSampler {
     pub fn new(metrics: Arc<HostMetrics>) -> Self {
         let pending_commits = Arc::<Mutex<PendingCommits>>::default();
         metrics.pending_commits.lock().push(pending_commits.clone());

@@ -1,4 +1,4 @@
-//! The host's view of the cluster: the newest map that any of its lanes has received.
+//! The host's view of the cluster: the newest map that any of its flusher threads has received.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ pub(crate) struct ClusterView {
     /// The nodes of the configuration file.
     seeds: Vec<NodeInfo>,
     map: watch::Sender<Arc<ClusterMap>>,
-    /// The nodes whose latest connection, on any lane, failed or ended.
+    /// The nodes whose latest connection, on any flusher thread, failed or ended.
     down_ids: watch::Sender<BTreeSet<NodeId>>,
 }
 

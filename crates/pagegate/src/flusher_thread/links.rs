@@ -1,4 +1,4 @@
-//! A lane's connections, and the frame that it is building for each.
+//! A flusher thread's connections, and the frame that it is building for each.
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
@@ -10,10 +10,10 @@ use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-use super::{ClusterView, LaneConfig};
+use super::{ClusterView, FlusherConfig};
 use crate::backlog::HostBacklog;
 
-/// A frame of this size is queued without waiting for the end of the lane's iteration.
+/// A frame of this size is queued without waiting for the end of the flusher thread's iteration.
 const MAX_FRAME_BYTES: usize = 128 << 10;
 
 /// A node that leaves its log connection's requests unanswered for this long is unresponsive. With
@@ -26,7 +26,7 @@ pub(super) enum NodeEvent {
         is_bulk: bool,
         event: LinkEvent,
     },
-    /// A frame of a bulk connection, decoded off the lane's thread.
+    /// A frame of a bulk connection, decoded off the flusher thread.
     BulkReplies {
         node: NodeId,
         replies: Vec<Result<Reply, codec::DecodeError>>,
@@ -65,7 +65,7 @@ struct Channel {
     unanswered_since: Option<Instant>,
 }
 
-/// The part of the host's backlog that one lane's send queues hold.
+/// The part of the host's backlog that one flusher thread's send queues hold.
 struct QueueBudget {
     backlog: Arc<HostBacklog>,
     short_queue_bytes: usize,
@@ -92,8 +92,8 @@ impl Channel {
 }
 
 impl Links {
-    pub fn new(config: LaneConfig, events: mpsc::UnboundedSender<NodeEvent>) -> Self {
-        let LaneConfig {
+    pub fn new(config: FlusherConfig, events: mpsc::UnboundedSender<NodeEvent>) -> Self {
+        let FlusherConfig {
             cluster,
             connector,
             bulk_runtime,
@@ -167,7 +167,7 @@ impl Links {
         })
     }
 
-    /// Shares `map` with the other lanes, and closes the links to the nodes that it lacks.
+    /// Shares `map` with the other threads, and closes the links to the nodes that it lacks.
     pub fn install_map(&mut self, map: &Arc<ClusterMap>) {
         self.cluster.install_map(map);
         self.channels.retain(|node, _| map.get_node(*node).is_some());

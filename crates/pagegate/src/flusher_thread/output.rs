@@ -9,10 +9,10 @@ use pagegate_replication::client::{ClientOutput, Event, Opened, StopReason};
 use rustc_hash::FxHashMap;
 
 use super::links::Links;
-use super::{Lane, Responder};
+use super::{FlusherThread, Responder};
 use crate::Error;
 use crate::backlog::Account;
-use crate::metrics::{LaneSampler, SessionSamples};
+use crate::metrics::{CommitSampler, SessionSamples};
 use crate::progress::Progress;
 
 pub(super) struct PendingOpen {
@@ -21,7 +21,7 @@ pub(super) struct PendingOpen {
     pub responder: Responder<(Box<Opened>, Arc<Progress>)>,
 }
 
-/// A running generation. Dropping it stops the generation, so a panic of the lane fails every waiter.
+/// A running generation. Dropping it stops the generation, so a panic of the thread fails every waiter.
 pub(super) struct RunningSession {
     progress: Arc<Progress>,
     account: Arc<Account>,
@@ -48,11 +48,11 @@ impl Drop for RunningSession {
 }
 
 pub(super) struct Output {
-    lane: Arc<Lane>,
+    flusher: Arc<FlusherThread>,
     pub links: Links,
     pub opens: FxHashMap<SessionId, PendingOpen>,
     pub sessions: FxHashMap<SessionId, RunningSession>,
-    pub sampler: LaneSampler,
+    pub sampler: CommitSampler,
     /// Progress is delivered in groups, so that the cache misses of its sessions overlap. It
     /// precedes every other event, and every stop.
     undelivered: Vec<SessionProgress>,
@@ -66,9 +66,9 @@ struct SessionProgress {
 }
 
 impl Output {
-    pub fn new(lane: Arc<Lane>, links: Links, sampler: LaneSampler) -> Self {
+    pub fn new(flusher: Arc<FlusherThread>, links: Links, sampler: CommitSampler) -> Self {
         let (opens, sessions, undelivered, wakers) = Default::default();
-        Self { lane, links, opens, sessions, sampler, undelivered, wakers }
+        Self { flusher, links, opens, sessions, sampler, undelivered, wakers }
     }
 
     /// Releases the backlog and resolves the tickets of the progress that the client has reported.
@@ -145,14 +145,14 @@ impl ClientOutput for Output {
             Event::OpenFailed(error) => {
                 let Some(open) = self.opens.remove(&session) else { return };
                 let error = match Error::from_open_error(error, &open.name) {
-                    Error::Unavailable(reason) => self.lane.explain_timeout(reason),
+                    Error::Unavailable(reason) => self.flusher.explain_timeout(reason),
                     error => error,
                 };
                 drop(open.responder.send(Err(error)));
             }
             Event::Pages { token, pages } => self.respond(session, token, Ok(pages)),
             Event::FetchFailed { token, reason } => {
-                self.respond(session, token, Err(self.lane.explain_timeout(reason)));
+                self.respond(session, token, Err(self.flusher.explain_timeout(reason)));
             }
             Event::Confirmed { token } => self.respond(session, token, Ok(Vec::new())),
             Event::Stopped(reason) => {

@@ -1,4 +1,4 @@
-//! The event loop of a lane.
+//! The event loop of a flusher thread.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,16 +13,16 @@ use tokio::sync::{mpsc, watch};
 
 use super::links::{Links, NodeEvent};
 use super::output::{Output, PendingOpen};
-use super::{Batch, ClusterView, Command, Lane};
+use super::{Batch, ClusterView, Command, FlusherThread};
 use crate::backlog::HostBacklog;
-use crate::metrics::{HostMetrics, LaneSampler};
+use crate::metrics::{CommitSampler, HostMetrics};
 
 /// The capacity that an inbox keeps after a burst.
 const RETAINED_PATCH_BYTES: usize = 1 << 20;
 const RETAINED_COMMAND_COUNT: usize = 4096;
 
 #[derive(Clone)]
-pub(crate) struct LaneConfig {
+pub(crate) struct FlusherConfig {
     pub cluster: Arc<ClusterView>,
     pub connector: Connector,
     /// Runs the bulk connections, so that no commit waits while pages are decrypted and decoded.
@@ -36,10 +36,10 @@ pub(crate) struct LaneConfig {
     pub frame_delay: Duration,
 }
 
-/// Starts a lane's thread, which runs until [`Lane::shut_down`].
-pub(crate) fn spawn_lane(config: LaneConfig) -> std::io::Result<Arc<Lane>> {
-    let lane = Arc::new(Lane::default());
-    let worker = Worker::new(lane.clone(), config);
+/// Starts a flusher thread, which runs until [`FlusherThread::shut_down`].
+pub(crate) fn spawn_flusher_thread(config: FlusherConfig) -> std::io::Result<Arc<FlusherThread>> {
+    let flusher = Arc::new(FlusherThread::default());
+    let worker = Worker::new(flusher.clone(), config);
     let (sender, receiver) = std::sync::mpsc::channel();
     std::thread::Builder::new().name("pagegate-flush".into()).spawn(move || {
         match tokio::runtime::Builder::new_current_thread().enable_all().build() {
@@ -53,13 +53,13 @@ pub(crate) fn spawn_lane(config: LaneConfig) -> std::io::Result<Arc<Lane>> {
             Err(error) => drop(sender.send(error)),
         }
     })?;
-    receiver.recv().map_or(Ok(lane), Err)
+    receiver.recv().map_or(Ok(flusher), Err)
 }
 
 struct Worker {
-    lane: Arc<Lane>,
+    flusher: Arc<FlusherThread>,
     client: Client,
-    /// The maps that any lane has received.
+    /// The maps that any flusher thread has received.
     maps: watch::Receiver<Arc<ClusterMap>>,
     output: Output,
     events: mpsc::UnboundedReceiver<NodeEvent>,
@@ -71,14 +71,14 @@ struct Worker {
 }
 
 impl Worker {
-    fn new(lane: Arc<Lane>, config: LaneConfig) -> Self {
+    fn new(flusher: Arc<FlusherThread>, config: FlusherConfig) -> Self {
         let (sender, events) = mpsc::unbounded_channel();
         let links = Links::new(config.clone(), sender);
         Self {
             maps: config.cluster.subscribe(),
             client: Client::new(config.cluster.get_map(), config.client_options),
-            output: Output::new(lane.clone(), links, LaneSampler::new(config.metrics)),
-            lane,
+            output: Output::new(flusher.clone(), links, CommitSampler::new(config.metrics)),
+            flusher,
             events,
             routes: FxHashMap::default(),
             reply_group: Vec::new(),
@@ -96,7 +96,7 @@ impl Worker {
         while !self.is_shut_down {
             let iteration_time = Instant::now();
             {
-                let mut inbox = self.lane.inbox.lock();
+                let mut inbox = self.flusher.inbox.lock();
                 inbox.is_parked = false;
                 std::mem::swap(&mut inbox.batch, &mut batch);
             }
@@ -126,7 +126,7 @@ impl Worker {
 
     async fn park(&mut self, deadline: Option<Instant>) {
         {
-            let mut inbox = self.lane.inbox.lock();
+            let mut inbox = self.flusher.inbox.lock();
             if !inbox.batch.commands.is_empty() {
                 return;
             }
@@ -139,7 +139,7 @@ impl Worker {
             }
         };
         let event = tokio::select! {
-            () = self.lane.wakeup.notified() => None,
+            () = self.flusher.wakeup.notified() => None,
             () = wait_for_deadline => None,
             event = self.events.recv() => event,
         };
@@ -232,7 +232,7 @@ impl Worker {
             LinkEvent::Up => true,
             LinkEvent::Down(error) => {
                 self.output.sampler.metrics.connection_error_count.inc();
-                *self.lane.last_link_error.lock() = Some(error.to_string());
+                *self.flusher.last_link_error.lock() = Some(error.to_string());
                 false
             }
         };
@@ -282,7 +282,7 @@ impl Worker {
 impl Drop for Worker {
     fn drop(&mut self) {
         self.output.sessions.clear();
-        let mut inbox = self.lane.inbox.lock();
+        let mut inbox = self.flusher.inbox.lock();
         inbox.has_terminated = true;
         let batch = std::mem::take(&mut inbox.batch);
         drop(inbox);

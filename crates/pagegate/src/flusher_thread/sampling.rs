@@ -1,4 +1,4 @@
-//! Feeds the lane's sampler from the protocol client.
+//! Feeds the flusher thread's sampler from the protocol client.
 
 use std::time::Instant;
 
