@@ -1,7 +1,7 @@
 /** Delivers the addon's events, and keeps the process alive while a database has work left. */
 
 import { writeSync } from "node:fs";
-import { EVENT_POLL, type NativeHost } from "./native.js";
+import { EVENT_POLL } from "./native.js";
 
 export interface ProgressListener {
   readonly name: string;
@@ -12,8 +12,6 @@ export interface ProgressListener {
   poll(): void;
 }
 
-const EVENT_BATCH_SIZE = 512;
-const events = new Float64Array(2 * EVENT_BATCH_SIZE);
 const listeners = new Map<number, ProgressListener>();
 let lastDatabaseId = 0;
 let busyCount = 0;
@@ -33,9 +31,8 @@ export function removeListener(databaseId: number): void {
   listeners.delete(databaseId);
 }
 
-export function dispatchEvents(host: NativeHost): void {
-  const count = host.takeEvents(events);
-  for (let index = 0; index < 2 * count; index += 2) {
+export function dispatchEvents(events: number[]): void {
+  for (let index = 0; index < events.length; index += 2) {
     const listener = listeners.get(events[index] ?? 0);
     const value = events[index + 1] ?? EVENT_POLL;
     if (value === EVENT_POLL) listener?.poll();

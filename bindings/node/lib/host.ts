@@ -32,10 +32,7 @@ export class Host {
   /** Starts a host from `cluster.toml`, whose optional `[host]` table sets its limits. */
   static async connect(configPath = process.env.PAGEGATE_CLUSTER): Promise<Host> {
     if (!configPath) throw new UsageError("pass the path of cluster.toml, or set PAGEGATE_CLUSTER");
-    const native: NativeHost = await awaitNative(() =>
-      connect(configPath, () => dispatchEvents(native)),
-    );
-    return new Host(native);
+    return new Host(await awaitNative(() => connect(configPath, dispatchEvents)));
   }
 
   /** Starts a new generation, which fences the previous one on any host, this one included. */

@@ -30,8 +30,6 @@ export interface NativeDatabase {
 }
 
 export interface NativeHost {
-  /** Each event is a database's identifier, and its flushed sequence or `EVENT_POLL`. */
-  takeEvents(buffer: Float64Array): number;
   open(databaseId: number, name: string, create: boolean, epoch?: bigint): Promise<NativeDatabase>;
   list(): Promise<DatabaseInfo[]>;
   delete(name: string): Promise<void>;
@@ -41,7 +39,8 @@ export interface NativeHost {
 }
 
 interface Addon {
-  connect: (path: string, handleEvents: () => void) => Promise<NativeHost>;
+  /** Each event is two numbers: a database's identifier, and its flushed sequence or `EVENT_POLL`. */
+  connect: (path: string, handleEvents: (events: number[]) => void) => Promise<NativeHost>;
   /** `runBody` returns whether to commit. The result is a sequence or a `CALL_` constant. */
   startCall: (databaseId: number, runBody: () => boolean, isAutocommit: boolean) => number;
   resumeCall: (databaseId: number, runBody: () => boolean) => number;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use napi::bindgen_prelude::{BigInt, Float64ArraySlice, Function, PromiseRaw};
+use napi::bindgen_prelude::{BigInt, Function, PromiseRaw};
 use napi::{Env, Result};
 use napi_derive::napi;
 use pagegate::extension::load_config;
@@ -35,12 +35,12 @@ pub struct HostStatistics {
     pub open_database_count: f64,
 }
 
-/// `handle_events` is called when [`NativeHost::take_events`] has something to return.
+/// `handle_events` receives the events of the host's databases; see [`Notifier`].
 #[napi]
 pub fn connect<'env>(
     env: &'env Env,
     config_path: String,
-    handle_events: Function<'_, (), ()>,
+    handle_events: Function<'_, Vec<f64>, ()>,
 ) -> Result<PromiseRaw<'env, NativeHost>> {
     let notifier = Notifier::new(handle_events)?;
     let future = async move { Host::connect(load_config(config_path.as_ref())?).await };
@@ -49,13 +49,6 @@ pub fn connect<'env>(
 
 #[napi]
 impl NativeHost {
-    /// Fills `buffer` with pairs of a database's identifier and a value. Returns the pair count.
-    #[napi]
-    pub fn take_events(&self, mut buffer: Float64ArraySlice<'_>) -> u32 {
-        // SAFETY: the buffer is not shared with a worker, and no JavaScript runs during the call.
-        self.notifier.take_events(unsafe { buffer.as_mut() }.as_chunks_mut().0) as u32
-    }
-
     #[napi]
     pub fn open<'env>(
         &self,

@@ -1,6 +1,5 @@
 //! Collects the events of a host's databases, and wakes the event loop once for all of them.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Wake;
 
@@ -15,45 +14,35 @@ use parking_lot::Mutex;
 const EVENT_POLL: f64 = -1.0;
 
 /// Weak: `lib/event-loop.ts` decides whether the process may exit.
-type Callback = ThreadsafeFunction<(), (), (), Status, false, true>;
+type Callback = ThreadsafeFunction<(), (), Vec<f64>, Status, false, true>;
 
-/// Invariant: while `events` is not empty, a call of `callback` is scheduled or running.
+/// Invariant: while `events` is not empty, a call of `callback` is scheduled.
 pub struct Notifier {
-    /// A database's identifier and a value.
-    events: Mutex<VecDeque<[f64; 2]>>,
+    /// Each event is a database's identifier and a value.
+    events: Arc<Mutex<Vec<f64>>>,
     callback: Callback,
 }
 
 impl Notifier {
-    /// `handle_events` has to call [`Self::take_events`].
-    pub fn new(handle_events: Function<'_, (), ()>) -> napi::Result<Arc<Self>> {
-        let callback = handle_events.build_threadsafe_function::<()>().weak::<true>().build()?;
-        Ok(Arc::new(Self { events: Mutex::default(), callback }))
-    }
-
-    /// Moves the oldest events to `buffer`, and returns their count.
-    pub fn take_events(&self, buffer: &mut [[f64; 2]]) -> usize {
-        let mut events = self.events.lock();
-        let count = events.len().min(buffer.len());
-        buffer.iter_mut().zip(events.drain(..count)).for_each(|(entry, event)| *entry = event);
-        if !events.is_empty() {
-            self.schedule_callback();
-        }
-        count
+    pub fn new(handle_events: Function<'_, Vec<f64>, ()>) -> napi::Result<Arc<Self>> {
+        let events = Arc::new(Mutex::new(Vec::new()));
+        let source = events.clone();
+        let callback = handle_events
+            .build_threadsafe_function::<()>()
+            .weak::<true>()
+            .build_callback(move |_| Ok(source.lock().drain(..).collect()))?;
+        Ok(Arc::new(Self { events, callback }))
     }
 
     fn push_event(&self, database_id: u32, value: f64) {
         let mut events = self.events.lock();
-        events.push_back([database_id.into(), value]);
-        if events.len() == 1 {
-            drop(events);
-            self.schedule_callback();
+        let is_first = events.is_empty();
+        events.extend([database_id.into(), value]);
+        drop(events);
+        if is_first {
+            // The call fails only after the JavaScript environment has ended.
+            self.callback.call((), ThreadsafeFunctionCallMode::NonBlocking);
         }
-    }
-
-    fn schedule_callback(&self) {
-        // The call fails only after the JavaScript environment has ended.
-        self.callback.call((), ThreadsafeFunctionCallMode::NonBlocking);
     }
 }
 

@@ -75,6 +75,40 @@ test("it works in worker threads, and one can be terminated with a commit in fli
   await checkStoredRow("worker");
 });
 
+test("a worker can load the addon after the only other one has ended", async () => {
+  const source = `
+    import { once } from "node:events";
+    import { Worker } from "node:worker_threads";
+    await once(new Worker("./${writeProgram("first", "")}"), "exit");
+    await once(new Worker("./${writeProgram("second", "")}"), "exit");`;
+  writeFileSync(join(cwd, "successive.js"), source);
+  assert.equal((await runNode("successive.js")).stderr, "");
+  await checkStoredRow("first");
+  await checkStoredRow("second");
+});
+
+test("an unreachable host ends its threads once its databases are closed", async () => {
+  const source = `
+    import { readdirSync, readFileSync } from "node:fs";
+    import { setTimeout as sleep } from "node:timers/promises";
+    import { Host } from "pagegate";
+    const isFlusher = (id) => {
+      try {
+        return readFileSync("/proc/self/task/" + id + "/comm", "utf8").includes("pagegate-flush");
+      } catch {
+        return false;
+      }
+    };
+    await (async () => {
+      const db = await (await Host.connect()).openOrCreate("collected");
+      console.log(readdirSync("/proc/self/task").some(isFlusher));
+      await db.close();
+    })();
+    while (readdirSync("/proc/self/task").some(isFlusher)) await sleep(10, gc());`;
+  writeFileSync(join(cwd, "collected.js"), source);
+  assert.equal((await runNode("--expose-gc", "collected.js")).stdout, "true\n");
+});
+
 test("the manual's snippets type-check and print what their comments say", async () => {
   const manual = readFileSync(join(packageDirectory, "../../docs/node.md"), "utf8");
   const source = [...manual.matchAll(/^```ts\n(.*?)^```/gms)].map(([, code]) => code).join("\n");

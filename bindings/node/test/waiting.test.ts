@@ -182,7 +182,7 @@ test("a timeout fails every waiter, and warns if nobody listens", async () => {
   assert.match(String((await warning)[0]), /1 commit\(s\) of database "timeout" may be lost/);
 });
 
-test("more acknowledgements than one batch of events are all delivered", async () => {
+test("the acknowledgements that arrive while the event loop is blocked are all delivered", async () => {
   const databases = await Promise.all(
     listIntegers(600).map((index) => createDatabase(host, `batch/${index}`)),
   );
