@@ -4,7 +4,8 @@
 //! however fast the head moves.
 //!
 //! Full copies for a joining, empty or damaged replica are *paced*, unless a peer is down and hosts
-//! therefore depend on this replica.
+//! therefore depend on this replica. Copies of a log's recent changes are spaced by their estimated
+//! size, so that thousands of them do not delay the peers' acknowledgements.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU64;
@@ -12,8 +13,8 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    DatabaseId, NodeId, PullRequest, Rank, Record, RecordKind, Request, ShardId, TransferAssembler,
-    TransferPart,
+    DatabaseId, MAX_FILE_SIZE, NodeId, PullRequest, Rank, Record, RecordKind, Request, ShardId,
+    TransferAssembler, TransferPart,
 };
 
 use super::database::{Database, Placement};
@@ -23,6 +24,11 @@ use crate::instrumentation::count_branch;
 /// The estimated bytes of all copies in progress, and the least that one is assumed to take.
 const PULL_BUDGET_BYTES: u64 = 128 << 20;
 const MIN_PULL_BYTES: u64 = 2 << 20;
+/// The rate at which copies of recent changes start, and the estimated size of one record.
+const CATCH_UP_BYTES_PER_S: u64 = 256 << 20;
+const ESTIMATED_RECORD_BYTES: u64 = 200;
+/// A smaller copy delays no other.
+const MIN_SPACED_BYTES: u64 = 16 << 10;
 /// The limits of buffered records, for the node and for one database.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_BUFFERED_RECORDS: usize = 1024;
@@ -75,6 +81,9 @@ pub(super) struct Pulls {
     /// The copies that wait for `next_paced_pull`.
     paced_queue: VecDeque<DatabaseId>,
     next_paced_pull: Duration,
+    /// The time before which no copy starts, and whether a queued one is waiting for it.
+    next_start: Duration,
+    is_start_awaited: bool,
     repair_bytes_per_s: Option<NonZeroU64>,
     by_token: BTreeMap<u64, DatabaseId>,
     cost_bytes: u64,
@@ -198,6 +207,15 @@ impl Pulls {
         (now >= self.next_paced_pull).then(|| Some((self.paced_queue.pop_front()?, true)))?
     }
 
+    /// Delays the next copy after one of `bytes`. A late call is made up for; idle time is not.
+    fn space_copies(&mut self, bytes: u64, now: Duration) {
+        if bytes >= MIN_SPACED_BYTES {
+            let start = if self.is_start_awaited { self.next_start } else { now };
+            self.next_start =
+                start + Duration::from_micros(bytes * 1_000_000 / CATCH_UP_BYTES_PER_S);
+        }
+    }
+
     fn clear_buffer(&mut self, catch_up: &mut CatchUp) {
         let records = std::mem::take(&mut catch_up.buffer).into_values();
         self.buffered_bytes -=
@@ -245,6 +263,7 @@ impl Replica {
     /// Starts the queued copies that fit the budget.
     pub(super) fn start_pulls(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
         while self.pulls.cost_bytes < PULL_BUDGET_BYTES
+            && now >= self.pulls.next_start
             && !output.is_overloaded()
             && let Some((id, has_waited)) = self.pulls.pop_queued(now)
         {
@@ -298,6 +317,11 @@ impl Replica {
                 let duration = Duration::from_micros(file_size.saturating_mul(1_000_000) / rate);
                 self.pulls.next_paced_pull = start + duration;
             }
+            if request.head.position.index > 0 {
+                let record_count = catch_up.target.1.saturating_sub(request.head.position.index);
+                let bytes = record_count.saturating_mul(ESTIMATED_RECORD_BYTES);
+                self.pulls.space_copies(bytes.min(file_size).min(MAX_FILE_SIZE), now);
+            }
             let cost_bytes =
                 MIN_PULL_BYTES.max(if request.base_index == 0 { file_size } else { 0 });
             self.last_token += 1;
@@ -307,6 +331,7 @@ impl Replica {
             self.pulls.cost_bytes += cost_bytes;
             output.send_request(node, &Request::Pull { database: id, token, request });
         }
+        self.pulls.is_start_awaited = now < self.pulls.next_start && !self.pulls.queue.is_empty();
     }
 
     /// Handles a part of the copy `token`, or with `None` its failure.
