@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use crate::services::join_task;
 use crate::session::Session;
+pub use crate::sqlite_header::SqliteHeader;
 use crate::vfs::{DatabaseFile, Failure, block_on};
 pub use crate::vfs::{
     MainFile, Router, UNSUPPORTED_CODE, build_vfs, finish_read, is_unsupported_journal_mode,
@@ -132,6 +133,11 @@ impl SharedFile {
 
     pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
         self.0.write(offset, bytes).map_err(convert_failure)
+    }
+
+    /// Makes later transactions prefetch the buffer `bytes`, as [`Self::write`] does.
+    pub fn record_omitted_write(&mut self, offset: u64, bytes: &[u8]) {
+        self.0.record_omitted_write(offset, bytes);
     }
 
     pub fn truncate(&mut self, file_size: u64) -> Result<(), Error> {

@@ -40,6 +40,7 @@ mod progress;
 mod query;
 mod services;
 mod session;
+mod sqlite_header;
 mod ticket;
 #[cfg(test)]
 mod unit_tests;
@@ -53,6 +54,7 @@ pub use gate::{Gated, OutputGate, OutputReceiver, PushError};
 pub use host::{Host, HostStatistics, OpenOptions};
 pub use pagegate_protocol::{DatabaseName, Generation, MAX_FILE_SIZE, NameError};
 pub use pagegate_replication::client::StopReason;
+pub use progress::ProgressObserver;
 pub use rusqlite;
 pub use ticket::{Outcome, Ticket, TicketId};
 

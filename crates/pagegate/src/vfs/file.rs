@@ -25,9 +25,7 @@ use super::page_predictor::PagePredictor;
 use super::staging::{AbsentPage, SECTOR_SIZE, Staging, split_range};
 use crate::Error;
 use crate::session::Session;
-
-/// The offsets of the database header's write and read versions, which are 2 in WAL mode.
-pub(crate) const FORMAT_VERSION_RANGE: std::ops::Range<usize> = 18..20;
+use crate::sqlite_header::FORMAT_VERSION_RANGE;
 
 const MAX_REUSED_PATCH_BYTES: usize = 64 << 10;
 
@@ -112,6 +110,11 @@ impl DatabaseFile {
     /// Loads the pages that the next transaction is likely to use into the CPU's cache.
     pub fn prefetch_pages(&self) {
         self.predictor.prefetch_pages();
+    }
+
+    /// Records a write of SQLite's that does not reach [`Self::write`], for [`Self::prefetch_pages`].
+    pub fn record_omitted_write(&mut self, offset: u64, bytes: &[u8]) {
+        self.predictor.record_write(offset, bytes);
     }
 
     /// Drops the uncommitted writes and the reservation.
