@@ -2,21 +2,17 @@
 
 mod support;
 
-use std::sync::Arc;
-
 use pagegate_protocol::admin::{AdminReply, AdminRequest, Fault};
 use pagegate_protocol::{
     DatabaseName, Generation, NodeInfo, PAGE_SIZE, Position, Record, RecordKind, Reply, Request,
     Role, ShardId, codec, patch,
 };
 use pagegate_transport::{ClusterConfig, Connector, MAX_FRAME_BYTES, RpcClient};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::client::TlsStream;
 
 use crate::support::ledger::Ledger;
+use crate::support::tls::connect_tls;
 use crate::support::{TestCluster, UNTIL_CLEARED, await_with_timeout};
 
 /// What bad input may add to the peak resident memory of a node.
@@ -30,28 +26,6 @@ fn load_host_connector(cluster: &TestCluster) -> (Connector, NodeInfo) {
 async fn connect_client(cluster: &TestCluster) -> RpcClient {
     let (connector, node) = load_host_connector(cluster);
     RpcClient::connect(&connector, &node).await.unwrap()
-}
-
-/// Connects to node 0 with the host's credential, without the transport's framing.
-async fn connect_tls(cluster: &TestCluster) -> TlsStream<TcpStream> {
-    let directory = cluster.get_config_path().with_file_name("credentials");
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_file(directory.join("ca.pem")).unwrap()).unwrap();
-    let certificate = CertificateDer::from_pem_file(directory.join("host.pem")).unwrap();
-    let key = PrivateKeyDer::from_pem_file(directory.join("host.pem")).unwrap();
-    #[expect(deprecated, reason = "the transport uses the same provider")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let builder =
-        rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-    let builder = builder.unwrap().with_root_certificates(roots);
-    let mut config = builder.with_client_auth_cert(vec![certificate], key).unwrap();
-    config.alpn_protocols = vec![b"pagegate/1".to_vec()];
-    let socket = TcpStream::connect(load_host_connector(cluster).1.address).await.unwrap();
-    let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
-    let mut stream =
-        connector.connect("node-0.pagegate".try_into().unwrap(), socket).await.unwrap();
-    assert_eq!(stream.read_u32().await.unwrap(), 0, "the greeting is an empty frame");
-    stream
 }
 
 fn build_frame(body: &[u8]) -> Vec<u8> {
@@ -81,7 +55,7 @@ async fn bad_frame_closes_only_its_connection() {
     // Each announces the largest frame and never sends it: 1 GiB in all.
     let mut idle_streams = Vec::new();
     for _ in 0..64 {
-        let mut stream = connect_tls(&cluster).await;
+        let mut stream = connect_tls(&cluster, &[b"pagegate/1"]).await.unwrap();
         stream.write_all(&build_frame(&vec![0; MAX_FRAME_BYTES])[..100]).await.unwrap();
         stream.flush().await.unwrap();
         idle_streams.push(stream);
@@ -98,7 +72,7 @@ async fn bad_frame_closes_only_its_connection() {
         build_frame(&huge_length),
         build_frame(&vec![0xff; MAX_FRAME_BYTES]),
     ] {
-        let mut stream = connect_tls(&cluster).await;
+        let mut stream = connect_tls(&cluster, &[b"pagegate/1"]).await.unwrap();
         stream.write_all(&bytes).await.unwrap();
         stream.flush().await.unwrap();
         let result = await_with_timeout("the node to close the connection", stream.read_u8()).await;

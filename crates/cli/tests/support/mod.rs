@@ -4,6 +4,7 @@
 
 pub mod command;
 pub mod ledger;
+pub mod tls;
 
 use std::ops::{Deref, DerefMut, RangeInclusive};
 use std::path::{Path, PathBuf};
