@@ -84,7 +84,7 @@ impl ReplicaOutput for Output<'_> {
         self.send(node.0 as Address, Payload::Request(request.clone()));
     }
 
-    fn start_read(&mut self, ReadTask { connection, token, view, kind }: ReadTask) {
+    fn start_read(&mut self, ReadTask { connection, token, view, kind, .. }: ReadTask) {
         match kind {
             ReadKind::Pages { nonce, .. } => match read_pages(&view) {
                 Some(pages) => self.send_reply(connection, &Reply::Pages { nonce, token, pages }),

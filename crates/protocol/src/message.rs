@@ -41,6 +41,8 @@ pub struct PullRequest {
     pub durable_index: u64,
     /// The index of the requester's page image, on which a snapshot would apply.
     pub base_index: u64,
+    /// Whether no host waits for the copy, so that its parts are sent at the repair rate.
+    pub is_paced: bool,
 }
 
 /// A message to a storage node.
