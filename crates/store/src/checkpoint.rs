@@ -117,7 +117,11 @@ impl Checkpointer {
 
     /// Returns an upper bound of the WAL bytes that a restart would replay.
     pub fn count_wal_bytes(&self, outbox: &Outbox) -> u64 {
-        outbox.wal_offset - self.durable.offset
+        if outbox.next_lsn == self.durable.lsn {
+            0
+        } else {
+            outbox.wal_offset - self.durable.offset
+        }
     }
 
     fn is_due(&self, outbox: &Outbox, options: &StorageOptions, now: Duration) -> bool {

@@ -1,0 +1,183 @@
+//! Version 1 of the wire protocol: one message of each variant, and its stored encoding.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pagegate_protocol::admin::{
+    AdminReply, AdminRequest, Fault, Latency, NodeStatus, ShardCondition,
+};
+use pagegate_protocol::*;
+
+/// One message on each line, in hexadecimal.
+const STORED_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wire-version-1.txt");
+
+const GENERATION: Generation = Generation { epoch: 1, counter: 2, nonce: 3 };
+const POSITION: Position = Position { index: 4, hash: 5 };
+const HEAD: Head = Head { generation: GENERATION, position: POSITION };
+const INCARNATIONS: Incarnations = Incarnations { config_epoch: 6, slots: [7, 8, 9, 10] };
+const CONFIG: ShardConfig = ShardConfig {
+    epoch: 11,
+    members: [NodeId(12), NodeId(13), NodeId(14)],
+    join_epochs: [1, 2, 3],
+    replacement: Some(Replacement { leaving: NodeId(12), joining: NodeId(15) }),
+};
+/// Page 1: a copy of 3 bytes from offset 4 to offset 2, and the byte 9 at offset 7.
+const PATCHES: Bytes = Bytes::from_static(&[12, 0, 0, 0, 0, 7, 1, 2, 3, 4, 7, 1, 9]);
+
+fn build_name() -> DatabaseName {
+    "room".parse().unwrap()
+}
+
+fn build_record(kind: RecordKind) -> Record {
+    Record::seal(GENERATION, POSITION, kind, 16, 8192, PATCHES)
+}
+
+fn build_map() -> Arc<ClusterMap> {
+    let nodes = vec![NodeInfo { id: NodeId(12), address: "a:1".into(), zone: "z".into() }];
+    let draining_nodes = [NodeId(12)].into();
+    Arc::new(ClusterMap { version: 17, nodes, draining_nodes, shards: vec![CONFIG] })
+}
+
+fn build_requests() -> Vec<Request> {
+    let (database, generation, shard) = (build_name().to_id(), GENERATION, ShardId(18));
+    let (config_epoch, token, durable_index) = (19, 20, 3);
+    let kinds = [
+        RecordKind::Batch,
+        RecordKind::Chunk,
+        RecordKind::Start { name: build_name(), exists: true },
+    ];
+    let appends = kinds.map(build_record).map(|record| Request::Append {
+        database,
+        config_epoch,
+        record,
+        durable_index,
+    });
+    let reads = [PageSelection::Hot, PageSelection::Listed(vec![21, 300])].map(|selection| {
+        Request::Read { database, config_epoch, generation, token, head: POSITION, selection }
+    });
+    let (min, max) = (Duration::from_millis(15), Duration::from_millis(1040));
+    let faults = [
+        Fault::Stall(max),
+        Fault::SetLatency(Latency { min, max }),
+        Fault::DropAcks(max),
+        Fault::Disconnect,
+        Fault::Partition { hosts: true, nodes: vec![NodeId(12)], duration: max },
+        Fault::Clear,
+    ];
+    let admin = [AdminRequest::GetStatus, AdminRequest::DeclareIntact, AdminRequest::AcceptLoss];
+    let admin = admin.into_iter().chain(faults.map(AdminRequest::InjectFault));
+    let request = PullRequest { head: HEAD, durable_index, base_index: 22, is_paced: true };
+    let others = [
+        Request::Sync { database, config_epoch, generation, sent_index: 23, durable_index },
+        Request::Prepare { database, config_epoch, generation, only_if_exists: true },
+        Request::Confirm { database, config_epoch, generation, token },
+        Request::Query { database, config_epoch, token },
+        Request::List { shard, config_epoch, token },
+        Request::Pull { database, token, request },
+        Request::Probe { shard, config: CONFIG, token },
+        Request::Announce { shard, config_epoch, token, incarnation: 24 },
+        Request::GetMap { known_version: 25 },
+        Request::InstallMap(build_map()),
+        Request::Controller { token, payload: vec![26].into() },
+    ];
+    let admin = admin.map(|request| Request::Admin { token, request });
+    appends.into_iter().chain(reads).chain(others).chain(admin).collect()
+}
+
+fn build_status() -> NodeStatus {
+    let conditions = [
+        ShardCondition::WaitingForPeers(vec![NodeId(12)]),
+        ShardCondition::WaitingForOperator(vec![NodeId(13)]),
+        ShardCondition::CatchingUp(1),
+        ShardCondition::NoIntactCopy(2),
+    ];
+    NodeStatus {
+        map_version: 3,
+        shard_count: 4,
+        incomplete_shards: conditions.map(|condition| (ShardId(5), condition)).into(),
+        copied_shards: vec![(ShardId(6), 7)],
+        retired_shard_count: 8,
+        database_count: 9,
+        wal_bytes: 10,
+        checkpoint_count: 11,
+        damage_count: 12,
+        disk_error: Some("error".into()),
+        free_disk_bytes: 13,
+        disk_written_bytes: 14,
+        wire_bytes: 15,
+        cpu_time_us: 16,
+        certificate_expiry_s: 17,
+    }
+}
+
+fn build_replies() -> Vec<Reply> {
+    let (nonce, token, incarnations, shard) = (27, 28, INCARNATIONS, ShardId(29));
+    let (head, promised, exists, file_size, durable_index) = (HEAD, GENERATION, true, 30, 31);
+    let history = vec![GenerationEnd { generation: GENERATION, commit_sequence: 32 }];
+    let name = Some(build_name());
+    let state = LogState { head, name, exists, file_size, commit_sequence: 33, history };
+    let snapshot = Snapshot { since_index: 34, state: state.clone(), patch_lists: vec![PATCHES] };
+    let records = vec![build_record(RecordKind::Batch)];
+    let part = Transfer { snapshot: Some(snapshot), records, durable_index }.into_parts().remove(0);
+    let database = build_name().to_id();
+    let logs = vec![LogSummary { database, promised, head, file_size, durable_index }];
+    let summary = ShardSummary { incarnations, has_lost_state: true, is_recovered: false, logs };
+    let pages = vec![FetchedPage { page_index: 35, checksum: 36, bytes: vec![37].into() }];
+    let databases = vec![ListedDatabase { name: build_name(), head, exists, file_size }];
+    let state = Box::new(state);
+    vec![
+        Reply::Ack { nonce, head: POSITION, incarnations },
+        Reply::Gap { nonce, head: POSITION },
+        Reply::Fenced { nonce, promised },
+        Reply::Conflict { nonce, index: 38 },
+        Reply::Promise { nonce, is_promised: true, state: state.clone(), incarnations },
+        Reply::Confirmed { nonce, token, incarnations },
+        Reply::Pages { nonce, token, pages },
+        Reply::Unavailable { nonce, token, reason: "reason".into() },
+        Reply::State { token, state, promised, durable_index, incarnations },
+        Reply::Listing { token, databases, incarnations },
+        Reply::Transfer { token, part },
+        Reply::Probed { shard, token, is_complete: true, incarnations },
+        Reply::Summary { shard, token, summary },
+        Reply::MapVersion(39),
+        Reply::Map(build_map()),
+        Reply::Admin { token, reply: AdminReply::Status(Box::new(build_status())) },
+        Reply::Admin { token, reply: AdminReply::Done { shard_count: 40 } },
+        Reply::Admin { token, reply: AdminReply::Refused("reason".into()) },
+        Reply::Controller { token, payload: vec![41].into() },
+    ]
+}
+
+fn format_messages() -> String {
+    let (requests, mut short_append) = (build_requests(), Vec::new());
+    compact::encode_compact(&requests[0], &mut short_append);
+    let replies = build_replies();
+    let messages = requests.iter().map(codec::encode).chain(replies.iter().map(codec::encode));
+    let format_line = |message: Vec<u8>| {
+        message.iter().map(|byte| format!("{byte:02x}")).collect::<String>() + "\n"
+    };
+    messages.chain([short_append]).map(format_line).collect()
+}
+
+#[test]
+fn every_message_has_its_stored_encoding() {
+    let (found, expected) = (format_messages(), std::fs::read_to_string(STORED_PATH).unwrap());
+    assert_eq!(found.lines().count(), expected.lines().count());
+    for (line_number, (found, expected)) in (1..).zip(found.lines().zip(expected.lines())) {
+        assert_eq!(found, expected, "the encoding on line {line_number} has changed");
+    }
+}
+
+#[test]
+fn the_stored_patch_has_its_documented_effect() {
+    let mut page: Page = std::array::from_fn(|offset| offset as u8);
+    patch::iter_patches(&PATCHES).for_each(|patch| patch.apply(&mut page));
+    assert_eq!(page[..9], [0, 1, 4, 5, 6, 5, 6, 9, 8]);
+}
+
+#[test]
+#[ignore = "it replaces the stored messages"]
+fn regenerate_stored_messages() {
+    std::fs::write(STORED_PATH, format_messages()).unwrap();
+}
