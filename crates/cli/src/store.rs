@@ -13,7 +13,7 @@ use crate::lock::lock_pid_file;
 use crate::process::{LogFormat, initialize_logging, listen_for_shutdown, raise_open_file_limit};
 
 /// The runtime decrypts and verifies requests for one dispatch thread. More threads only add wake-ups.
-const RUNTIME_THREAD_COUNT: usize = 3;
+const RUNTIME_THREAD_COUNT: usize = 2;
 
 /// Runs the storage node of `config_path` until SIGINT or SIGTERM. It starts its own tokio runtime,
 /// so the caller is not within one. If the configuration has a pid file beside it, as those of

@@ -63,7 +63,7 @@ pub struct HostConfig {
     #[serde(with = "humantime_serde")]
     pub open_timeout: Duration,
     /// The threads that replicate commits. Each has two connections to every node that it uses.
-    /// Default: one for every 16 cores.
+    /// Default: one for every eight cores.
     pub flusher_thread_count: usize,
     /// Under load, the interval at which a flusher thread sends the commits that it has collected.
     /// Default: `"500us"`.
@@ -94,7 +94,7 @@ impl Default for HostConfig {
             idle_timeout: Duration::from_secs(30),
             durability_timeout: client.durability_timeout,
             open_timeout: client.open_timeout,
-            flusher_thread_count: core_count.div_ceil(16),
+            flusher_thread_count: core_count.div_ceil(8),
             frame_delay: Duration::from_micros(500),
             max_records_in_flight: client.max_records_in_flight,
             metrics_listen: None,

@@ -12,6 +12,7 @@ use tokio::process::Child;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::{Instant, timeout};
 
+use super::affinity::CorePartition;
 use super::options::RunOptions;
 use super::progress::start_phase;
 use crate::control::{Command, Notice, spawn_connection};
@@ -19,29 +20,41 @@ use crate::control::{Command, Notice, spawn_connection};
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The host processes that the coordinator started.
-#[derive(Default)]
-pub struct HostProcesses(Vec<Child>);
+pub struct HostProcesses {
+    children: Vec<Child>,
+    partition: Option<CorePartition>,
+}
 
 impl HostProcesses {
+    /// With `host_core_count`, the nodes must be started after this call.
+    pub fn new(host_core_count: Option<u32>) -> Result<Self> {
+        let partition = host_core_count.map(CorePartition::reserve_host_cores).transpose()?;
+        Ok(Self { children: Vec::new(), partition })
+    }
+
     fn spawn_host(&mut self, coordinator: &str, directory: &Path) -> Result<()> {
         let mut command = tokio::process::Command::new(std::env::current_exe()?);
         command.args(["host", "--coordinator", coordinator, "--data-dir"]).arg(directory);
         // In its own process group, a host does not receive the terminal's SIGINT.
         command.stdin(Stdio::null()).stdout(Stdio::null()).process_group(0).kill_on_drop(true);
-        self.0.push(command.spawn().context("cannot start a host process")?);
+        let mut spawn = || command.spawn().context("cannot start a host process");
+        self.children.push(match &self.partition {
+            Some(partition) => partition.spawn_on_host_cores(spawn)?,
+            None => spawn()?,
+        });
         Ok(())
     }
 
     async fn wait_for_exit(&mut self) -> std::io::Result<std::process::ExitStatus> {
-        if self.0.is_empty() {
+        if self.children.is_empty() {
             return std::future::pending().await;
         }
-        select_all(self.0.iter_mut().map(|child| Box::pin(child.wait()))).await.0
+        select_all(self.children.iter_mut().map(|child| Box::pin(child.wait()))).await.0
     }
 
     /// Returns once no process can write to the run's directory.
     pub async fn kill_hosts(&mut self) {
-        futures::future::join_all(self.0.iter_mut().map(Child::kill)).await;
+        futures::future::join_all(self.children.iter_mut().map(Child::kill)).await;
     }
 }
 

@@ -1,5 +1,6 @@
 //! `pagegate-bench run`: checks the input, starts the processes, and removes all that they wrote.
 
+mod affinity;
 mod coordinator;
 mod fault;
 mod hosts;
@@ -63,7 +64,7 @@ async fn run_in_directory(
     let signal = pagegate_cli::listen_for_shutdown()?;
     let directory = system::create_run_directory(options.data_dir.as_deref())?;
     check_before_start(options, schedule, directory.path())?;
-    let mut processes = HostProcesses::default();
+    let mut processes = HostProcesses::new(options.host_cores)?;
     // These outlive `run`, so that hosts are killed before they can report a lost connection.
     let (mut store, mut hosts) = (None, None);
     let run = async {

@@ -46,6 +46,10 @@ pub struct RunOptions {
     /// Load threads for each host [default: its cores, at most 16]
     #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
     pub host_threads: Option<u32>,
+    /// Confines the hosts to the first COUNT cores, and the nodes to the others [default: all share]
+    #[arg(long, value_name = "COUNT", conflicts_with = "listen")]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    pub host_cores: Option<u32>,
     /// The injected round trip, like 25ms or 15ms..40ms [default: none]
     #[arg(long, conflicts_with = "cluster")]
     pub latency: Option<Latency>,

@@ -56,13 +56,15 @@ impl Server {
     fn update_node<T>(&self, update: impl FnOnce(&mut Node, Duration) -> T) -> T {
         let mut node = self.node.lock();
         // The mutex is not poisoned by a panic, and a node in the middle of a change must not go on.
-        let _guard = PanicGuard(self);
+        let guard = PanicGuard(self);
         let now = self.start.elapsed();
         let result = update(&mut node, now);
-        while let Some(job) = node.take_job(now) {
-            self.jobs.push(job);
-        }
-        if node.has_group() {
+        let jobs: Vec<_> = std::iter::from_fn(|| node.take_job(now)).collect();
+        let has_group = node.has_group();
+        // A woken thread can preempt this one, which must not hold the lock then.
+        drop((guard, node));
+        jobs.into_iter().for_each(|job| self.jobs.push(job));
+        if has_group {
             self.group_ready.notify_one();
         }
         result
