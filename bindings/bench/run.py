@@ -22,10 +22,13 @@ class Room:
         uri = ":memory:" if ENGINE == "memory" else f"file:room/{index}?vfs=pagegate"
         self.db = sqlite3.connect(uri, uri=True, isolation_level=None)
         self.db.executescript(SQL["schema"])
+        # `Connection.execute` creates a cursor and keeps a weak reference to it. With 2,000
+        # connections, the garbage collector then pauses for 100 ms, on :memory: too.
+        self.cursor = self.db.cursor()
         self.event_id = 0
 
     def commit(self) -> None:
-        execute = self.db.execute
+        execute = self.cursor.execute
         execute("BEGIN")
         for player_id, text in islice(MOVES, WORKLOAD["moves_per_commit"]):
             _, gold = execute(SQL["select"], (player_id,)).fetchone()
@@ -37,7 +40,7 @@ class Room:
 
 def apply_load(rooms: list[Room], arrivals: list[tuple[float, int]]) -> dict[str, float]:
     """Starts the commits that are due and polls their tickets, every millisecond."""
-    poller = sqlite3.connect(":memory:")
+    poller = sqlite3.connect(":memory:").cursor()
     pending: deque[tuple[str, float]] = deque()
     latencies_ms = []
     index, start_ms = 0, time.perf_counter() * 1000
@@ -49,7 +52,7 @@ def apply_load(rooms: list[Room], arrivals: list[tuple[float, int]]) -> dict[str
             room = rooms[room_index]
             room.commit()
             if ENGINE == "extension-tickets":
-                (ticket,) = room.db.execute("SELECT pagegate_ticket()").fetchone()
+                (ticket,) = room.cursor.execute("SELECT pagegate_ticket()").fetchone()
                 pending.append((ticket, start_ms + arrival_ms))
             index += 1
         while pending:
