@@ -17,7 +17,7 @@ expressed. Each choice below was made by reasoning before the first run; the sim
 | What a restarting replica does with appends | Buffer them; or append without acknowledging | Append. That is no different from a copy from a peer, and needs no second buffer. Only records after a gap are buffered. |
 | Retransmission | Resend on a timer; or probe | Probe with `Sync`, and resend on `Gap`. During a stall a timer would resend every record in flight four times a second. |
 | Export | Pin a head with a lease; or pull like a lagging peer | Pull. One job reads one consistent view, so no lease, expiry or deferred deletion exists. The node holds the copy in memory. |
-| Catch-up beyond the unfolded records | Whole pages; compared checksums; or merged patches since an index | Merged patches. A patch only overwrites, so the merge of a range applies to any state inside that range. |
+| Catch-up beyond the unfolded records | Whole pages; compared checksums; or merged patches since an index | Merged patches. The merge of a range applies to any state inside that range, once its copies are replaced with bytes ([copy-operations.md](copy-operations.md)). |
 | Lagging closed databases | A separate anti-entropy protocol; or repeat the restart's announcement | Repeat it every 5 s. The same summaries also lower a required rank that no peer holds any longer. |
 | Detecting two lost disks | Nothing; or a flag | A node fsyncs its incarnation before any peer learns it, so a peer that knows a higher one proves a rollback. The flag stays until catch-up ends, and two flags in one shard wait for an operator. |
 
