@@ -54,6 +54,8 @@ struct Round {
     start: WalMark,
     start_time: Duration,
     delay_per_log: Duration,
+    /// The growth of the WAL within which the checkpoint should end.
+    allowed_bytes: u64,
     /// The lowest LSN that a deferred or failed log still needs.
     needed_lsn: u64,
     queue: VecDeque<(DatabaseId, u64)>,
@@ -63,11 +65,10 @@ struct Round {
 }
 
 impl Round {
-    /// Returns whether another job may start. The checkpoint should end before the next is due.
-    fn has_capacity(&self, outbox: &Outbox, options: &StorageOptions, now: Duration) -> bool {
+    /// Returns whether another job may start.
+    fn has_capacity(&self, outbox: &Outbox, now: Duration) -> bool {
         let started_count = (self.log_count - self.queue.len()) as u64;
-        let allowed_bytes =
-            options.checkpoint_wal_bytes / self.log_count.max(1) as u64 * started_count;
+        let allowed_bytes = self.allowed_bytes / self.log_count.max(1) as u64 * started_count;
         let is_behind =
             outbox.wal_offset - self.start.offset > allowed_bytes || outbox.is_storage_full;
         if is_behind {
@@ -124,6 +125,12 @@ impl Checkpointer {
         }
     }
 
+    /// Returns whether the WAL is longer than steady load makes it between checkpoints, as after
+    /// imports or a deferred log. A checkpoint then starts at once, and is not paced.
+    fn is_overdue(&self, outbox: &Outbox, options: &StorageOptions) -> bool {
+        self.count_wal_bytes(outbox) >= options.checkpoint_wal_bytes / 2 * 3
+    }
+
     fn is_due(&self, outbox: &Outbox, options: &StorageOptions, now: Duration) -> bool {
         let Some(last_end) = self.last_end else { return true };
         let elapsed = now.saturating_sub(last_end);
@@ -137,9 +144,42 @@ impl Checkpointer {
         let interval =
             if outbox.is_storage_full { RETRY_INTERVAL } else { options.checkpoint_interval };
         outbox.wal_offset - self.previous_starts[0].offset >= threshold
+            || self.is_overdue(outbox, options)
             || outbox.next_lsn > self.durable.lsn && elapsed >= interval
             // The scrub reads only images. Rewriting the manifest ends any damage to its copies.
             || elapsed >= options.scrub_interval.max(options.checkpoint_interval)
+    }
+
+    fn start_round(
+        &mut self,
+        replica: &Replica,
+        outbox: &Outbox,
+        options: &StorageOptions,
+        now: Duration,
+    ) {
+        let start = WalMark { lsn: outbox.next_lsn, offset: outbox.wal_offset };
+        let queue = VecDeque::from(replica.list_dirty_logs());
+        let interval = now.saturating_sub(self.last_start_time.replace(now).unwrap_or(now));
+        let share = if self.is_overdue(outbox, options) { 0.0 } else { PACED_SHARE };
+        let spare_bytes =
+            options.get_wal_limit_bytes().saturating_sub(self.count_wal_bytes(outbox));
+        self.round = Some(Round {
+            start,
+            start_time: now,
+            delay_per_log: interval
+                .mul_f64(share / queue.len().max(1) as f64)
+                .min(MAX_DELAY_PER_LOG),
+            allowed_bytes: options.checkpoint_wal_bytes.min(spare_bytes / 2),
+            needed_lsn: start.lsn,
+            log_count: queue.len(),
+            queue,
+            job_count: 0,
+            has_failed: false,
+        });
+        self.manifest.map = replica.get_map().clone();
+        self.manifest.wal_end_lsn = start.lsn;
+        // A later record could clear `has_lost_state` before the recovered logs are durable.
+        self.manifest.shards = replica.iter_shard_records().collect();
     }
 
     /// Returns the next task of a checkpoint, and starts one if it is due.
@@ -151,26 +191,9 @@ impl Checkpointer {
         now: Duration,
     ) -> Option<Task> {
         if self.round.is_none() && self.is_due(outbox, options, now) {
-            let start = WalMark { lsn: outbox.next_lsn, offset: outbox.wal_offset };
-            let queue = VecDeque::from(replica.list_dirty_logs());
-            let interval = now.saturating_sub(self.last_start_time.replace(now).unwrap_or(now));
-            let delay_per_log = interval.mul_f64(PACED_SHARE / queue.len().max(1) as f64);
-            self.round = Some(Round {
-                start,
-                start_time: now,
-                delay_per_log: delay_per_log.min(MAX_DELAY_PER_LOG),
-                needed_lsn: start.lsn,
-                log_count: queue.len(),
-                queue,
-                job_count: 0,
-                has_failed: false,
-            });
-            self.manifest.map = replica.get_map().clone();
-            self.manifest.wal_end_lsn = start.lsn;
-            // A later record could clear `has_lost_state` before the recovered logs are durable.
-            self.manifest.shards = replica.iter_shard_records().collect();
+            self.start_round(replica, outbox, options, now);
         }
-        let round = self.round.as_mut().filter(|round| round.has_capacity(outbox, options, now))?;
+        let round = self.round.as_mut().filter(|round| round.has_capacity(outbox, now))?;
         let mut logs: Vec<(Capture, Log)> = Vec::new();
         while logs.len() < LOGS_PER_JOB
             && let Some((id, dirty_since)) = round.queue.pop_front()

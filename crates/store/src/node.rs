@@ -16,8 +16,6 @@ use crate::outbox::Outbox;
 use crate::scrub::Scrubber;
 use crate::{Completion, Group, Job, StorageOptions};
 
-/// The multiple of `checkpoint_wal_bytes` at which the node stops accepting data.
-const WAL_LIMIT_FACTOR: u64 = 3;
 const DISK_LOW: &str = "its disk is nearly full; delete databases or add space";
 
 /// A storage node without I/O. After any call, the driver takes the jobs and, if no group is being
@@ -97,8 +95,7 @@ impl Node {
     }
 
     fn is_wal_full(&self) -> bool {
-        let limit = WAL_LIMIT_FACTOR * self.options.checkpoint_wal_bytes;
-        self.checkpointer.count_wal_bytes(&self.outbox) >= limit
+        self.checkpointer.count_wal_bytes(&self.outbox) >= self.options.get_wal_limit_bytes()
     }
 
     fn update_storage_state(&mut self) {

@@ -55,6 +55,11 @@ struct StorageTable {
 }
 
 impl StorageOptions {
+    /// Returns the size of the WAL at which the node stops accepting data.
+    pub(crate) fn get_wal_limit_bytes(&self) -> u64 {
+        3 * self.checkpoint_wal_bytes
+    }
+
     /// Overrides the defaults with the keys of `table`.
     pub fn from_table(table: toml::Table) -> Result<Self, String> {
         let table: StorageTable = table.try_into().map_err(|error| format!("{error}"))?;

@@ -127,6 +127,22 @@ pub fn a_large_batch_is_atomic_across_checkpoints_and_power_loss() {
 }
 
 #[test]
+fn a_long_wal_that_a_deferred_log_holds_is_checkpointed_again_at_once() {
+    let mut profile = Profile { max_page_count: 400, ..Profile::default() };
+    profile.storage.checkpoint_wal_bytes = 1 << 20;
+    profile.storage.checkpoint_interval = Duration::from_secs(3600);
+    let (mut simulation, session) = start_cluster_with(profile, 0);
+    set_host_links(&mut simulation, 0, &[A, B, C], LinkMode::Hold);
+    simulation.send_write(session, Write::Fill(400));
+    release_frames(&mut simulation, Host(0), Node(A));
+    simulation.run_for(Duration::from_millis(200));
+    let status = simulation.get_status(A).unwrap();
+    assert!(status.checkpoint_count >= 3 && status.wal_bytes < 1 << 20, "{status:?}");
+    simulation.end_faults();
+    simulation.check_recovery();
+}
+
+#[test]
 fn a_replica_that_is_one_record_behind_is_reported_only_if_the_lag_lasts() {
     let (mut simulation, session) = start_cluster();
     // Several comparisons with the peers fall within these rounds.
