@@ -11,6 +11,7 @@ mod local_files;
 mod memory;
 mod read_ahead;
 
+use std::ptr::from_ref;
 use std::sync::Arc;
 
 pub(crate) use local_files::{LocalFiles, LocalPages};
@@ -22,6 +23,9 @@ use rustc_hash::FxHashMap;
 /// While the cache is pinned and the local files are full, it may grow to this many pages beyond
 /// the host's bound, so that a transaction that is run again finds the pages fetched for it.
 const MAX_PINNED_PAGE_COUNT: usize = 4096;
+
+/// The addresses that the lookup of a page reads one after the other. They are only hints.
+pub(crate) type LookupPath = [usize; 3];
 
 pub(crate) struct PageCache {
     file_size: u64,
@@ -95,11 +99,12 @@ impl PageCache {
         Some(&slot.page)
     }
 
-    /// Loads the page into the CPU's cache if it is in memory.
-    pub fn prefetch_page(&self, page_index: u32) {
-        if let Some(slot_index) = self.slot_indexes.get(&page_index) {
-            cpu_cache::prefetch(&*self.slots[*slot_index as usize].page);
-        }
+    /// Loads the page into the CPU's cache if it is in memory, and returns the path to it.
+    pub fn prefetch_page(&self, page_index: u32) -> Option<LookupPath> {
+        let slot_index = self.slot_indexes.get(&page_index)?;
+        let slot = &self.slots[*slot_index as usize];
+        cpu_cache::prefetch(&*slot.page);
+        Some([from_ref(slot_index).addr(), from_ref(slot).addr(), slot.page.as_ptr().addr()])
     }
 
     fn load_page(&mut self, page_index: u32) -> Option<usize> {

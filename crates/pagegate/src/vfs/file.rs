@@ -114,7 +114,7 @@ impl DatabaseFile {
 
     /// Records a write of SQLite's that does not reach [`Self::write`], for [`Self::prefetch_pages`].
     pub fn record_omitted_write(&mut self, offset: u64, bytes: &[u8]) {
-        self.predictor.record_write(offset, bytes);
+        self.predictor.record_write(offset, bytes, None);
     }
 
     /// Drops the uncommitted writes and the reservation.
@@ -213,8 +213,8 @@ impl DatabaseFile {
         if self.phase == Phase::RolledBack {
             self.discard_transaction();
         }
-        self.session.cache.lock().prefetch_page((offset / PAGE_SIZE as u64) as u32);
-        self.predictor.record_write(offset, bytes);
+        let path = self.session.cache.lock().prefetch_page((offset / PAGE_SIZE as u64) as u32);
+        self.predictor.record_write(offset, bytes, path);
         self.begin_staging().write(offset, bytes);
         if self.phase == Phase::Admitted {
             self.phase = Phase::Writing { is_size_queried: false };

@@ -3,6 +3,8 @@
 
 use pagegate_protocol::cpu_cache::AddressRange;
 
+use crate::cache::LookupPath;
+
 const WRITTEN_PAGE_COUNT: usize = 4;
 /// A new database has the roots of its tables and indexes in its first pages.
 const ROOT_PAGE_COUNT: usize = 16;
@@ -30,6 +32,8 @@ pub(super) struct PagePredictor {
 struct WrittenPage {
     address: usize,
     score: u32,
+    /// Leads to the host's copy of the page, with which a commit compares it.
+    path: Option<LookupPath>,
 }
 
 impl PagePredictor {
@@ -47,13 +51,13 @@ impl PagePredictor {
         }
     }
 
-    pub fn record_write(&mut self, offset: u64, buffer: &[u8]) {
+    pub fn record_write(&mut self, offset: u64, buffer: &[u8], path: Option<LookupPath>) {
         self.record_contents(offset, buffer);
         let address = buffer.as_ptr().addr();
         let get_rank = |page: &&mut WrittenPage| (page.address != address, page.score);
         let page = self.written_pages.iter_mut().min_by_key(get_rank).expect("it is not empty");
         let score = if page.address == address { page.score } else { 0 };
-        *page = WrittenPage { address, score: score.saturating_add(WRITE_SCORE) };
+        *page = WrittenPage { path, address, score: score.saturating_add(WRITE_SCORE) };
     }
 
     pub fn record_commit(&mut self) {
@@ -62,15 +66,19 @@ impl PagePredictor {
 
     /// SQLite passes through a root page, but copies the whole of a written page to its journal.
     pub fn prefetch_pages(&self) {
-        for start in self.root_addresses.into_iter().filter(|address| *address != 0) {
+        let written_addresses = self.written_pages.iter().map(|page| page.address);
+        let addresses = self.root_addresses.into_iter().chain(written_addresses);
+        for start in addresses.filter(|address| *address != 0) {
             AddressRange { start, length: PAGE_HEADER_BYTES }.prefetch();
             let trailer =
                 AddressRange { start: start + self.page_size, length: PAGE_TRAILER_BYTES };
             trailer.extend(FIRST_CELL_BYTES, 0).prefetch();
         }
+        for start in self.written_pages.iter().filter_map(|page| page.path).flatten() {
+            AddressRange { start, length: 1 }.prefetch();
+        }
         for page in self.written_pages.iter().filter(|page| page.score >= MIN_PREDICTED_SCORE) {
-            AddressRange { start: page.address, length: self.page_size + PAGE_TRAILER_BYTES }
-                .prefetch();
+            AddressRange { start: page.address, length: self.page_size }.prefetch();
         }
     }
 }
