@@ -79,6 +79,6 @@ starts of 100 nodes all reached an idle leader.
 ## Not covered
 
 - Voter recovery has [a simulation of its own](review.md#assumptions), without the data plane. It is not in the model check.
-- If a staying member fails during a copy, that shard's commits wait for the abort. By the timeouts, that is up to 1 s after a kill, 6 s after a
-  pause or a silent loss, and an election more if the member was the leader. With the controller down too, they wait for either.
+- If a staying member fails during a copy, that shard's commits wait for the abort. [Placement](placement.md#a-staying-member-fails) shortened
+  that wait. It is an election longer if the member was the leader. With the controller down too, they wait for either.
 - A removed node's certificate stays valid, and a node's address in the map cannot be changed.

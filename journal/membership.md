@@ -49,7 +49,7 @@ node, they form an empty shard again, and a host that is equally cut off and has
 |---|---|---|
 | Whose summaries D needs | Any two old members; both staying members | Both. With B and C only, a D that rolls back from the next epoch misses what it acknowledged with A. A provisional vote for D's first incarnation would close the gap, at the price of a second kind of vote. The cost of "both": if A dies before the copy is done, the shard waits for the controller's abort. |
 | Records from a host with a stale map | Drop them; append them | Append, and acknowledge in the new epoch only. The request's epoch plays no part in safety, and the host resends nothing. `Prepare`, `Confirm`, `Query` and `List` are refused. |
-| How a host learns of a change | Only from refusals; pushed | Both. A node sends the map to the owners in a changed shard, and then repeats its acknowledgements. A refusal carries only the version. A host that waits 500 ms asks every node that it knows, and an idle one asks every 30 s. |
+| How a host learns of a change | Only from refusals; pushed | Both. A node sends the map to the owners in a changed shard, and then repeats its acknowledgements. A refusal carries only the version. A host that waits 500 ms asks the nodes that it knows, eight at a time, and an idle one asks every 30 s. |
 | A host's first map | Computed from its node list; fetched | Fetched. A list with one more node computes a different version 1 with the same epochs. Hosts and added nodes start from version 0, in which nothing votes. |
 | Where the epoch goes | A field in every reply; inside `Incarnations` | Inside: slots have a meaning only in one epoch. An `Append` grows by 1 byte and an `Ack` by 2 (the epoch and the fourth slot), up to epoch 127. |
 | Pacing | Every copy; full copies for repair | Only full copies of a joining, empty or damaged replica, at `repair_mib_per_s` (64) for each receiver, and not while a required peer is down. The limit is a mean: one database still travels and is written in one piece. |
