@@ -50,7 +50,7 @@ answer in exactly those situations.
 | SQLite 3.55 | `SQLITE_FCNTL_SYNC` is sent with `synchronous=OFF` too, and by a rollback. `COMMIT_PHASETWO` is sent only by a commit, after the truncation. Only `IOERR` and `FULL` from it drop the cache. | `sqlite3PagerSync`, `pager_end_transaction`, `pager_error` |
 | | An error of phase two is ignored in a commit with a super-journal. That commit is refused at `SYNC`. | `sqlite3BtreeCommitPhaseTwo` |
 | fsync, rename | File, rename, directory, in that order; a new WAL segment or image is followed by a directory fsync before anything counts on it. A failed fsync ends the node, and recovery writes the last frame again. | `strace`, and the simulated disk |
-| `rustls` 0.23.49 | It tracks AES-GCM's limit of 2^24 records for one key. `tokio-rustls` needs a flush after each write, which `write_frame` does. | `suites.rs`, `tokio-rustls/src/lib.rs` |
+| `rustls` 0.23.49 | It replaces the keys of a long-lived connection before AES-GCM's limit of 2^24 records. `tokio-rustls` needs a flush after each write, which `write_frame` does. | `request_key_update_for`, `tokio-rustls/src/lib.rs` |
 | `openraft` 0.10.2 | Writes are serialized, a vote is durable on return, and a state machine that is durable at `apply` needs no `save_committed`. | `RaftLogStorage`, `RaftStateMachine` |
 | | A former leader that restarts campaigns in a higher term, so one with an old disk cannot reuse an entry's id. | `Engine::startup` |
 | | The network should apply `RPCOption::soft_ttl`. **It does not**: every call has 5 s. A lost heartbeat can cost an election, and nothing else. | `RaftNetworkV2` |
