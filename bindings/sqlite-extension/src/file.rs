@@ -195,7 +195,7 @@ impl Binding {
     fn is_truncation_pending(&mut self) -> Result<bool, Error> {
         let mut header = [0; SqliteHeader::SIZE];
         self.file.read(0, &mut header)?;
-        Ok(SqliteHeader(&header).get_database_size() < self.file.get_size())
+        Ok(SqliteHeader(&header).get_database_size() < self.file.peek_size())
     }
 }
 

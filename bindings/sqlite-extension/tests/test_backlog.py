@@ -40,6 +40,20 @@ def test_refusal_is_busy_and_leaves_no_trace(
     assert cluster.recover_rows(name, SELECT_ROWS) == ["ab"]
 
 
+def test_repeated_commit_is_refused_again(cluster: Cluster, name: str) -> None:
+    db = open_database(cluster, name)
+    with cluster.inject_fault("stall"):
+        db.execute(FILL_BACKLOG)
+        ticket = query_value(db, "SELECT pagegate_ticket()")
+        db.executescript("BEGIN; UPDATE t SET v = 'b'")
+        for _ in range(3):
+            assert get_error_name(db, "COMMIT") == "SQLITE_BUSY"
+    query_value(db, f"SELECT pagegate_wait('{ticket}')")
+    db.execute("COMMIT")
+    wait_for_durability(db)
+    assert cluster.recover_rows(name, SELECT_ROWS) == ["b"]
+
+
 def test_rollback_of_spilled_pages_needs_no_backlog(cluster: Cluster, name: str) -> None:
     db = open_database(cluster, name, "PRAGMA cache_size = 10")
     with cluster.inject_fault("stall"):

@@ -148,6 +148,11 @@ impl SharedFile {
         self.0.get_size()
     }
 
+    /// As [`Self::get_size`], for a caller other than SQLite.
+    pub fn peek_size(&self) -> u64 {
+        self.0.peek_size()
+    }
+
     /// Returns whether the lock was acquired.
     pub fn lock(&mut self, level: c_int) -> bool {
         self.0.lock(level)

@@ -152,12 +152,18 @@ impl DatabaseFile {
         self.session.locks.lock().unlock(&mut self.lock_level, level);
     }
 
+    /// Handles `xFileSize`, which within a transaction is a sign of a rollback.
     pub fn get_size(&mut self) -> u64 {
-        let Some(staging) = &self.staging else { return self.session.cache.lock().get_file_size() };
         if let Phase::Writing { is_size_queried } = &mut self.phase {
-            *is_size_queried = true;
+            *is_size_queried |= self.staging.is_some();
         }
-        staging.file_size
+        self.peek_size()
+    }
+
+    /// Returns the size as the transaction sees it, for a caller other than SQLite.
+    pub fn peek_size(&self) -> u64 {
+        let get_committed_size = || self.session.cache.lock().get_file_size();
+        self.staging.as_ref().map_or_else(get_committed_size, |staging| staging.file_size)
     }
 
     /// Fills `buffer` from `offset`, and returns how many of its bytes are within the file.
