@@ -23,6 +23,8 @@ SKIPS_WAIT = "--skip-wait" in sys.argv
 # A connection with the first timeout is refused at a full backlog; the others usually wait.
 BUSY_TIMEOUTS_S = [0.001, 0.2, 5.0]
 STOPPED_CODE = "SQLITE_IOERR_VNODE"
+# `integrity_check` returns an SQLITE_IOERR_READ as a row. The driver repeats it for a verdict.
+READ_ERROR_TEXT = f"unable to get the page. error code={sqlite3.SQLITE_IOERR_READ}\n"
 # The documented result code, the text that tells its causes apart, and the protocol's code.
 ERROR_CODES = [
     (STOPPED_CODE, "fenced by", "STOPPED_FENCED"),
@@ -85,7 +87,9 @@ def run_script(connection: sqlite3.Connection, script: JsonObject) -> JsonObject
     results = []
     for statement in script["statements"]:
         values = [bytes.fromhex(v) if isinstance(v, str) else v for v in statement["parameters"]]
-        rows = connection.execute(statement["sql"], values)
+        rows = connection.execute(statement["sql"], values).fetchall()
+        while statement["sql"] == "PRAGMA integrity_check" and READ_ERROR_TEXT in f"{rows[0][0]}\n":
+            rows = connection.execute(statement["sql"]).fetchall()
         results.append([[zlib.crc32(v) if isinstance(v, bytes) else v for v in r] for r in rows])
     return {"state": state, "results": results}
 
