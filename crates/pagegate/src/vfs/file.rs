@@ -114,7 +114,7 @@ impl DatabaseFile {
 
     /// Records a write of SQLite's that does not reach [`Self::write`], for [`Self::prefetch_pages`].
     pub fn record_omitted_write(&mut self, offset: u64, bytes: &[u8]) {
-        self.predictor.record_write(offset, bytes);
+        self.predictor.record_write(offset, bytes, None);
     }
 
     /// Drops the uncommitted writes and the reservation.
@@ -152,12 +152,18 @@ impl DatabaseFile {
         self.session.locks.lock().unlock(&mut self.lock_level, level);
     }
 
+    /// Handles `xFileSize`, which within a transaction is a sign of a rollback.
     pub fn get_size(&mut self) -> u64 {
-        let Some(staging) = &self.staging else { return self.session.cache.lock().get_file_size() };
         if let Phase::Writing { is_size_queried } = &mut self.phase {
-            *is_size_queried = true;
+            *is_size_queried |= self.staging.is_some();
         }
-        staging.file_size
+        self.peek_size()
+    }
+
+    /// Returns the size as the transaction sees it, for a caller other than SQLite.
+    pub fn peek_size(&self) -> u64 {
+        let get_committed_size = || self.session.cache.lock().get_file_size();
+        self.staging.as_ref().map_or_else(get_committed_size, |staging| staging.file_size)
     }
 
     /// Fills `buffer` from `offset`, and returns how many of its bytes are within the file.
@@ -213,8 +219,8 @@ impl DatabaseFile {
         if self.phase == Phase::RolledBack {
             self.discard_transaction();
         }
-        self.session.cache.lock().prefetch_page((offset / PAGE_SIZE as u64) as u32);
-        self.predictor.record_write(offset, bytes);
+        let path = self.session.cache.lock().prefetch_page((offset / PAGE_SIZE as u64) as u32);
+        self.predictor.record_write(offset, bytes, path);
         self.begin_staging().write(offset, bytes);
         if self.phase == Phase::Admitted {
             self.phase = Phase::Writing { is_size_queried: false };
