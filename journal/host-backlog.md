@@ -26,5 +26,5 @@ limits so that they fit the last sixteenth. The same stall test then passed thre
 two cores. The cost is one lock of the host's counter for each frame, not for each commit.
 
 A commit takes only its own database's lock while it fits the granule that the database holds. The
-janitor returns unused granules, so a database whose backlog is often empty does not touch the
+idle tracker returns unused granules, so a database whose backlog is often empty does not touch the
 host's counter twice for each commit.

@@ -29,7 +29,7 @@ A transaction that needs leaves of several b-trees still misses once for each, u
 
 ## Reads avoid nodes that are down or silent
 
-A read went to a replica that had acknowledged this database's head, which says nothing about now, and waited 250 ms. The lane knows more,
+A read went to a replica that had acknowledged this database's head, which says nothing about now, and waited 250 ms. The flusher thread knows more,
 because all of its databases share its connections: a node is unresponsive if a connection is down, or if its log connection has been
 unanswered for 50 ms. A read prefers another node, and one in flight moves at the next tick. An open stops waiting for such a node's hot
 pages. The answer is only a preference, so the simulator gives arbitrary ones.
@@ -66,5 +66,5 @@ ones, but the background copy is much shorter.
 | After, alternating with those | 0.6, 1.5, 0.7 | 40, 65, 44 | 106, 92, 65 |
 | After, further runs | 0.6, 3.2, 1.8 | 33, 899, 51 | 72, 234, 158 |
 
-The running rooms gain because pages are no longer decrypted on their lane; see [workload-shapes.md](workload-shapes.md). Their p99 stayed above
+The running rooms gain because pages are no longer decrypted on their flusher thread; see [workload-shapes.md](workload-shapes.md). Their p99 stayed above
 RTT + 5 ms in every run.

@@ -6,7 +6,7 @@ commits/s). Nothing here was measured at 600,000 commits/s.
 
 ## Host metrics off the commit path
 
-Committing threads record nothing. A lane counts commits in a plain integer, and reads the clock for a random 1 in 64.
+Committing threads record nothing. A flusher thread counts commits in a plain integer, and reads the clock for a random 1 in 64.
 The gap counts commits rather than time: one outstanding sample for each database would give a 5 s stall the weight of a
 single commit. Being random, it cannot alias with a round-robin workload.
 
@@ -21,7 +21,7 @@ For the age of the oldest unflushed commit, three sources were considered:
 | A time in each queued record | Exact, but it grows the hot path's records and the model check's state. |
 | Every 200 ms, a list of each active session's latest commit (chosen) | Up to 250 ms too low. Idle sessions are not visited. |
 
-The scrape computes the age from those lists, so it keeps growing if the lane hangs afterwards.
+The scrape computes the age from those lists, so it keeps growing if the flusher thread hangs afterwards.
 
 ## What "ready" means
 

@@ -22,7 +22,7 @@ made afterwards, by a model that did not write the protocol. It is a reading of 
 | Lesson | Our code | Verdict |
 |---|---|---|
 | A wait covers earlier writes only; later ones never extend it (workerd, Rivet). | A ticket holds the sequence number at its creation. | Same |
-| A failed, cancelled or timed-out flush breaks the gate for good (workerd, Rivet). | `Progress::stop` is permanent. Dropping a lane's `Worker` stops its sessions. `durability_timeout`. | Same |
+| A failed, cancelled or timed-out flush breaks the gate for good (workerd, Rivet). | `Progress::stop` is permanent. Dropping a flusher thread's `Worker` stops its sessions. `durability_timeout`. | Same |
 | Reads and error responses wait too (celld). | Every closure's result is `Gated`. | Same |
 | SQLite serves reads from its own cache, so a dead VFS does not stop them (Rivet). | `run_once` calls `check_running` first, and a ticket issued after a stop always fails. | Same |
 | A late acknowledgement must not overtake a break (Rivet). | `advance` and `stop` take one lock. | Same |

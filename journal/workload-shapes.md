@@ -8,9 +8,9 @@ The load generator ran a heavy statement on a thread that other actors share, so
 `--heavy-actors` gives such actors their own threads and histogram. The first attempt used `vacuum` and sent 90 bytes per commit: a VACUUM
 of a compact database changes almost no bytes. `migrate_schema` writes a new copy of the table.
 
-## Bulk work on a lane
+## Bulk work on a flusher thread
 
-Whatever a lane does in one iteration delays all of its databases. The longest iteration, in thread CPU time, depends much less on the
+Whatever a flusher thread does in one iteration delays all of its databases. The longest iteration, in thread CPU time, depends much less on the
 machine's load than a latency does. Three runs each, in ms, with one change undone at a time:
 
 | | A commit of 60 MiB | A cold scan of 60 MiB |
@@ -18,11 +18,11 @@ machine's load than a latency does. Three runs each, in ms, with one change undo
 | Final | 0.9, 2.2, 3.1 | 0.3, 0.4, 0.7 |
 | The commit is copied into the flusher's buffer | 8.0, 10.8, 234 | |
 | The window of 2 MiB is sent at once, not 64 KiB per iteration | 5.4, 6.7, 9.3 | |
-| Bulk connections decrypt and decode on the lane | | 10, 18, 43 |
+| Bulk connections decrypt and decode on the flusher thread | | 10, 18, 43 |
 | All three undone | 10, 13, 14 | 6, 12, 13 |
 
-Chunks are also hashed as they are sent and not all at once. That has no switch, so the last row understates the old cost. The lane's total for
-the scan fell from 35-73 ms to 8-10 ms. Pages are still checksummed on the lane, within the 0.7 ms.
+Chunks are also hashed as they are sent and not all at once. That has no switch, so the last row understates the old cost. The flusher thread's total for
+the scan fell from 35-73 ms to 8-10 ms. Pages are still checksummed on the flusher thread, within the 0.7 ms.
 
 The cost: a commit above 256 KiB is never merged with others during a stall, and one database sends at most 64 KiB per iteration or
 acknowledgement. At 25 ms the window is the tighter limit, and the 60 MiB commit took about 1 s either way.
@@ -52,7 +52,7 @@ pages and as patches, so the RSS grows with the largest transaction, though not 
 ## Idle databases
 
 The earlier 75 KB for each idle database was live heap. RSS was 425 KiB, with 2,000 databases of 0.5 MiB, because glibc keeps the free pages
-between live allocations. The janitor now calls `malloc_trim` when the last database becomes idle: 102 and 105 KiB. The whole process uses 50
+between live allocations. The idle tracker now calls `malloc_trim` when the last database becomes idle: 102 and 105 KiB. The whole process uses 50
 to 100 us of CPU per second. The call locks each arena, so it is not made while a database is in use, and the free memory then serves the
 active ones. It does not reach pages that another global allocator holds: with mimalloc, RSS was 516 KiB before this change and was not
 measured after it.
