@@ -32,8 +32,9 @@ const DECLARE_DELAY: Duration = Duration::from_secs(1);
 const SMALL_WINDOW_BYTES: usize = 32 << 10;
 /// A commit of more than this many chunks is a batch of its own.
 const MAX_COPIED_CHUNK_COUNT: usize = 4;
-/// The bytes after which one call stops sending. Other databases' records queue behind them.
-const BURST_BYTES: usize = 64 << 10;
+/// The bytes beyond the small window that a database sends between two flushes. Other databases'
+/// records queue behind them, on the host and in each node's WAL.
+const BURST_BYTES: usize = 128 << 10;
 
 /// The flow control that all flushers of a client share.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -65,6 +66,9 @@ pub(super) struct Flusher {
     released_bytes: usize,
     /// Whether the last [`Self::send_records`] stopped at `BURST_BYTES` with its window open.
     pub is_paced: bool,
+    /// What counts towards `BURST_BYTES`. Acknowledgements do not reset it, because they arrive in
+    /// groups and would release the whole window at once.
+    burst_bytes: usize,
     acknowledged: Votes<u64>,
     last_progress: Duration,
     next_probe: Duration,
@@ -86,6 +90,7 @@ impl Flusher {
             declared_index: 0,
             released_bytes: 0,
             is_paced: false,
+            burst_bytes: 0,
             acknowledged: route.create_votes(),
             last_progress: now,
             next_probe: now + PROBE_INTERVAL,
@@ -164,16 +169,20 @@ impl Flusher {
         self.next_probe = now + PROBE_INTERVAL;
     }
 
+    /// Allows the next `BURST_BYTES`.
+    pub fn start_burst(&mut self) {
+        self.burst_bytes = 0;
+    }
+
     /// Seals and sends as much as the window allows, up to `BURST_BYTES`.
     pub fn send_records(&mut self, window: &mut Window, output: &mut impl ClientOutput) {
-        let burst_end_bytes = self.in_flight_bytes + BURST_BYTES;
         self.is_paced = false;
         while self.is_window_open(window) {
             if self.sent_count == self.queue.len() {
                 if self.unsealed.is_empty() {
                     return;
                 }
-                self.is_paced = self.in_flight_bytes >= burst_end_bytes;
+                self.is_paced = self.burst_bytes >= BURST_BYTES;
                 if self.is_paced {
                     return;
                 }
@@ -184,6 +193,9 @@ impl Flusher {
             let patches = std::mem::take(&mut record.patches);
             self.in_flight_bytes += patches.len();
             window.in_flight_bytes += patches.len();
+            if self.in_flight_bytes > SMALL_WINDOW_BYTES {
+                self.burst_bytes += patches.len();
+            }
             let mut record = record.clone();
             record.patches = patches;
             let request = self.build_append(record);
@@ -352,6 +364,7 @@ impl Flusher {
     }
 
     pub fn tick(&mut self, now: Duration, output: &mut impl ClientOutput) {
+        self.start_burst();
         if !self.has_pending() {
             if now >= self.last_progress + DECLARE_DELAY {
                 self.declare_durable(output);

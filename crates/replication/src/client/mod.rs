@@ -122,6 +122,7 @@ impl Client {
         for id in dirty.drain(..) {
             self.update(id, output, |session, window, output| {
                 session.is_dirty = false;
+                session.get_flusher_mut().into_iter().for_each(Flusher::start_burst);
                 session.advance(false, window, now, output)
             });
         }
@@ -129,8 +130,8 @@ impl Client {
         self.dirty = dirty;
     }
 
-    /// Returns whether [`Self::flush`] has more to send. Acknowledgements and ticks also continue
-    /// a large batch, but more slowly.
+    /// Returns whether [`Self::flush`] has more to send. Ticks also continue a large batch, but
+    /// more slowly.
     pub fn needs_flush(&self) -> bool {
         !self.dirty.is_empty()
     }
