@@ -30,6 +30,9 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(200);
 const DECLARE_DELAY: Duration = Duration::from_secs(1);
 /// The bytes in flight below which a database is exempt from the shared bulk window.
 const SMALL_WINDOW_BYTES: usize = 32 << 10;
+/// The most bytes that one database has in flight. If a node or its link is slower than the sender,
+/// all of them queue ahead of the other databases' records. It allows 80 MiB/s at 25 ms.
+const MAX_WINDOW_BYTES: usize = 2 << 20;
 /// A commit of more than this many chunks is a batch of its own.
 const MAX_COPIED_CHUNK_COUNT: usize = 4;
 /// The bytes beyond the small window that a database sends between two flushes. Other databases'
@@ -212,7 +215,8 @@ impl Flusher {
         self.sent_count == 0
             || self.sent_count < window.options.max_records_in_flight
                 && (self.in_flight_bytes < SMALL_WINDOW_BYTES
-                    || self.in_flight_bytes < bulk_bytes / 4 && window.in_flight_bytes < bulk_bytes)
+                    || self.in_flight_bytes < MAX_WINDOW_BYTES.min(bulk_bytes / 4)
+                        && window.in_flight_bytes < bulk_bytes)
     }
 
     /// Moves the next unsealed batch, or the next chunk of a large one, to `queue`.
@@ -417,7 +421,8 @@ mod tests {
         let start =
             Record::seal(Generation::default(), Position::default(), kind, 0, 0, Bytes::new());
         let mut flusher = Flusher::new(route, start, Duration::ZERO);
-        let mut window = Window { options: ClientOptions::default(), in_flight_bytes: 0 };
+        let options = ClientOptions { bulk_window_bytes: 64 << 20, ..ClientOptions::default() };
+        let mut window = Window { options, in_flight_bytes: 0 };
         let (page_count, mut patches) = (2048, Vec::new());
         for page_index in 0..page_count {
             patch::encode_difference(page_index, None, &[1; PAGE_SIZE], &mut patches);
@@ -430,7 +435,9 @@ mod tests {
             flusher.start_burst();
             flusher.send_records(&mut window, &mut first_window);
         }
-        assert!(window.in_flight_bytes > 8 * BURST_BYTES);
+        assert!(
+            (MAX_WINDOW_BYTES..MAX_WINDOW_BYTES + BURST_BYTES).contains(&window.in_flight_bytes)
+        );
 
         let mut released = SentRecords::default();
         let incarnations =
