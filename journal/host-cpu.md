@@ -46,8 +46,6 @@ repeating on bare metal.
 - **One cache shared through `SQLITE_CONFIG_PCACHE2`.** It would save the second copy and part of `pcache1Fetch` (1.3 to 1.6 us). It is
   process-wide and cannot serve the loadable extension, so there would be two capture paths.
 
-Patches with copy operations are the larger open question: offline they are 70% smaller ([host-options.md](host-options.md)), which would
-cut the disk bandwidth that limits the peak. They can be merged as a map from each byte to a literal or to an offset of the base, but a
-merged patch would then apply to one state only, so partial snapshots would need whole pages.
+Copy operations made patches 64% smaller at about the same host CPU; see [copy-operations.md](copy-operations.md).
 
 The journal's copy and the shared cache together would give about 22.5 us, still above the target. The rest has to come from the flusher threads.

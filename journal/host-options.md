@@ -64,8 +64,8 @@ Offline estimates on the patches of 24,046 commits of 8 rooms in 10 s. The mean 
 | zstd 1, frames of 75 commits | 207 | 0.8 |
 | Copy operations within a page, greedy | 88 | |
 
-Neither was built. Compression saves at most 31%, since the shifted rows hold random blobs. Copy operations would save 70%, but a patch could then
-no longer be merged without its page, which stalls, checkpoints and catch-up rely on. They are the option to take if bytes become the limit.
+Compression saves at most 31%, since the shifted rows hold random blobs. Copy operations were built later, and compression measured again on top
+of them; see [copy-operations.md](copy-operations.md).
 
 ## Not built
 

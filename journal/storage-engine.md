@@ -11,7 +11,7 @@ would need 20,000 to 40,000 a second for each replica, even with a checkpoint on
 
 | Option | Log | Pages |
 |---|---|---|
-| Layered | Our shared WAL | One append-only file for each database. A checkpoint appends one merged patch for each changed page, with a pointer to the page's previous patch. It reads a page only when that has 8 patches, and rewrites a file at about 1.5 times its size. |
+| Layered | Our shared WAL | One append-only file for each database. A checkpoint appends one merged patch for each changed page, with a pointer to the page's previous patch. It reads a page only when that has 8 patches, and rewrites a file at about 1.5 (now 1.75) times its size. |
 | In place | `raft-engine` 0.4 | One file for each database, overwritten. Torn pages would need a second write, which is not counted. |
 | LSM | `raft-engine` 0.4 | `fjall` 3 with default options and a 256 MiB cache, one key for each page |
 
@@ -31,8 +31,8 @@ million. One run each, on tmpfs and a heavily loaded machine, so the bytes and c
 At 600,000 commits a second, pages in place are 49,000 random writes and as many reads, and 118,000 with 20,000 databases.
 
 Three checkpoints flatter the layered engine, which has not yet rebuilt a page or compacted a file. Under the real workload it wrote
-440 to 510 bytes per commit. The comparison also omits its price: a page read takes up to 9 disk reads, and files hold up to 1.75
-times their data. `raft-engine` was used through its key-value calls, and neither library was tuned. RocksDB was not tried.
+440 to 510 bytes per commit, before [copy operations](copy-operations.md). The comparison also omits its price: a page read takes up to 9 disk reads, and files hold up to twice
+their data. `raft-engine` was used through its key-value calls, and neither library was tuned. RocksDB was not tried.
 
 ## Other decisions
 
@@ -42,9 +42,10 @@ times their data. `raft-engine` was used through its key-value calls, and neithe
 | Abandoned tails | Copied into the manifest, so the WAL can be dropped. A tail above 1 MiB is deferred once, since an import is usually about to complete. |
 | WAL segment names | Meaningless. Recycling by rename needs a directory fsync on the commit path; recovery sorts the frames instead. |
 | The last WAL frame at a start | Written again and synced. After a failed fsync its pages may be clean in the cache and absent from the disk. |
-| Checkpoint pacing | One image job while the checkpoint keeps up with the WAL's growth, otherwise three. Its own gain was not isolated: the node's lock hid it ([store-threads.md](store-threads.md)). |
+| Checkpoint pacing | One image job at a time, spread over the interval, while the checkpoint keeps up with the WAL's growth; otherwise three. See [checkpoints.md](checkpoints.md). |
 
 ## What is still expensive
 
 A checkpoint syncs each changed file. At peak load that is about 650 fsyncs a second for each node, and it grows with the number of
-active databases. Keeping short tails in the manifest, or sharing one layer file among quiet databases, would remove most of them.
+active databases. Keeping short tails in the manifest, or sharing one layer file among quiet databases, would remove most of them;
+[checkpoints.md](checkpoints.md) measures what that would gain.

@@ -14,7 +14,7 @@ with 2,000 actors. By encoding, about 228 are patches, 64 the `Append` around th
 | Rotate the file size, so that whole pages make a short varint | 1 to 2 | Kept. |
 | Omit the previous position; the connection remembers it | 11 | Rejected. After one dropped frame every later record is undecodable, and a quiet database has nothing in flight to resend. |
 | A 32-bit nonce | 8 | Rejected. 16,384 generations on a connection collide with a probability of 3%. |
-| Copy operations for rows that shift | see [host-options.md](host-options.md) | Rejected. Patches would no longer merge without their page, which checkpoints, stalls and catch-up rely on. |
+| Copy operations for rows that shift | 150 to 170 | Rejected at first, because I thought that patches would no longer merge. Kept later; see [copy-operations.md](copy-operations.md). |
 
 The savings are by encoding, which `crates/protocol/tests/compact.rs` asserts. The current measurement is in
 [docs/performance.md](../docs/performance.md).
