@@ -18,6 +18,11 @@ run_suite() {
   $*"
 }
 
+# One build serves every suite. Each of their own would select other features, and compile the
+# dependencies again.
+cargo build --locked --workspace --lib --bins --tests
+export PAGEGATE_PROFILE=dev PAGEGATE_IS_BUILT=1
+
 run_suite cargo test --locked --workspace --no-fail-fast
 for script in bindings/*/test.sh; do
     if [ -e "$script" ]; then run_suite "$script"; fi

@@ -5,7 +5,8 @@ set -eu
 cd "$(dirname "$0")"
 . ./paths.sh
 
-cargo build --profile "$PAGEGATE_PROFILE" -p pagegate-node -p pagegate-cli "$@"
+[ -n "${PAGEGATE_IS_BUILT:-}" ] ||
+    cargo build --profile "$PAGEGATE_PROFILE" -p pagegate-node -p pagegate-cli "$@"
 [ -d node_modules ] || npm ci
 library=$PAGEGATE_OUTPUT_DIRECTORY/libpagegate_node.so
 [ -f "$library" ] || library=$PAGEGATE_OUTPUT_DIRECTORY/libpagegate_node.dylib

@@ -2,7 +2,8 @@
 # Sourced by the other scripts, in this directory. Builds with the Cargo profile PAGEGATE_PROFILE,
 # and installs the drivers into .venv and node_modules.
 # shellcheck disable=SC2086
-cargo build --profile "$PAGEGATE_PROFILE" -p pagegate-sqlite -p pagegate-cli ${extra_packages:-}
+[ -n "${PAGEGATE_IS_BUILT:-}" ] ||
+    cargo build --profile "$PAGEGATE_PROFILE" -p pagegate-sqlite -p pagegate-cli ${extra_packages:-}
 
 # Debian's Python can load extensions, which some other builds cannot.
 [ -x .venv/bin/pip ] || "${PAGEGATE_PYTHON:-/usr/bin/python3}" -m venv .venv
