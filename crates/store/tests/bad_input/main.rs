@@ -4,7 +4,7 @@ mod harness;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 
-use pagegate_protocol::{Generation, Record, RecordKind, Request, codec};
+use pagegate_protocol::{Generation, Record, RecordKind, Request, codec, patch};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -60,6 +60,21 @@ fn wire_decoder_accepts_any_bytes() {
 #[test]
 fn patch_decoder_accepts_any_bytes() {
     run_seeds(20_000, 40, 1.0, harness::check_patches);
+}
+
+#[test]
+fn overlapping_copies_and_ranges_keep_their_effect_in_a_merge() {
+    run_seeds(20_000, 72, 0.0, |input| {
+        // Each patch has two copies and one range, all within the first bytes of page 0.
+        let patches = input.as_chunks::<9>().0.iter().flat_map(|fields| {
+            let (copies, range) = (fields[..6].iter().map(|field| field % 16), &fields[6..]);
+            let header = [4, 0, 0, 0, 0, 11, 2].into_iter();
+            header.chain(copies).chain([range[0] % 64, 2, range[1], range[2]])
+        });
+        let list: Vec<u8> = patches.collect();
+        assert!(patch::is_valid(&list));
+        harness::check_patches(&list);
+    });
 }
 
 #[test]
