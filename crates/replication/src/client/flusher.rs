@@ -30,10 +30,14 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(200);
 const DECLARE_DELAY: Duration = Duration::from_secs(1);
 /// The bytes in flight below which a database is exempt from the shared bulk window.
 const SMALL_WINDOW_BYTES: usize = 32 << 10;
+/// The most bytes that one database has in flight. If a node or its link is slower than the sender,
+/// all of them queue ahead of the other databases' records. It allows 80 MiB/s at 25 ms.
+const MAX_WINDOW_BYTES: usize = 2 << 20;
 /// A commit of more than this many chunks is a batch of its own.
 const MAX_COPIED_CHUNK_COUNT: usize = 4;
-/// The bytes after which one call stops sending. Other databases' records queue behind them.
-const BURST_BYTES: usize = 64 << 10;
+/// The bytes beyond the small window that a database sends between two flushes. Other databases'
+/// records queue behind them, on the host and in each node's WAL.
+const BURST_BYTES: usize = 128 << 10;
 
 /// The flow control that all flushers of a client share.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -65,6 +69,9 @@ pub(super) struct Flusher {
     released_bytes: usize,
     /// Whether the last [`Self::send_records`] stopped at `BURST_BYTES` with its window open.
     pub is_paced: bool,
+    /// What counts towards `BURST_BYTES`. Acknowledgements do not reset it, because they arrive in
+    /// groups and would release the whole window at once.
+    burst_bytes: usize,
     acknowledged: Votes<u64>,
     last_progress: Duration,
     next_probe: Duration,
@@ -86,6 +93,7 @@ impl Flusher {
             declared_index: 0,
             released_bytes: 0,
             is_paced: false,
+            burst_bytes: 0,
             acknowledged: route.create_votes(),
             last_progress: now,
             next_probe: now + PROBE_INTERVAL,
@@ -164,16 +172,20 @@ impl Flusher {
         self.next_probe = now + PROBE_INTERVAL;
     }
 
+    /// Allows the next `BURST_BYTES`.
+    pub fn start_burst(&mut self) {
+        self.burst_bytes = 0;
+    }
+
     /// Seals and sends as much as the window allows, up to `BURST_BYTES`.
     pub fn send_records(&mut self, window: &mut Window, output: &mut impl ClientOutput) {
-        let burst_end_bytes = self.in_flight_bytes + BURST_BYTES;
         self.is_paced = false;
         while self.is_window_open(window) {
             if self.sent_count == self.queue.len() {
                 if self.unsealed.is_empty() {
                     return;
                 }
-                self.is_paced = self.in_flight_bytes >= burst_end_bytes;
+                self.is_paced = self.burst_bytes >= BURST_BYTES;
                 if self.is_paced {
                     return;
                 }
@@ -184,6 +196,9 @@ impl Flusher {
             let patches = std::mem::take(&mut record.patches);
             self.in_flight_bytes += patches.len();
             window.in_flight_bytes += patches.len();
+            if self.in_flight_bytes > SMALL_WINDOW_BYTES {
+                self.burst_bytes += patches.len();
+            }
             let mut record = record.clone();
             record.patches = patches;
             let request = self.build_append(record);
@@ -200,7 +215,8 @@ impl Flusher {
         self.sent_count == 0
             || self.sent_count < window.options.max_records_in_flight
                 && (self.in_flight_bytes < SMALL_WINDOW_BYTES
-                    || self.in_flight_bytes < bulk_bytes / 4 && window.in_flight_bytes < bulk_bytes)
+                    || self.in_flight_bytes < MAX_WINDOW_BYTES.min(bulk_bytes / 4)
+                        && window.in_flight_bytes < bulk_bytes)
     }
 
     /// Moves the next unsealed batch, or the next chunk of a large one, to `queue`.
@@ -352,6 +368,7 @@ impl Flusher {
     }
 
     pub fn tick(&mut self, now: Duration, output: &mut impl ClientOutput) {
+        self.start_burst();
         if !self.has_pending() {
             if now >= self.last_progress + DECLARE_DELAY {
                 self.declare_durable(output);
@@ -364,5 +381,77 @@ impl Flusher {
                 |slot| self.acknowledged.get_current(slot).is_none_or(|index| *index < sent_index);
             self.route.send_where(is_behind, &self.build_sync(), output);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagegate_protocol::{
+        ClusterMap, DatabaseName, NodeId, NodeInfo, PAGE_SIZE, RecordKind, SessionId, patch,
+    };
+
+    use super::*;
+    use crate::client::Event;
+
+    /// The position and the patch length of each record that was sent.
+    #[derive(Default)]
+    struct SentRecords(Vec<(Position, usize)>);
+
+    impl ClientOutput for SentRecords {
+        fn send(&mut self, _nodes: &[NodeId], request: &Request) {
+            if let Request::Append { record, .. } = request {
+                self.0.push((record.get_position(), record.patches.len()));
+            }
+        }
+
+        fn emit(&mut self, _session: SessionId, _event: Event) {}
+    }
+
+    #[test]
+    fn group_of_acknowledgements_releases_one_burst() {
+        let build_node = |id| NodeInfo {
+            id: NodeId(id),
+            address: format!("node-{id}:1"),
+            zone: format!("zone-{id}"),
+        };
+        let map = ClusterMap::build((0..3).map(build_node).collect(), 1).unwrap();
+        let name: DatabaseName = "room".parse().unwrap();
+        let route = Route::new(&map, name.to_id());
+        let kind = RecordKind::Start { name, exists: true };
+        let start =
+            Record::seal(Generation::default(), Position::default(), kind, 0, 0, Bytes::new());
+        let mut flusher = Flusher::new(route, start, Duration::ZERO);
+        let options = ClientOptions { bulk_window_bytes: 64 << 20, ..ClientOptions::default() };
+        let mut window = Window { options, in_flight_bytes: 0 };
+        let (page_count, mut patches) = (2048, Vec::new());
+        for page_index in 0..page_count {
+            patch::encode_difference(page_index, None, &[1; PAGE_SIZE], &mut patches);
+        }
+        let file_size = u64::from(page_count) * PAGE_SIZE as u64;
+        flusher.add_commit(patches.into(), file_size, &window, Duration::ZERO);
+
+        let mut first_window = SentRecords::default();
+        while flusher.is_window_open(&window) {
+            flusher.start_burst();
+            flusher.send_records(&mut window, &mut first_window);
+        }
+        assert!(
+            (MAX_WINDOW_BYTES..MAX_WINDOW_BYTES + BURST_BYTES).contains(&window.in_flight_bytes)
+        );
+
+        let mut released = SentRecords::default();
+        let incarnations =
+            Incarnations { config_epoch: route.get_config_epoch(), slots: [1; SLOT_COUNT] };
+        flusher.start_burst();
+        for (head, _) in first_window.0 {
+            for slot in 0..2 {
+                flusher.handle_ack(slot, head, incarnations, &mut window, Duration::ZERO).unwrap();
+            }
+            assert_eq!(flusher.get_flushed(), head);
+            flusher.send_records(&mut window, &mut released);
+        }
+        let released_bytes: usize = released.0.iter().map(|(_, length)| length).sum();
+        assert!((BURST_BYTES..2 * BURST_BYTES).contains(&released_bytes), "{released_bytes}");
+        assert!(flusher.is_paced);
     }
 }
