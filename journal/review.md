@@ -12,6 +12,9 @@ Each test failed without its fix.
 |---|---|---|
 | An export could contain a commit that one replica held and that the next open dropped. | [See below](#an-export-ends-at-a-durable-head). | `export_omits_a_commit_that_only_one_replica_holds`, and the deliberate bug `ExportUnconfirmedTail` |
 | After `BEGIN; ...; COMMIT` failed halfway in `execute_blocking`, later writes joined the open transaction, their `durable()` succeeded, and `close` rolled them back. | The ticket of a call that leaves a write transaction open fails, as in the extension. | `write_in_an_open_transaction_is_not_reported_as_durable` |
+| In Node.js, `db.ticket()` behind a call that waited for a page or for backlog resolved before that call had run. | The ticket takes its sequence once the earlier calls have ended. | `bindings/node/test/waiting.test.ts` |
+| `pagegate_reopen(name)` dropped the epoch of the URI, so a previous owner could fence the scheduler's choice. | The epoch of the stopped generation is the default. | `bindings/sqlite-extension/tests/test_generations.py` |
+| Once the extension left SQLite's change counter out of its commits, a repeated `COMMIT` after `SQLITE_BUSY` looked like a rollback. It blocked in phase two for 5.9 s of a stall, with a busy timeout of 0.1 s. | The extension's own size query no longer counts as a sign of a rollback. | `test_repeated_commit_is_refused_again`; the failure was seen with a script |
 | An import closed its source file, which released the POSIX locks of the application's own connection to it. Another process could then delete that database's WAL. | The descriptor stays open while the process has another for that file, as in SQLite. | `import_keeps_the_locks_of_a_connection_in_this_process` |
 | An import copied a database with a WAL into a world-readable directory under `/var/tmp`: `tempfile` makes files private, but not directories. | Mode 0700. | `scratch_copy_of_an_import_is_private` |
 | An import waited for backlog space without a timeout, and busy databases queued behind it. | `Refused` after `durability_timeout`. | `import_is_refused_when_the_backlog_stays_full` |
