@@ -11,7 +11,7 @@ The options in this table were decided from SQLite's source (3.55), and the losi
 |---|---|---|
 | How to call the driver's SQLite | rusqlite's `loadable_extension`; a separate workspace; a table of our own | Our own, of 25 entries. The feature would be unified into every crate. The shared VFS calls no SQLite function, so the linker drops the bundled engine; a test checks that with `nm`. |
 | Where to open the generation | In `xOpen`; in an automatic extension | The second. `xOpen` cannot tell a main database from `ATTACH` or `VACUUM INTO`, and cannot return a message. An attached remote database would be outside the connection's ticket. |
-| `locking_mode=EXCLUSIVE` | Accept; fail; decline | Decline. With it a cached read makes no VFS call, so a stopped generation would keep answering. The price is page 1, whose change counter is now part of every commit. |
+| `locking_mode=EXCLUSIVE` | Accept; fail; decline | Decline. With it a cached read makes no VFS call, so a stopped generation would keep answering. The price is the change counter; see below. |
 | How to decline | Return `SQLITE_OK` from `FCNTL_PRAGMA`; overwrite the value with an unknown mode | Overwrite. With the first, SQLite names the result column after the value, and the VFS would have to track the mode. This depends on SQLite passing its own writable copy; the tests cover 3.40.1 and the version in `better-sqlite3` 12. |
 | A refused `COMMIT` | An extended BUSY code, which rolls back; plain `SQLITE_BUSY`, which keeps the transaction | Plain. After a rollback Python's `commit()` does nothing and succeeds, so a retry loop would drop the write and then get a resolved ticket. |
 | The last connection closes | Flush and close; keep the generation | Keep it. Otherwise a pool's reconnect fences the next owner, and a pool without idle connections pays for an open each time. `pagegate_close` frees it. |
@@ -27,6 +27,33 @@ done two things that it does not undo:
   version bytes when it differs.
 - With `auto_vacuum` it has shortened the image, after which `pager.c` allows only a commit or a rollback. Further writes
   make the commit fail.
+
+## The change counter
+
+With NORMAL locking SQLite rewrites page 1 in every commit, only for the counter. That page was a third of the pages that a
+small commit compared, checksummed and sent. The commit sequence already validates caches, so the counter is not needed.
+
+| Option | Result |
+|---|---|
+| Compare page 1 with the cached copy, and drop it if only the counter differs | Not built. It keeps the cold read, which is most of the cost. |
+| Drop the write by a hash of the page, and otherwise write it as it is | Wrong. A rollback would write the connection's private counter, so its SYNC would not be recognized and could be refused. |
+| **The same, and write the stored counter in every page 1** | Chosen. A 128-bit XXH3 of the page takes 0.27 us. The 16 version bytes are answered from the connection's own copy. |
+
+A transaction that changes no byte is then no commit, as in the Rust library. The dialect suite's count fell to 1,326,
+and its check that the suite had used the remote database changed from "more than the 1,378 tests" to "more than 1,000".
+
+I had argued that no real commit queries the file size, which with an unchanged header marks a rollback. A review found one:
+our own check after a refused COMMIT. The repeated COMMIT then waited past the busy timeout. That check no longer counts as a query.
+
+## Assumptions about SQLite
+
+Checked against the bundled source. The tests run on Debian's 3.40.1 and on the version in `better-sqlite3` 12.
+
+| Assumption | Finding |
+|---|---|
+| The indexes and signatures of the 25 routines | They equal `sqlite3ext.h`. |
+| `FCNTL_PDB` and `FCNTL_BUSYHANDLER` reach the file, and the handler's count restarts with each statement | They do. After the handler gives up, it returns 0 until the next step. |
+| SQLite keeps its cache exactly if 16 bytes at offset 24 equal its copy | True, and it skips that read under the first lock. It updates the copy when it reads, writes or restores page 1. A wrong copy of ours only discards the cache. |
 
 ## SQLAlchemy's dialect suite
 
@@ -51,7 +78,19 @@ I expected the rollback journal and page 1 to dominate. With the library's defau
 threads, two thirds of them in the kernel, because nearly every commit had its own frame and wake-ups. The extension
 therefore defaults to one thread and 1 ms. 2 ms costs too much of the 5 ms latency budget.
 
-Afterwards the flusher has 33% (kernel 19%, mostly waking three local nodes), and our code on the driver's thread 10%, of
-which comparing cold pages is 4%. Small transactions still miss the target of 1.5x in most runs. The cost per frame is
-fixed, so the ratio falls as the rate rises. Not tried: a checksum that is updated from the changed bytes, and a
-comparison of only the header of page 1.
+Later runs use the shared benchmark of [node-binding.md](node-binding.md#speed), at 10,000 small commits/s on a busy machine.
+
+| Change | Before | After |
+|---|---|---|
+| No page 1 in a commit, together with the core's prefetching: Python, whose baseline took 39, 43, 46 | 86, 88, 76 | 67, 82, 68 |
+| The same with `better-sqlite3` and one database, where prefetching gains nothing; baseline 12, 11, 13 | 25, 23, 24 | 21, 24, 21 |
+| The first row with tickets, and one hash map in place of a B-tree and two locks to find a ticket's database (2.1 us of the profile) | 86, 100, 86 | 80, 89, 76 |
+| mimalloc, with `better-sqlite3`; not kept | 64, 61 | 66, 58 |
+
+The ticket p99 in Python was 108 to 156 ms before and after. Reusing one cursor for each connection brought it to 37 ms.
+`Connection.execute` keeps a weak reference to each cursor that it creates, and I attribute the pauses to the garbage collector.
+
+On an idle machine Python takes 53 against 27, so the goal allows about 41. The flusher thread takes 15, as it does for the
+Node.js package, and the driver's thread 11 more than the baseline. Tickets add 12, which is the driver's cost for two or more
+statements. In a profile, up to 4 us were SQLite's own mutexes, which I attribute to glibc's faster path for a process with one thread.
+Locks and the journal did not stand out: `xLock` took 1 to 1.5 us, in cache misses that the core now prefetches.

@@ -23,7 +23,7 @@ class Room:
         self.db = sqlite3.connect(uri, uri=True, isolation_level=None)
         self.db.executescript(SQL["schema"])
         # `Connection.execute` creates a cursor and keeps a weak reference to it. With 2,000
-        # connections, the garbage collector then pauses for 100 ms, on :memory: too.
+        # connections, that causes pauses of about 100 ms.
         self.cursor = self.db.cursor()
         self.event_id = 0
 
