@@ -8,12 +8,7 @@ const Sqlite = require("better-sqlite3");
 
 const engine = process.argv[2];
 const workload = JSON.parse(readFileSync("workload.json"));
-const {
-  sql,
-  moves,
-  moves_per_commit: movesPerCommit,
-  event_count: eventCount,
-} = workload;
+const { sql, moves, moves_per_commit: movesPerCommit, event_count: eventCount } = workload;
 const OPEN_CONCURRENCY = 200;
 
 let moveIndex = 0;
@@ -22,9 +17,7 @@ const pendingTickets = [];
 
 /** Returns the body of a transaction on `db`, which is a database of either driver. */
 function prepareMoves(db) {
-  const [select, update, insert] = [sql.select, sql.update, sql.insert].map(
-    (s) => db.prepare(s),
-  );
+  const [select, update, insert] = [sql.select, sql.update, sql.insert].map((s) => db.prepare(s));
   let eventId = 0;
   return () => {
     for (let count = 0; count < movesPerCommit; count++) {
@@ -37,9 +30,7 @@ function prepareMoves(db) {
 }
 
 function openDriverRoom(index) {
-  const db = new Sqlite(
-    engine === "memory" ? ":memory:" : `file:room/${index}?vfs=pagegate`,
-  );
+  const db = new Sqlite(engine === "memory" ? ":memory:" : `file:room/${index}?vfs=pagegate`);
   db.exec(sql.schema);
   const commit = db.transaction(prepareMoves(db));
   if (engine !== "extension-tickets") return { db, commit };
@@ -66,9 +57,7 @@ async function openPackageRoom(host, index) {
 
 async function readStoredDigest(host, index) {
   const db = await host.open(`room/${index}`);
-  return (
-    await db.transaction(() => db.prepare(sql.digest).pluck().get())
-  ).durable();
+  return (await db.transaction(() => db.prepare(sql.digest).pluck().get())).durable();
 }
 
 /** Returns the results of `operation(host, index)` for every database. */
@@ -76,42 +65,27 @@ async function mapWithHost(operation) {
   const { Host } = await import("../node/dist/index.js");
   const [host, results] = [await Host.connect(), []];
   while (results.length < workload.database_count) {
-    const length = Math.min(
-      OPEN_CONCURRENCY,
-      workload.database_count - results.length,
-    );
-    const batch = Array.from({ length }, (_, index) =>
-      operation(host, results.length + index),
-    );
+    const length = Math.min(OPEN_CONCURRENCY, workload.database_count - results.length);
+    const batch = Array.from({ length }, (_, index) => operation(host, results.length + index));
     results.push(...(await Promise.all(batch)));
   }
   return results;
 }
 
-const readThreadCpuUs = () =>
-  parseInt(readFileSync("/proc/thread-self/schedstat", "ascii")) / 1000;
+const readThreadCpuUs = () => parseInt(readFileSync("/proc/thread-self/schedstat", "ascii")) / 1000;
 
 async function applyLoad(rooms, arrivals, getStatus) {
-  const latenciesMs = new Float64Array(
-    engine === "package" || getStatus ? arrivals.length : 0,
-  );
+  const latenciesMs = new Float64Array(engine === "package" || getStatus ? arrivals.length : 0);
   let [index, durableCount] = [0, 0];
   const recordDurable = (arrivalMs) => {
     latenciesMs[durableCount++] = performance.now() - arrivalMs;
   };
   const [startMs, startCpu] = [performance.now(), process.cpuUsage()];
   const startThreadCpuUs = readThreadCpuUs();
-  for (
-    ;
-    index < arrivals.length || durableCount < latenciesMs.length;
-    await sleep(1)
-  ) {
+  for (; index < arrivals.length || durableCount < latenciesMs.length; await sleep(1)) {
     const nowMs = performance.now() - startMs;
     for (; index < arrivals.length && arrivals[index][0] <= nowMs; index++)
-      rooms[arrivals[index][1]].commit(
-        startMs + arrivals[index][0],
-        recordDurable,
-      );
+      rooms[arrivals[index][1]].commit(startMs + arrivals[index][0], recordDurable);
     while (pendingTickets.length > 0) {
       const status = getStatus.get(pendingTickets[0].ticket);
       if (status === "pending") break;
@@ -131,31 +105,23 @@ async function applyLoad(rooms, arrivals, getStatus) {
 }
 
 async function runEngine() {
-  if (engine === "verify")
-    return { digests: await mapWithHost(readStoredDigest) };
+  if (engine === "verify") return { digests: await mapWithHost(readStoredDigest) };
   const poller = new Sqlite(":memory:");
-  if (engine.startsWith("extension"))
-    poller.loadExtension(process.env.PAGEGATE_EXTENSION);
+  if (engine.startsWith("extension")) poller.loadExtension(process.env.PAGEGATE_EXTENSION);
   const getStatus =
-    engine === "extension-tickets" &&
-    poller.prepare("SELECT pagegate_status(?)").pluck();
+    engine === "extension-tickets" && poller.prepare("SELECT pagegate_status(?)").pluck();
   const rooms =
     engine === "package"
       ? await mapWithHost(openPackageRoom)
-      : Array.from({ length: workload.database_count }, (_, index) =>
-          openDriverRoom(index),
-        );
+      : Array.from({ length: workload.database_count }, (_, index) => openDriverRoom(index));
   console.log("opened");
   await once(process.stdin.resume(), "end");
   await applyLoad(rooms, workload.warmup_arrivals, getStatus);
   const report = await applyLoad(rooms, workload.arrivals, getStatus);
   if (engine === "memory")
-    report.digests = rooms.map(({ db }) =>
-      db.prepare(sql.digest).pluck().get(),
-    );
+    report.digests = rooms.map(({ db }) => db.prepare(sql.digest).pluck().get());
   if (engine === "extension")
-    for (const { db } of rooms)
-      db.exec("SELECT pagegate_wait(pagegate_ticket())");
+    for (const { db } of rooms) db.exec("SELECT pagegate_wait(pagegate_ticket())");
   return report;
 }
 
