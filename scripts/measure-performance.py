@@ -15,16 +15,16 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 PEAK_RATE = 600_000
-RATES = (60_000, 150_000, 300_000, 450_000, PEAK_RATE)
+RATES = (60_000, 300_000, 450_000, PEAK_RATE)
 FAULT_START_S = 2
-DEFAULT_FLAGS = "--latency 25ms --max-size-mib 1 --warmup 4s --duration 10s"
+DEFAULT_FLAGS = "--latency 25ms --max-size-mib 1 --host-cores 16 --host-threads 14 --duration 20s"
 TMPFS = "--data-dir /dev/shm"
 STORAGE_FLAGS = {"Three replicas on one disk": "", "tmpfs (fsync writes nothing)": TMPFS}
 # Each has a kind, a length in seconds and further flags.
 FAULTS = {
-    "A node is killed": ("kill-node", 5, "--duration 17s"),
-    "A node is paused": ("pause-node", 5, "--duration 15s"),
-    "All nodes stall for 5 s": ("stall", 5, "--duration 15s"),
+    "A node is killed": ("kill-node", 5, ""),
+    "A node is paused": ("pause-node", 5, ""),
+    "All nodes stall for 5 s": ("stall", 5, ""),
     "All nodes stall for 25 s": (
         "stall",
         25,
@@ -39,7 +39,7 @@ GROUPS = {
         for rate in RATES
     ],
     "faults": [
-        (label, f"{TMPFS} --fault {kind}@{FAULT_START_S}s+{length_s}s {flags}")
+        (label, f"--fault {kind}@{FAULT_START_S}s+{length_s}s {flags}")
         for label, (kind, length_s, flags) in FAULTS.items()
     ],
     "peers": [
@@ -48,7 +48,7 @@ GROUPS = {
         for engine in ("pagegate", "sqlite-memory", "sqlite-wal", "slatedb")
     ],
     "ten-minutes": [
-        ("Ten minutes", f"{TMPFS} --duration 600s --period-s 60 --fault kill-node@599s+1s"),
+        ("Ten minutes", "--duration 600s --period-s 60 --fault kill-node@599s+1s"),
     ],
 }
 HEADER = (
