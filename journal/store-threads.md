@@ -55,3 +55,6 @@ writes each commit's 190 changed bytes three times has much room there: that alo
 
 On tmpfs the distance to the target of 30 ms is 3 to 9 ms. The dispatch thread is two thirds busy and the machine three quarters, so
 queueing is the likely cause; I did not isolate it.
+
+[Copy operations](copy-operations.md) later removed the disk's bandwidth as a limit, and [tail-latency.md](tail-latency.md) continues from there.
+The dispatch thread now also prefetches the logs of a batch, which it finds by hash: 3,748 samples became 2,417 in 3 s at 187,000 commits/s.

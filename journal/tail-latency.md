@@ -30,7 +30,7 @@ on tmpfs and 3.4 ms on disk. The target leaves 5 ms for p99, so one scheduler ti
 | Seeding left the WAL at its limit | All three nodes stopped reading for 1.1 to 2.2 s | [An immediate checkpoint](checkpoints.md) |
 | A woken thread preempts the one that holds the node's lock | 100 waits of 3 to 6 ms in 20 s, with no CPU time | Wake after the unlock. The count fell from about 110 to 6-12 on disk, but not in one run on tmpfs. |
 | First use of fresh memory | Steps of 18 to 46 ms, all CPU time, while the nodes' RSS grows. With `checkpoint_wal_mib = 1536`, p99 was 1.2 s. | None. The default of 512 stays. |
-| The shared disk | About 1% of WAL writes take over 2.5 ms, up to 7 ms | None; [checkpoints.md](checkpoints.md) estimates 1.3 ms for a shared layer file. |
+| The shared disk | 30 to 70 WAL writes a second, over all nodes, take 2.5 to 13 ms | None; [checkpoints.md](checkpoints.md) estimates 1.3 ms for a shared layer file. |
 | Steal | p99 was 34 to 38 ms with none in most runs, and 62 to 90 ms with 6 to 85 s | None |
 
 My first guess for the slow local commits was that writes to the local files block on the busy disk. The log showed at most seven

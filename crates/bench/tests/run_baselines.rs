@@ -101,6 +101,7 @@ fn rejects_bad_flags_before_it_starts() {
         ("--fault kill-node@1s+1s --cluster cluster.toml", "not --cluster"),
         ("--latency 5ms --cluster cluster.toml", "cannot be used with"),
         ("--quiet-actors 7", "--quiet-actors 7 exceeds the 6 actors"),
+        ("--host-cores 100000", "--host-cores 100000 leaves none"),
         ("--rate-scale 0", "overrides: rate.max = 0"),
         ("--host-option page_cache_mib", "expected KEY=VALUE"),
     ] {
