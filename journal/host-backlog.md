@@ -28,3 +28,12 @@ two cores. The cost is one lock of the host's counter for each frame, not for ea
 A commit takes only its own database's lock while it fits the granule that the database holds. The
 idle tracker returns unused granules, so a database whose backlog is often empty does not touch the
 host's counter twice for each commit.
+
+## Who is quiet
+
+A database was quiet while its backlog was within an equal share of the reserve, 32 KiB with 2,000 databases. A stall of 25 s at a tenth of the scale
+(`peak.toml --actors 220 --quiet-actors 20`, `host_backlog_mib=102`, `backlog_policy=refuse`) refused one of 20 rooms that commit once a second, while the reserve
+was almost unused: the busy databases count in the shares, but never use theirs.
+
+A database may now hold three shares while half of the reserve is free. In the worst case the others are left with about half a share each. The next run refused 747
+arrivals of busy rooms and none of quiet ones. Copy operations had also shrunk the patches by then, so that run does not isolate the change; a unit test does.

@@ -25,7 +25,8 @@ The alternative was a larger hot set, with the trunk and the edge leaves. It was
 have to parse SQLite's format, and it cannot know which leaf's siblings are needed. The hot set is unchanged.
 
 A transaction that needs leaves of several b-trees still misses once for each, until the read-ahead has covered them. The first write of
-`many-indexes.toml` after a move should therefore exceed the budget; that was not measured.
+`many-indexes.toml` after a move therefore exceeds the budget: one run with 5 to 40 MiB had a p50 of 216 ms and a p99 of 382 ms. That of
+`large-values.toml` had 82 and 141 ms. Each miss hides the next, so only a guess at pages, or a much larger hot set, could shorten it.
 
 ## Reads avoid nodes that are down or silent
 
@@ -54,6 +55,10 @@ There is no gain here. The guess that these transactions often missed twice was 
 had maxima of 105 and 110 ms. The median is three round trips. Later runs of the new code, at a load average of 61 to 79, had a p99
 of 132, 131 and 121 ms at 5 MiB, and of 180, 147 and 117 ms at 60 MiB. These runs do not count misses, so they cannot tell scheduling delay from a
 fifth round trip.
+
+At a load average of 11 to 17, with seeds 61 to 63, p99 was 109, 107 and 108 ms at 5 MiB, and 113, 118 and 118 ms at 60 MiB.
+The median is 80 and 83 ms, so the larger hot set costs 3 ms. The background copy is not the cause: two seeds had 111 and 110 ms with it, and 112 and 109 ms
+with `prefetch_mib_per_s=0`.
 
 The old owner stopped 26 ms after the rival's call, in both runs: one round trip.
 
