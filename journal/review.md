@@ -59,7 +59,7 @@ answer in exactly those situations.
 | | The network should apply `RPCOption::soft_ttl`. **It does not**: every call has 5 s. A lost heartbeat can cost an election, and nothing else. | `RaftNetworkV2` |
 
 Voter recovery rested on argument and unit tests. `controller/src/simulation_tests.rs` now runs whole controllers on a simulated network
-and clock, with crashes, partitions and disk rollbacks. 720 seeds with 134,808 maps had one history. Two deliberate defects failed it on
+and clock, with crashes, partitions and disk rollbacks. 1,320 seeds with 247,985 maps had one history. Two deliberate defects failed it on
 each of six ranges of seeds: no recovery within 4 seeds, and recovery from a majority, the rejected option of
 [the controller's design](controller.md), within 15.
 
