@@ -1,6 +1,7 @@
 # Scale runs
 
-Results are in [docs/scale.md](../docs/scale.md). The builds were 4315668 (the first runs and the full-size run) and a4ce821
+These are the first runs, with arbitrary placement; [placement](placement.md) continues from them.
+The builds were 4315668 (the first runs and the full-size run) and a4ce821
 (the others), each with the benchmark's changes. From the 60 s runs on, the start timeout also doubled.
 
 ## Verifying the databases of a lost host
@@ -30,8 +31,15 @@ Tickets of the last second before the loss are therefore not required to survive
 - A tenth of the rate was expected to leave 144 nodes mostly idle. Two sampled nodes were 70% and 80% busy. A transaction cost
   104 us per replica, against 14.5 us with 10 hosts at the full rate and `frame_delay = "4ms"`.
 
-## Open
+## Results
 
-- The default `frame_delay` suits a few nodes. It could follow the number of nodes, but that only trades latency for packets.
-- Placing a host's databases on a few nodes would keep frames large at any size. Placement by name cannot do that, and a move
-  to another host would undo it.
+Nodes had 2 cores. Ticket latency in milliseconds, at the full rate:
+
+| Hosts | Nodes | `frame_delay` | p50 | p99 | p99.9 |
+|--:|--:|--:|--:|--:|--:|
+| 1 | 3 | 500 us | 28.8 | 34.3 | 42.5 |
+| 1 | 30 | 500 us | 32.3 | 46.7 | 58.0 |
+| 10 | 15 | 500 us | 50.2 | 135.7 | 331.0 |
+| 10 | 15 | 4 ms | 32.9 | 46.2 | 58.4 |
+| 10 | 30 | 500 us | 36.7 | 59.2 | 72.7 |
+| 100 | 150 | 30 ms | 85.6 | 145.2 | 171.3 |
