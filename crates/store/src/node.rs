@@ -61,6 +61,11 @@ impl Node {
         &self.replica
     }
 
+    /// Returns the LSN below which every change is fsynced.
+    pub fn get_durable_lsn(&self) -> u64 {
+        self.outbox.durable_lsn
+    }
+
     /// Returns the newest map, which may not be fsynced yet.
     pub fn get_map(&self) -> &Arc<ClusterMap> {
         self.replica.get_map()

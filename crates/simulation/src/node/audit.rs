@@ -52,7 +52,9 @@ impl Simulation {
     /// Checks that a node without damage recovers all that it could have told anyone.
     pub(super) fn check_recovered_logs(&mut self, node: usize) {
         let recovered = LogMarks::capture(node, self.get_process(node).node.get_replica());
-        let state = &self.nodes[node];
+        let state = &mut self.nodes[node];
+        let replica = state.process.as_ref().expect("the node has started").node.get_replica();
+        state.incarnation_history.record_start(node, replica, state.is_damaged);
         assert!(
             state.is_damaged || recovered.includes(&state.synced_marks),
             "synced state lost: node {node} recovered {recovered:?} after {:?}",
@@ -70,7 +72,8 @@ impl Simulation {
         assert!(
             state.is_damaged
                 || status.damage_count == process.explained_damage_count
-                    && !records.any(|(_, record)| record.has_lost_state),
+                    && !records.any(|(shard, record)| record.has_lost_state
+                        && !state.incarnation_history.explains_lost_state(shard)),
             "unexplained damage: node {node} reports {status:?}"
         );
     }
@@ -112,6 +115,10 @@ impl Simulation {
     fn verify_disk_copy(&mut self, node: usize) -> bool {
         let disk = self.nodes[node].disk.copy_synced_state();
         let (mut copy, _) = self.recover_disk(node, &disk).expect("the copy has no planned fault");
+        // A damaged last frame may change no log, but becomes a gap once another frame follows it.
+        if copy.get_durable_lsn() != self.get_process(node).node.get_durable_lsn() {
+            return false;
+        }
         let (live, recovered) = (self.get_process(node).node.get_replica(), copy.get_replica());
         let has_same_images = live.iter_logs(None).all(|(id, log)| {
             let pages = recovered.get_log(id).map(|log| (log.pages.image, log.pages.is_damaged));

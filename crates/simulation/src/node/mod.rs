@@ -1,6 +1,7 @@
 //! Drives the production storage node as its server does, with a seeded schedule.
 
 mod audit;
+mod incarnations;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use pagegate_store::{
 };
 
 use self::audit::LogMarks;
+use self::incarnations::IncarnationHistory;
 use crate::random::Distributions;
 use crate::simulation::Event;
 use crate::{Endpoint, Envelope, SimulatedDisk, Simulation, Termination};
@@ -69,6 +71,7 @@ pub(crate) struct StorageNode {
     wal_stall_end: Duration,
     maintenance_stall_end: Duration,
     synced_marks: LogMarks,
+    incarnation_history: IncarnationHistory,
 }
 
 impl StorageNode {
@@ -85,6 +88,7 @@ impl StorageNode {
             wal_stall_end: Duration::ZERO,
             maintenance_stall_end: Duration::ZERO,
             synced_marks: LogMarks::default(),
+            incarnation_history: IncarnationHistory::default(),
         }
     }
 
@@ -187,7 +191,9 @@ impl Simulation {
         if state.has_lost_power {
             state.disk.lose_power();
         }
-        state.process = None;
+        if let Some(process) = state.process.take() {
+            state.incarnation_history.record_stop(node, process.node.get_replica());
+        }
         self.network.close_connections(Endpoint::Node(node));
     }
 
