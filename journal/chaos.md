@@ -5,7 +5,7 @@ the library's doc comments.
 
 ## Promises
 
-`crates/bench/src/chaos/checker/report.rs` has the 25 checks.
+`crates/bench/src/chaos/checker/report.rs` has the 26 checks.
 
 | Source | Checks |
 |---|---|
@@ -15,12 +15,12 @@ the library's doc comments.
 | Brief: one writer, explicit failure; rule 3 | SingleWriter, GenerationOrder, TicketOrder, PermanentStop, WaitersAnswered |
 | Brief: nothing silently dropped; rule 5 | RefusalLeavesNoTrace, BoundedBacklog, LargeTransaction |
 | Rule 4, `get_outcome` | SurvivedOutcome, LostOutcome |
-| Rule 12 | ExactContents on hosts with a 1 MiB cache, FreshExport, JustifiedFence |
+| Rule 12 | ExactContents on hosts with a 1 MiB cache, FreshExport, DurableExport, JustifiedFence |
 | Interface and doc comments | StaleEpoch, ConfirmOwnership, FreshCatalog, Delete, AtomicImport, ExpectedErrors, Progress |
 
 Observable but not checked here: promises about time (a commit does no I/O, a stop comes after `durability_timeout`, busy
-databases do not starve quiet ones), memory returning to the budget, `OutputGate`, `drain`, `execute_blocking`, and the
-text form of tickets. The backlog bound is the library's own statistic, not RSS. Expiry of outcomes is an error only with
+databases do not starve quiet ones), memory returning to the budget, Rust's `OutputGate`, `drain` and `execute_blocking`.
+The calls on one handle are sequential, so calls queued in Node.js and threads that share a generation of the extension are not covered. The backlog bound is the library's own statistic, not RSS. Expiry of outcomes is an error only with
 fewer than 4 intervening opens, a limit from when one open that retried could use several of the 16 entries.
 
 ## Design
@@ -94,7 +94,7 @@ the timing, so the evidence for the fix is `crates/protocol/tests/history.rs`, n
 node's restart, and a reserving socket would not cover `add-node` or a stopped cluster. Each cluster now has a random address in
 127.0.0.0/8. The check for a free port no longer listens, since a child forked at that moment would inherit the listener.
 
-## The final check, at commits b0b91f2 and d422819
+## The check of Rust clients, at commits b0b91f2 and d422819
 
 Release builds from clean exports. d422819 adds one fix to the store's restart, which landed during the first run, so a shorter
 check was repeated on it. No promise was violated, and each completed run exercised all 25.
@@ -119,7 +119,7 @@ that did not exist yet. A missing directory now counts as an empty disk, and see
 
 ## Can it fail?
 
-`tests/chaos_checker.rs` has 45 mutations of a correct history, at least one for each check. In addition, a build outside
+`tests/chaos_checker.rs` has 46 mutations of a correct history, at least one for each check. In addition, a build outside
 the repository enabled the deliberate bugs in real processes, for one run each:
 
 | Bug | Run | Durability violations |
@@ -130,8 +130,62 @@ the repository enabled the deliberate bugs in real processes, for one run each:
 | ResolveAtOneAck | Seed 5, 60 s | 4 |
 | VoteBeforeCatchUp | Seed 5, 60 s | **0: missed** |
 
-The likely reason for the miss is that these small databases are copied within milliseconds of a restart, and an open must
-fall into that interval. Races that narrow are the job of the simulation and the model check.
+These small databases are copied within milliseconds of a restart, and an open must fall into that interval. Two schedules
+tried to widen it. Both first let one node lag, then kill the hosts (which would resend its missing records) and wipe a second node.
 
-After the last fix to transfers (e501b98), one local run with `--seed 77 --duration 60s` had no violation. The runs on separate machines were
-not repeated for it.
+| Schedule | Durability violations with VoteBeforeCatchUp; seeds 5, 6 and 7 |
+|---|---|
+| The third node has a round trip of 200 to 400 ms, and hosts cannot reach it | 0, 0, 2 |
+| The same until the wiped node's status shows that it has the summaries; then the third node is cut off for 3 s | 9, 14, 37 |
+
+The second is the fault `WipeWithLostSource`. On 45740f5 it caught the bug again (seed 5: 17, and 3 of DurableExport). One run
+with ExportUnconfirmedTail **missed** that bug in 171 exports: it needs an export between a commit that reached one replica and
+its loss. `export_omits_a_commit_that_only_one_replica_holds` and the simulation cover it.
+
+## Node.js and the extension
+
+A third checker (a model that wrote none of the system) added them.
+
+- **Drivers, not clients of their own.** Separate clients would need the actor, the row generator and the recorder in three
+  languages. Instead a host sends SQL to a driver process and records what comes back, as a player would. The pipe only widens
+  each call's interval, which can hide a real-time violation but cannot add one. A driver returns each blob's CRC-32, which both
+  languages have built in.
+- **Node.js** answers half of its commits through the output gate, and exits if the gate reorders, repeats or releases a message
+  of a rolled-back body. The error of a rolled-back body counts as a resolved ticket, because it is documented as gated.
+- **The extension** alternates between two connections, so a stale SQLite cache would violate ReadOwnWrites. Its ticket is a
+  separate statement, so a commit can succeed and get no ticket; the history has `Unticketed` for that. With one busy timeout of
+  200 ms it was almost never refused, so connections now draw 1 ms, 200 ms or 5 s.
+- **Shifted bytes.** Patches gained copy operations, so each write also splices 1 to 4 rows of up to 12.8 KB, half of them runs or
+  two-symbol text, in which an encoder finds several plausible sources.
+- **Can it fail?** `scripts/test-chaos.sh` runs both drivers with `--skip-wait`: 197 Durability violations in Node.js and 62 in the
+  extension in its first run.
+
+Two local runs failed on errors of the extension that its page did not describe. No data was wrong in either. Both reproduce
+with a stalled store, and the page now describes them.
+
+| Run | Violation | Cause | Change to the driver |
+|---|---|---|---|
+| Seed 1 | ExpectedErrors | SQLite reduces the codes of `VACUUM`'s nested statements to `SQLITE_IOERR` | For `VACUUM` only, it asks whether the generation stopped, and otherwise reports Unavailable |
+| Seed 14, 696ea31 | ExactContents, with four correct digests | `integrity_check` returned a timed-out read as a row, followed by "never used" pages | It repeats the pragma on that exact error code |
+
+Eleven other local runs of 75 s or more, on commits from 34a74d9 to c5a5a6c, had no violation.
+
+## The final check, at commit 45740f5
+
+Release builds. No promise was violated, and each completed run exercised all 26.
+
+| Run | Tickets: Rust | Node.js | Extension | Recoveries compared |
+|---|---|---|---|---|
+| 7 virtual machines, 9 minutes | 278,572 | 236,972 | 212,586 | 15,809 |
+| One machine, seed 21, 4 nodes, 240 s: 9 added, 4 removed, 5 destroyed | 68,865 | 36,130 | 32,119 | 10,583 |
+| One machine, seed 22, fixed membership, 200 s | 42,697 | 25,694 | 21,100 | 6,410 |
+
+Four nodes had 2 cores each. Three machines of 4 cores each ran one host of every binding, so that each binding had each of the
+three sets of limits, on 64 databases. Power loss hit one node 6 times, all nodes 4 times, one host machine 3 times and every
+machine 3 times, among 12 pauses (7 of all nodes) and 15 partitions (4 one-way). Then the controller's leader was replaced by an
+empty machine, and caught up in about 4 s. The next leader was destroyed, and no shard was under-replicated 32 s later with
+`failure_timeout` at 8 s; it returned with an empty disk. One host machine was destroyed after its history was copied. No node's
+log reported damage before the first replacement or at the end, so repairs did not conceal a wrongly applied patch.
+
+A first run of seed 22 ended early without a violation: the shell that had started it in the background exited while the nodes
+were paused, and the kernel sent SIGHUP to the orphaned process group.
