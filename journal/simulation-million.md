@@ -144,3 +144,20 @@ session: moved to a later epoch                          15049964    459994
 wal: segment recycled                                   189338804    915952
 wal: torn or damaged frame skipped                          23355     17400
 ```
+
+## Seed 301756: a stopped member's vote blocked the other two
+
+A commit ended in `DurabilityTimeout` although two of three members had acknowledged it.
+
+1. Nodes 0 and 1 lost their disks, and node 1 restarted with incarnation 1.
+2. A delayed announcement of its previous start, with incarnation 2, reached node 2 alone. Node 2's votes carried that number.
+3. Node 2 stopped before the periodic comparison from which node 1 would have adopted the number (bug 7 in
+   [simulation.md](simulation.md)).
+4. The host kept node 2's last vote. `Votes` compared each vote with all the others, so it excluded every later vote of node 1.
+
+`Votes::iter_quorums` now compares only the votes within each quorum. The safety argument needs no more: the result is the same as if
+the network had lost the other votes. Notifying node 1 at once was rejected, because that message can be lost too. No data was lost,
+and pacing and map refresh had no part in the failure.
+
+The test `the_vote_of_a_stopped_member_does_not_block_the_quorum_of_the_other_two` failed before the change. After it, the seed,
+20,000 further seeds and the model checker's tests pass.

@@ -39,6 +39,7 @@ Each has a scenario in `tests/simulation/regressions.rs` that failed without its
 | 7 | The same exclusion after two wipes, where the peer that knew the previous number lost it. | 1 of 100,000 seeds | Adopt a higher number for this member from a peer's summary. |
 | 8 | Every start wrote to the WAL even at its limit, so a crash loop with a stalled checkpoint had no bound. | 1 of 1,000,000 seeds (673876) | Ignore the peers' answers to a restart while the WAL is full, and do not record lost state twice. |
 | 9 | A duplicated `Pull` had two answers with one token, and the assembler joined their parts. TCP does not duplicate, and a broken chain is refused, but two mixed snapshots would have been noticed only at a read. Its test is `crates/protocol/tests/transfer.rs`. | 1 of 1,000,000 seeds (245440) | Each part carries a hash of its whole transfer. |
+| 10 | After 7, the only member that knew the higher number stopped. The host kept its vote, which excluded a vote of the remaining quorum. | 1 of 1,000,000 seeds (301756) | Compare incarnations only within each quorum. |
 
 Wrong guess: 6 was taken for the cause of the seed of 7 without reading the start of its trace. It was a real bug, but
 the seed still failed.

@@ -37,8 +37,9 @@ impl QuorumRule {
 /// The latest reply of each node of a shard, in one configuration epoch. A quorum has two nodes of
 /// each set of members.
 ///
-/// A reply does not count if another knows a newer incarnation of its sender. In that case the
-/// sender restarted after it replied, and may have lost what it replied about.
+/// Replies are no quorum if one of them knows a newer incarnation of another's sender. That sender
+/// may have restarted after it replied, and lost what it replied about. A reply outside the quorum
+/// has no effect on it: its node may be down, and the only one that knows that incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Votes<T> {
     rule: QuorumRule,
@@ -87,8 +88,18 @@ impl<T> Votes<T> {
 
     /// Returns the reply of `slot`, unless another reply knows that its sender has restarted since.
     pub fn get_current(&self, slot: usize) -> Option<&T> {
+        self.get_current_among(slot, 0..SLOT_COUNT)
+    }
+
+    /// As [`Self::get_current`], but compares only with the replies of `other_slots`.
+    fn get_current_among(
+        &self,
+        slot: usize,
+        other_slots: impl IntoIterator<Item = usize>,
+    ) -> Option<&T> {
         let (value, own) = self.slots[slot].as_ref()?;
-        if self.slots.iter().flatten().any(|(_, other)| other.slots[slot] > own.slots[slot]) {
+        let mut others = other_slots.into_iter().filter_map(|other| self.slots[other].as_ref());
+        if others.any(|(_, other)| other.slots[slot] > own.slots[slot]) {
             count_branch("quorum: vote of an old incarnation excluded");
             return has_bug(Bug::IgnoreIncarnations).then_some(value);
         }
@@ -98,9 +109,8 @@ impl<T> Votes<T> {
     /// Iterates over the minimal quorums, each as `(slot, reply)` pairs. A quorum of two repeats its
     /// second pair.
     pub fn iter_quorums(&self) -> impl Iterator<Item = [(usize, &T); 3]> {
-        let current: [_; SLOT_COUNT] = std::array::from_fn(|slot| self.get_current(slot));
-        let get_vote = move |slot: usize| Some((slot, current[slot]?));
-        self.rule.list_quorums().into_iter().filter_map(move |[first, second, third]| {
+        self.rule.list_quorums().into_iter().filter_map(move |quorum @ [first, second, third]| {
+            let get_vote = |slot| Some((slot, self.get_current_among(slot, quorum)?));
             Some([get_vote(first)?, get_vote(second)?, get_vote(third)?])
         })
     }

@@ -122,13 +122,12 @@ fn a_late_announcement_of_a_lost_disk_does_not_exclude_its_successor() {
     simulation.check_recovery();
 }
 
-#[test]
-fn a_member_adopts_the_incarnation_of_a_late_announcement_after_two_disk_losses() {
-    let (mut simulation, _) = start_cluster();
-    let [to_b, _] = intercept_announcements(&mut simulation);
+/// Wipes A and B. Then delivers to C a late announcement that exceeds A's new incarnation.
+fn deliver_announcement_after_two_disk_losses(simulation: &mut Simulation) {
+    let [to_b, _] = intercept_announcements(simulation);
     simulation.deliver_frames(to_b);
     simulation.run_for(SETTLE_TIME);
-    let [_, to_c] = intercept_announcements(&mut simulation);
+    let [_, to_c] = intercept_announcements(simulation);
     [A, B].into_iter().for_each(|node| simulation.replace_disk(node, None));
     simulation.end_faults();
     simulation.run_for(Duration::from_secs(1));
@@ -136,8 +135,27 @@ fn a_member_adopts_the_incarnation_of_a_late_announcement_after_two_disk_losses(
     simulation.wait_until_complete();
     simulation.deliver_frames(to_c);
     simulation.run_for(SETTLE_TIME);
+}
+
+#[test]
+fn a_member_adopts_the_incarnation_of_a_late_announcement_after_two_disk_losses() {
+    let (mut simulation, _) = start_cluster();
+    deliver_announcement_after_two_disk_losses(&mut simulation);
     simulation.stop_node(B, Termination::Crash);
     assert_eq!(recover_sequence(&mut simulation, 1), 1);
+    simulation.check_recovery();
+}
+
+#[test]
+fn the_vote_of_a_stopped_member_does_not_block_the_quorum_of_the_other_two() {
+    let (mut simulation, _) = start_cluster();
+    deliver_announcement_after_two_disk_losses(&mut simulation);
+    // C's votes carry the higher incarnation of A, and C stops before A has adopted it.
+    simulation.set_link_mode(Node(C), Node(A), LinkMode::Drop);
+    let session = simulation.open_database(1, 0);
+    simulation.write_durably(session, Write::Small);
+    simulation.stop_node(C, Termination::Crash);
+    simulation.write_durably(session, Write::Small);
     simulation.check_recovery();
 }
 
