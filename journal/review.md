@@ -12,9 +12,9 @@ Each test failed without its fix.
 |---|---|---|
 | An export could contain a commit that one replica held and that the next open dropped. | [See below](#an-export-ends-at-a-durable-head). | `export_omits_a_commit_that_only_one_replica_holds`, and the deliberate bug `ExportUnconfirmedTail` |
 | After `BEGIN; ...; COMMIT` failed halfway in `execute_blocking`, later writes joined the open transaction, their `durable()` succeeded, and `close` rolled them back. | The ticket of a call that leaves a write transaction open fails, as in the extension. | `write_in_an_open_transaction_is_not_reported_as_durable` |
-| In Node.js, `db.ticket()` behind a call that waited for a page or for backlog resolved before that call had run. | The ticket takes its sequence once the earlier calls have ended. | `bindings/node/test/waiting.test.ts` |
-| `pagegate_reopen(name)` dropped the epoch of the URI, so a previous owner could fence the scheduler's choice. | The epoch of the stopped generation is the default. | `bindings/sqlite-extension/tests/test_generations.py` |
-| Once the extension left SQLite's change counter out of its commits, a repeated `COMMIT` after `SQLITE_BUSY` looked like a rollback. It blocked in phase two for 5.9 s of a stall, with a busy timeout of 0.1 s. | The extension's own size query no longer counts as a sign of a rollback. | `test_repeated_commit_is_refused_again`; the failure was seen with a script |
+| In Node.js, `db.ticket()` behind a call that waited for a page or for backlog resolved before that call had run. | The ticket takes its sequence once the earlier calls have ended. | "a ticket covers the earlier calls that are still waiting" |
+| `pagegate_reopen(name)` dropped the epoch of the URI, so a previous owner could fence the scheduler's choice. | The epoch of the stopped generation is the default. | `test_reopen_keeps_the_scheduler_epoch` |
+| Once the extension left SQLite's change counter out of its commits, a repeated `COMMIT` after `SQLITE_BUSY` looked like a rollback. It blocked in phase two for 5.9 s of a stall, with a busy timeout of 0.1 s. | The extension's own size query no longer counts as a sign of a rollback. | `test_repeated_commit_is_refused_again` |
 | An import closed its source file, which released the POSIX locks of the application's own connection to it. Another process could then delete that database's WAL. | The descriptor stays open while the process has another for that file, as in SQLite. | `import_keeps_the_locks_of_a_connection_in_this_process` |
 | An import copied a database with a WAL into a world-readable directory under `/var/tmp`: `tempfile` makes files private, but not directories. | Mode 0700. | `scratch_copy_of_an_import_is_private` |
 | An import waited for backlog space without a timeout, and busy databases queued behind it. | `Refused` after `durability_timeout`. | `import_is_refused_when_the_backlog_stays_full` |
@@ -71,6 +71,22 @@ each of six ranges of seeds: no recovery within 4 seeds, and recovery from a maj
 - Split: export from its target file, quorum queries from the catalog, idle trimming from page prefetch, configuration editing from the
   cluster directory, and the controller's connection pool from its peers.
 - No dependency points from a lower crate to a higher one, and a search for repeated blocks of six lines found no other product logic.
+
+## As a new user
+
+Each is one run, on a machine with other load.
+
+| From a fresh clone | Cores | Result |
+|---|--:|---|
+| The README's demo, with its release build | 6 | Passes; 5 min 33 s, nearly all of it compilation |
+| `scripts/test.sh`, with its builds | 6 | Passes; 31 min, of which 16 were compilation |
+| The demo, already built (`c5a5a6c`) | 2 | Passes; 14 s |
+| `scripts/test.sh`, already built (`c5a5a6c`) | 2 | Passes; 21 min 29 s, with 407 Rust, 40 Node.js and 101 Python tests and the chaos run |
+| `cargo install` from git, and the README's example in a new crate | 10 | Passes |
+
+Seven of those 16 minutes compiled the dependencies three more times, because each binding's script selected other Cargo features.
+`scripts/test.sh` now builds once. A passing run also ended with "Durability is violated", from the check that the checker works; it now
+says what it checked. A build from nothing on two cores was not timed.
 
 ## Known limits
 
