@@ -111,6 +111,7 @@ of 100 ms, the abort took 0.59, 0.59 and 0.60 s, against 5.16 s. If the leaving 
 - Spreading a lost host's rooms over four neighbours took 3.5 s. Over all 99 hosts it had taken 0.8 s. More neighbours were not tried.
 - One host had a p99 of 31.6 ms on the first build (one run), and 33 to 48 ms on 696ea31 (six runs, other machines and another hour;
   two of them, and one run of 10 hosts, overlapped the start of 219 more machines). Several later runs have a slow second every 5 s. The
-  workload's bursts and the comparison of replicas both have that period. It was not traced, so a regression is not excluded.
+  workload's bursts and the comparison of replicas both have that period. It was not traced. On one busy machine (`fleet.toml --actors 1000
+  --max-size-mib 1`, alternating), 820e214 had a p99 of 53, 49 and 31 ms and the final code 34, 48 and 29 ms, and neither showed that period.
 - The first run of 100 hosts failed after 30 s, because one node had not been started. Its shards' other members waited for it, as
   after any start.

@@ -54,7 +54,7 @@ impl Simulation {
         let recovered = LogMarks::capture(node, self.get_process(node).node.get_replica());
         let state = &mut self.nodes[node];
         let replica = state.process.as_ref().expect("the node has started").node.get_replica();
-        state.incarnation_history.record_start(node, replica, state.is_damaged);
+        state.incarnation_history.record_start(node, replica);
         assert!(
             state.is_damaged || recovered.includes(&state.synced_marks),
             "synced state lost: node {node} recovered {recovered:?} after {:?}",
@@ -108,7 +108,10 @@ impl Simulation {
         }
         self.write_trace(format_args!("node {node} is repaired"));
         self.get_process(node).explained_damage_count = status.damage_count;
-        self.nodes[node].is_damaged = false;
+        let state = &mut self.nodes[node];
+        let replica = state.process.as_ref().expect("it is running").node.get_replica();
+        state.incarnation_history.record_repair(node, replica);
+        state.is_damaged = false;
         true
     }
 

@@ -8,35 +8,50 @@ use std::collections::{BTreeMap, BTreeSet};
 use pagegate_protocol::{NodeId, ShardId};
 use pagegate_replication::replica::{Replica, ShardRecord};
 
+/// A shard, and the epoch in which the node joined it.
+type Membership = (ShardId, u32);
+
 #[derive(Default)]
 pub(super) struct IncarnationHistory {
     /// The highest incarnation of any ended process.
-    highest: BTreeMap<ShardId, u32>,
-    /// `highest` at the last start with injected damage.
-    before_damage: BTreeMap<ShardId, u32>,
+    highest: BTreeMap<Membership, u32>,
+    /// The entries of `highest` that the node was below at its last repair.
+    lost: BTreeMap<Membership, u32>,
     /// The shards in which the running process may report lost state.
     affected_shards: BTreeSet<ShardId>,
 }
 
-fn get_own_incarnation(node: usize, record: &ShardRecord) -> u32 {
-    let slot = record.config.find_slot(NodeId(node as u32)).expect("the node is a member");
-    record.incarnations.slots[slot]
+/// Returns the node's membership in the shard of `record`, and its incarnation there.
+fn get_own_incarnation(node: usize, shard: ShardId, record: &ShardRecord) -> (Membership, u32) {
+    let (node, config) = (NodeId(node as u32), &record.config);
+    let (slot, join_epoch) =
+        config.find_slot(node).zip(config.get_join_epoch(node)).expect("the node is a member");
+    ((shard, join_epoch), record.incarnations.slots[slot])
 }
 
 impl IncarnationHistory {
     pub fn record_stop(&mut self, node: usize, replica: &Replica) {
         for (shard, record) in replica.iter_shard_records() {
-            let highest = self.highest.entry(shard).or_default();
-            *highest = get_own_incarnation(node, &record).max(*highest);
+            let (membership, incarnation) = get_own_incarnation(node, shard, &record);
+            let highest = self.highest.entry(membership).or_default();
+            *highest = incarnation.max(*highest);
         }
     }
 
-    pub fn record_start(&mut self, node: usize, replica: &Replica, is_damaged: bool) {
-        if is_damaged {
-            self.before_damage = self.highest.clone();
-        }
+    pub fn record_repair(&mut self, node: usize, replica: &Replica) {
+        let lost = replica.iter_shard_records().filter_map(|(shard, record)| {
+            let (membership, incarnation) = get_own_incarnation(node, shard, &record);
+            let highest = *self.highest.get(&membership)?;
+            (incarnation < highest).then_some((membership, highest))
+        });
+        self.lost = lost.collect();
+        self.affected_shards = self.lost.keys().map(|(shard, _)| *shard).collect();
+    }
+
+    pub fn record_start(&mut self, node: usize, replica: &Replica) {
         let records = replica.iter_shard_records().filter(|(shard, record)| {
-            self.before_damage.get(shard) > Some(&get_own_incarnation(node, record))
+            let (membership, incarnation) = get_own_incarnation(node, *shard, record);
+            self.lost.get(&membership) > Some(&incarnation)
                 || record.has_lost_state && self.affected_shards.contains(shard)
         });
         self.affected_shards = records.map(|(shard, _)| shard).collect();

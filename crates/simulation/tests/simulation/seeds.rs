@@ -15,6 +15,15 @@ fn seeds_pass_without_faults() {
     assert!(report.failures.is_empty(), "{report}");
 }
 
+/// In each, a node reports injected damage after its logs have been repaired.
+#[test]
+fn late_reports_of_injected_damage_are_explained() {
+    for seed in [436_197, 639_204] {
+        let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
+        assert!(report.failures.is_empty(), "{report}");
+    }
+}
+
 #[test]
 fn a_seed_determines_every_frame_and_branch() {
     let options = RunOptions::default();
