@@ -7,142 +7,149 @@
 | ad09e87 | Seed 673876 failed: restarts grew a full WAL past its bound (bug 8 in [simulation.md](simulation.md)). |
 | 4de2dcc | Seed 245440 failed: the parts of two transfers were mixed (bug 9). A change to the system changes most seeds' schedules. |
 | e501b98 | No failure in 3,035 simulated hours, which took 421 s on 32 shared cores. |
+| 45740f5 | Three seeds failed: one for a liveness bug, and two for the simulator's own audit. See below. |
+| 416a98a | No failure in 3,097 simulated hours, which took 481 s on 28 shared cores. |
 
-A new bug appeared in each of the first two millions, so rarer ones may remain. The last run reached each fault and branch this often,
+Three of these five runs found a new bug, so rarer ones may remain. The last run reached each fault and branch this often,
 and in this many seeds:
 
 ```text
 fault or branch                                             count     seeds
-catch-up: buffered record appended                        8644507    695948
-catch-up: copy brought nothing                            3887387    750930
-catch-up: copy deferred for disk space                     220410     30420
-catch-up: copy timed out                                  1591690    631452
-catch-up: damaged pages replaced                           109436     59738
-catch-up: full snapshot installed                         3845501    684778
-catch-up: paced copy started                              4437736    678123
-catch-up: partial snapshot installed                      2319470    633961
-catch-up: record installed                               46599961    999998
-catch-up: transfer no longer applies                            3         3
-checkpoint: completed                                   120157913   1000000
-checkpoint: deleted log forgotten                         1816192    459994
-checkpoint: image write failed                              69474     33749
-checkpoint: log deferred                                     2978       242
-client: every node asked for its map                     12813710    862913
-client: map adopted                                       9096159    459994
-controller: replacement aborted                           1080748    248977
-controller: replacement begun                             3171802    459994
-controller: replacement completed                         2091054    459994
-disk: creation failed for space                            582244     80186
-disk: directory fsync failed                               170280     88930
-disk: file fsync failed                                    271683    118282
-disk: unsynced block lost                                  123957     74672
-disk: unsynced directory change lost                       394105    204649
-disk: write failed for space                               750079     89492
-fault: WAL stalled                                         411744    134744
-fault: all nodes crashed                                   238390     93752
-fault: all nodes lost power                                412956    135175
-fault: bit flipped in an image                             132045     53761
-fault: bit flipped in both manifests                       134015     74755
-fault: bit flipped in one manifest                         139303     75445
-fault: bit flipped in the WAL                              240391    112562
-fault: checkpoint stalled                                  413087    134804
-fault: connection closed                                   706143    182850
-fault: crash at a disk operation                           708918    183521
-fault: disk declared intact                                477680     96693
-fault: disk rolled back                                   2254323    218022
-fault: disk wiped                                         2789530    281493
-fault: fsync failure                                       702282    182729
-fault: host crashed                                        415440    134983
-fault: host paused                                         564240    162306
-fault: image file lost                                      38681     24121
-fault: node crashed                                        409896    134310
-fault: node lost power                                     411324    134806
-fault: node paused                                         564924    162176
-fault: one-way partition                                  4323081    444576
-fault: page cache evicted                                  409733    134797
-fault: partition of a host                               17674351    415994
-fault: partition of a node                                1178854    232875
-fault: power loss at a disk operation                      703874    182233
-fault: space limited                                       406868    134560
-fault: space limited on all nodes                          239057     93457
-flusher: chunk sealed                                     6717937    271114
-flusher: commits merged                                    389153    120122
-flusher: large commit added                                512228    115757
-flusher: probe sent                                       5316130    615990
-flusher: record resent                                   27420018    999932
-host: commit refused for backlog                          8639571    116948
-host: database deleted                                    1376909    378145
-host: export verified                                     9077827   1000000
-host: import found a database                              991423    291261
-host: local file reused                                    863072    457085
-host: open completed                                     21312844   1000000
-host: open found no database                              2733049    509292
-host: open had a stale epoch                              6509697    507498
-host: open timed out                                      5132439    320835
-host: ownership confirmed                                 1899279    332064
-host: read failed                                           81906     44138
-host: read verified                                      20919050   1000000
-host: tickets resolved                                   24362616   1000000
-image: compacted                                           933499    102287
-image: created                                            9213523    961660
-image: incomplete file removed                              24930     14811
-image: layer appended                                    27147258    867656
-log: change skipped after a WAL gap                         34293      5912
-manifest: copy missing or damaged                        14697174   1000000
-membership: copy complete                                 2707571    459994
-membership: map adopted                                  29309260    459994
-membership: rejoined with retired logs                     698708    166269
-membership: restart repeated in a later epoch             7058417    459106
-membership: retired shard deleted                         1617591    459994
-membership: shard left                                    3656381    459994
-membership: summary of a recovering member ignored        1866342    309515
-membership: summary of an old incarnation ignored           10927      9844
-network: frame delayed                                  100939701    496166
-network: frame dropped by a partition                   134676108   1000000
-network: frame duplicated                                43403029    488446
-network: frame lost                                      46734700    398500
-network: frame reordered                                 94689435    498404
-node: WAL write failed                                     992195     97929
-node: damaged image detected                               122401     61607
-node: map deferred by overload                             234680     40581
-node: record refused for disk space                        642440     52309
-open: replicas disagree on existence                       509577    200013
-open: retried delete found a newer database                321099     81455
-open: retried with a higher generation                   85330825    987123
-open: start record timed out                                 2955      2655
-operator: damaged disks replaced                              118       118
-operator: loss accepted                                    223140     12952
-process: ended during a WAL write                          375115    168328
-process: ended during a job                                422362    170743
-process: ended during recovery                              27307     23006
-process: recovery failed                                   159781     22482
-process: request deferred by overload                    39289127    168176
-quorum: vote of an old incarnation excluded               3396555    334480
-quorum: vote of another epoch ignored                     1984218    270590
-read: moved to another replica                            1028917    304329
-recovery: lost state detected                              110042     75360
-replica: conflicting tail replaced                        1455938    449153
-replica: delete copied without its history                 259455    134242
-replica: duplicate acknowledged                           9822424    732942
-replica: gap                                             42235480    999960
-replica: previous owner notified                         80848043   1000000
-replica: read refused for its head                         346656    178470
-replica: read served at a later base                        78502     53299
-replica: request of a later epoch                         2041246    236910
-replica: request of an earlier epoch                     35055944    459994
-replica: request refused during a restart                90358376    963304
-replica: request refused during catch-up                 11334467    449169
-replica: stale generation refused                       243423428    992261
-restart: lagging log found by comparison                  4805262    732686
-restart: log below its required rank                      6056653    942823
-restart: rollback detected                                3481421    365170
-restart: shard recovered                                 18357860   1000000
-restart: two members lost state                            484597     13450
-session: durability timeout                                199601     83088
-session: fenced                                         106815045   1000000
-session: moved to a later epoch                          15049964    459994
-wal: segment recycled                                   189338804    915952
-wal: torn or damaged frame skipped                          23355     17400
+catch-up: buffered record appended                       10420389    696700
+catch-up: copy brought nothing                            3937256    752052
+catch-up: copy deferred for disk space                     223643     30369
+catch-up: copy timed out                                  1600393    633085
+catch-up: damaged pages replaced                           111644     60548
+catch-up: full snapshot installed                         3870469    686105
+catch-up: paced copy started                              4465433    678834
+catch-up: partial snapshot installed                      2343342    636248
+catch-up: record installed                               47370978    999999
+catch-up: transfer no longer applies                            1         1
+checkpoint: completed                                   121108725   1000000
+checkpoint: deleted log forgotten                         1821900    459994
+checkpoint: image write failed                              70010     33980
+checkpoint: log deferred                                     3086       225
+client: every node asked for its map                     13689878    875392
+client: map adopted                                       9136028    459994
+controller: replacement aborted                           1080709    249141
+controller: replacement begun                             3170423    459994
+controller: replacement completed                         2089714    459994
+disk: creation failed for space                            564049     79705
+disk: directory fsync failed                               170463     88882
+disk: file fsync failed                                    272032    118216
+disk: unsynced block lost                                  123154     74744
+disk: unsynced directory change lost                       387542    201803
+disk: write failed for space                               751252     89317
+export: no durable head yet                               9736650    304176
+fault: WAL stalled                                         411088    134693
+fault: all nodes crashed                                   238560     93732
+fault: all nodes lost power                                413543    134958
+fault: bit flipped in an image                             133242     54362
+fault: bit flipped in both manifests                       134766     74915
+fault: bit flipped in one manifest                         139723     75171
+fault: bit flipped in the WAL                              240620    112705
+fault: checkpoint stalled                                  412541    134998
+fault: connection closed                                   705555    182774
+fault: crash at a disk operation                           710625    183619
+fault: disk declared intact                                478512     96923
+fault: disk rolled back                                   2275611    217903
+fault: disk wiped                                         2818570    281883
+fault: fsync failure                                       702812    182618
+fault: host crashed                                        415894    134859
+fault: host paused                                         563209    162513
+fault: image file lost                                      38815     24237
+fault: node crashed                                        409342    134392
+fault: node lost power                                     411767    134860
+fault: node paused                                         565761    162360
+fault: one-way partition                                  4320892    444453
+fault: page cache evicted                                  409124    134726
+fault: partition of a host                               17684785    415818
+fault: partition of a node                                1177843    232761
+fault: power loss at a disk operation                      704244    182840
+fault: space limited                                       406572    134539
+fault: space limited on all nodes                          238361     93383
+flusher: chunk sealed                                     6303070    263592
+flusher: commits merged                                    262354     81204
+flusher: large commit added                               3731154    299903
+flusher: probe sent                                       5332680    616130
+flusher: record resent                                   29085736    999935
+host: commit refused for backlog                          8853803    120935
+host: database deleted                                    1378340    378382
+host: export found no durable head                         107989     20579
+host: export verified                                     8942214   1000000
+host: import found a database                              995292    291583
+host: local file reused                                    861461    456771
+host: open completed                                     21313803   1000000
+host: open found no database                              2733569    509107
+host: open had a stale epoch                              6469598    507812
+host: open timed out                                      5141324    320909
+host: ownership confirmed                                 1903792    332308
+host: read failed                                           82833     44359
+host: read verified                                      20922208   1000000
+host: tickets resolved                                   26000578   1000000
+image: compacted                                           542495     82678
+image: copies replaced in a snapshot                       319645    170342
+image: created                                            9247723    962272
+image: incomplete file removed                              24703     14467
+image: layer appended                                    28252874    869238
+image: pieces collapsed on a whole page                   7002536    310195
+log: change skipped after a WAL gap                         15023      3845
+manifest: copy missing or damaged                        14721250   1000000
+membership: copy complete                                 2705828    459994
+membership: map adopted                                  29311103    459994
+membership: rejoined with retired logs                     694899    165373
+membership: restart repeated in a later epoch             7059964    459118
+membership: retired shard deleted                         1617691    459994
+membership: shard left                                    3653971    459994
+membership: summary of a recovering member ignored        1867542    309668
+membership: summary of an old incarnation ignored           11047      9887
+network: frame delayed                                  102367584    496156
+network: frame dropped by a partition                   134862262   1000000
+network: frame duplicated                                43939486    488376
+network: frame lost                                      47520377    398465
+network: frame reordered                                 99001128    498403
+node: WAL write failed                                     993328     97656
+node: damaged image detected                               124610     62428
+node: map deferred by overload                             234101     40972
+node: record refused for disk space                        673336     52217
+open: replicas disagree on existence                       513137    200824
+open: retried delete found a newer database                317648     81593
+open: retried with a higher generation                   85281900    987274
+open: start record timed out                                 3002      2679
+operator: damaged disks replaced                              123       123
+operator: loss accepted                                    220152     12856
+process: ended during a WAL write                          376082    168436
+process: ended during a job                                422232    170792
+process: ended during recovery                              27155     22942
+process: recovery failed                                   142399     22626
+process: request deferred by overload                    39840298    168842
+quorum: vote of an old incarnation excluded               4789212    336666
+quorum: vote of another epoch ignored                     2012420    271660
+read: moved to another replica                            1055528    304647
+recovery: lost state detected                              110272     75433
+replica: conflicting tail replaced                        1456804    449300
+replica: delete copied without its history                 287168    139560
+replica: duplicate acknowledged                          10735641    733562
+replica: gap                                             45402233    999961
+replica: previous owner notified                         80894084   1000000
+replica: read refused for its head                         354207    179276
+replica: read served at a later base                        80266     54174
+replica: request of a later epoch                         2050689    237786
+replica: request of an earlier epoch                     35411660    459994
+replica: request refused during a restart                90767582    963284
+replica: request refused during catch-up                 11569566    450527
+replica: stale generation refused                       243553919    992332
+restart: lagging log found by comparison                  4838681    733725
+restart: log below its required rank                      6087105    942906
+restart: rollback detected                                3510688    365076
+restart: shard recovered                                 18398609   1000000
+restart: two members lost state                            469653     13342
+session: durability timeout                                200204     83262
+session: fenced                                         106724078   1000000
+session: moved to a later epoch                          15035545    459994
+wal: extension of no head skipped                           27345      5829
+wal: segment recycled                                   190724969    916247
+wal: torn or damaged frame skipped                          23065     17283
 ```
 
 ## Seed 301756: a stopped member's vote blocked the other two
@@ -161,3 +168,16 @@ and pacing and map refresh had no part in the failure.
 
 The test `the_vote_of_a_stopped_member_does_not_block_the_quorum_of_the_other_two` failed before the change. After it, the seed,
 20,000 further seeds and the model checker's tests pass.
+
+## Seeds 436197 and 639204: damage that the audit had cleared
+
+A node must report no damage unless some was injected and is not yet repaired. In both seeds the node was right, and the simulator had
+declared the repair too early.
+
+- **639204.** The damaged last frame of the WAL changed nothing that the audit compared. The next frame made it a gap. The audit now also
+  compares the LSN, which is only stricter.
+- **436197.** After two disk losses, a delayed announcement gave a peer an incarnation above the repaired node's. Its next start took that for a
+  rollback, and caught up from both peers. The audit now accepts this for a shard whose incarnation was still below a lost one at the repair.
+
+My first version accepted it after any start with a damaged disk. A second reader showed three bugs that this would have hidden, such as a
+stale flag that survives a restart, and proposed the present rule.
