@@ -170,22 +170,28 @@ with a stalled store, and the page now describes them.
 
 Eleven other local runs of 75 s or more, on commits from 34a74d9 to c5a5a6c, had no violation.
 
-## The final check, at commit 45740f5
+## The final check, at commits 45740f5 to 416a98a
 
-Release builds. No promise was violated, and each completed run exercised all 26.
+Release builds. No promise was violated, and each completed run exercised all 26. The check was repeated because the simulation
+found a liveness bug in quorums (fixed in ef6ace1), which no chaos run had shown. 416a98a adds only a getter to the product.
 
-| Run | Tickets: Rust | Node.js | Extension | Recoveries compared |
-|---|---|---|---|---|
-| 7 virtual machines, 9 minutes | 278,572 | 236,972 | 212,586 | 15,809 |
-| One machine, seed 21, 4 nodes, 240 s: 9 added, 4 removed, 5 destroyed | 68,865 | 36,130 | 32,119 | 10,583 |
-| One machine, seed 22, fixed membership, 200 s | 42,697 | 25,694 | 21,100 | 6,410 |
+| Commit | Run | Tickets: Rust | Node.js | Extension | Recoveries compared |
+|---|---|---|---|---|---|
+| 45740f5 | 7 virtual machines, 9 minutes | 278,572 | 236,972 | 212,586 | 15,809 |
+| 45740f5 | One machine, seed 21, 4 nodes, 240 s: 9 added, 4 removed, 5 destroyed | 68,865 | 36,130 | 32,119 | 10,583 |
+| 45740f5 | One machine, seed 22, fixed membership, 200 s | 42,697 | 25,694 | 21,100 | 6,410 |
+| 2aa140e | 7 virtual machines, 6 minutes, none replaced or destroyed | 158,464 | 142,625 | 119,968 | 10,298 |
+| 2aa140e | One machine, seed 23, 4 nodes, 240 s: 10 added, 5 removed, 5 destroyed | 76,263 | 42,709 | 36,082 | 11,633 |
+| 2aa140e | One machine, seed 24, fixed membership, 240 s | 53,714 | 30,503 | 27,914 | 8,320 |
+| 416a98a | 7 virtual machines, 8 minutes | 211,411 | 186,680 | 162,657 | 12,714 |
+| 416a98a | One machine, seed 25, 4 nodes, 240 s: 11 added, 6 removed, 5 destroyed | 77,788 | 47,602 | 38,684 | 12,377 |
 
 Four nodes had 2 cores each. Three machines of 4 cores each ran one host of every binding, so that each binding had each of the
-three sets of limits, on 64 databases. Power loss hit one node 6 times, all nodes 4 times, one host machine 3 times and every
-machine 3 times, among 12 pauses (7 of all nodes) and 15 partitions (4 one-way). Then the controller's leader was replaced by an
-empty machine, and caught up in about 4 s. The next leader was destroyed, and no shard was under-replicated 32 s later with
-`failure_timeout` at 8 s; it returned with an empty disk. One host machine was destroyed after its history was copied. No node's
-log reported damage before the first replacement or at the end, so repairs did not conceal a wrongly applied patch.
+three sets of limits, on 64 databases. The three runs shared one schedule. Power loss hit one node 6 times, all nodes 4 times,
+one host machine 3 times and every machine 3 times, among 12 pauses (7 of all nodes) and 15 partitions (4 one-way). In the first
+and the last run, one node was then destroyed, was replaced by the controller, and returned with an empty disk; the controller's
+leader was swapped for an empty machine; and one host machine was destroyed after its history was copied. The nodes' logs, read
+after the schedule and at the end, reported no damage, so repairs did not conceal a wrongly applied patch.
 
 A first run of seed 22 ended early without a violation: the shell that had started it in the background exited while the nodes
 were paused, and the kernel sent SIGHUP to the orphaned process group.
