@@ -15,11 +15,14 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 PEAK_RATE = 600_000
-RATES = (60_000, 300_000, 450_000, PEAK_RATE)
+RATES = (60_000, 150_000, 300_000, 450_000, PEAK_RATE)
 FAULT_START_S = 2
-DEFAULT_FLAGS = "--latency 25ms --max-size-mib 1 --host-cores 16 --host-threads 14 --duration 20s"
+DEFAULT_FLAGS = "--latency 25ms --max-size-mib 1 --host-cores 16 --duration 20s"
 TMPFS = "--data-dir /dev/shm"
-STORAGE_FLAGS = {"Three replicas on one disk": "", "tmpfs (fsync writes nothing)": TMPFS}
+SERIES_FLAGS = {
+    "pagegate, three replicas on one disk": "",
+    "SlateDB, in memory": f"{TMPFS} --engine slatedb --warmup 4s --duration 10s --drain-timeout 3s",
+}
 # Each has a kind, a length in seconds and further flags.
 FAULTS = {
     "A node is killed": ("kill-node", 5, ""),
@@ -35,7 +38,7 @@ FAULTS = {
 GROUPS = {
     "load": [
         (label, f"{flags} --rate-scale {rate / PEAK_RATE}")
-        for label, flags in STORAGE_FLAGS.items()
+        for label, flags in SERIES_FLAGS.items()
         for rate in RATES
     ],
     "faults": [
