@@ -56,3 +56,10 @@ hold the only one.
   since their congestion window is under 20 segments. The spike was absent in two runs with this option and pinning together, but a small model of that
   traffic did not reproduce the stall. The cause is not established; the benchmark's actors also all report their results in that second.
 - **16 load threads instead of 14** on the 16 cores: p99 36.6 against 34.3 ms.
+
+## A wrong conclusion
+
+From the runs at 34 ms I took 14 load threads on 16 cores to be enough. On the machines of the final measurement, SQLite alone cost 17.7 to 20.8 us instead
+of 16.8, those threads were saturated, and p99 was 0.6 to 3.2 s; with 16 threads it was 0.1 to 1.1 s. The same series then held 53 ms for ten minutes.
+At peak load the result follows the machine's speed, so the next gain must come from host CPU: one shared page cache and the statement's program are the
+known ones ([host-cpu.md](host-cpu.md)).
