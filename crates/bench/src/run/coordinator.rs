@@ -5,17 +5,17 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
-use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
 
 use super::fault::FaultStep;
 use super::hosts::{HostEvent, Hosts};
+use super::measurements::{LostHost, Measurements};
 use super::options::RunOptions;
 use super::placement::{Placement, choose_host};
 use super::progress::start_phase;
-use super::store::{NodeRestart, Store, StoreSample};
-use crate::control::{Command, HostDescription, HostSample, Notice, Setup};
-use crate::metrics::{Histogram, WARMUP_WINDOW, Windows, list_window_boundaries};
+use super::store::Store;
+use crate::control::{Command, Notice, Setup};
+use crate::metrics::list_window_boundaries;
 use crate::schedule::Schedule;
 
 /// The time that hosts get to start their load threads.
@@ -24,42 +24,6 @@ const LOCAL_IDLE_TIMEOUT: Duration = Duration::from_secs(900);
 /// A cluster that other clients use never becomes idle.
 const SHARED_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_WARNING_COUNT: usize = 5;
-
-/// Times are seconds from the end of the warm-up.
-#[derive(Serialize)]
-pub struct LostHost {
-    pub host: usize,
-    pub actor_count: usize,
-    pub last_notice_s: f64,
-    pub detected_s: f64,
-    /// When the last of its databases was open on another host.
-    pub recovered_s: f64,
-}
-
-#[derive(Default)]
-pub struct Measurements {
-    /// The end of the warm-up, in seconds since the Unix epoch.
-    pub start_unix_s: f64,
-    pub lost_hosts: Vec<LostHost>,
-    pub node_restarts: Vec<NodeRestart>,
-    /// The arrivals for which a lost host reported no result.
-    pub interrupted_count: u64,
-    pub descriptions: Vec<HostDescription>,
-    pub windows: Windows,
-    /// For each host, its tickets after the warm-up.
-    pub host_tickets: BTreeMap<usize, Histogram>,
-    /// For each host, a sample at each window boundary.
-    pub host_samples: BTreeMap<usize, Vec<HostSample>>,
-    /// A sample at each window boundary, if there are storage nodes.
-    pub store_samples: Vec<StoreSample>,
-    pub peak_rss_bytes: u64,
-    pub peak_backlog_bytes: u64,
-    pub cross_host_move_count: u64,
-    pub mismatches: BTreeMap<u32, String>,
-    pub warnings: Vec<String>,
-    pub seeding_time: Duration,
-    pub verification_time: Duration,
-}
 
 pub struct Coordinator<'a> {
     options: &'a RunOptions,
@@ -212,7 +176,7 @@ impl<'a> Coordinator<'a> {
                 let Some(store) = store else { break };
                 sleep_until(start + Duration::from_nanos(time_ns)).await;
                 store.check_processes().await?;
-                samples.push(store.take_sample().await.0);
+                samples.push(store.take_sample().await);
             }
             Ok(samples)
         };
@@ -263,18 +227,7 @@ impl<'a> Coordinator<'a> {
                         self.convert_to_timeline(Instant::now());
                 }
             }
-            Notice::Windows(windows) => {
-                for (index, window) in windows {
-                    if index != WARMUP_WINDOW {
-                        measurements
-                            .host_tickets
-                            .entry(host)
-                            .or_default()
-                            .merge_histogram(&window.ticket);
-                    }
-                    measurements.windows.entry(index).or_default().merge_window(&window);
-                }
-            }
+            Notice::Windows(windows) => measurements.merge_windows(host, windows),
             Notice::Sample(sample) => {
                 measurements.host_samples.entry(host).or_default().push(sample)
             }

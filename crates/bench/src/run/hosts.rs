@@ -12,7 +12,7 @@ use tokio::process::Child;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::{Instant, timeout};
 
-use super::affinity::CorePartition;
+use super::core_partition::CorePartition;
 use super::options::RunOptions;
 use super::progress::start_phase;
 use crate::control::{Command, Notice, spawn_connection};

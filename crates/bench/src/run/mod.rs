@@ -1,9 +1,10 @@
 //! `pagegate-bench run`: checks the input, starts the processes, and removes all that they wrote.
 
-mod affinity;
 mod coordinator;
+mod core_partition;
 mod fault;
 mod hosts;
+mod measurements;
 mod options;
 mod placement;
 mod progress;

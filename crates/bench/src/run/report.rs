@@ -3,8 +3,8 @@
 use pagegate_protocol::REPLICA_COUNT;
 use serde::Serialize;
 
-use super::coordinator::{LostHost, Measurements};
 use super::fault::FaultOption;
+use super::measurements::{LostHost, Measurements};
 use super::options::{PlacementKind, RunOptions};
 use super::store::{NodeRestart, StoreSample};
 use crate::MIB;

@@ -1,0 +1,58 @@
+//! What the coordinator collects during a run, from which the report is computed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::store::{NodeRestart, StoreSample};
+use crate::control::{HostDescription, HostSample};
+use crate::metrics::{Histogram, WARMUP_WINDOW, Windows};
+
+/// Times are seconds from the end of the warm-up.
+#[derive(Serialize)]
+pub struct LostHost {
+    pub host: usize,
+    pub actor_count: usize,
+    pub last_notice_s: f64,
+    pub detected_s: f64,
+    /// When the last of its databases was open on another host.
+    pub recovered_s: f64,
+}
+
+#[derive(Default)]
+pub struct Measurements {
+    /// The end of the warm-up, in seconds since the Unix epoch.
+    pub start_unix_s: f64,
+    pub lost_hosts: Vec<LostHost>,
+    pub node_restarts: Vec<NodeRestart>,
+    /// The arrivals for which a lost host reported no result.
+    pub interrupted_count: u64,
+    pub descriptions: Vec<HostDescription>,
+    pub windows: Windows,
+    /// For each host, its tickets after the warm-up.
+    pub host_tickets: BTreeMap<usize, Histogram>,
+    /// For each host, a sample at each window boundary.
+    pub host_samples: BTreeMap<usize, Vec<HostSample>>,
+    /// A sample at each window boundary, if there are storage nodes.
+    pub store_samples: Vec<StoreSample>,
+    pub peak_rss_bytes: u64,
+    pub peak_backlog_bytes: u64,
+    pub cross_host_move_count: u64,
+    pub mismatches: BTreeMap<u32, String>,
+    pub warnings: Vec<String>,
+    pub seeding_time: Duration,
+    pub verification_time: Duration,
+}
+
+impl Measurements {
+    /// Merges the windows that one load thread of `host` has handed over.
+    pub fn merge_windows(&mut self, host: usize, windows: Windows) {
+        for (index, window) in windows {
+            if index != WARMUP_WINDOW {
+                self.host_tickets.entry(host).or_default().merge_histogram(&window.ticket);
+            }
+            self.windows.entry(index).or_default().merge_window(&window);
+        }
+    }
+}

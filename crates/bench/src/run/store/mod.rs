@@ -1,0 +1,140 @@
+//! The storage nodes of a run, and the sums of their counters.
+
+mod faults;
+mod node;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::join_all;
+use pagegate_cli::local_cluster::{LocalCluster, LocalClusterOptions};
+use pagegate_protocol::Role;
+use pagegate_protocol::admin::NodeStatus;
+use pagegate_transport::ClusterConfig;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::options::RunOptions;
+pub use faults::NodeRestart;
+use node::Node;
+
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(300);
+/// The traffic per poll interval and node, on the wire and to disk, below which the store is idle.
+const IDLE_BYTES: u64 = 256 << 10;
+
+/// Sums over all nodes. The counters include what a node counted before it restarted.
+#[derive(Clone, Copy, Default)]
+pub struct StoreSample {
+    pub cpu_time_us: u64,
+    pub wire_bytes: u64,
+    pub disk_bytes: u64,
+    pub checkpoint_count: u64,
+    /// The WAL bytes that a restart would replay; not a counter.
+    pub wal_bytes: u64,
+    pub unreachable_node_count: usize,
+    /// The replicas that reachable nodes are joining, restoring or catching up on.
+    pub incomplete_replica_count: usize,
+    /// The newest version on any node.
+    pub map_version: u64,
+}
+
+impl StoreSample {
+    fn add_status(&mut self, status: &NodeStatus) {
+        self.cpu_time_us += status.cpu_time_us;
+        self.wire_bytes += status.wire_bytes;
+        self.disk_bytes += status.disk_written_bytes;
+        self.checkpoint_count += status.checkpoint_count;
+    }
+}
+
+pub struct Store {
+    pub cluster_file: PathBuf,
+    /// `None` with `--cluster`.
+    local_cluster: Option<Mutex<LocalCluster>>,
+    nodes: Vec<Mutex<Node>>,
+}
+
+impl Store {
+    /// Starts the storage processes under `directory`, or attaches to `--cluster`.
+    pub async fn start(options: &RunOptions, directory: &Path) -> Result<Self> {
+        let (cluster_file, local_cluster) = match &options.cluster {
+            Some(path) => (std::path::absolute(path)?, None),
+            None => {
+                let cluster = LocalCluster::start(LocalClusterOptions {
+                    node_count: options.get_local_node_count() as usize,
+                    latency: options.latency.unwrap_or_default(),
+                    fault_injection: !options.fault.is_empty(),
+                    storage: Some(options.get_storage_table()),
+                    ..LocalClusterOptions::new(std::env::current_exe()?, directory.join("cluster"))
+                })
+                .await?;
+                (cluster.get_config_path(), Some(Mutex::new(cluster)))
+            }
+        };
+        let config = ClusterConfig::from_file(&cluster_file)?;
+        let connector = config.load_connector(Role::Admin)?;
+        let create_node = |info| Mutex::new(Node::new(info, connector.clone()));
+        let nodes = config.nodes.into_iter().map(create_node).collect();
+        let store = Self { cluster_file, local_cluster, nodes };
+        if !options.fault.is_empty() {
+            store.inject_stall(Duration::ZERO).await.context("--fault")?;
+        }
+        Ok(store)
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub async fn take_sample(&self) -> StoreSample {
+        let refresh_node = async |node: &Mutex<Node>| {
+            let mut node = node.lock().await;
+            (node.refresh_status().await, node.statuses.clone())
+        };
+        let nodes = join_all(self.nodes.iter().map(refresh_node)).await;
+        let mut sample = StoreSample::default();
+        nodes.iter().flat_map(|node| &node.1).for_each(|status| sample.add_status(status));
+        for (is_reachable, statuses) in &nodes {
+            let Some(status) = statuses.last().filter(|_| *is_reachable) else {
+                sample.unreachable_node_count += 1;
+                continue;
+            };
+            sample.wal_bytes += status.wal_bytes;
+            sample.incomplete_replica_count += status.incomplete_shards.len();
+            sample.map_version = sample.map_version.max(status.map_version);
+        }
+        sample
+    }
+
+    /// Waits until every replica is complete and catch-up, checkpoints and page downloads have
+    /// ended. Returns false if that takes longer than `limit`.
+    pub async fn wait_until_idle(&self, limit: Duration) -> Result<bool> {
+        let deadline = Instant::now() + limit;
+        let mut previous_bytes = None;
+        while Instant::now() < deadline {
+            self.check_processes().await?;
+            let sample = self.take_sample().await;
+            let is_complete = sample.unreachable_node_count + sample.incomplete_replica_count == 0;
+            let bytes = sample.wire_bytes + sample.disk_bytes;
+            let limit_bytes = IDLE_BYTES * self.nodes.len() as u64;
+            if is_complete && previous_bytes.is_some_and(|previous| bytes < previous + limit_bytes)
+            {
+                return Ok(true);
+            }
+            previous_bytes = is_complete.then_some(bytes);
+            sleep(IDLE_POLL_INTERVAL).await;
+        }
+        Ok(false)
+    }
+
+    /// Fails if a node exited that this run did not kill.
+    pub async fn check_processes(&self) -> Result<()> {
+        if let Some(cluster) = &self.local_cluster
+            && let Some((index, status)) = cluster.lock().await.reap_exited_nodes().first()
+        {
+            bail!("storage node {index} exited unexpectedly ({status})");
+        }
+        Ok(())
+    }
+}
