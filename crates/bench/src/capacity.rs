@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use pagegate::HostConfig;
 use pagegate_protocol::REPLICA_COUNT;
 
 use crate::engine::EngineKind;
@@ -14,8 +15,6 @@ const SIZE_MARGIN: f64 = 1.1;
 /// Two checkpoint intervals of the default `checkpoint_wal_mib`.
 const MAX_WAL_MIB_PER_NODE: f64 = 1024.0;
 const MIN_WAL_MIB_PER_NODE: f64 = 128.0;
-/// The default `page_cache_mib`.
-const PAGE_CACHE_MIB: f64 = 1024.0;
 const MEMORY_MIB_PER_DATABASE: f64 = 0.25;
 /// SQLite's default `cache_size`, and the WAL size at its default `wal_autocheckpoint`.
 const SQLITE_CACHE_MIB: f64 = 2.0;
@@ -28,13 +27,13 @@ pub struct Footprint<'a> {
     pub actors: &'a [u32],
     pub host_count: u32,
     pub node_count: u32,
-    /// The host's `local_file_limit_mib`, if it is set.
-    pub local_file_limit_mib: Option<f64>,
+    /// The entries of `--host-option`.
+    pub host_options: toml::Table,
 }
 
 impl Footprint<'_> {
     /// Returns the disk and the memory that the run needs, in MiB.
-    fn estimate_usage_mib(&self) -> (f64, f64) {
+    fn estimate_usage_mib(&self, config: &HostConfig) -> (f64, f64) {
         let compute_size = |actor| f64::from(self.schedule.workload.compute_scale(actor));
         let local_mib = SIZE_MARGIN * self.actors.iter().copied().map(compute_size).sum::<f64>();
         let (actor_count, host_count) = (self.actors.len() as f64, f64::from(self.host_count));
@@ -47,9 +46,9 @@ impl Footprint<'_> {
                 let wal_mib = total_mib.clamp(MIN_WAL_MIB_PER_NODE, MAX_WAL_MIB_PER_NODE);
                 let store_mib =
                     total_mib * replica_count as f64 + wal_mib * f64::from(self.node_count);
-                let limit_mib = self.local_file_limit_mib.map(|limit| limit * host_count);
-                let file_mib = local_mib.min(limit_mib.unwrap_or(local_mib));
-                (store_mib + file_mib, connection_mib + local_mib.min(PAGE_CACHE_MIB * host_count))
+                let file_mib = local_mib.min(config.local_file_limit_mib as f64 * host_count);
+                let cache_mib = local_mib.min(config.page_cache_mib as f64 * host_count);
+                (store_mib + file_mib, connection_mib + cache_mib)
             }
             EngineKind::SqliteMemory => (0.0, connection_mib + local_mib),
             EngineKind::SqliteWal => (
@@ -61,7 +60,8 @@ impl Footprint<'_> {
     }
 
     pub fn check_capacity(&self, directory: &Path) -> Result<()> {
-        let (disk_mib, mut memory_mib) = self.estimate_usage_mib();
+        let config = self.host_options.clone().try_into().context("--host-option")?;
+        let (disk_mib, mut memory_mib) = self.estimate_usage_mib(&config);
         let free_disk_mib = system::read_free_disk_bytes(directory)? as f64 / MIB;
         ensure!(
             disk_mib <= free_disk_mib,
@@ -84,9 +84,4 @@ impl Footprint<'_> {
         );
         Ok(())
     }
-}
-
-/// Returns `local_file_limit_mib` of a `[host]` table.
-pub fn find_local_file_limit(host_options: &toml::Table) -> Option<f64> {
-    Some(host_options.get("local_file_limit_mib")?.as_integer()? as f64)
 }

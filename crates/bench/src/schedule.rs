@@ -86,14 +86,9 @@ fn convert_to_nanos(seconds: f64) -> u64 {
 }
 
 impl Schedule {
-    /// Builds a schedule with arbitrary placement.
-    pub fn build(workload: Workload, seed: u64, host_count: u32) -> Result<Self> {
-        Self::build_with_affinity(workload, seed, host_count, None)
-    }
-
     /// With the `affine_name_prefix` of the databases, each actor starts on the host of its placement
-    /// key and moves only among that host's neighbours.
-    pub fn build_with_affinity(
+    /// key and moves only among that host's neighbours. Without it, placement is arbitrary.
+    pub fn build(
         workload: Workload,
         seed: u64,
         host_count: u32,
@@ -138,11 +133,11 @@ impl Schedule {
     }
 
     pub fn is_heavy(&self, actor: u32) -> bool {
-        actor + self.workload.heavy_actor_count >= self.get_actor_count()
+        self.workload.is_heavy(actor, self.get_actor_count())
     }
 
     pub fn is_quiet(&self, actor: u32) -> bool {
-        actor + self.workload.quiet_actor_count >= self.get_actor_count()
+        self.workload.is_quiet(actor, self.get_actor_count())
     }
 
     /// Returns the number of actors from which events select. They are the last ones.

@@ -200,7 +200,7 @@ fn heavy_actors_alone_run_heavy_transactions_and_move() {
     };
     let path = get_workloads_directory().join("mass-moves.toml");
     let schedule =
-        Schedule::build(Workload::from_file(&path, &overrides).unwrap().0, 1, 1).unwrap();
+        Schedule::build(Workload::from_file(&path, &overrides).unwrap().0, 1, 1, None).unwrap();
     let mut move_count = 0;
     for actor in 0..10 {
         let is_heavy = actor >= 8;
@@ -220,7 +220,7 @@ fn heavy_actors_alone_run_heavy_transactions_and_move() {
 fn affine_actors_start_on_the_host_of_their_key_and_move_nearby() {
     let text = SMALL_WORKLOAD.to_owned() + &format_event("move", 0.5, [0.0, 0.1, 0.0]);
     let workload = Workload::parse(&text, &Overrides::default()).unwrap();
-    let schedule = Schedule::build_with_affinity(workload, 1, 20, Some("room/")).unwrap();
+    let schedule = Schedule::build(workload, 1, 20, Some("room/")).unwrap();
     let mut move_count = 0;
     for actor in 0..schedule.get_actor_count() {
         let name: pagegate::DatabaseName = format!("room/{actor}").parse().unwrap();

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 
-use crate::capacity::{Footprint, find_local_file_limit};
+use crate::capacity::Footprint;
 use crate::control::{Command, Notice, Setup, spawn_connection};
 use crate::engine::EngineKind;
 use crate::engine::pagegate::PagegateEngine;
@@ -129,12 +129,8 @@ fn serve_run(
     setup.cluster_file = cluster_file.or(setup.cluster_file);
     let workload = Workload::parse(&setup.workload_text, &setup.overrides)?;
     let affine_name_prefix = setup.is_affine.then_some(&*setup.name_prefix);
-    let schedule = Arc::new(Schedule::build_with_affinity(
-        workload,
-        setup.seed,
-        setup.host_count,
-        affine_name_prefix,
-    )?);
+    let schedule =
+        Arc::new(Schedule::build(workload, setup.seed, setup.host_count, affine_name_prefix)?);
     let actors = schedule.list_initial_actors(setup.host_index);
     Footprint {
         engine: setup.engine,
@@ -142,7 +138,7 @@ fn serve_run(
         actors: &actors,
         host_count: 1,
         node_count: 0,
-        local_file_limit_mib: find_local_file_limit(&setup.host_options.parse()?),
+        host_options: setup.host_options.parse()?,
     }
     .check_capacity(directory)?;
     let default_thread_count = system::count_cores().min(MAX_DEFAULT_THREAD_COUNT) as u32;

@@ -17,7 +17,7 @@ use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
 
-use crate::capacity::{Footprint, find_local_file_limit};
+use crate::capacity::Footprint;
 use crate::control::Setup;
 use crate::engine::{self, EngineKind};
 use crate::schedule::Schedule;
@@ -40,8 +40,7 @@ pub fn run_benchmark(options: RunOptions) -> Result<()> {
         None => "room/".to_owned(),
     };
     let affine_name_prefix = (options.placement == PlacementKind::Affine).then_some(&*name_prefix);
-    let schedule =
-        Schedule::build_with_affinity(workload, options.seed, options.hosts, affine_name_prefix)?;
+    let schedule = Schedule::build(workload, options.seed, options.hosts, affine_name_prefix)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let report =
         runtime.block_on(run_in_directory(&options, &schedule, workload_text, name_prefix))?;
@@ -124,7 +123,7 @@ fn check_before_start(options: &RunOptions, schedule: &Schedule, directory: &Pat
         actors: &actors,
         host_count,
         node_count: options.get_local_node_count(),
-        local_file_limit_mib: find_local_file_limit(&options.get_host_table()),
+        host_options: options.get_host_table(),
     }
     .check_capacity(directory)?;
     let path = options.workload.display();

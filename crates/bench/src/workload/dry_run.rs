@@ -5,7 +5,6 @@ use rusqlite::Connection;
 use rusqlite::types::Value;
 
 use super::{Program, Workload};
-use crate::random::{Stream, create_generator};
 use crate::seeding::seed_database;
 use crate::verification::check_invariants;
 
@@ -13,7 +12,6 @@ use crate::verification::check_invariants;
 /// SQL error is reported before any process starts.
 pub fn check_on_sqlite(workload: &Workload, seed: u64) -> Result<()> {
     let actor = workload.find_smallest_actor();
-    let scale = workload.compute_scale(actor);
     let connection = Connection::open_in_memory()?;
     seed_database(&connection, workload, seed, actor)?;
     for invariant in &workload.invariants {
@@ -29,8 +27,7 @@ pub fn check_on_sqlite(workload: &Workload, seed: u64) -> Result<()> {
     check_invariants(&connection, workload, actor).context("after seeding")?;
 
     for (sequence, transaction) in (1..).zip(&workload.transactions) {
-        let mut random = create_generator(seed, Stream::Transaction, actor, sequence);
-        let values = transaction.program.draw_values(&mut random, actor, scale, sequence);
+        let values = workload.draw_sample_values(transaction, seed, actor, sequence);
         check_transaction(&connection, &transaction.program, &values, transaction.read_only)
             .with_context(|| format!("transaction {:?}", transaction.name))?;
     }

@@ -12,8 +12,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::distr::weighted::WeightedIndex;
+use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 
+use crate::random::{Stream, create_generator};
 pub use dry_run::check_on_sqlite;
 use file::WorkloadFile;
 pub use file::{Action, Event, Rate, SizeRange};
@@ -166,12 +168,32 @@ impl Workload {
         (0..self.actors_per_host).min_by_key(|&actor| self.compute_scale(actor)).unwrap_or(0)
     }
 
+    pub fn is_heavy(&self, actor: u32, actor_count: u32) -> bool {
+        actor + self.heavy_actor_count >= actor_count
+    }
+
+    pub fn is_quiet(&self, actor: u32, actor_count: u32) -> bool {
+        actor + self.quiet_actor_count >= actor_count
+    }
+
+    /// Draws values for `transaction`, whichever transaction the schedule has at `sequence`.
+    pub fn draw_sample_values(
+        &self,
+        transaction: &Transaction,
+        seed: u64,
+        actor: u32,
+        sequence: u64,
+    ) -> Vec<Value> {
+        let mut random = create_generator(seed, Stream::Transaction, actor, sequence);
+        transaction.program.draw_values(&mut random, actor, self.compute_scale(actor), sequence)
+    }
+
     /// Returns `actor`'s arrivals per second outside bursts.
     pub fn compute_base_rate(&self, actor: u32, actor_count: u32) -> f64 {
-        if self.heavy_weights.is_some() && actor + self.heavy_actor_count >= actor_count {
+        if self.heavy_weights.is_some() && self.is_heavy(actor, actor_count) {
             return HEAVY_TRANSACTIONS_PER_S;
         }
-        if actor + self.quiet_actor_count >= actor_count {
+        if self.is_quiet(actor, actor_count) {
             return QUIET_ARRIVALS_PER_S;
         }
         let Rate { max, head, exponent } = self.rate;

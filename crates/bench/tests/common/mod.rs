@@ -66,7 +66,7 @@ pub fn format_event(action: &str, fraction: f64, times: [f64; 3]) -> String {
 }
 
 pub fn build_schedule(text: &str, seed: u64, host_count: u32) -> Schedule {
-    Schedule::build(Workload::parse(text, &Overrides::default()).unwrap(), seed, host_count)
+    Schedule::build(Workload::parse(text, &Overrides::default()).unwrap(), seed, host_count, None)
         .unwrap()
 }
 

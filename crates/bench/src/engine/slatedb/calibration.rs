@@ -3,7 +3,6 @@
 use anyhow::Result;
 use rusqlite::MAIN_DB;
 
-use crate::random::{Stream, create_generator};
 use crate::schedule::Schedule;
 use crate::verification::{Outcomes, replay_arrivals};
 
@@ -45,9 +44,7 @@ pub fn measure_changes(schedule: &Schedule) -> Result<Vec<ChangeSize>> {
                 schedule.get_program(&request).run_transaction(&connection, &request.values)?;
             }
             let sequence = sequences.next().expect("the range is unbounded");
-            let mut random = create_generator(schedule.seed, Stream::Transaction, actor, sequence);
-            let scale = workload.compute_scale(actor);
-            let values = transaction.program.draw_values(&mut random, actor, scale, sequence);
+            let values = workload.draw_sample_values(transaction, schedule.seed, actor, sequence);
             let mut before = connection.serialize(MAIN_DB)?.to_vec();
             let previous_row_count = connection.total_changes();
             transaction.program.run_transaction(&connection, &values)?;
