@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pagegate_protocol::{DatabaseName, Incarnations, LogState, NodeId, Reply, Request, ShardId};
 use pagegate_replication::Votes;
-use pagegate_replication::export::{HeadSearch, ReplicaState};
+use pagegate_replication::export::ReplicaState;
 
 use crate::Error;
 use crate::flusher_thread::FlusherThread;
@@ -74,7 +74,7 @@ pub(crate) async fn query_shard<T, R>(
     })
 }
 
-async fn query_database<R>(
+pub(crate) async fn query_database<R>(
     services: &Services,
     flusher: &Arc<FlusherThread>,
     name: &DatabaseName,
@@ -99,23 +99,4 @@ pub(crate) async fn query_latest_state(
         logs.into_iter().max_by_key(|log| log.head.get_rank()).cloned()
     })
     .await
-}
-
-/// Returns the state of `name` at a durable head, and a node that holds it.
-pub(crate) async fn query_durable_state(
-    services: &Services,
-    name: &DatabaseName,
-) -> Result<(NodeId, LogState), Error> {
-    let mut search = HeadSearch::default();
-    let result = query_database(services, services.select_flusher(), name, |votes, nodes| {
-        search.find_head(votes).map(|(slot, state)| (nodes[slot], state.clone()))
-    });
-    result.await.map_err(|error| match error {
-        Error::Unavailable(_) if search.has_quorum() => Error::Unavailable(
-            "the replicas did not confirm within open_timeout that the last commit is durable; \
-             the next open of the database decides that"
-                .to_owned(),
-        ),
-        error => error,
-    })
 }

@@ -187,4 +187,9 @@ impl SessionId {
     pub fn to_nonce(self, attempt: u64) -> u64 {
         self.0 | (attempt & Self::ATTEMPT_MASK)
     }
+
+    /// Returns the attempt number in `nonce`.
+    pub fn get_attempt(nonce: u64) -> u64 {
+        nonce & Self::ATTEMPT_MASK
+    }
 }

@@ -1,9 +1,15 @@
-//! A copy of a database that takes no generation. It ends at a *durable head*: one that contains
+//! A copy of a database that fences no owner. It ends at a *durable head*: one that contains
 //! every ticket resolved before the export began, and that every later log contains.
 //!
 //! The better log of a quorum has the first property but not the second: its tail may be on one
 //! replica only. A head has the second if a host declared it durable, or if a quorum holds it and
 //! has promised no later generation, because those replies are equal to acknowledgements.
+//!
+//! An open that was abandoned after its promises can leave no such head, and only another open
+//! decides the tail. The export makes that open once the abandoned attempt's timeout has passed:
+//! that attempt can no longer become an owner, and its promise has fenced every earlier one.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use pagegate_protocol::{
@@ -12,6 +18,7 @@ use pagegate_protocol::{
 };
 
 use crate::Votes;
+use crate::client::{MAX_ATTEMPT_TIMEOUT, get_attempt_timeout};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
 /// A replica's reply to `Request::Query`.
@@ -33,7 +40,7 @@ impl ReplicaState {
     }
 
     /// Returns whether the replica promised a generation whose start record it lacks.
-    pub fn has_unfinished_open(&self) -> bool {
+    fn has_unfinished_open(&self) -> bool {
         self.promised > self.log.head.generation
     }
 
@@ -42,26 +49,85 @@ impl ReplicaState {
     }
 }
 
+/// Returns how long to observe an attempt with `timeout`. The margin is for unequal clock rates.
+const fn add_clock_margin(timeout: Duration) -> Duration {
+    timeout.saturating_add(Duration::from_millis(timeout.as_millis() as u64 / 16))
+}
+
+/// The longest time for which one abandoned attempt delays a [`HeadSearch`].
+pub const MAX_ABANDONMENT_DELAY: Duration = add_clock_margin(MAX_ATTEMPT_TIMEOUT);
+
+/// What the caller of a [`HeadSearch`] does next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SearchStep {
+    /// Copies the log up to the head of `state`, which is durable, from the replica in `slot`.
+    Copy { slot: usize, state: Box<LogState> },
+    /// Discards the replies so far, and queries with a new token.
+    Restart,
+    /// Opens the database with `OpenMode::Recover`, closes it, and then does the same as `Restart`.
+    Recover { abandoned: Generation },
+}
+
+/// A promise above the generation of every log of a quorum.
+#[derive(Clone, Copy, Debug)]
+struct UnfinishedOpen {
+    generation: Generation,
+    /// The best rank of that quorum. It rises while an owner that has missed the promise commits.
+    rank: Rank,
+    /// The time after which the attempt cannot complete.
+    expiry: Duration,
+}
+
 /// Finds a durable head in the replies to queries that were sent after its creation.
 #[derive(Clone, Debug, Default)]
 pub struct HeadSearch {
     /// A rank that no earlier ticket exceeds: the lowest of the best ranks of all quorums so far.
     required_rank: Option<Rank>,
+    unfinished_open: Option<UnfinishedOpen>,
 }
 
 impl HeadSearch {
-    /// Returns whether a quorum has replied. If there is still no result, its logs differ, or an
-    /// unfinished open may replace their tail.
+    /// Returns whether a quorum has replied.
     pub fn has_quorum(&self) -> bool {
         self.required_rank.is_some()
     }
 
-    /// Returns the state at a durable head and the slot of a replica that holds it. With `None`,
-    /// the caller repeats the queries.
-    pub fn find_head<'a>(
+    /// Returns whether a replica has promised a generation that has not started.
+    pub fn is_waiting_for_open(&self) -> bool {
+        self.unfinished_open.is_some()
+    }
+
+    /// Examines `votes`, the replies to queries that were sent at `query_time` or later. With
+    /// `None`, the caller waits for further replies, and repeats the queries.
+    pub fn advance(
         &mut self,
-        votes: &'a Votes<ReplicaState>,
-    ) -> Option<(usize, &'a LogState)> {
+        votes: &Votes<ReplicaState>,
+        query_time: Duration,
+        now: Duration,
+    ) -> Option<SearchStep> {
+        if let Some((slot, state)) = self.find_head(votes) {
+            return Some(SearchStep::Copy { slot, state: Box::new(state.clone()) });
+        }
+        let states = || votes.iter_quorums().flatten().map(|(_, state)| state);
+        let generation = states().map(|state| state.promised).max()?;
+        let rank = states().map(ReplicaState::get_rank).max()?;
+        // Lower values are no progress: the replica with the highest ones may not have replied yet.
+        self.unfinished_open.take_if(|open| generation > open.generation || rank > open.rank);
+        if generation <= rank.0 {
+            return None;
+        }
+        let expiry = now + add_clock_margin(get_attempt_timeout(generation));
+        let open = *self.unfinished_open.get_or_insert(UnfinishedOpen { generation, rank, expiry });
+        if query_time >= open.expiry || has_bug(Bug::RecoverBeforeAttemptTimeout) {
+            count_branch("export: abandoned open recovered");
+            self.unfinished_open = None;
+            return Some(SearchStep::Recover { abandoned: open.generation });
+        }
+        (now >= open.expiry).then_some(SearchStep::Restart)
+    }
+
+    /// Returns the state at a durable head and the slot of a replica that holds it.
+    fn find_head<'a>(&mut self, votes: &'a Votes<ReplicaState>) -> Option<(usize, &'a LogState)> {
         let mut candidates = Vec::new();
         for mut quorum in votes.iter_quorums() {
             quorum.sort_by_key(|(_, state)| state.get_rank());

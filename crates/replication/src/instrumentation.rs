@@ -35,6 +35,7 @@ pub enum Bug {
     CopyWithoutPromises,
     RestartCoversOneSet,
     ExportUnconfirmedTail,
+    RecoverBeforeAttemptTimeout,
 }
 
 impl Bug {
@@ -69,6 +70,7 @@ impl Bug {
         Self::CopyWithoutPromises,
         Self::RestartCoversOneSet,
         Self::ExportUnconfirmedTail,
+        Self::RecoverBeforeAttemptTimeout,
     ];
 }
 

@@ -179,7 +179,7 @@ impl Oracle {
         let existed = self.get_contents(self.get_entry(head.position).previous).exists;
         assert!(
             match mode {
-                OpenMode::Existing => existed,
+                OpenMode::Existing | OpenMode::Recover { .. } => existed,
                 OpenMode::Import => !existed,
                 // An earlier attempt of the same delete may have taken effect.
                 OpenMode::ExistingOrCreate | OpenMode::Delete => true,

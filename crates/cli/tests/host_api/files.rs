@@ -177,6 +177,37 @@ async fn export_omits_a_commit_that_only_one_replica_holds() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn export_succeeds_on_two_nodes_after_an_abandoned_open() {
+    let mut cluster = TestCluster::start().await;
+    let timeout = Duration::from_secs(2);
+    let owner = cluster.connect_host_with(|config| config.durability_timeout = timeout).await;
+    let mut db = owner.open_or_create("room").await.unwrap();
+    run_durably(&mut db, &build_seed_sql(10)).await;
+    cluster.kill_node(2).unwrap();
+
+    // Only node 0 receives the DELETE, so nobody declares it durable, and then the open's promise.
+    let fault = Fault::Partition { hosts: true, nodes: Vec::new(), duration: UNTIL_CLEARED };
+    cluster.inject_fault(Some(1), fault).await;
+    let gated = try_sql(&mut db, "DELETE FROM item").await.unwrap();
+    assert!(gated.durable().await.is_err());
+    let host = cluster.connect_host_with(|config| config.open_timeout = timeout).await;
+    assert!(matches!(host.open("room").await, Err(Error::Unavailable(_))));
+    cluster
+        .inject_fault(
+            Some(1),
+            Fault::Partition { hosts: false, nodes: Vec::new(), duration: UNTIL_CLEARED },
+        )
+        .await;
+
+    let target = cluster.get_scratch_path("export.db");
+    let host = cluster.connect_host().await;
+    host.export("room", &target).await.unwrap();
+    let exported = read_items(&Connection::open(&target).unwrap()).unwrap();
+    assert!(exported.is_empty());
+    assert!(load_items(&mut host.open("room").await.unwrap()).await == exported);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn import_is_refused_when_the_backlog_stays_full() {
     let cluster = TestCluster::start().await;
     let host = cluster

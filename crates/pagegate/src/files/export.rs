@@ -1,4 +1,4 @@
-//! Copies a database from one replica, without taking a generation.
+//! Copies a database from one replica, without fencing its owner.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -8,13 +8,15 @@ use std::time::{Duration, Instant};
 use pagegate_protocol::{
     DatabaseName, Head, LogState, NodeId, PullRequest, Reply, Request, Transfer, TransferAssembler,
 };
-use pagegate_replication::export::DatabaseCopy;
+use pagegate_replication::client::OpenMode;
+use pagegate_replication::export::{DatabaseCopy, HeadSearch, MAX_ABANDONMENT_DELAY, SearchStep};
 use pagegate_transport::RpcClient;
 use tokio::time::timeout;
 
 use super::target::{check_target, write_database};
 use crate::Error;
-use crate::query::query_durable_state;
+use crate::flusher_thread::build_open_request;
+use crate::query::query_database;
 use crate::services::Services;
 
 /// How long the first replica may be silent before the export asks the quorum again. It doubles
@@ -59,12 +61,37 @@ pub(crate) async fn export_database(
     }
 }
 
+/// Returns the state of `name` at a durable head, and a node that holds it.
 async fn query_existing_state(
     services: &Services,
     name: &DatabaseName,
 ) -> Result<(NodeId, LogState), Error> {
-    let (node, state) = query_durable_state(services, name).await?;
-    if state.exists { Ok((node, state)) } else { Err(Error::NotFound(name.clone())) }
+    let (flusher, start) = (services.select_flusher(), Instant::now());
+    let mut search = HeadSearch::default();
+    while start.elapsed() < services.config.open_timeout + MAX_ABANDONMENT_DELAY {
+        let query_time = start.elapsed();
+        let query = query_database(services, flusher, name, |votes, nodes| {
+            Some((search.advance(votes, query_time, start.elapsed())?, nodes.to_vec()))
+        });
+        match query.await {
+            Ok((SearchStep::Copy { state, .. }, _)) if !state.exists => {
+                return Err(Error::NotFound(name.clone()));
+            }
+            Ok((SearchStep::Copy { slot, state }, nodes)) => return Ok((nodes[slot], *state)),
+            Ok((SearchStep::Recover { abandoned }, _)) => {
+                let request = build_open_request(name.clone(), OpenMode::Recover { abandoned });
+                // The next query shows whether this open or a rival has decided the log.
+                drop(flusher.open(request, services.create_account()).await);
+            }
+            Ok((SearchStep::Restart, _)) => {}
+            Err(Error::Unavailable(_)) if search.is_waiting_for_open() => {}
+            Err(Error::Unavailable(_)) if search.has_quorum() => break,
+            Err(error) => return Err(error),
+        }
+    }
+    Err(Error::Unavailable(
+        "the replicas did not confirm within open_timeout that the last commit is durable".into(),
+    ))
 }
 
 async fn pull_log(

@@ -63,6 +63,9 @@ pub enum OpenMode {
     /// Deletes the database; fails if it does not exist. The caller closes the session afterwards.
     /// A database that a rival creates after the delete has taken effect is fenced, but kept.
     Delete,
+    /// As `Existing`, to decide the log that the attempt `abandoned` left undecided. It makes one
+    /// attempt, whose generation is above `abandoned` and below that of any retry above it.
+    Recover { abandoned: Generation },
 }
 
 /// The parameters of an open.

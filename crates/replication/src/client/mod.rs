@@ -18,6 +18,8 @@ use pagegate_protocol::{ClusterMap, NodeId, Position, Reply, SessionId, cpu_cach
 use self::flusher::{Flusher, Window};
 pub use self::interface::*;
 use self::map_refresh::MapRefresh;
+use self::opener::Opener;
+pub(crate) use self::opener::{MAX_ATTEMPT_TIMEOUT, get_attempt_timeout};
 use self::route::Route;
 use self::session::{Flow, Session};
 use crate::instrumentation::{Bug, has_bug};
@@ -91,9 +93,8 @@ impl Client {
         output: &mut impl ClientOutput,
     ) {
         let route = Route::new(&self.map, request.name.to_id());
-        let deadline = now.saturating_add(self.window.options.open_timeout);
-        self.sessions
-            .get_or_insert_with(id, || Box::new(Session::new(id, route, request, deadline)));
+        let opener = Opener::new(id, route, request, now, self.window.options.open_timeout);
+        self.sessions.get_or_insert_with(id, || Box::new(Session::new(id, route, opener)));
         self.update(id, output, |session, window, output| session.tick(window, now, output));
     }
 

@@ -18,14 +18,22 @@ use crate::instrumentation::{Bug, count_branch, has_bug};
 pub(super) const HOT_PAGES_TOKEN: u64 = u64::MAX;
 
 const PREPARE_INTERVAL: Duration = Duration::from_millis(200);
-/// How long a start record may take. The only replica with the adopted log may have died, and a
-/// new attempt adopts another. It doubles with each attempt, or an overloaded store would never
-/// answer in time.
-const START_TIMEOUT: Duration = Duration::from_secs(3);
+const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(24);
 /// The attempts that follow a rejection at once. Later ones back off, to let a rival finish.
 const IMMEDIATE_ATTEMPT_COUNT: u64 = 3;
 /// Later opens need counters above the hint, so half of the range is reserved for them.
 const MAX_COUNTER_HINT: u64 = u64::MAX / 2;
+
+/// Returns how long the attempt with `generation` may take to make its start record durable. It
+/// never becomes an owner later, so an export can tell that it is abandoned.
+///
+/// The only replica with the adopted log may have died, and a new attempt adopts another. The
+/// timeout doubles with each attempt, or an overloaded store would never answer in time.
+pub(crate) fn get_attempt_timeout(generation: Generation) -> Duration {
+    let factor = 2_u32.saturating_pow(SessionId::get_attempt(generation.nonce) as u32);
+    (FIRST_ATTEMPT_TIMEOUT * factor).min(MAX_ATTEMPT_TIMEOUT)
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Phase {
@@ -35,7 +43,7 @@ enum Phase {
         result: Result<Opened, OpenError>,
         /// The slot that has yet to answer the read of hot pages.
         hot_pages_slot: Option<usize>,
-        deadline: Duration,
+        is_durable: bool,
     },
 }
 
@@ -59,6 +67,7 @@ pub(super) struct Opener {
     /// The first attempt that sent a record which deletes the database.
     first_delete: Option<Generation>,
     phase: Phase,
+    attempt_deadline: Duration,
     deadline: Duration,
     /// The latest failure, for the error message.
     last_problem: Option<String>,
@@ -66,14 +75,23 @@ pub(super) struct Opener {
 
 impl Opener {
     /// Creates the opener. [`Self::tick`] sends its first requests.
-    pub fn new(session: SessionId, route: Route, request: OpenRequest, deadline: Duration) -> Self {
+    pub fn new(
+        session: SessionId,
+        route: Route,
+        request: OpenRequest,
+        now: Duration,
+        timeout: Duration,
+    ) -> Self {
+        let (epoch, counter) = match request.mode {
+            OpenMode::Recover { abandoned } => {
+                (abandoned.epoch, abandoned.counter.saturating_add(1))
+            }
+            _ => (request.epoch.unwrap_or(0), request.counter_hint.clamp(1, MAX_COUNTER_HINT)),
+        };
+        let generation = Generation { epoch, counter, nonce: session.to_nonce(0) };
         Self {
             route,
-            generation: Generation {
-                epoch: request.epoch.unwrap_or(0),
-                counter: request.counter_hint.clamp(1, MAX_COUNTER_HINT),
-                nonce: session.to_nonce(0),
-            },
+            generation,
             attempt: 0,
             only_if_exists: matches!(request.mode, OpenMode::Existing | OpenMode::Delete),
             first_delete: None,
@@ -81,7 +99,8 @@ impl Opener {
                 votes: Box::new(route.create_votes()),
                 next_send: Duration::ZERO,
             },
-            deadline,
+            attempt_deadline: now + get_attempt_timeout(generation),
+            deadline: now.saturating_add(timeout),
             last_problem: None,
             request,
         }
@@ -157,7 +176,7 @@ impl Opener {
         }
         if let Some((slot, (_, state))) = adopted {
             let state = state.clone();
-            return self.adopt_log(slot, state, now, output);
+            return self.adopt_log(slot, state, output);
         }
         if has_disagreement && std::mem::take(&mut self.only_if_exists) {
             count_branch("open: replicas disagree on existence");
@@ -172,7 +191,6 @@ impl Opener {
         &mut self,
         slot: usize,
         mut state: LogState,
-        now: Duration,
         output: &mut impl ClientOutput,
     ) -> OpenStep {
         // A database that was created after this call's first delete belongs to a rival.
@@ -183,14 +201,16 @@ impl Opener {
                 let reason = "rival opens interrupted the delete, and its outcome is unknown";
                 (true, is_recreated.is_none().then(|| OpenError::Timeout(reason.to_owned())))
             }
-            (OpenMode::ExistingOrCreate, _) | (OpenMode::Existing, true) => (true, None),
+            (OpenMode::ExistingOrCreate, _)
+            | (OpenMode::Existing | OpenMode::Recover { .. }, true) => (true, None),
             (OpenMode::Import, true) => (true, Some(OpenError::AlreadyExists)),
             (OpenMode::Import, false) | (OpenMode::Delete, true) => (false, None),
             (OpenMode::Delete, false) if self.first_delete.is_some() => (false, None),
-            (OpenMode::Existing | OpenMode::Delete, false) => (false, Some(OpenError::NotFound)),
+            (OpenMode::Existing | OpenMode::Delete | OpenMode::Recover { .. }, false) => {
+                (false, Some(OpenError::NotFound))
+            }
         };
-        let is_delete = self.request.mode == OpenMode::Delete;
-        if is_delete && state.exists {
+        if self.request.mode == OpenMode::Delete && state.exists {
             self.first_delete.get_or_insert(self.generation);
         }
         self.only_if_exists = false;
@@ -205,8 +225,8 @@ impl Opener {
         );
         state.apply(&record);
         let is_cache_valid = self.request.cached_head_hash == Some(head.hash);
-        let needs_hot_pages =
-            error.is_none() && !is_delete && state.file_size > 0 && !is_cache_valid;
+        let is_read = !matches!(self.request.mode, OpenMode::Delete | OpenMode::Recover { .. });
+        let needs_hot_pages = error.is_none() && is_read && state.file_size > 0 && !is_cache_valid;
         if needs_hot_pages {
             let request = Request::Read {
                 database: self.route.database,
@@ -221,7 +241,7 @@ impl Opener {
         self.phase = Phase::Starting {
             result: error.map_or(Ok(Opened { state, is_cache_valid, hot_pages: Vec::new() }), Err),
             hot_pages_slot: needs_hot_pages.then_some(slot),
-            deadline: now + START_TIMEOUT * (1 << self.attempt.min(3)),
+            is_durable: false,
         };
         OpenStep::Start(record)
     }
@@ -240,18 +260,22 @@ impl Opener {
     }
 
     /// Returns the result of the open, given that the start record is durable.
-    pub fn try_finish(&mut self, now: Duration) -> OpenStep {
-        match &mut self.phase {
-            Phase::Starting { result, hot_pages_slot, deadline }
-                if hot_pages_slot.is_none() || now >= *deadline =>
-            {
-                OpenStep::Finish(match std::mem::replace(result, Err(OpenError::NotFound)) {
-                    Ok(opened) => Event::Opened(Box::new(opened)),
-                    Err(error) => Event::OpenFailed(error),
-                })
-            }
-            _ => OpenStep::Wait,
+    pub fn try_finish(&mut self, now: Duration, output: &mut impl ClientOutput) -> OpenStep {
+        let Phase::Starting { result, hot_pages_slot, is_durable } = &mut self.phase else {
+            return OpenStep::Wait;
+        };
+        let is_expired = now >= self.attempt_deadline;
+        if !std::mem::replace(is_durable, true) && is_expired {
+            count_branch("open: start record acknowledged too late");
+            return self.retry_above(self.generation, now, output);
         }
+        if hot_pages_slot.is_some() && !is_expired {
+            return OpenStep::Wait;
+        }
+        OpenStep::Finish(match std::mem::replace(result, Err(OpenError::NotFound)) {
+            Ok(opened) => Event::Opened(Box::new(opened)),
+            Err(error) => Event::OpenFailed(error),
+        })
     }
 
     /// Begins an attempt with a generation above `promised`.
@@ -265,13 +289,19 @@ impl Opener {
             let error = OpenError::StaleEpoch { requested, current: promised.epoch };
             return OpenStep::Finish(Event::OpenFailed(error));
         }
+        if let OpenMode::Recover { .. } = self.request.mode {
+            let reason = "the attempt timed out, or a rival open replaced it".to_owned();
+            return OpenStep::Finish(Event::OpenFailed(OpenError::Timeout(reason)));
+        }
         count_branch("open: retried with a higher generation");
         self.attempt += 1;
         self.generation = Generation {
             epoch: promised.epoch,
-            counter: promised.counter.saturating_add(1).max(self.generation.counter),
+            // The counter in between belongs to `OpenMode::Recover`.
+            counter: promised.counter.saturating_add(2).max(self.generation.counter),
             nonce: SessionId::from_nonce(self.generation.nonce).to_nonce(self.attempt),
         };
+        self.attempt_deadline = now + get_attempt_timeout(self.generation);
         let jitter_ms = (self.generation.nonce >> 12).wrapping_mul(self.attempt) % 251;
         let next_send = now + Duration::from_millis(jitter_ms);
         self.phase = Phase::Preparing { votes: Box::new(self.route.create_votes()), next_send };
@@ -286,15 +316,12 @@ impl Opener {
         if now >= self.deadline {
             return OpenStep::Finish(Event::OpenFailed(OpenError::Timeout(self.describe_wait())));
         }
-        match self.phase {
-            Phase::Preparing { next_send, .. } if now >= next_send => {
-                self.send_prepare(now, output)
-            }
-            Phase::Starting { deadline, .. } if now >= deadline => {
-                count_branch("open: start record timed out");
-                return self.retry_above(self.generation, now, output);
-            }
-            _ => {}
+        if now >= self.attempt_deadline {
+            count_branch("open: attempt timed out");
+            return self.retry_above(self.generation, now, output);
+        }
+        if matches!(self.phase, Phase::Preparing { next_send, .. } if now >= next_send) {
+            self.send_prepare(now, output);
         }
         OpenStep::Wait
     }

@@ -10,7 +10,7 @@ use super::map_refresh::STALL_INTERVAL;
 use super::opener::{HOT_PAGES_TOKEN, OpenStep, Opener};
 use super::reads::{Reads, verify_pages};
 use super::route::Route;
-use super::{ClientOutput, Event, OpenRequest, StopReason};
+use super::{ClientOutput, Event, StopReason};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
 /// `Break` ends the session with its last event.
@@ -32,11 +32,11 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(id: SessionId, route: Route, request: OpenRequest, deadline: Duration) -> Self {
+    pub fn new(id: SessionId, route: Route, opener: Opener) -> Self {
         Self {
             id,
             route,
-            opener: Some(Box::new(Opener::new(id, route, request, deadline))),
+            opener: Some(Box::new(opener)),
             flusher: None,
             reads: Reads::default(),
             waiting_since: None,
@@ -123,7 +123,7 @@ impl Session {
             if flusher.get_flushed().index == 0 && !has_bug(Bug::SkipStartRecordQuorum) {
                 return Flow::Continue(());
             }
-            let step = opener.try_finish(now);
+            let step = opener.try_finish(now, output);
             return self.apply_step(step, window, now, output);
         }
         let released_bytes = flusher.take_released_bytes();

@@ -8,14 +8,13 @@ use pagegate_protocol::{
     codec,
 };
 use pagegate_replication::Votes;
-use pagegate_replication::export::{DatabaseCopy, HeadSearch, ReplicaState};
+use pagegate_replication::client::OpenMode;
+use pagegate_replication::export::{DatabaseCopy, HeadSearch, ReplicaState, SearchStep};
 use pagegate_replication::instrumentation::count_branch;
 
 use crate::{Endpoint, Simulation};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// An unfinished open can leave the head undecided until the next open, and the export then fails.
-const MAX_UNDECIDED_COUNT: u32 = 10;
 
 enum Phase {
     Querying(ShardConfig, Box<Votes<ReplicaState>>),
@@ -28,8 +27,6 @@ pub(super) struct Export {
     source: Option<(usize, Head)>,
     durable_at_start: Position,
     search: HeadSearch,
-    /// The attempts in which a quorum replied with the promise of an unfinished open.
-    undecided_count: u32,
     phase: Phase,
     deadline: Duration,
 }
@@ -42,9 +39,8 @@ impl Simulation {
         let source = source.map(|node| {
             (node, self.get_log(node, database).expect("the replica is up to date").get_head())
         });
-        let (search, undecided_count) = Default::default();
-        let export =
-            Export { database, source, durable_at_start, search, undecided_count, phase, deadline };
+        let search = HeadSearch::default();
+        let export = Export { database, source, durable_at_start, search, phase, deadline };
         self.start_attempt(host, export);
     }
 
@@ -82,15 +78,7 @@ impl Simulation {
     pub(super) fn retry_exports(&mut self, host: usize) {
         let expired =
             self.hosts[host].exports.extract_if(.., |_, export| export.deadline <= self.now);
-        for (_, mut export) in expired.collect::<Vec<_>>() {
-            if let Phase::Querying(_, votes) = &export.phase {
-                let mut states = votes.iter_quorums().flatten().map(|(_, state)| state);
-                export.undecided_count += u32::from(states.any(ReplicaState::has_unfinished_open));
-            }
-            if export.undecided_count == MAX_UNDECIDED_COUNT {
-                count_branch("host: export found no durable head");
-                continue;
-            }
+        for (_, export) in expired.collect::<Vec<_>>() {
             self.update_client(host, |client, now, out| client.refresh_map(now, out));
             self.start_attempt(host, export);
         }
@@ -105,13 +93,21 @@ impl Simulation {
                 let slot = members.iter().position(|member| *member == node);
                 let (state, incarnations) = ReplicaState::from_reply(reply).expect("matched above");
                 votes.insert(slot.expect("only members were asked"), state, incarnations);
-                if let Some((slot, state)) = export.search.find_head(votes) {
-                    let head = state.head;
-                    if head == Head::default() {
-                        let copy = DatabaseCopy::from_transfer(Transfer::default(), head);
+                let query_time = export.deadline - RETRY_INTERVAL;
+                match export.search.advance(votes, query_time, self.now) {
+                    Some(SearchStep::Copy { state, .. }) if state.head == Head::default() => {
+                        let copy = DatabaseCopy::from_transfer(Transfer::default(), state.head);
                         return self.check_copy(&export, &copy.expect("an empty log is valid"));
                     }
-                    return self.start_pull(host, export, members[slot], head);
+                    Some(SearchStep::Copy { slot, state }) => {
+                        return self.start_pull(host, export, members[slot], state.head);
+                    }
+                    Some(SearchStep::Recover { abandoned }) => {
+                        self.start_open(host, export.database, OpenMode::Recover { abandoned });
+                        return self.start_attempt(host, export);
+                    }
+                    Some(SearchStep::Restart) => return self.start_attempt(host, export),
+                    None => {}
                 }
             }
             (Reply::Transfer { part, .. }, Phase::Pulling { head, assembler }) => {

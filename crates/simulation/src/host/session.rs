@@ -157,6 +157,14 @@ impl Simulation {
 
     pub(super) fn handle_session_event(&mut self, id: SessionId, event: Event) {
         self.write_trace(format_args!("{id:?} {event:?}"));
+        if let Event::Stopped(StopReason::Fenced(rival)) = event {
+            let abandoned = self.sessions[&id].generation;
+            assert!(
+                self.sessions[&SessionId::from_nonce(rival.nonce)].mode
+                    != OpenMode::Recover { abandoned },
+                "export fenced an owner: {abandoned} was not abandoned"
+            );
+        }
         let session = self.sessions.get_mut(&id).expect("an event belongs to a session");
         let oracle = &mut self.oracles[session.database];
         let expected_state = match event {
@@ -246,6 +254,8 @@ impl Simulation {
         session.commits.push(contents);
         if session.mode == OpenMode::Delete {
             count_branch("host: database deleted");
+            self.close_session(id);
+        } else if let OpenMode::Recover { .. } = session.mode {
             self.close_session(id);
         } else {
             self.start_full_read(id);

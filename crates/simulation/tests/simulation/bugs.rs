@@ -7,7 +7,7 @@ use pagegate_simulation::{RunOptions, run_seed, set_bug};
 use rayon::prelude::*;
 
 use crate::membership_safety::*;
-use crate::restarts;
+use crate::{exports, restarts};
 
 const MAX_SEED_COUNT: u64 = 5000;
 
@@ -26,6 +26,9 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::PromiseOnlyOnOpen => ("generation order", None),
         Bug::FoldUndeclaredRecords | Bug::ServeReadsAtAnyHead => ("wrong read", None),
         Bug::SkipImageFsync | Bug::CopiesInSnapshot => ("unexplained damage", None),
+        Bug::RecoverBeforeAttemptTimeout => {
+            ("export fenced an owner", Some(exports::an_export_does_not_fence_an_open_in_progress))
+        }
         Bug::VoteBeforeCatchUp => {
             (LOST_WRITE, Some(restarts::a_node_does_not_vote_between_its_summaries_and_its_copy))
         }

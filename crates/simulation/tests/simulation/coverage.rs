@@ -6,7 +6,7 @@ use std::path::Path;
 
 use pagegate_simulation::{RunOptions, run_seeds, take_branch_counts};
 
-use crate::{disk_failures, fencing, flushing, membership, regressions};
+use crate::{disk_failures, exports, fencing, flushing, membership, regressions};
 
 /// Adds the string literals in the arguments of each `count_branch` call under `path`.
 fn collect_branch_names(path: &Path, names: &mut BTreeSet<String>) {
@@ -36,6 +36,7 @@ fn the_fixed_seeds_pass_and_reach_every_fault_and_branch() {
     regressions::a_retried_delete_keeps_a_database_that_a_rival_has_created_since();
     fencing::an_open_adopts_another_log_when_the_only_copy_of_its_first_choice_is_gone();
     fencing::a_copy_is_discarded_if_a_late_start_record_replaced_its_base();
+    exports::an_attempt_that_is_acknowledged_after_its_timeout_does_not_become_an_owner();
     disk_failures::two_corrupted_images_beside_a_lagging_replica_serve_no_page();
 
     let mut names = BTreeSet::new();

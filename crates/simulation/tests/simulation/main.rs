@@ -6,6 +6,7 @@ mod bugs;
 mod coverage;
 mod disk_failures;
 mod disk_model;
+mod exports;
 mod fencing;
 mod flushing;
 mod membership;
