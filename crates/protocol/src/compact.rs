@@ -20,17 +20,49 @@ const TAG: u8 = 0x7f;
 /// A connection remembers at least this many of its most recently used generations.
 const KNOWN_GENERATION_COUNT: usize = 16384;
 
+/// The integers of an appended batch that both the short `Append` and the WAL's short entry store.
+/// The encoding is a part of the wire format and of the disk format.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct BatchFields {
+    /// `previous.index` minus the durable index.
+    durable_lag: u64,
+    commit_sequence: u64,
+    /// Rotated so that a whole number of pages makes a short varint.
+    rotated_file_size: u64,
+}
+
+impl BatchFields {
+    #[inline]
+    pub fn new(record: &Record, durable_index: u64) -> Self {
+        Self {
+            durable_lag: record.previous.index.wrapping_sub(durable_index),
+            commit_sequence: record.commit_sequence,
+            rotated_file_size: record.file_size.rotate_right(PAGE_SIZE.ilog2()),
+        }
+    }
+
+    /// Rebuilds the batch as the successor of `previous`, and computes its hash.
+    #[inline]
+    pub fn seal_record(self, generation: Generation, previous: Position, patches: Bytes) -> Record {
+        let file_size = self.rotated_file_size.rotate_left(PAGE_SIZE.ilog2());
+        let kind = RecordKind::Batch;
+        Record::seal(generation, previous, kind, self.commit_sequence, file_size, patches)
+    }
+
+    /// Returns the durable index that was declared with the batch that follows `previous`.
+    #[inline]
+    pub fn get_durable_index(self, previous: Position) -> u64 {
+        previous.index.wrapping_sub(self.durable_lag)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct Header {
     #[serde(with = "postcard::fixint::le")]
     nonce: u64,
     config_epoch: u32,
     previous: Position,
-    /// `previous.index` minus the durable index.
-    durable_lag: u64,
-    commit_sequence: u64,
-    /// Rotated so that a whole number of pages makes a short varint.
-    rotated_file_size: u64,
+    fields: BatchFields,
     /// The low bits of the hash. The receiver computes the rest, and its `Ack` returns all of it.
     #[serde(with = "postcard::fixint::le")]
     hash_check: u16,
@@ -49,9 +81,7 @@ pub fn encode_compact(request: &Request, output: &mut Vec<u8>) {
         nonce: record.generation.nonce,
         config_epoch: *config_epoch,
         previous: record.previous,
-        durable_lag: record.previous.index.wrapping_sub(*durable_index),
-        commit_sequence: record.commit_sequence,
-        rotated_file_size: record.file_size.rotate_right(PAGE_SIZE.ilog2()),
+        fields: BatchFields::new(record, *durable_index),
         hash_check: record.hash as u16,
         patch_length: record.patches.len() as u32,
     };
@@ -96,16 +126,13 @@ impl RequestDecoder {
             let Some((database, generation)) = self.find_generation(header.nonce) else {
                 return Ok(Decoded::UnknownGeneration { nonce: header.nonce });
             };
-            let Header { config_epoch, previous, commit_sequence, .. } = header;
-            let file_size = header.rotated_file_size.rotate_left(PAGE_SIZE.ilog2());
-            let (kind, patches) = (RecordKind::Batch, frame.slice_ref(patches));
-            let mut record =
-                Record::seal(generation, previous, kind, commit_sequence, file_size, patches);
+            let Header { config_epoch, previous, fields, .. } = header;
+            let mut record = fields.seal_record(generation, previous, frame.slice_ref(patches));
             // If the check differs, the record is left with a wrong hash and is refused.
             let difference = record.hash as u16 ^ header.hash_check;
             record.hash ^= u64::from(difference);
             record.is_verified = difference == 0 && record.is_well_formed();
-            let durable_index = previous.index.wrapping_sub(header.durable_lag);
+            let durable_index = fields.get_durable_index(previous);
             Request::Append { database, config_epoch, record, durable_index }
         } else {
             let mut request = codec::decode_next(input)?;

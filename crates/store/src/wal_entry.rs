@@ -10,7 +10,8 @@
 
 use bytes::Bytes;
 use pagegate_protocol::codec::{self, DecodeError};
-use pagegate_protocol::{DatabaseId, PAGE_SIZE, Record, RecordKind};
+use pagegate_protocol::compact::BatchFields;
+use pagegate_protocol::{DatabaseId, Head, Record};
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{Change, LogChange, Replica};
 use serde::{Deserialize, Serialize};
@@ -28,11 +29,7 @@ pub(crate) struct Extension<Patches> {
     database_prefix: [u8; 4],
     /// See [`compute_check`].
     check: [u8; 8],
-    /// `previous.index` minus the durable index.
-    durable_lag: u64,
-    commit_sequence: u64,
-    /// Rotated so that a whole number of pages makes a short varint.
-    rotated_file_size: u64,
+    fields: BatchFields,
     patches: Patches,
 }
 
@@ -52,9 +49,7 @@ pub(crate) fn encode_extension(
     let extension = Extension {
         database_prefix: database.to_bytes().as_chunks().0[0],
         check: compute_check(database, record),
-        durable_lag: record.previous.index.wrapping_sub(durable_index),
-        commit_sequence: record.commit_sequence,
-        rotated_file_size: record.file_size.rotate_right(PAGE_SIZE.ilog2()),
+        fields: BatchFields::new(record, durable_index),
         patches: &record.patches,
     };
     frame.push(EXTENSION_TAG);
@@ -79,24 +74,20 @@ impl Entry {
     /// Returns the entry's change. An extension has none if it continues no log of `replica`: a
     /// checkpoint already includes it, or it follows a gap in the WAL.
     pub fn into_change(self, replica: &Replica) -> Option<Change> {
-        let extension = match self {
+        let Extension { database_prefix, check, fields, patches } = match self {
             Self::Change(change) => return Some(change),
             Self::Extension(extension) => extension,
         };
-        let Extension { database_prefix, commit_sequence, .. } = extension;
         let [first, last] = [0, 0xff].map(|filler| {
             DatabaseId::from_bytes(std::array::from_fn(|index| {
                 database_prefix.get(index).copied().unwrap_or(filler)
             }))
         });
-        let file_size = extension.rotated_file_size.rotate_left(PAGE_SIZE.ilog2());
         for (database, log) in replica.iter_logs_in(first..=last) {
-            let (head, patches) = (log.get_head(), extension.patches.clone());
-            let (generation, previous, kind) = (head.generation, head.position, RecordKind::Batch);
-            let record =
-                Record::seal(generation, previous, kind, commit_sequence, file_size, patches);
-            if compute_check(database, &record) == extension.check {
-                let durable_index = previous.index.wrapping_sub(extension.durable_lag);
+            let Head { generation, position: previous } = log.get_head();
+            let record = fields.seal_record(generation, previous, patches.clone());
+            if compute_check(database, &record) == check {
+                let durable_index = fields.get_durable_index(previous);
                 return Some(Change::Log(database, LogChange::Append { record, durable_index }));
             }
         }
