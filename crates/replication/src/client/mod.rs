@@ -77,9 +77,15 @@ impl Client {
 
     /// Loads the state that commits and acknowledgements of `ids` will use into the CPU's cache.
     pub fn prefetch_sessions(&self, ids: impl Iterator<Item = SessionId> + Clone) {
+        self.prefetch_session_fields(ids.clone());
+        let flushers = ids.filter_map(|id| self.sessions.get(&id)?.get_flusher());
+        flushers.for_each(Flusher::prefetch_records);
+    }
+
+    /// Loads each [`Session`] of `ids` into the CPU's cache, without the buffers that it owns.
+    fn prefetch_session_fields(&self, ids: impl Iterator<Item = SessionId>) {
         let sessions = ids.filter_map(|id| self.sessions.get(&id));
-        sessions.clone().for_each(|session| cpu_cache::prefetch(&**session));
-        sessions.filter_map(|session| session.get_flusher()).for_each(Flusher::prefetch_records);
+        sessions.for_each(|session| cpu_cache::prefetch(&**session));
     }
 
     /// Begins a session. `id` must be random and never used before.
@@ -218,8 +224,7 @@ impl Client {
     pub fn tick(&mut self, now: Duration, output: &mut impl ClientOutput) {
         let mut is_stalled = false;
         for ids in std::mem::take(&mut self.active).chunks(PREFETCH_COUNT) {
-            let sessions = ids.iter().filter_map(|id| self.sessions.get(id));
-            sessions.for_each(|session| cpu_cache::prefetch(&**session));
+            self.prefetch_session_fields(ids.iter().copied());
             for id in ids {
                 self.update(*id, output, |session, window, output| {
                     session.is_active = false;
