@@ -59,6 +59,7 @@ pub(super) struct Flusher {
     unsealed: UnsealedCommits,
     committed_sequence: u64,
     /// The sealed records that are not yet durable. The first `sent_count` are in flight.
+    /// Only the start record is ever queued before it is sent.
     queue: VecDeque<QueuedRecord>,
     sent_count: usize,
     in_flight_bytes: usize,
@@ -181,33 +182,39 @@ impl Flusher {
     pub fn send_records(&mut self, window: &mut Window, output: &mut impl ClientOutput) {
         self.is_paced = false;
         while self.is_window_open(window) {
-            if self.sent_count == self.queue.len() {
-                if self.unsealed.is_empty() {
+            let next = match self.queue.remove(self.sent_count) {
+                Some(start) => start,
+                None if self.unsealed.is_empty() => return,
+                None if self.burst_bytes >= BURST_BYTES => {
+                    self.is_paced = true;
                     return;
                 }
-                self.is_paced = self.burst_bytes >= BURST_BYTES;
-                if self.is_paced {
-                    return;
-                }
-                self.seal_record(window.options.chunk_bytes);
-            }
-            // The patches are lent to the request, because their first clone would allocate.
-            let record = &mut self.queue[self.sent_count].record;
-            let patches = std::mem::take(&mut record.patches);
-            self.in_flight_bytes += patches.len();
-            window.in_flight_bytes += patches.len();
-            if self.in_flight_bytes > SMALL_WINDOW_BYTES {
-                self.burst_bytes += patches.len();
-            }
-            let mut record = record.clone();
-            record.patches = patches;
-            let request = self.build_append(record);
-            output.send(self.route.get_nodes(), &request);
-            let Request::Append { record, .. } = request else { unreachable!("built above") };
-            self.queue[self.sent_count].record.patches = record.patches;
-            self.sent_count += 1;
-            self.declared_index = self.flushed.index;
+                None => self.seal_record(window.options.chunk_bytes),
+            };
+            self.send_record(next, window, output);
         }
+    }
+
+    /// Sends the successor of the records in flight, and appends it to `queue`.
+    fn send_record(
+        &mut self,
+        QueuedRecord { record, charge }: QueuedRecord,
+        window: &mut Window,
+        output: &mut impl ClientOutput,
+    ) {
+        debug_assert_eq!(self.sent_count, self.queue.len());
+        self.in_flight_bytes += record.patches.len();
+        window.in_flight_bytes += record.patches.len();
+        if self.in_flight_bytes > SMALL_WINDOW_BYTES {
+            self.burst_bytes += record.patches.len();
+        }
+        // The record moves through the request, because the first clone of its patches allocates.
+        let request = self.build_append(record);
+        output.send(self.route.get_nodes(), &request);
+        let Request::Append { record, .. } = request else { unreachable!("built above") };
+        self.queue.push_back(QueuedRecord { record, charge });
+        self.sent_count += 1;
+        self.declared_index = self.flushed.index;
     }
 
     fn is_window_open(&self, window: &Window) -> bool {
@@ -219,8 +226,8 @@ impl Flusher {
                         && window.in_flight_bytes < bulk_bytes)
     }
 
-    /// Moves the next unsealed batch, or the next chunk of a large one, to `queue`.
-    fn seal_record(&mut self, chunk_bytes: usize) {
+    /// Seals the next unsealed batch, or the next chunk of a large one, as the successor of `queue`.
+    fn seal_record(&mut self, chunk_bytes: usize) -> QueuedRecord {
         let (kind, Batch { patches, file_size, commit_count, charge }) =
             self.unsealed.take_record(chunk_bytes);
         let (previous, previous_sequence) = match self.queue.back() {
@@ -230,7 +237,7 @@ impl Flusher {
         let sequence = previous_sequence + commit_count as u64;
         debug_assert_eq!(sequence == self.committed_sequence, self.unsealed.is_empty());
         let record = Record::seal(self.generation, previous, kind, sequence, file_size, patches);
-        self.queue.push_back(QueuedRecord { record, charge });
+        QueuedRecord { record, charge }
     }
 
     fn build_append(&self, record: Record) -> Request {
