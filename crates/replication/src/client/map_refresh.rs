@@ -57,7 +57,7 @@ impl Client {
     /// Asks the next few known nodes for a newer map, unless that was done within the last 500 ms.
     pub fn refresh_map(&mut self, now: Duration, output: &mut impl ClientOutput) {
         if now >= self.map_refresh.next_broadcast {
-            count_branch("client: every node asked for its map");
+            count_branch("client: map refresh sent");
             self.map_refresh.next_broadcast = now + STALL_INTERVAL;
             let (known, first) = (&self.map.nodes, self.map_refresh.next_node_index);
             let count = known.len().min(REFRESH_NODE_COUNT);
