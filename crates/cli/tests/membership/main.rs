@@ -81,9 +81,14 @@ fn destroy_node(cluster: &mut TestCluster, id: NodeId) {
 }
 
 /// Runs `cluster add-node`, and starts the node.
-async fn add_node(cluster: &mut TestCluster) {
+async fn add_node_without_waiting(cluster: &mut TestCluster) {
     cluster.build_command(&["cluster", "add-node"]).expect_success().await;
     cluster.synchronize_nodes().unwrap();
+}
+
+/// Adds a node, and waits until the cluster is ready.
+async fn add_node(cluster: &mut TestCluster) {
+    add_node_without_waiting(cluster).await;
     cluster.wait_until_ready().await.unwrap();
 }
 

@@ -91,16 +91,18 @@ async fn isolated_leader_is_the_only_node_that_is_replaced() {
     load.verify(&cluster).await;
 }
 
+/// The copy of a shard takes several round trips, so on this cluster a status sees it in progress.
+async fn start_high_latency_cluster_with_load() -> (TestCluster, Load) {
+    let cluster =
+        TestCluster::start_with(|options| options.latency = "100ms".parse().unwrap()).await;
+    let load = Load::start(&cluster).await;
+    (cluster, load)
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn change_is_aborted_when_its_target_is_destroyed() {
-    let mut cluster = TestCluster::start_with(|options| {
-        // The copy takes several round trips, so a status sees it in progress.
-        options.latency = "100ms".parse().unwrap();
-    })
-    .await;
-    let load = Load::start(&cluster).await;
-    cluster.build_command(&["cluster", "add-node"]).expect_success().await;
-    cluster.synchronize_nodes().unwrap();
+    let (mut cluster, load) = start_high_latency_cluster_with_load().await;
+    add_node_without_waiting(&mut cluster).await;
     wait_for_status(&cluster, "a shard moves", |status| !status.changes.is_empty()).await;
 
     destroy_node(&mut cluster, NodeId(3));
@@ -113,15 +115,9 @@ async fn change_is_aborted_when_its_target_is_destroyed() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn change_is_aborted_before_the_poll_of_a_paused_staying_member_fails() {
-    let mut cluster = TestCluster::start_with(|options| {
-        // The copy takes several round trips, so a status sees it in progress.
-        options.latency = "100ms".parse().unwrap();
-    })
-    .await;
-    let load = Load::start(&cluster).await;
+    let (mut cluster, load) = start_high_latency_cluster_with_load().await;
     let leader_id = get_leader(&wait_until_healthy(&cluster).await).id;
-    cluster.build_command(&["cluster", "add-node"]).expect_success().await;
-    cluster.synchronize_nodes().unwrap();
+    add_node_without_waiting(&mut cluster).await;
     let admin = AdminClient::from_file(cluster.get_config_path()).unwrap();
     let paused_id = NodeId((leader_id.0 + 1) % 3);
     let find_health_without_dependency = async || {
