@@ -20,7 +20,7 @@ const ROOM_COUNT: usize = 20;
 const LATENCY: &str = "15ms..40ms";
 const PHASE_DURATION: Duration = Duration::from_secs(3);
 const STALL_DURATION: Duration = Duration::from_secs(2);
-const KILLED_NODE_INDEX: usize = 1;
+const KILLED_NODE: usize = 1;
 
 pub async fn run_demo() -> Result<()> {
     let shutdown = listen_for_shutdown()?;
@@ -55,13 +55,13 @@ async fn run_phases(directory: &Path) -> Result<()> {
 
     let kill_node = async {
         tokio::time::sleep(PHASE_DURATION / 4).await;
-        cluster.kill_node(KILLED_NODE_INDEX)
+        cluster.kill_node(KILLED_NODE)
     };
-    let label = format!("node {KILLED_NODE_INDEX} killed");
+    let label = format!("node {KILLED_NODE} killed");
     tokio::try_join!(run_phase(&label, &mut rooms), kill_node)?;
 
-    cluster.start_node(KILLED_NODE_INDEX)?;
-    let label = format!("node {KILLED_NODE_INDEX} restarted");
+    cluster.start_node(KILLED_NODE)?;
+    let label = format!("node {KILLED_NODE} restarted");
     tokio::try_join!(run_phase(&label, &mut rooms), cluster.wait_until_ready())?;
 
     let second_host = connect_host(&config_path).await?;
