@@ -18,6 +18,8 @@ use pagegate_protocol::{ClusterMap, NodeId, Position, Reply, SessionId, cpu_cach
 use self::flusher::{Flusher, Window};
 pub use self::interface::*;
 use self::map_refresh::MapRefresh;
+use self::opener::Opener;
+pub(crate) use self::opener::{MAX_ATTEMPT_TIMEOUT, get_attempt_timeout};
 use self::route::Route;
 use self::session::{Flow, Session};
 use crate::instrumentation::{Bug, has_bug};
@@ -77,9 +79,15 @@ impl Client {
 
     /// Loads the state that commits and acknowledgements of `ids` will use into the CPU's cache.
     pub fn prefetch_sessions(&self, ids: impl Iterator<Item = SessionId> + Clone) {
+        self.prefetch_session_fields(ids.clone());
+        let flushers = ids.filter_map(|id| self.sessions.get(&id)?.get_flusher());
+        flushers.for_each(Flusher::prefetch_records);
+    }
+
+    /// Loads each [`Session`] of `ids` into the CPU's cache, without the buffers that it owns.
+    fn prefetch_session_fields(&self, ids: impl Iterator<Item = SessionId>) {
         let sessions = ids.filter_map(|id| self.sessions.get(&id));
-        sessions.clone().for_each(|session| cpu_cache::prefetch(&**session));
-        sessions.filter_map(|session| session.get_flusher()).for_each(Flusher::prefetch_records);
+        sessions.for_each(|session| cpu_cache::prefetch(&**session));
     }
 
     /// Begins a session. `id` must be random and never used before.
@@ -91,9 +99,8 @@ impl Client {
         output: &mut impl ClientOutput,
     ) {
         let route = Route::new(&self.map, request.name.to_id());
-        let deadline = now.saturating_add(self.window.options.open_timeout);
-        self.sessions
-            .get_or_insert_with(id, || Box::new(Session::new(id, route, request, deadline)));
+        let opener = Opener::new(id, route, request, now, self.window.options.open_timeout);
+        self.sessions.get_or_insert_with(id, || Box::new(Session::new(id, route, opener)));
         self.update(id, output, |session, window, output| session.tick(window, now, output));
     }
 
@@ -218,8 +225,7 @@ impl Client {
     pub fn tick(&mut self, now: Duration, output: &mut impl ClientOutput) {
         let mut is_stalled = false;
         for ids in std::mem::take(&mut self.active).chunks(PREFETCH_COUNT) {
-            let sessions = ids.iter().filter_map(|id| self.sessions.get(id));
-            sessions.for_each(|session| cpu_cache::prefetch(&**session));
+            self.prefetch_session_fields(ids.iter().copied());
             for id in ids {
                 self.update(*id, output, |session, window, output| {
                     session.is_active = false;
