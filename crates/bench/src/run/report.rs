@@ -174,6 +174,11 @@ impl Report {
         if is_tmpfs && options.get_local_node_count() > 0 {
             warnings.push("the data directory is a tmpfs, so fsync writes nothing".to_owned());
         }
+        let store_checkpoint_count =
+            compute_increase(store_samples, |entry| entry.checkpoint_count);
+        if node_count > 0 && store_checkpoint_count == 0 {
+            warnings.push("no node completed a checkpoint in the measured interval".to_owned());
+        }
         if cfg!(debug_assertions) {
             warnings.push("this is a debug build".to_owned());
         }
@@ -220,7 +225,7 @@ impl Report {
             store_cpu_us_per_commit: compute_replica_cost(|sample| sample.cpu_time_us),
             wire_bytes_per_commit: compute_replica_cost(|sample| sample.wire_bytes),
             disk_bytes_per_commit: compute_replica_cost(|sample| sample.disk_bytes),
-            store_checkpoint_count: compute_increase(store_samples, |entry| entry.checkpoint_count),
+            store_checkpoint_count,
             host_peak_rss_mib: convert_to_mib(measurements.peak_rss_bytes),
             host_peak_backlog_mib: convert_to_mib(measurements.peak_backlog_bytes),
             verified: measurements.mismatches.is_empty(),

@@ -95,12 +95,17 @@ impl fmt::Display for Report {
             self.host_cpu_us_per_commit, self.host_peak_rss_mib, self.host_peak_backlog_mib
         );
         let failure_note = "a failed arrival is recorded with a latency of one hour";
+        let warmup_misses = match self.warmup_failed_count {
+            0 => String::new(),
+            count => format!("{count} failed, which are in no other figure"),
+        };
         let quiet_misses = format!("{} refused", self.quiet_refused_count);
         let rows = [
             ("throughput", format!("{durable_per_s:.0} durable/s of {offered_per_s:.0} offered/s")),
             ("worst 1 s window", format!("ticket p99 {:.2} ms", self.worst_window_ticket_p99_ms)),
             ("misses", format!("{refused_count} refused, {failed_count} failed")),
             ("", if *failed_count > 0 { failure_note.to_owned() } else { String::new() }),
+            ("warm-up", warmup_misses),
             ("quiet actors", self.overrides.quiet_actors.map_or(String::new(), |_| quiet_misses)),
             ("host", host_cost),
             ("each replica", if self.nodes > 0 { replica_cost } else { String::new() }),
