@@ -17,6 +17,31 @@ The options in this table were decided from SQLite's source (3.55), and the losi
 | The last connection closes | Flush and close; keep the generation | Keep it. Otherwise a pool's reconnect fences the next owner, and a pool without idle connections pays for an open each time. `pagegate_close` frees it. |
 | A connection after `pagegate_reopen` | Rebind; stay failed | Stay failed. It may have made the lost write, and its next ticket would resolve. |
 
+## A ticket on another connection
+
+A reviewer ran a default SQLAlchemy `Session(engine)`, which releases its connection at each commit. With a partition and a
+`pagegate_reopen` between the commit and `pagegate_ticket()`, the ticket belonged to the new generation and resolved, and the row
+was gone. Failing the old connections is not enough, because nothing asks them. Only the chosen option was built.
+
+| Option | Verdict |
+|---|---|
+| Document `Session(connection)` | The default stays wrong. |
+| Fail every ticket after a loss, or each connection's first | The first never clears. With the second, another request can consume the error. |
+| Return the lost commit's ticket | `lost` would be a wrong answer for a thread that has since committed in the new generation. |
+| A map of threads in the registry's slot | A lock on each transaction, entries of exited threads, and a delete frees the slot. |
+| **A thread-local map from database to last transaction; the call fails once** | Chosen: `thread_history.rs`. |
+
+The shared lock and the commit each update one entry, so reads count too. An entry holds the generation's flush counter, not its
+pages. Durable entries are dropped when the map is full, so it grows only with pending and lost ones. The cost, one hash lookup for each
+lock, commit and ticket, was not measured.
+
+Removing the entry when a ticket is issued would let a loop around `pagegate_wait(pagegate_ticket(), 100)` resolve after a reopen. The
+entry is only marked, and the thread's first commit in a later generation drops it, so a repeated write gets no spurious error. I first let
+a read drop it too. Two tests failed, because the first statement of a new connection reads the schema, even `SELECT pagegate_ticket()`.
+Failing until that commit would never clear on a thread that only reads.
+A pooled thread that read a lost commit and took
+no ticket fails one later, unrelated call; that is an unknown outcome, which callers already handle.
+
 ## What a refused COMMIT leaves behind
 
 Stock SQLite gets BUSY before phase one of a commit. Ours comes at its end, when the size is known, and SQLite has by then

@@ -25,6 +25,8 @@ BUSY_TIMEOUTS_S = [0.001, 0.2, 5.0]
 STOPPED_CODE = "SQLITE_IOERR_VNODE"
 # `integrity_check` returns an SQLITE_IOERR_READ as a row. The driver repeats it for a verdict.
 READ_ERROR_TEXT = f"unable to get the page. error code={sqlite3.SQLITE_IOERR_READ}\n"
+# The first `pagegate_ticket()` after a reopen fails if the thread's last transaction is lost.
+THREAD_LOSS_TEXT = "this thread made or read commit"
 # The documented result code, the text that tells its causes apart, and the protocol's code.
 ERROR_CODES = [
     (STOPPED_CODE, "fenced by", "STOPPED_FENCED"),
@@ -178,7 +180,13 @@ class Database:
         handle, operation = command["handle"], command["operation"]
         if operation == "open":
             generation = self.open_generation(name, command["create"], command["epoch"])
-            ticket = generation.take_ticket()
+            try:
+                ticket = generation.take_ticket()
+            except sqlite3.Error as error:
+                if THREAD_LOSS_TEXT not in str(error):
+                    raise
+                # Every earlier transaction of this thread already has its own ticket or error.
+                ticket = generation.take_ticket()
             self.generations[handle] = generation
             return {"opened": ticket}
         generation = self.generations[handle]

@@ -17,6 +17,7 @@ use crate::change_counter::{FirstPage, VERSION_RANGE};
 use crate::error::SqlError;
 use crate::registry::{self, ClusterId};
 use crate::target::Target;
+use crate::thread_history::{self, Access, DatabaseKey};
 use crate::{api, process};
 
 /// A file control that stores the address of the [`ConnectionFile`] in its argument.
@@ -43,6 +44,7 @@ unsafe impl Send for ConnectionFile {}
 
 pub struct Binding {
     pub cluster_id: ClusterId,
+    pub key: DatabaseKey,
     pub database: SharedDatabase,
     file: SharedFile,
     /// Set when a failure made SQLite roll back a transaction that the application may believe to
@@ -94,6 +96,7 @@ impl ConnectionFile {
         let (cluster_id, database) = registry::open_database(target)
             .map_err(|error| SqlError::from_error(&error, &target.name, ffi::SQLITE_CANTOPEN))?;
         self.binding = Some(Binding {
+            key: DatabaseKey::new(&cluster_id, &target.name),
             cluster_id,
             file: database.open_file(),
             database,
@@ -233,7 +236,13 @@ impl MainFile for ConnectionFile {
     fn lock(&mut self, level: c_int) -> c_int {
         self.run_operation(ffi::SQLITE_IOERR_LOCK, |binding, _| {
             binding.database.check_running()?;
-            Ok(if binding.file.lock(level) { SQLITE_OK } else { ffi::SQLITE_BUSY })
+            if !binding.file.lock(level) {
+                return Ok(ffi::SQLITE_BUSY);
+            }
+            if level == ffi::SQLITE_LOCK_SHARED {
+                thread_history::record_transaction(binding.key, &binding.database, Access::Read);
+            }
+            Ok(SQLITE_OK)
         })
     }
 
@@ -264,7 +273,9 @@ impl MainFile for ConnectionFile {
             }
             let result = binding.file.commit();
             binding.first_page.end_transaction(result.is_ok());
-            result.map(|()| SQLITE_OK)
+            result?;
+            thread_history::record_transaction(binding.key, &binding.database, Access::Commit);
+            Ok(SQLITE_OK)
         });
         // Only an I/O error makes SQLite drop its cache after the commit point.
         match code & 0xff {

@@ -14,7 +14,7 @@ use pagegate::{DatabaseName, Error, NameError, Outcome, TicketId};
 use crate::error::{SqlError, catch_panic};
 use crate::file::{Binding, ConnectionFile};
 use crate::registry::{self, Slot};
-use crate::{api, process};
+use crate::{api, process, thread_history};
 
 struct Function {
     name: &'static CStr,
@@ -183,11 +183,15 @@ fn issue_ticket(call: &Call<'_>) -> Result<Value, SqlError> {
         call.binding.ok_or_else(|| build_error("the main database is not a pagegate database"))?;
     binding.check_usable()?;
     let database = &binding.database;
-    let ticket = database.issue_ticket().map_err(convert_error(database.get_name()))?;
+    let ticket = database
+        .issue_ticket()
+        .inspect_err(|_| thread_history::record_reported_stop(binding.key, database))
+        .map_err(convert_error(database.get_name()))?;
     // SAFETY: the connection is open.
     if unsafe { api::txn_state(call.connection, c"main".as_ptr()) } == ffi::SQLITE_TXN_WRITE {
         return Err(build_error("no ticket covers an open write transaction; commit it first"));
     }
+    thread_history::record_ticket(binding.key, database)?;
     Ok(Value::Text(ticket.to_string().into()))
 }
 

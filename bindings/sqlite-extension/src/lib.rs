@@ -13,6 +13,7 @@ mod functions;
 mod process;
 mod registry;
 mod target;
+mod thread_history;
 
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{null, null_mut};

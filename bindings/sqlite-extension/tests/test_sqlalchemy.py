@@ -9,8 +9,9 @@ from xml.etree import ElementTree
 import pytest
 from sqlalchemy import NullPool, Pool, QueuePool, create_engine, text
 from sqlalchemy.exc import OperationalError
+from sqlalchemy.orm import Session
 
-from support import PACKAGE_DIRECTORY, Cluster, connect, query_value
+from support import PACKAGE_DIRECTORY, Cluster, connect, query_value, wait_until
 
 WAIT_FOR_DURABILITY = text("SELECT pagegate_wait(pagegate_ticket())")
 
@@ -47,6 +48,33 @@ def test_pool_cannot_hide_a_lost_write(cluster: Cluster, name: str, pool_class: 
     execute_durably("INSERT INTO t VALUES (100)")
     rows = cluster.recover_rows(name, "SELECT v FROM t ORDER BY v")
     assert rows == [str(n) for n in range(101)]
+
+
+@pytest.mark.parametrize("pool_class", [QueuePool, NullPool])
+def test_reopen_cannot_hide_the_lost_write_of_a_session(
+    cluster: Cluster, name: str, pool_class: type[Pool]
+) -> None:
+    uri = cluster.build_uri(name, durability_timeout="3s")
+    engine, control = create_engine(f"sqlite:///{uri}&uri=true", poolclass=pool_class), connect(uri)
+    with Session(engine) as session, ThreadPoolExecutor(1) as other_thread:
+        session.execute(text("CREATE TABLE t (v)"))
+        assert session.scalar(WAIT_FOR_DURABILITY) == 1
+        with cluster.inject_fault("partition", "--hosts"):
+            session.execute(text("INSERT INTO t VALUES ('lost')"))
+            session.commit()
+            ticket = other_thread.submit(query_value, control, "SELECT pagegate_ticket()").result()
+            wait_until(
+                lambda: query_value(control, "SELECT pagegate_status(?)", ticket) == "failed"
+            )
+        reopen = other_thread.submit(query_value, control, "SELECT pagegate_reopen(?)", name)
+        assert reopen.result() == 1
+        engine.dispose()
+        with pytest.raises(OperationalError, match=f"this thread made or read commit {ticket}"):
+            session.scalar(WAIT_FOR_DURABILITY)
+        session.execute(text("INSERT INTO t VALUES ('repeated')"))
+        session.commit()
+        assert session.scalar(WAIT_FOR_DURABILITY) == 1
+    assert cluster.recover_rows(name, "SELECT v FROM t") == ["repeated"]
 
 
 def run_dialect_suite(cluster: Cluster, directory: Path, name: str) -> dict[str, str]:

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::progress::Progress;
 use crate::services::join_task;
 use crate::session::Session;
 pub use crate::sqlite_header::SqliteHeader;
@@ -70,6 +71,11 @@ impl SharedDatabase {
         self.0.get_committed()
     }
 
+    /// Returns a handle to the generation's durable sequence.
+    pub fn get_flush_progress(&self) -> FlushProgress {
+        FlushProgress(self.0.writer.progress.clone())
+    }
+
     /// Returns [`Error::Stopped`] if the generation has stopped or is being closed.
     pub fn check_running(&self) -> Result<(), Error> {
         Ok(self.0.check_running()?)
@@ -118,6 +124,21 @@ impl SharedDatabase {
         let mut file = DatabaseFile::new(self.0.clone());
         (file.is_blocking, file.defers_backlog_wait) = (true, true);
         SharedFile(file)
+    }
+}
+
+/// The durable sequence of a [`SharedDatabase`]. It does not keep the generation's pages in memory.
+pub struct FlushProgress(Arc<Progress>);
+
+impl FlushProgress {
+    /// Returns the generation.
+    pub fn get_generation(&self) -> Generation {
+        self.0.generation
+    }
+
+    /// As [`Database::flushed`](crate::Database::flushed).
+    pub fn get_flushed(&self) -> u64 {
+        self.0.get_flushed()
     }
 }
 
