@@ -57,7 +57,8 @@ pub enum Command {
     Export {
         name: String,
         file: PathBuf,
-        /// Write every database under NAME/ (all, if NAME is empty) into the directory FILE
+        /// Write every database under NAME/ (all, if NAME is empty) into the directory FILE,
+        /// which must hold no other database
         #[arg(long, short)]
         recursive: bool,
     },

@@ -1,7 +1,8 @@
 //! `import` and `export`, for one file or a directory.
 
-use std::collections::BTreeMap;
-use std::fs;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -9,9 +10,9 @@ use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use pagegate::Host;
 use pagegate_protocol::DatabaseName;
-use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
 
 use super::connect_host;
+use super::file_names::{decode_file_name, encode_file_name, is_name_file, write_name_file};
 use super::output::{format_error, print_diagnostic, print_line};
 
 const CONCURRENT_TRANSFER_COUNT: usize = 8;
@@ -20,8 +21,7 @@ const DATABASE_EXTENSIONS: [&str; 3] = [".db", ".sqlite", ".sqlite3"];
 /// SQLite's files beside a database. An import reads them through that database.
 const AUXILIARY_SUFFIXES: [&str; 3] = ["-wal", "-shm", "-journal"];
 
-/// An exported name is one file name, so it cannot refer to a path outside of the directory.
-const ESCAPED_CHARACTERS: &AsciiSet = &CONTROLS.add(b'/').add(b'%');
+const SQLITE_MAGIC: &[u8; 16] = b"SQLite format 3\0";
 
 /// The file of each database to transfer.
 type Transfers = BTreeMap<DatabaseName, PathBuf>;
@@ -46,28 +46,68 @@ pub async fn import_directory(config_path: &Path, directory: &Path, prefix: &str
 }
 
 /// Exports each database under `prefix/` to a file that [`import_directory`] maps back to its name.
+/// Refuses a `directory` from which an import would also restore another database.
 pub async fn export_directory(config_path: &Path, prefix: &str, directory: &Path) -> Result<()> {
     let host = connect_host(config_path).await?;
     let prefix = normalize_prefix(prefix);
     let mut transfers = Transfers::new();
     for database in host.list().await? {
-        if let Some(remainder) = database.name.as_str().strip_prefix(&prefix) {
-            let mut file_name =
-                format!("{}.db", utf8_percent_encode(remainder, ESCAPED_CHARACTERS));
-            // An import would take it for the macOS attributes of another file.
-            if file_name.starts_with("._") {
-                file_name.replace_range(..1, "%2E");
-            }
-            transfers.insert(database.name, directory.join(file_name));
+        if let Some(relative_name) = database.name.as_str().strip_prefix(&prefix) {
+            let path = directory.join(encode_file_name(relative_name)?);
+            transfers.insert(database.name, path);
         }
     }
     ensure!(!transfers.is_empty(), "no database name starts with {prefix:?}");
     pagegate_fs::create_directory(directory)
         .with_context(|| format!("cannot create {directory:?}"))?;
-    run_transfers("exported", &transfers, Vec::new(), |name, path| {
-        export_database(&host, name, path)
+    check_no_other_database(directory, &transfers.values().map(PathBuf::as_path).collect())?;
+    let (host, prefix_length) = (&host, prefix.len());
+    run_transfers("exported", &transfers, Vec::new(), |name, path| async move {
+        write_name_file(path, &name.as_str()[prefix_length..])?;
+        export_database(host, name, path).await
     })
     .await
+}
+
+/// Fails at the first database file below `directory` that [`collect_files`] would find and that is
+/// not in `output_paths`.
+fn check_no_other_database(directory: &Path, output_paths: &BTreeSet<&Path>) -> Result<()> {
+    for entry in fs::read_dir(directory).with_context(|| format!("cannot read {directory:?}"))? {
+        let entry = entry?;
+        let (path, file_name) = (entry.path(), entry.file_name());
+        let Some(file_name) = file_name.to_str() else { continue };
+        let has_extension = strip_database_extension(file_name).is_some();
+        if is_metadata(&path, file_name, has_extension) {
+            continue;
+        }
+        if entry.file_type()?.is_dir() {
+            check_no_other_database(&path, output_paths)?;
+        } else if !output_paths.contains(path.as_path()) {
+            ensure!(
+                !has_extension && !has_sqlite_header(&path)?,
+                "this export would not replace the database file {path:?}, and an import of the \
+                 directory would restore it; remove the file, or export to a new directory"
+            );
+        }
+    }
+    Ok(())
+}
+
+fn has_sqlite_header(path: &Path) -> Result<bool> {
+    // Opening a FIFO would block.
+    if !path.is_file() {
+        return Ok(false);
+    }
+    let mut magic = [0; SQLITE_MAGIC.len()];
+    match File::open(path).and_then(|mut file| file.read_exact(&mut magic)) {
+        Ok(()) => Ok(&magic == SQLITE_MAGIC),
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
+        Err(error) => Err(error).with_context(|| format!("cannot read {path:?}")),
+    }
+}
+
+fn strip_database_extension(file_name: &str) -> Option<&str> {
+    DATABASE_EXTENSIONS.iter().find_map(|suffix| file_name.strip_suffix(suffix))
 }
 
 async fn import_database(host: &Host, name: &DatabaseName, path: &Path) -> Result<()> {
@@ -127,7 +167,7 @@ fn collect_files(
             refusals.push(anyhow!("cannot import {path:?}: its name is not UTF-8"));
             continue;
         };
-        let stem = DATABASE_EXTENSIONS.iter().find_map(|suffix| file_name.strip_suffix(suffix));
+        let stem = strip_database_extension(file_name);
         let is_auxiliary = AUXILIARY_SUFFIXES.iter().any(|suffix| {
             file_name.strip_suffix(suffix).is_some_and(|base| directory.join(base).is_file())
         });
@@ -135,7 +175,7 @@ fn collect_files(
             print_diagnostic(format_args!("skipped the hidden file {path:?}"));
         } else if entry.file_type()?.is_dir() {
             collect_files(&path, &format!("{prefix}{file_name}/"), transfers, refusals)?;
-        } else if !is_auxiliary {
+        } else if !is_auxiliary && !is_name_file(file_name) {
             match derive_name(&path, prefix, file_name, stem) {
                 Err(error) => refusals.push(error.context(format!("cannot import {path:?}"))),
                 Ok(name) => {
@@ -173,7 +213,6 @@ fn derive_name(
         stem.is_some() || !is_empty,
         "it is empty and has none of the extensions {DATABASE_EXTENSIONS:?}"
     );
-    let stem = stem.unwrap_or(file_name);
-    let stem = percent_decode_str(stem).decode_utf8().unwrap_or(stem.into());
-    Ok(format!("{prefix}{stem}").parse()?)
+    let relative_name = decode_file_name(path, stem.unwrap_or(file_name))?;
+    Ok(format!("{prefix}{relative_name}").parse()?)
 }

@@ -4,6 +4,7 @@ mod arguments;
 mod cluster;
 mod databases;
 mod demo;
+mod file_names;
 mod file_transfer;
 mod maintenance;
 mod membership;

@@ -100,6 +100,91 @@ async fn directory_round_trip_keeps_a_name_that_resembles_file_attributes() {
 }
 
 #[tokio::test]
+async fn directory_export_refuses_a_database_file_that_it_would_not_replace() {
+    let cluster = TestCluster::start().await;
+    let copy = cluster.get_scratch_path("copy");
+    for name in ["kept", "deleted"] {
+        cluster.run_sql(name, "CREATE TABLE t(x);").await;
+    }
+    let export = || cluster.build_command(&["export", "-r", "", format_path(&copy)]);
+    export().expect_success().await;
+    fs::create_dir_all(copy.join("eu")).unwrap();
+    fs::create_dir_all(copy.join(".snapshots")).unwrap();
+    create_sqlite_file(&copy.join(".snapshots/1.db"), "not imported");
+    fs::write(copy.join("notes.txt"), "a file that is not a database").unwrap();
+    fs::write(copy.join("lock"), "").unwrap();
+    assert_eq!(export().expect_success().await, "exported 2 databases\n");
+
+    cluster.build_command(&["delete", "deleted"]).expect_success().await;
+    cluster.run_sql("new", "CREATE TABLE t(x);").await;
+    let mut stale_path = copy.join("deleted.db");
+    for file_name in ["deleted.db", "eu/1.sqlite", "no-extension", ".hidden.db"] {
+        fs::rename(&stale_path, copy.join(file_name)).unwrap();
+        stale_path = copy.join(file_name);
+        export()
+            .expect_failure(&format!("would not replace the database file {stale_path:?}"))
+            .await;
+        assert!(stale_path.exists() && !copy.join("new.db").exists());
+    }
+    fs::remove_file(stale_path).unwrap();
+    assert_eq!(export().expect_success().await, "exported 2 databases\n");
+}
+
+#[tokio::test]
+async fn directory_round_trip_keeps_names_that_exceed_the_file_name_limit() {
+    let cluster = TestCluster::start().await;
+    let copy = cluster.get_scratch_path("copy");
+    let mut names = [
+        ["tenant"; 29].join("/"),
+        "x".repeat(252),
+        "x".repeat(253),
+        "x".repeat(255),
+        "/".repeat(255),
+        "%".repeat(255),
+        "語".repeat(85),
+        format!("._{}", "x".repeat(249)),
+        format!(" {} ", "x".repeat(253)),
+        format!("%%{}", "0".repeat(32)),
+    ];
+    names.sort();
+    for (index, name) in names.iter().enumerate() {
+        cluster.run_sql(name, &format!("CREATE TABLE t AS SELECT {index} AS x;")).await;
+    }
+    for _ in 0..2 {
+        cluster.build_command(&["export", "-r", "", format_path(&copy)]).expect_success().await;
+    }
+    assert!(copy.join(format!("{}.db", "x".repeat(252))).exists());
+    for name in &names {
+        cluster.build_command(&["delete", name]).expect_success().await;
+    }
+    cluster.build_command(&["import", format_path(&copy), ""]).expect_success().await;
+    assert_eq!(cluster.build_command(&["list"]).expect_success().await, names.join("\n") + "\n");
+    for (index, name) in names.iter().enumerate() {
+        assert_eq!(cluster.run_sql(name, "SELECT x FROM t").await, format!("{index}\n"));
+    }
+}
+
+#[tokio::test]
+async fn directory_import_refuses_a_hashed_file_name_without_its_name_file() {
+    let cluster = TestCluster::start().await;
+    let copy = cluster.get_scratch_path("copy");
+    let relative_name = ["tenant"; 29].join("/");
+    cluster.run_sql(&format!("old/{relative_name}"), "CREATE TABLE t(x);").await;
+    cluster.build_command(&["export", "-r", "old", format_path(&copy)]).expect_success().await;
+    let hash = relative_name.parse::<pagegate::DatabaseName>().unwrap().to_id();
+    let name_path = copy.join(format!("%%{hash}.db-name"));
+    let import = |prefix| cluster.build_command(&["import", format_path(&copy), prefix]);
+    import("new").expect_success().await;
+
+    fs::write(&name_path, format!("{relative_name}2\n")).unwrap();
+    import("damaged").expect_failure("does not match the hash").await;
+    fs::remove_file(&name_path).unwrap();
+    import("missing").expect_failure("cannot read its name").await;
+    let names = cluster.build_command(&["list"]).expect_success().await;
+    assert_eq!(names, format!("new/{relative_name}\nold/{relative_name}\n"));
+}
+
+#[tokio::test]
 async fn placement_prints_the_key_or_the_host_of_each_name() {
     let cluster = TestCluster::start().await;
     let keys = cluster.build_command(&["placement", "abc"]).expect_success().await;
