@@ -43,6 +43,8 @@ pub struct Setup {
     pub cluster_file: Option<PathBuf>,
     /// Entries of the `[host]` table, as TOML.
     pub host_options: String,
+    /// Whether the run has `--own-connections`.
+    pub uses_own_connections: bool,
     pub name_prefix: String,
     /// Whether the run has `--placement affine`.
     pub is_affine: bool,

@@ -49,7 +49,7 @@ mod vfs;
 
 pub use catalog::{DatabaseInfo, DatabaseStatus};
 pub use config::{BacklogPolicy, HostConfig};
-pub use database::{Database, NonblockingDatabase};
+pub use database::{Database, NonblockingDatabase, PooledTransaction};
 pub use error::Error;
 pub use gate::{Gated, OutputGate, OutputReceiver, PushError};
 pub use host::{Host, HostStatistics, OpenOptions};

@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::backlog::{Account, HostBacklog};
 use crate::cache::{LocalFiles, MemoryBudget};
+use crate::database::ConnectionPools;
 use crate::flusher_thread::{ClusterView, FlusherConfig, FlusherThread, spawn_flusher_thread};
 use crate::idle::IdleTracker;
 use crate::metrics::HostMetrics;
@@ -40,6 +41,7 @@ pub(crate) struct Services {
     pub backlog: Arc<HostBacklog>,
     pub memory: Arc<MemoryBudget>,
     pub local_files: Arc<LocalFiles>,
+    pub connection_pools: ConnectionPools,
     pub idle_tracker: IdleTracker,
     pub page_prefetcher: PagePrefetcher,
     pub metrics: Arc<HostMetrics>,
@@ -78,6 +80,7 @@ impl Services {
             ),
             memory: Arc::new(MemoryBudget::new((config.page_cache_mib << 20) / PAGE_SIZE)),
             local_files,
+            connection_pools: ConnectionPools::default(),
             idle_tracker: IdleTracker::start(runtime.handle()),
             page_prefetcher: PagePrefetcher::start(runtime.handle(), config.prefetch_mib_per_s),
             metrics: Arc::new(HostMetrics::new()),

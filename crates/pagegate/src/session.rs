@@ -143,6 +143,11 @@ impl Session {
         Err(Error::Refused)
     }
 
+    pub async fn confirm_ownership(&self) -> Result<(), Error> {
+        self.check_running()?;
+        self.writer.confirm_ownership().await
+    }
+
     pub fn get_outcome(&self, ticket: TicketId) -> Result<Outcome, Error> {
         let generation = self.get_generation();
         if ticket.generation < generation {

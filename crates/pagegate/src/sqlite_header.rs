@@ -8,6 +8,16 @@ pub(crate) const MAGIC: &[u8] = b"SQLite format 3\0";
 /// The offsets of the write and read versions, which are 2 in WAL mode.
 pub(crate) const FORMAT_VERSION_RANGE: Range<usize> = 18..20;
 
+/// The change counter, and the fields that SQLite writes along with it.
+const COUNTER_RANGES: [Range<usize>; 2] = [24..28, 92..100];
+
+/// Returns whether two versions of the first page differ at most in the change counter.
+pub(crate) fn is_equal_except_for_counter(left: &[u8], right: &[u8]) -> bool {
+    let [first, second] = COUNTER_RANGES;
+    let ranges = [0..first.start, first.end..second.start, second.end..left.len()];
+    ranges.into_iter().all(|range| left.get(range.clone()) == right.get(range))
+}
+
 /// The start of a database file. Its fields are not validated.
 #[derive(Clone, Copy)]
 pub struct SqliteHeader<'a>(pub &'a [u8; SqliteHeader::SIZE]);
@@ -31,6 +41,12 @@ impl SqliteHeader<'_> {
     /// Returns the size of the database in bytes.
     pub fn get_database_size(self) -> u64 {
         u64::from(self.read_u32(28)) * self.get_page_size() as u64
+    }
+
+    /// Returns the fields that a connection keeps: the page layout, the schema's cookie and format,
+    /// the cache size, the vacuum mode and the text encoding.
+    pub(crate) fn copy_layout_fields(self) -> Vec<u8> {
+        [&self.0[16..24], &self.0[40..60], &self.0[64..68]].concat()
     }
 
     /// Returns false if the last writer, a version before 3.7.0, did not maintain the size.

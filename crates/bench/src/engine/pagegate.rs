@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt};
-use pagegate::{Database, Error, Host, HostConfig, Outcome, Ticket};
+use pagegate::{Database, Error, Host, HostConfig, Outcome, PooledTransaction, Ticket};
 use pagegate_transport::ClusterConfig;
 
 use super::{Engine, Environment, ExecutionError, TicketFailure};
@@ -123,6 +123,15 @@ impl Engine for PagegateEngine {
             program.run_statements(connection, &request.values)
         };
         let gated = match program.get_statement_count() {
+            _ if program.has_only_row_statements
+                && !self.environment.setup.uses_own_connections =>
+            {
+                let run_pooled = |transaction: PooledTransaction<'_>| {
+                    program
+                        .run_statements_with(|sql| transaction.prepare_cached(sql), &request.values)
+                };
+                database.pooled_transaction(run_pooled).await
+            }
             1 => database.execute(run_statements).await,
             _ => database.transaction(|transaction| run_statements(transaction)).await,
         };

@@ -84,6 +84,7 @@ async fn run_in_directory(
             latency: options.latency.unwrap_or_default(),
             cluster_file: store.as_ref().map(|store| store.cluster_file.clone()),
             host_options: options.get_host_table().to_string(),
+            uses_own_connections: options.own_connections,
             name_prefix: name_prefix.clone(),
             is_affine: schedule.is_affine,
             reports_outcomes: options.host_timeout.is_some(),

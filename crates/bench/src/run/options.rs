@@ -112,6 +112,10 @@ pub struct RunOptions {
     /// length. Repeatable.
     #[arg(long, value_name = "KIND@START+LENGTH")]
     pub fault: Vec<FaultOption>,
+    /// Runs every transaction on its database's own SQLite connection. By default, one that only
+    /// reads and writes rows uses Database::pooled_transaction.
+    #[arg(long)]
+    pub own_connections: bool,
     /// An entry of the [host] table. Repeatable.
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_table_entry)]
     pub host_option: Vec<(String, toml::Value)>,
@@ -135,6 +139,7 @@ impl RunOptions {
             ("--host-timeout", self.host_timeout.is_some()),
             ("--placement affine", self.placement == PlacementKind::Affine),
             ("--fault", !self.fault.is_empty()),
+            ("--own-connections", self.own_connections),
             ("--host-option", !self.host_option.is_empty()),
             ("--storage-option", !self.storage_option.is_empty()),
         ];

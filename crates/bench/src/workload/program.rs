@@ -8,7 +8,7 @@ use rusqlite::types::Value;
 use rusqlite::{CachedStatement, Connection};
 
 use super::generator::{Generator, GeneratorEntry};
-use super::sql_text::check_statement;
+use super::sql_text::{check_statement, is_row_statement};
 
 /// The names of the first values of every execution.
 const PREDEFINED_PARAMETERS: [&str; 2] = ["actor", "scale"];
@@ -23,6 +23,8 @@ pub(super) struct Statement {
 pub struct Program {
     pub(super) statements: Vec<Statement>,
     generators: Vec<Generator>,
+    /// Whether every statement only reads or writes rows.
+    pub has_only_row_statements: bool,
 }
 
 impl Program {
@@ -52,7 +54,8 @@ impl Program {
             let is_used = statements.iter().any(|entry| entry.value_indexes.contains(&index));
             ensure!(is_used, "params.{name} is not used");
         }
-        Ok(Self { statements, generators })
+        let has_only_row_statements = sql.iter().all(|sql| is_row_statement(sql));
+        Ok(Self { statements, generators, has_only_row_statements })
     }
 
     pub(super) fn compile_without_parameters(sql: &[String]) -> Result<Self> {
@@ -86,7 +89,18 @@ impl Program {
         connection: &Connection,
         values: &[Value],
     ) -> rusqlite::Result<()> {
-        self.statements.iter().try_for_each(|statement| statement.run(connection, values))
+        self.run_statements_with(|sql| connection.prepare_cached(sql), values)
+    }
+
+    /// As [`Self::run_statements`], on the statements that `prepare` returns.
+    pub fn run_statements_with<'a>(
+        &self,
+        prepare: impl Fn(&str) -> rusqlite::Result<CachedStatement<'a>>,
+        values: &[Value],
+    ) -> rusqlite::Result<()> {
+        self.statements
+            .iter()
+            .try_for_each(|statement| statement.run(prepare(&statement.sql)?, values))
     }
 
     /// Runs one statement in autocommit mode, and several between `BEGIN` and `COMMIT`.
@@ -110,7 +124,8 @@ impl Program {
         values: &[Value],
         row_limit: usize,
     ) -> rusqlite::Result<Vec<Vec<Value>>> {
-        let mut prepared = self.statements[0].bind(connection, values)?;
+        let mut prepared = connection.prepare_cached(&self.statements[0].sql)?;
+        self.statements[0].bind(&mut prepared, values)?;
         let column_count = prepared.column_count();
         let rows = prepared.raw_query();
         rows.mapped(|row| (0..column_count).map(|column| row.get(column)).collect())
@@ -120,20 +135,15 @@ impl Program {
 }
 
 impl Statement {
-    fn bind<'a>(
-        &self,
-        connection: &'a Connection,
-        values: &[Value],
-    ) -> rusqlite::Result<CachedStatement<'a>> {
-        let mut prepared = connection.prepare_cached(&self.sql)?;
+    fn bind(&self, prepared: &mut CachedStatement<'_>, values: &[Value]) -> rusqlite::Result<()> {
         for (index, &value_index) in self.value_indexes.iter().enumerate() {
             prepared.raw_bind_parameter(index + 1, &values[value_index])?;
         }
-        Ok(prepared)
+        Ok(())
     }
 
-    pub fn run(&self, connection: &Connection, values: &[Value]) -> rusqlite::Result<()> {
-        let mut prepared = self.bind(connection, values)?;
+    pub fn run(&self, mut prepared: CachedStatement<'_>, values: &[Value]) -> rusqlite::Result<()> {
+        self.bind(&mut prepared, values)?;
         let mut rows = prepared.raw_query();
         while let Some(row) = rows.next()? {
             for column in 0..row.as_ref().column_count() {

@@ -2,7 +2,7 @@
 
 use std::ffi::{c_int, c_void};
 use std::mem::ManuallyDrop;
-use std::ptr::NonNull;
+use std::ptr::{NonNull, null, null_mut};
 use std::sync::Arc;
 
 use pagegate_protocol::cpu_cache::AddressRange;
@@ -13,10 +13,23 @@ use rusqlite::{
 };
 
 use super::hooks::Hooks;
+use super::retry::Retry;
+use super::schema_key::SchemaKey;
 use crate::Error;
+use crate::session::Session;
+use crate::sqlite_header::SqliteHeader;
 use crate::vfs::{self, DatabaseFile, Failure};
 
-const STATEMENT_CACHE_CAPACITY: usize = 64;
+const OWN_STATEMENT_CACHE_CAPACITY: usize = 64;
+const POOLED_STATEMENT_CACHE_CAPACITY: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ConnectionKind {
+    /// The connection of one database.
+    Own,
+    /// A connection that serves another database in each call.
+    Pooled,
+}
 
 pub(super) struct SqlConnection {
     handles: ManuallyDrop<TransactionHandles>,
@@ -36,7 +49,28 @@ struct TransactionHandles {
 unsafe impl Send for SqlConnection {}
 
 impl SqlConnection {
-    pub fn open(file: Arc<Mutex<DatabaseFile>>, cache_kib: usize) -> rusqlite::Result<Self> {
+    pub fn open(
+        session: &Arc<Session>,
+        kind: ConnectionKind,
+        retry: &mut Retry<'_>,
+    ) -> Result<Self, Failure> {
+        let mut file = DatabaseFile::new(session.clone());
+        file.is_pooled = kind == ConnectionKind::Pooled;
+        retry.configure_file(&mut file);
+        let file = Arc::new(Mutex::new(file));
+        let result = Self::open_file(file.clone(), kind, session.services.config.sqlite_cache_kib);
+        let mut file = file.lock();
+        file.release_reservation();
+        let failure = file.failure.take();
+        drop(file);
+        failure.map_or_else(|| Ok(result?), Err)
+    }
+
+    fn open_file(
+        file: Arc<Mutex<DatabaseFile>>,
+        kind: ConnectionKind,
+        cache_kib: usize,
+    ) -> rusqlite::Result<Self> {
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE
             | OpenFlags::SQLITE_OPEN_CREATE
             | OpenFlags::SQLITE_OPEN_NO_MUTEX
@@ -44,14 +78,21 @@ impl SqlConnection {
         let connection = vfs::open_with(file.clone(), |vfs_name| {
             Connection::open_with_flags_and_vfs("main", flags, vfs_name)
         })?;
-        disable_lookaside(&connection);
-        connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
+        let (locking_mode, statement_count) = match kind {
+            ConnectionKind::Own => {
+                disable_lookaside(&connection);
+                ("EXCLUSIVE", OWN_STATEMENT_CACHE_CAPACITY)
+            }
+            // SQLite reads the file's size again only when it takes a new lock.
+            ConnectionKind::Pooled => ("NORMAL", POOLED_STATEMENT_CACHE_CAPACITY),
+        };
+        connection.set_prepared_statement_cache_capacity(statement_count);
         connection.execute_batch(&format!(
-            "PRAGMA main.locking_mode = EXCLUSIVE; PRAGMA main.journal_mode = MEMORY;
+            "PRAGMA main.locking_mode = {locking_mode}; PRAGMA main.journal_mode = MEMORY;
              PRAGMA main.synchronous = OFF; PRAGMA main.cache_size = -{cache_kib};"
         ))?;
         // SAFETY: `hooks` is dropped after the connection, here and in `drop`.
-        let hooks = unsafe { Hooks::install(connection.handle(), file) };
+        let hooks = unsafe { Hooks::install(connection.handle(), file, kind) };
         let connection = NonNull::from(Box::leak(Box::new(connection)));
         // SAFETY: the handles are dropped before the connection, and never leave this type with
         // their `'static` lifetime.
@@ -90,6 +131,48 @@ impl SqlConnection {
 
     pub fn get_connection(&self) -> &Connection {
         &self.handles.transaction
+    }
+
+    /// Makes the next call of a pooled connection use `session`.
+    pub fn bind_session(&mut self, session: &Arc<Session>) {
+        self.hooks.file.lock().bind_session(session);
+        // SAFETY: the connection is open.
+        unsafe { ffi::sqlite3_set_last_insert_rowid(self.get_connection().handle(), 0) };
+    }
+
+    /// Empties SQLite's page cache. Returns false if a leaked statement still reads from it.
+    pub fn discard_pages(&mut self) -> bool {
+        // SAFETY: the connection is open, null names every schema or the main one, and this
+        // operation has no argument.
+        unsafe {
+            let (handle, operation) =
+                (self.get_connection().handle(), ffi::SQLITE_FCNTL_RESET_CACHE);
+            ffi::sqlite3_txn_state(handle, null()) == ffi::SQLITE_TXN_NONE
+                && ffi::sqlite3_file_control(handle, null(), operation, null_mut())
+                    == ffi::SQLITE_OK
+        }
+    }
+
+    /// Gives up this connection's lock and pages, so that pooled connections may change the file.
+    /// Returns the key of their pool.
+    pub fn release_file(&mut self) -> Result<SchemaKey, Error> {
+        let (mut file, mut header) = (self.hooks.file.lock(), [0; SqliteHeader::SIZE]);
+        if let Err(failure) = file.read(0, &mut header) {
+            file.failure.get_or_insert(failure);
+            return Err(Error::Unavailable("the database's header cannot be read".into()));
+        }
+        let session = file.clone_session();
+        drop(file);
+        let connection = self.get_connection();
+        let locking_mode: String =
+            connection.pragma_query_value(Some("main"), "locking_mode", |row| row.get(0))?;
+        // The lock is released by the next read after this.
+        connection.pragma_update(Some("main"), "locking_mode", "NORMAL")?;
+        let key = SchemaKey::read(connection, SqliteHeader(&header), &session);
+        connection.pragma_update(Some("main"), "locking_mode", locking_mode)?;
+        let key = key?;
+        connection.release_memory()?;
+        if self.discard_pages() { Ok(key) } else { Err(Error::TransactionOpen) }
     }
 
     pub fn is_in_write_transaction(&self) -> bool {
@@ -144,7 +227,12 @@ impl SqlConnection {
             let _ = self.get_connection().execute_batch("ROLLBACK");
             self.hooks.file.lock().failure = None;
         }
-        if matches!(failure, Some(Failure::AbsentPage(_) | Failure::Error(Error::Unavailable(_)))) {
+        if self.hooks.kind == ConnectionKind::Own
+            && matches!(
+                failure,
+                Some(Failure::AbsentPage(_) | Failure::Error(Error::Unavailable(_)))
+            )
+        {
             // This too fails only when memory is exhausted.
             let _ = self.reset_schema();
         }

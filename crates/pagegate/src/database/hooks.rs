@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::Mutex;
 use rusqlite::ffi::{self, sqlite3};
 
+use super::connection::ConnectionKind;
 use super::keyword::find_first_keyword;
 use crate::Error;
 use crate::vfs::DatabaseFile;
@@ -35,6 +36,7 @@ impl Flag {
 pub(super) struct Hooks {
     handle: *mut sqlite3,
     pub file: Arc<Mutex<DatabaseFile>>,
+    pub kind: ConnectionKind,
     /// The closure of `Database::transaction` is running, and only the library may commit.
     pub is_managed: Flag,
     /// An explicit transaction ended without the application asking for it. Statements that were
@@ -45,9 +47,13 @@ pub(super) struct Hooks {
 impl Hooks {
     /// # Safety
     /// The result outlives the connection `handle`.
-    pub unsafe fn install(handle: *mut sqlite3, file: Arc<Mutex<DatabaseFile>>) -> Arc<Self> {
+    pub unsafe fn install(
+        handle: *mut sqlite3,
+        file: Arc<Mutex<DatabaseFile>>,
+        kind: ConnectionKind,
+    ) -> Arc<Self> {
         let (is_managed, is_aborted) = Default::default();
-        let hooks = Arc::new(Self { handle, file, is_managed, is_aborted });
+        let hooks = Arc::new(Self { handle, file, kind, is_managed, is_aborted });
         let context = Arc::as_ptr(&hooks).cast_mut().cast();
         // SAFETY: the caller's contract keeps `context` valid.
         unsafe {
@@ -145,6 +151,42 @@ impl Hooks {
     }
 }
 
+/// Describes an authorizer's `action` if it changes the schema, or uses state of the connection
+/// that would pass from one database to the next.
+fn find_unpooled_feature(
+    action: c_int,
+    first: Option<&CStr>,
+    second: Option<&CStr>,
+) -> Option<&'static str> {
+    let is_one_of = |text: Option<&CStr>, names: &[&str]| {
+        let text = text.unwrap_or_default().to_bytes();
+        names.iter().any(|name| text.eq_ignore_ascii_case(name.as_bytes()))
+    };
+    match action {
+        ffi::SQLITE_FUNCTION
+            if is_one_of(second, &["changes", "total_changes", "fts3_tokenizer"]) =>
+        {
+            Some("changes(), total_changes() or fts3_tokenizer() in a pooled transaction")
+        }
+        // The full-text tables ask for these.
+        ffi::SQLITE_PRAGMA
+            if second.is_none() && is_one_of(first, &["data_version", "page_size"]) =>
+        {
+            None
+        }
+        ffi::SQLITE_SELECT
+        | ffi::SQLITE_READ
+        | ffi::SQLITE_INSERT
+        | ffi::SQLITE_UPDATE
+        | ffi::SQLITE_DELETE
+        | ffi::SQLITE_FUNCTION
+        | ffi::SQLITE_RECURSIVE
+        | ffi::SQLITE_TRANSACTION
+        | ffi::SQLITE_SAVEPOINT => None,
+        _ => Some("a schema change, pragma, ATTACH or VACUUM in a pooled transaction"),
+    }
+}
+
 unsafe extern "C" fn handle_commit(context: *mut c_void) -> c_int {
     // SAFETY: `install` passed this pointer.
     c_int::from(!unsafe { &*context.cast::<Hooks>() }.permit_commit())
@@ -174,22 +216,28 @@ unsafe extern "C" fn authorize_action(
     context: *mut c_void,
     action: c_int,
     argument: *const c_char,
-    _: *const c_char,
+    second_argument: *const c_char,
     _: *const c_char,
     _: *const c_char,
 ) -> c_int {
     // SAFETY: `install` passed this pointer.
     let hooks = unsafe { &*context.cast::<Hooks>() };
+    let [argument, second_argument] = [argument, second_argument]
+        // SAFETY: each argument is a C string or null.
+        .map(|text| (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }));
+    if hooks.kind == ConnectionKind::Pooled
+        && let Some(feature) = find_unpooled_feature(action, argument, second_argument)
+    {
+        hooks.file.lock().failure.get_or_insert(Error::Unsupported(feature).into());
+        return ffi::SQLITE_DENY;
+    }
     let is_permitted = match action {
         ffi::SQLITE_TRANSACTION if hooks.is_managed.get() => false,
         ffi::SQLITE_TRANSACTION => {
             hooks.acknowledge_abort();
             true
         }
-        // SAFETY: the argument is a C string or null.
-        ffi::SQLITE_ATTACH => unsafe {
-            hooks.permit_attach((!argument.is_null()).then(|| CStr::from_ptr(argument)))
-        },
+        ffi::SQLITE_ATTACH => hooks.permit_attach(argument),
         // A second run of the closure would not find the database.
         ffi::SQLITE_DETACH => {
             hooks.file.lock().is_blocking = true;

@@ -4,25 +4,32 @@ mod connection;
 mod hooks;
 mod keyword;
 mod nonblocking;
+mod pool;
+mod pooled;
 mod retry;
+mod schema_key;
 
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
-use connection::SqlConnection;
+use arrayvec::ArrayVec;
+use connection::{ConnectionKind, SqlConnection};
 pub use nonblocking::NonblockingDatabase;
 use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{DatabaseName, Generation};
 use pagegate_replication::client::StopReason;
 use parking_lot::Mutex;
+pub(crate) use pool::ConnectionPools;
+use pooled::PoolMembership;
+pub use pooled::PooledTransaction;
 use retry::Retry;
 use rusqlite::{Connection, Transaction};
 
 use crate::services::join_task;
 use crate::session::Session;
 use crate::ticket::wait_until_stopped;
-use crate::vfs::{DatabaseFile, Failure};
+use crate::vfs::Failure;
 use crate::{Error, Gated, Outcome, Ticket, TicketId};
 
 /// One generation of a database: the only writer until it is fenced, closed or otherwise stopped.
@@ -35,27 +42,15 @@ pub struct Database {
     connection: Arc<Mutex<SqlConnection>>,
     session: Arc<Session>,
     /// The memory that each call first loads into the CPU's cache.
-    working_set: [AddressRange; 9],
+    working_set: ArrayVec<AddressRange, 9>,
+    membership: PoolMembership,
 }
 
 impl Database {
     pub(crate) async fn open(session: Arc<Session>) -> Result<Self, Error> {
-        let mut retry = Retry::new(&session);
-        let connection = loop {
-            let file = Arc::new(Mutex::new(DatabaseFile::new(session.clone())));
-            retry.configure_file(&mut file.lock());
-            let result =
-                SqlConnection::open(file.clone(), session.services.config.sqlite_cache_kib);
-            let failure = file.lock().failure.take();
-            match failure {
-                None => break Arc::new(Mutex::new(result?)),
-                Some(failure) => {
-                    drop(result);
-                    retry.resolve_failure(failure).await?;
-                }
-            }
-        };
-        drop(retry);
+        let open =
+            |retry: &mut Retry<'_>| SqlConnection::open(&session, ConnectionKind::Own, retry);
+        let connection = Arc::new(Mutex::new(Retry::new(&session).run(open).await?));
         let weak_connection = Arc::downgrade(&connection);
         let release_memory = move || {
             if let Some(connection) = weak_connection.upgrade()
@@ -65,10 +60,11 @@ impl Database {
             }
         };
         session.release_connection_memory.get_or_init(|| Box::new(release_memory));
-        let mut working_set = [AddressRange::from_value(&*connection); 9];
-        working_set[..3].copy_from_slice(&session.list_working_set());
-        working_set[4..].copy_from_slice(&connection.lock().list_working_set());
-        Ok(Self { connection, session, working_set })
+        let working_set = (session.list_working_set().into_iter())
+            .chain([AddressRange::from_value(&*connection)])
+            .chain(connection.lock().list_working_set())
+            .collect();
+        Ok(Self { connection, session, working_set, membership: PoolMembership::default() })
     }
 
     /// Runs `closure` in a transaction, and commits it locally if the closure returns `Ok`. The
@@ -91,6 +87,7 @@ impl Database {
         &mut self,
         closure: impl Fn(&Transaction<'_>) -> Result<T, E>,
     ) -> Result<Gated<Result<T, E>>, Error> {
+        self.membership.is_current = false;
         self.run_with_retries(move |connection| connection.run_transaction(&closure)).await
     }
 
@@ -108,6 +105,7 @@ impl Database {
         &mut self,
         closure: impl Fn(&Connection) -> Result<T, E>,
     ) -> Result<Gated<Result<T, E>>, Error> {
+        self.membership.is_current = false;
         self.run_with_retries(move |connection| connection.run_statements(&closure)).await
     }
 
@@ -126,8 +124,9 @@ impl Database {
         &mut self,
         closure: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<Gated<Result<T, E>>, Error> {
-        let mut retry = Retry::new_blocking(&self.session);
-        match self.run_once(&mut retry, true, |connection| closure(connection.get_connection())) {
+        self.membership.is_current = false;
+        let run = |connection: &mut SqlConnection| closure(connection.get_connection());
+        match self.run_on_own_connection(&mut Retry::new_blocking(&self.session), true, run) {
             Ok(gated) => Ok(gated),
             Err(Failure::Error(error)) => Err(error),
             Err(failure) => unreachable!("a blocking call failed with {failure:?}"),
@@ -143,34 +142,35 @@ impl Database {
         &self,
         run: impl Fn(&mut SqlConnection) -> T,
     ) -> Result<Gated<T>, Error> {
-        let mut retry = Retry::new(&self.session);
-        loop {
-            let failure = match self.run_once(&mut retry, false, &run) {
-                Ok(gated) => return Ok(gated),
-                Err(failure) => failure,
-            };
-            // The allocation keeps the future of the common case small.
-            Box::pin(retry.resolve_failure(failure)).await?;
-        }
+        Retry::new(&self.session).run(|retry| self.run_on_own_connection(retry, false, &run)).await
     }
 
-    fn run_once<T>(
+    fn run_on_own_connection<T>(
         &self,
         retry: &mut Retry<'_>,
         keeps_transaction: bool,
         run: impl FnOnce(&mut SqlConnection) -> T,
     ) -> Result<Gated<T>, Failure> {
         self.working_set.iter().for_each(|range| range.prefetch_for_write());
+        self.run_once(&mut self.connection.lock(), retry, keeps_transaction, run)
+    }
+
+    fn run_once<T>(
+        &self,
+        connection: &mut SqlConnection,
+        retry: &mut Retry<'_>,
+        keeps_transaction: bool,
+        run: impl FnOnce(&mut SqlConnection) -> T,
+    ) -> Result<Gated<T>, Failure> {
         self.session.check_running()?;
         self.session.services.idle_tracker.mark_used(&self.session);
-        let mut connection = self.connection.lock();
         let continues_transaction = !connection.get_connection().is_autocommit();
         if continues_transaction && !keeps_transaction {
             return Err(Error::TransactionOpen.into());
         }
         let was_aborted = connection.hooks.is_aborted.get();
         retry.configure_file(&mut connection.hooks.file.lock());
-        let result = catch_unwind(AssertUnwindSafe(|| run(&mut connection)));
+        let result = catch_unwind(AssertUnwindSafe(|| run(connection)));
         let (failure, has_committed) = connection.finish_call(keeps_transaction && result.is_ok());
 
         let is_aborted = &connection.hooks.is_aborted;
@@ -246,8 +246,7 @@ impl Database {
     /// [`Error::Stopped`] if the generation is fenced, or if the store does not answer within
     /// `durability_timeout`.
     pub async fn confirm_ownership(&self) -> Result<(), Error> {
-        self.session.check_running()?;
-        self.session.writer.confirm_ownership().await
+        self.session.confirm_ownership().await
     }
 
     /// Rolls back any open transaction, waits until every commit is durable, and stops the

@@ -61,10 +61,7 @@ impl NonblockingDatabase {
     /// As [`Database::confirm_ownership`]. The future does not borrow `self`.
     pub fn confirm_ownership(&self) -> impl Future<Output = Result<(), Error>> + Send + use<> {
         let session = self.0.session.clone();
-        async move {
-            session.check_running()?;
-            session.writer.confirm_ownership().await
-        }
+        async move { session.confirm_ownership().await }
     }
 
     /// As [`Database::close`]. Later calls fail at once, and the future does not borrow `self`.

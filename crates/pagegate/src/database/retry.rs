@@ -49,8 +49,23 @@ impl<'a> Retry<'a> {
         file.reserved_bytes += std::mem::take(&mut self.reserved_bytes);
     }
 
-    /// Waits until the cause of `failure` is gone, or returns its error. Cancel-safe.
-    pub async fn resolve_failure(&mut self, failure: Failure) -> Result<(), Error> {
+    /// Calls `run_once` until it succeeds or fails with an error. Cancel-safe.
+    pub async fn run<T>(
+        mut self,
+        run_once: impl Fn(&mut Self) -> Result<T, Failure>,
+    ) -> Result<T, Error> {
+        loop {
+            let failure = match run_once(&mut self) {
+                Ok(value) => return Ok(value),
+                Err(failure) => failure,
+            };
+            // The allocation keeps the future of the common case small.
+            Box::pin(self.resolve_failure(failure)).await?;
+        }
+    }
+
+    /// Waits until the cause of `failure` is gone, or returns its error.
+    async fn resolve_failure(&mut self, failure: Failure) -> Result<(), Error> {
         match failure {
             Failure::Error(error) => return Err(error),
             Failure::BacklogFull(bytes) => {

@@ -25,7 +25,7 @@ use super::page_predictor::PagePredictor;
 use super::staging::{AbsentPage, SECTOR_SIZE, Staging, split_range};
 use crate::Error;
 use crate::session::Session;
-use crate::sqlite_header::FORMAT_VERSION_RANGE;
+use crate::sqlite_header::{FORMAT_VERSION_RANGE, is_equal_except_for_counter};
 
 const MAX_REUSED_PATCH_BYTES: usize = 64 << 10;
 
@@ -67,6 +67,9 @@ pub(crate) struct DatabaseFile {
     phase: Phase,
     patches: Vec<u8>,
     predictor: PagePredictor,
+    /// Whether the connection serves many sessions. Each lends it the file for one call, so it takes
+    /// no lock, and has no use for the change counter.
+    pub is_pooled: bool,
     /// The backlog reserved for the next commit.
     pub reserved_bytes: usize,
     /// Whether to wait for an absent page or for backlog space, instead of failing.
@@ -93,6 +96,7 @@ impl DatabaseFile {
             phase: Phase::Writing { is_size_queried: false },
             patches: Vec::new(),
             predictor: PagePredictor::default(),
+            is_pooled: false,
             reserved_bytes: 0,
             is_blocking: false,
             forbids_blocking: false,
@@ -107,9 +111,21 @@ impl DatabaseFile {
         &self.session
     }
 
+    pub fn clone_session(&self) -> Arc<Session> {
+        self.session.clone()
+    }
+
+    /// Changes the session, between two transactions.
+    pub fn bind_session(&mut self, session: &Arc<Session>) {
+        self.discard_transaction();
+        self.session = session.clone();
+    }
+
     /// Loads the pages that the next transaction is likely to use into the CPU's cache.
     pub fn prefetch_pages(&self) {
-        self.predictor.prefetch_pages();
+        if !self.is_pooled {
+            self.predictor.prefetch_pages();
+        }
     }
 
     /// Records a write of SQLite's that does not reach [`Self::write`], for [`Self::prefetch_pages`].
@@ -137,6 +153,9 @@ impl DatabaseFile {
     }
 
     pub fn lock(&mut self, level: c_int) -> bool {
+        if self.is_pooled {
+            return true;
+        }
         if self.lock_level == SQLITE_LOCK_NONE {
             self.session.prefetch_state();
             self.prefetch_pages();
@@ -149,7 +168,9 @@ impl DatabaseFile {
         if self.staging.is_some() {
             self.discard_transaction();
         }
-        self.session.locks.lock().unlock(&mut self.lock_level, level);
+        if !self.is_pooled {
+            self.session.locks.lock().unlock(&mut self.lock_level, level);
+        }
     }
 
     /// Handles `xFileSize`, which within a transaction is a sign of a rollback.
@@ -219,13 +240,24 @@ impl DatabaseFile {
         if self.phase == Phase::RolledBack {
             self.discard_transaction();
         }
-        let path = self.session.cache.lock().prefetch_page((offset / PAGE_SIZE as u64) as u32);
-        self.predictor.record_write(offset, bytes, path);
+        if !self.is_pooled {
+            let path = self.session.cache.lock().prefetch_page((offset / PAGE_SIZE as u64) as u32);
+            self.predictor.record_write(offset, bytes, path);
+        } else if offset == 0 && self.changes_only_counter(bytes) {
+            return Ok(());
+        }
         self.begin_staging().write(offset, bytes);
         if self.phase == Phase::Admitted {
             self.phase = Phase::Writing { is_size_queried: false };
         }
         Ok(())
+    }
+
+    fn changes_only_counter(&self, first_page: &[u8]) -> bool {
+        let mut cache = self.session.cache.lock();
+        self.staging.as_ref().is_none_or(|staging| staging.get_header().is_none())
+            && cache.get_file_size() >= first_page.len() as u64
+            && cache.get_page(0).is_some_and(|page| is_equal_except_for_counter(first_page, page))
     }
 
     pub fn truncate(&mut self, file_size: u64) -> Result<(), Failure> {
