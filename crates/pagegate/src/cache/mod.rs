@@ -7,6 +7,7 @@
 //! 2. No absent page was written after commit `eviction_sequence`. It can therefore be fetched once
 //!    that commit is flushed.
 
+mod frequent_pages;
 mod local_files;
 mod memory;
 mod read_ahead;
@@ -14,6 +15,7 @@ mod read_ahead;
 use std::ptr::from_ref;
 use std::sync::Arc;
 
+use frequent_pages::FrequentPages;
 pub(crate) use local_files::{LocalFiles, LocalPages};
 pub(crate) use memory::MemoryBudget;
 use pagegate_protocol::patch::{Patch, ZERO_PAGE};
@@ -33,6 +35,7 @@ pub(crate) struct PageCache {
     eviction_sequence: u64,
     slot_indexes: FxHashMap<u32, u32>,
     slots: Vec<Slot>,
+    frequent_pages: FrequentPages,
     clock_hand: usize,
     pub pin_count: usize,
     /// The number of times that a page became absent.
@@ -62,6 +65,7 @@ impl PageCache {
             eviction_sequence: sequence,
             slot_indexes: FxHashMap::default(),
             slots: Vec::new(),
+            frequent_pages: FrequentPages::default(),
             clock_hand: 0,
             pin_count: 0,
             loss_count: 0,
@@ -90,13 +94,23 @@ impl PageCache {
 
     /// Returns the page, from the local files if needed, or `None` if it is absent.
     pub fn get_page(&mut self, page_index: u32) -> Option<&Page> {
-        let slot_index = match self.slot_indexes.get(&page_index) {
-            Some(slot_index) => *slot_index as usize,
-            None => self.load_page(page_index)?,
-        };
+        let slot_index = self.find_slot(page_index).or_else(|| self.load_page(page_index))?;
         let slot = &mut self.slots[slot_index];
         slot.is_referenced = true;
         Some(&slot.page)
+    }
+
+    fn find_slot(&mut self, page_index: u32) -> Option<usize> {
+        self.frequent_pages.find_slot(page_index, &self.slots).or_else(|| {
+            let slot_index = *self.slot_indexes.get(&page_index)? as usize;
+            self.frequent_pages.insert(slot_index, &self.slots[slot_index]);
+            Some(slot_index)
+        })
+    }
+
+    /// Loads the start of the most often used pages into the CPU's cache.
+    pub fn prefetch_frequent_pages(&mut self) {
+        self.frequent_pages.begin_transaction(&self.slots);
     }
 
     /// Loads the page into the CPU's cache if it is in memory, and returns the path to it.
@@ -141,9 +155,9 @@ impl PageCache {
 
     /// Stores `page`, the result of `patch`. Applying the patch dirties fewer cache lines than a copy.
     pub fn write_page(&mut self, patch: &Patch<'_>, page: &Page) {
-        match self.slot_indexes.get(&patch.page_index) {
+        match self.find_slot(patch.page_index) {
             Some(slot_index) => {
-                let slot = &mut self.slots[*slot_index as usize];
+                let slot = &mut self.slots[slot_index];
                 patch.apply(&mut slot.page);
                 debug_assert!(*slot.page == *page);
                 if std::mem::take(&mut slot.is_saved) {

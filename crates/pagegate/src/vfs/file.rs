@@ -123,7 +123,9 @@ impl DatabaseFile {
 
     /// Loads the pages that the next transaction is likely to use into the CPU's cache.
     pub fn prefetch_pages(&self) {
-        if !self.is_pooled {
+        if self.is_pooled {
+            self.session.cache.lock().prefetch_frequent_pages();
+        } else {
             self.predictor.prefetch_pages();
         }
     }
