@@ -17,6 +17,8 @@ use super::schema_key::SchemaKey;
 /// A pool keeps at most this many idle connections.
 const SLOT_COUNT: usize = 64;
 
+type Slot = Mutex<Option<Box<SqlConnection>>>;
+
 thread_local! {
     static HOME_SLOT_INDEX: usize = {
         static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -48,12 +50,12 @@ impl ConnectionPools {
 
 /// The idle connections of one schema. There are as many as there have been concurrent calls.
 pub(super) struct ConnectionPool {
-    slots: Box<[CachePadded<Mutex<Option<Box<SqlConnection>>>>]>,
+    slots: Box<[CachePadded<Slot>]>,
 }
 
 impl ConnectionPool {
     /// Iterates over the slots, from the one in which this thread left its last connection.
-    fn iter_slots(&self) -> impl Iterator<Item = &Mutex<Option<Box<SqlConnection>>>> {
+    fn iter_slots(&self) -> impl Iterator<Item = &Slot> {
         let home_index = HOME_SLOT_INDEX.try_with(|index| *index).unwrap_or(0);
         let (before, after) = self.slots.split_at(home_index);
         after.iter().chain(before).map(|slot| &**slot)
