@@ -4,6 +4,7 @@ mod backlog;
 mod files;
 mod lifecycle;
 mod pages;
+mod pooled;
 mod sql;
 #[path = "../support/mod.rs"]
 mod support;

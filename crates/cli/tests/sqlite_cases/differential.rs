@@ -18,7 +18,7 @@ use crate::script::{Outcome, Statement, read_contents, run_script};
 use crate::support::TestCluster;
 use crate::{disable_caches, load_contents};
 
-const SEEDS_VARIABLE: &str = "PAGEGATE_TEST_SEEDS";
+pub const SEEDS_VARIABLE: &str = "PAGEGATE_TEST_SEEDS";
 const DEFAULT_SEEDS: Range<u64> = 0..24;
 const STEP_COUNT: usize = 50;
 const LAYOUT_QUERY: &str = "SELECT * FROM pragma_page_size, pragma_page_count, pragma_auto_vacuum";
@@ -42,7 +42,7 @@ struct Run<'a> {
     trace: Trace,
 }
 
-struct Trace(Vec<String>);
+pub struct Trace(pub Vec<String>);
 
 impl Drop for Trace {
     fn drop(&mut self) {
@@ -237,16 +237,15 @@ async fn run_seed(cluster: &TestCluster, hosts: &[Host], seed: u64) {
     std::fs::remove_file(&run.model_path).unwrap();
 }
 
-fn read_seeds() -> Range<u64> {
-    let Ok(text) = std::env::var(SEEDS_VARIABLE) else { return DEFAULT_SEEDS };
+pub fn read_seeds(default: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var(SEEDS_VARIABLE) else { return default };
     let parse = |(start, end): (&str, &str)| Some(start.parse().ok()?..end.parse().ok()?);
     let seeds = text.split_once("..").and_then(parse).filter(|seeds| !seeds.is_empty());
     seeds.unwrap_or_else(|| panic!("{SEEDS_VARIABLE} is {text:?}; expected a range like 0..1000"))
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn random_sql_has_the_same_results_as_on_stock_sqlite() {
-    let cluster = TestCluster::start().await;
+/// Returns hosts with small backlogs, and with caches from the default size down to none.
+pub async fn connect_hosts(cluster: &TestCluster) -> Vec<Host> {
     let configurations: [fn(&mut HostConfig); 4] = [
         |config| config.backlog_policy = BacklogPolicy::Refuse,
         |config| (config.backlog_policy, config.page_cache_mib) = (BacklogPolicy::Refuse, 0),
@@ -261,7 +260,14 @@ async fn random_sql_has_the_same_results_as_on_stock_sqlite() {
         });
         hosts.push(host.await);
     }
-    let seeds = read_seeds();
+    hosts
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn random_sql_has_the_same_results_as_on_stock_sqlite() {
+    let cluster = TestCluster::start().await;
+    let hosts = connect_hosts(&cluster).await;
+    let seeds = read_seeds(DEFAULT_SEEDS);
     for seed in seeds.clone() {
         run_seed(&cluster, &hosts, seed).await;
     }

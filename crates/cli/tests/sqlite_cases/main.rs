@@ -5,6 +5,7 @@ mod differential;
 mod files;
 mod generations;
 mod generator;
+mod pooled;
 mod script;
 #[path = "../support/mod.rs"]
 mod support;

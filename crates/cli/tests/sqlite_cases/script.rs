@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use pagegate::rusqlite::types::ValueRef;
-use pagegate::rusqlite::{self, Connection, params_from_iter};
+use pagegate::rusqlite::{self, CachedStatement, Connection, params_from_iter};
 
 /// A statement. `blob` is the value of its parameter, if it has one.
 #[derive(Clone, Default)]
@@ -35,7 +35,13 @@ pub fn run_statement(
     connection: &Connection,
     statement: &Statement,
 ) -> rusqlite::Result<RowDigest> {
-    let mut prepared = connection.prepare_cached(&statement.sql)?;
+    run_prepared(connection.prepare_cached(&statement.sql)?, statement)
+}
+
+pub fn run_prepared(
+    mut prepared: CachedStatement<'_>,
+    statement: &Statement,
+) -> rusqlite::Result<RowDigest> {
     let parameters = (prepared.parameter_count() > 0).then_some(&statement.blob);
     let mut rows = prepared.query(params_from_iter(parameters))?;
     let (mut row_count, mut hasher) = (0, DefaultHasher::new());
@@ -55,7 +61,7 @@ pub fn run_statement(
 }
 
 /// Returns SQLite's message, which is the same whether preparing or running the statement failed.
-fn describe_error(error: rusqlite::Error) -> String {
+pub fn describe_error(error: rusqlite::Error) -> String {
     match error {
         rusqlite::Error::SqlInputError { msg, .. } => msg,
         error => error.to_string(),

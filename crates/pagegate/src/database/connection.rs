@@ -63,7 +63,11 @@ impl SqlConnection {
         file.release_reservation();
         let failure = file.failure.take();
         drop(file);
-        failure.map_or_else(|| Ok(result?), Err)
+        let connection = failure.map_or_else(|| Ok(result?), Err)?;
+        if kind == ConnectionKind::Pooled {
+            connection.hooks.disable_change_counts()?;
+        }
+        Ok(connection)
     }
 
     fn open_file(
@@ -140,6 +144,11 @@ impl SqlConnection {
         unsafe { ffi::sqlite3_set_last_insert_rowid(self.get_connection().handle(), 0) };
     }
 
+    /// Returns whether leaked rows keep a statement running. Its next user would receive them.
+    pub fn has_running_statement(&self) -> bool {
+        self.hooks.iter_running_statements().next().is_some()
+    }
+
     /// Empties SQLite's page cache. Returns false if a leaked statement still reads from it.
     pub fn discard_pages(&mut self) -> bool {
         // SAFETY: the connection is open, null names every schema or the main one, and this
@@ -171,6 +180,10 @@ impl SqlConnection {
         let key = SchemaKey::read(connection, SqliteHeader(&header), &session);
         connection.pragma_update(Some("main"), "locking_mode", locking_mode)?;
         let key = key?;
+        if key.has_virtual_table() {
+            // FTS5's part of `integrity_check` does not notice another connection's commits.
+            self.reset_schema()?;
+        }
         connection.release_memory()?;
         if self.discard_pages() { Ok(key) } else { Err(Error::TransactionOpen) }
     }

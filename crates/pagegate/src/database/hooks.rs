@@ -66,17 +66,51 @@ impl Hooks {
         hooks
     }
 
+    /// Replaces the SQL functions that would count the changes of other databases. The authorizer
+    /// is not called for a function in a CHECK constraint.
+    pub fn disable_change_counts(&self) -> rusqlite::Result<()> {
+        let context = std::ptr::from_ref(self).cast_mut().cast();
+        [c"changes", c"total_changes"].into_iter().try_for_each(|name| {
+            // SAFETY: the connection is open, and `self` outlives it.
+            let code = unsafe {
+                ffi::sqlite3_create_function_v2(
+                    self.handle,
+                    name.as_ptr(),
+                    0,
+                    ffi::SQLITE_UTF8,
+                    context,
+                    Some(refuse_change_count),
+                    None,
+                    None,
+                    None,
+                )
+            };
+            match code {
+                ffi::SQLITE_OK => Ok(()),
+                _ => Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)),
+            }
+        })
+    }
+
+    /// Iterates over the statements that have started, and have neither finished nor been reset.
+    pub fn iter_running_statements(&self) -> impl Iterator<Item = *mut ffi::sqlite3_stmt> {
+        let get_next = |statement| {
+            // SAFETY: the connection is open, and `statement` is null or one of its statements.
+            let next = unsafe { ffi::sqlite3_next_stmt(self.handle, statement) };
+            Some(next).filter(|next| !next.is_null())
+        };
+        std::iter::successors(get_next(null_mut()), move |statement| get_next(*statement))
+            // SAFETY: as above.
+            .filter(|statement| unsafe { ffi::sqlite3_stmt_busy(*statement) } != 0)
+    }
+
     /// Returns whether a statement that starts with `keyword` is running. The authorizer
     /// cannot tell, because it is not called for a statement from the cache.
     fn is_statement_running(&self, keyword: &[u8]) -> bool {
         // SAFETY: the connection is open, and these calls only inspect its statements. The text of
         // a statement is a C string or null.
         unsafe {
-            let get_next = |statement| {
-                Some(ffi::sqlite3_next_stmt(self.handle, statement)).filter(|next| !next.is_null())
-            };
-            std::iter::successors(get_next(null_mut()), |statement| get_next(*statement))
-                .filter(|statement| ffi::sqlite3_stmt_busy(*statement) != 0)
+            self.iter_running_statements()
                 .map(|statement| ffi::sqlite3_sql(statement))
                 .filter(|sql| !sql.is_null())
                 .map(|sql| find_first_keyword(CStr::from_ptr(sql).to_bytes()))
@@ -163,10 +197,8 @@ fn find_unpooled_feature(
         names.iter().any(|name| text.eq_ignore_ascii_case(name.as_bytes()))
     };
     match action {
-        ffi::SQLITE_FUNCTION
-            if is_one_of(second, &["changes", "total_changes", "fts3_tokenizer"]) =>
-        {
-            Some("changes(), total_changes() or fts3_tokenizer() in a pooled transaction")
+        ffi::SQLITE_FUNCTION if is_one_of(second, &["fts3_tokenizer"]) => {
+            Some("fts3_tokenizer() in a pooled transaction")
         }
         // The full-text tables ask for these.
         ffi::SQLITE_PRAGMA
@@ -183,8 +215,21 @@ fn find_unpooled_feature(
         | ffi::SQLITE_RECURSIVE
         | ffi::SQLITE_TRANSACTION
         | ffi::SQLITE_SAVEPOINT => None,
-        _ => Some("a schema change, pragma, ATTACH or VACUUM in a pooled transaction"),
+        _ => Some("a schema change, pragma or ATTACH in a pooled transaction"),
     }
+}
+
+unsafe extern "C" fn refuse_change_count(
+    call: *mut ffi::sqlite3_context,
+    _argument_count: c_int,
+    _arguments: *mut *mut ffi::sqlite3_value,
+) {
+    // SAFETY: `disable_change_counts` passed this pointer.
+    let hooks = unsafe { &*ffi::sqlite3_user_data(call).cast::<Hooks>() };
+    let error = Error::Unsupported("changes() or total_changes() in a pooled transaction");
+    hooks.file.lock().failure.get_or_insert(error.into());
+    // SAFETY: `call` is the running function call.
+    unsafe { ffi::sqlite3_result_error_code(call, ffi::SQLITE_AUTH) };
 }
 
 unsafe extern "C" fn handle_commit(context: *mut c_void) -> c_int {

@@ -17,14 +17,18 @@ use crate::{Error, Gated};
 pub struct PooledTransaction<'a>(&'a Connection);
 
 impl<'a> PooledTransaction<'a> {
-    /// As [`Connection::prepare_cached`].
+    /// As [`Connection::prepare_cached`]. The row count that the statement's `execute` returns is
+    /// meaningful only for INSERT, UPDATE and DELETE; any other repeats the connection's last one.
     pub fn prepare_cached(self, sql: &str) -> rusqlite::Result<CachedStatement<'a>> {
         self.0.prepare_cached(sql)
     }
 
-    /// As [`Connection::execute`].
+    /// As [`Connection::execute`]. Returns 0 for a statement that cannot change rows.
     pub fn execute(self, sql: &str, params: impl Params) -> rusqlite::Result<usize> {
-        self.prepare_cached(sql)?.execute(params)
+        let mut statement = self.prepare_cached(sql)?;
+        let row_count = statement.execute(params)?;
+        // SQLite keeps the count of the last write, which may have been to another database.
+        Ok(if statement.readonly() { 0 } else { row_count })
     }
 
     /// As [`Connection::query_row`].
@@ -97,7 +101,7 @@ impl Database {
         };
         connection.bind_session(&self.session);
         let result = self.run_once(&mut connection, retry, false, run);
-        if connection.discard_pages() {
+        if !connection.has_running_statement() && connection.discard_pages() {
             pool.return_connection(connection);
         }
         result

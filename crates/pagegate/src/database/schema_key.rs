@@ -13,6 +13,7 @@ pub(crate) struct SchemaKey {
     header_fields: Vec<u8>,
     /// The values of `sqlite_schema`, row by row.
     values: Vec<SchemaValue>,
+    has_virtual_table: bool,
     /// The only user of the connection, if that also keeps contents: a virtual table's state, or
     /// the statistics of `ANALYZE`.
     owner: Option<(DatabaseName, Generation)>,
@@ -35,11 +36,13 @@ impl SchemaKey {
         let mut statement = connection.prepare_cached(
             "SELECT name, rootpage, type, tbl_name, sql FROM main.sqlite_schema ORDER BY rowid",
         )?;
-        let (mut rows, mut values, mut keeps_contents) = (statement.raw_query(), Vec::new(), false);
+        let (mut rows, mut values) = (statement.raw_query(), Vec::new());
+        let (mut has_statistics, mut has_virtual_table) = (false, false);
         while let Some(row) = rows.next()? {
             let has_root_page = row.get_ref(1)?.as_i64().is_ok_and(|page_number| page_number > 0);
-            keeps_contents |= row.get_ref(0)?.as_bytes().is_ok_and(|name| name == b"sqlite_stat1")
-                || row.get_ref(2)? == ValueRef::Text(b"table") && !has_root_page;
+            has_statistics |=
+                row.get_ref(0)?.as_bytes().is_ok_and(|name| name.starts_with(b"sqlite_stat"));
+            has_virtual_table |= row.get_ref(2)? == ValueRef::Text(b"table") && !has_root_page;
             for column_index in 0..row.as_ref().column_count() {
                 values.push(match row.get_ref(column_index)? {
                     ValueRef::Null => SchemaValue::Null,
@@ -51,7 +54,12 @@ impl SchemaKey {
                 });
             }
         }
-        let owner = keeps_contents.then(|| (session.name.clone(), session.get_generation()));
-        Ok(Self { header_fields: header.copy_layout_fields(), values, owner })
+        let owner = (has_statistics || has_virtual_table)
+            .then(|| (session.name.clone(), session.get_generation()));
+        Ok(Self { header_fields: header.copy_layout_fields(), values, has_virtual_table, owner })
+    }
+
+    pub fn has_virtual_table(&self) -> bool {
+        self.has_virtual_table
     }
 }
