@@ -1,7 +1,8 @@
 //! The SQL that applies and reads the [contents](super::contents), as data that every binding runs.
 
+use pagegate::PooledTransaction;
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, Result, ToSql, params_from_iter};
+use rusqlite::{CachedStatement, Connection, Result, ToSql, params_from_iter};
 use serde::{Deserialize, Serialize};
 
 use super::contents::{
@@ -16,6 +17,8 @@ const SCHEMA: &str = "
     CREATE TABLE medium (key INTEGER PRIMARY KEY, value BLOB NOT NULL);
     CREATE TABLE large (key INTEGER PRIMARY KEY, value BLOB NOT NULL);
     CREATE TABLE document (key INTEGER PRIMARY KEY, value BLOB NOT NULL);";
+
+const INTEGRITY_SQL: &str = "PRAGMA integrity_check";
 
 const SPLICE_SQL: &str = "
     INSERT INTO document VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = substr(CAST(
@@ -94,7 +97,7 @@ impl Script {
             script.add_statement(format!("SELECT key, value FROM {}", TABLES[index].0), []);
         }
         if selection == [true; TABLE_COUNT] {
-            script.add_statement("PRAGMA integrity_check", []);
+            script.add_statement(INTEGRITY_SQL, []);
         }
         script
     }
@@ -104,13 +107,36 @@ impl Script {
     }
 
     pub fn run_on(&self, connection: &Connection) -> Result<ScriptResult> {
-        let mut result = ScriptResult { state: read_head(connection)?, results: Vec::new() };
-        if result.state == EMPTY_STATE {
-            let Some(schema) = self.schema else { return Ok(result) };
+        let prepare = |sql: &str| connection.prepare_cached(sql);
+        let state = read_head(prepare)?;
+        if state == EMPTY_STATE {
+            let Some(schema) = self.schema else {
+                return Ok(ScriptResult { state, results: Vec::new() });
+            };
             connection.execute_batch(schema)?;
         }
+        self.run_statements(state, prepare)
+    }
+
+    /// Returns `None`, and changes nothing, if the script needs the database's own connection: the
+    /// database is empty, or the script has a pragma.
+    pub fn run_pooled(&self, transaction: PooledTransaction<'_>) -> Result<Option<ScriptResult>> {
+        let prepare = |sql: &str| transaction.prepare_cached(sql);
+        let state = read_head(prepare)?;
+        if state == EMPTY_STATE || self.statements.iter().any(|it| it.sql == INTEGRITY_SQL) {
+            return Ok(None);
+        }
+        self.run_statements(state, prepare).map(Some)
+    }
+
+    fn run_statements<'a>(
+        &self,
+        state: WriteId,
+        prepare: impl Fn(&str) -> Result<CachedStatement<'a>>,
+    ) -> Result<ScriptResult> {
+        let mut result = ScriptResult { state, results: Vec::new() };
         for Statement { sql, parameters } in &self.statements {
-            let mut statement = connection.prepare_cached(sql)?;
+            let mut statement = prepare(sql)?;
             let column_count = statement.column_count();
             let parameters = parameters.iter().map(|parameter| match parameter {
                 Integer(number) => number as &dyn ToSql,
@@ -125,11 +151,11 @@ impl Script {
     }
 }
 
-fn read_head(connection: &Connection) -> Result<WriteId> {
-    if !connection.query_row("SELECT count(*) > 0 FROM sqlite_schema", [], |row| row.get(0))? {
+fn read_head<'a>(prepare: impl Fn(&str) -> Result<CachedStatement<'a>>) -> Result<WriteId> {
+    if !prepare("SELECT count(*) > 0 FROM sqlite_schema")?.query_row([], |row| row.get(0))? {
         return Ok(EMPTY_STATE);
     }
-    connection.query_row("SELECT write_id FROM head", [], |row| Ok(row.get::<_, i64>(0)? as u64))
+    prepare("SELECT write_id FROM head")?.query_row([], |row| Ok(row.get::<_, i64>(0)? as u64))
 }
 
 fn convert_value(value: ValueRef<'_>) -> Value {

@@ -115,8 +115,45 @@ impl Library {
     }
 }
 
+/// Runs `script` in a pooled transaction in half of the calls. Returns `None` if the caller has to
+/// run it on the database's own connection.
+async fn try_pooled(
+    database: &mut Database,
+    script: &Script,
+    rolls_back: bool,
+) -> Result<Option<Gated<rusqlite::Result<ScriptResult>>>, Error> {
+    if rand::random() {
+        return Ok(None);
+    }
+    let gated =
+        database.pooled_transaction(|transaction| match script.run_pooled(transaction)? {
+            Some(result) if rolls_back => Err(Abort::Requested(result)),
+            result => Ok(result),
+        });
+    let mut has_run = true;
+    let gated = gated.await?.map(|result| match result {
+        Ok(Some(result)) | Err(Abort::Requested(result)) => Ok(result),
+        Ok(None) => {
+            has_run = false;
+            Err(rusqlite::Error::InvalidQuery)
+        }
+        Err(Abort::Sql(error)) => Err(error),
+    });
+    Ok(has_run.then_some(gated))
+}
+
 async fn run_on_database(database: &mut Database, command: Command) -> CommandResult {
     let gated: Gated<rusqlite::Result<ScriptResult>> = match command {
+        Command::Write { ref script, rolls_back, .. }
+            if let Some(gated) = try_pooled(database, script, rolls_back).await? =>
+        {
+            gated
+        }
+        Command::Read { ref script, .. }
+            if let Some(gated) = try_pooled(database, script, false).await? =>
+        {
+            gated
+        }
         Command::Write { script, rolls_back, .. } => {
             let gated = database.transaction(|transaction| {
                 let result = script.run_on(transaction)?;
