@@ -38,6 +38,8 @@ pub struct Setup {
     pub seed: u64,
     pub engine: EngineKind,
     pub thread_count: Option<u32>,
+    /// Whether the run has `--pin-threads`.
+    pub pins_threads: bool,
     pub drain_timeout: Duration,
     pub latency: Latency,
     pub cluster_file: Option<PathBuf>,

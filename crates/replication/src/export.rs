@@ -1,4 +1,4 @@
-//! A copy of a database that fences no owner. It ends at a *durable head*: one that contains
+//! A copy of a database that leaves its owner running. It ends at a *durable head*: one that contains
 //! every ticket resolved before the export began, and that every later log contains.
 //!
 //! The better log of a quorum has the first property but not the second: its tail may be on one
@@ -7,7 +7,8 @@
 //!
 //! An open that was abandoned after its promises can leave no such head, and only another open
 //! decides the tail. The export makes that open once the abandoned attempt's timeout has passed:
-//! that attempt can no longer become an owner, and its promise has fenced every earlier one.
+//! that attempt can no longer become an owner, and its promise has fenced every earlier one. Only a
+//! rival with the same counter that opens just then can be stopped by it.
 
 use std::time::Duration;
 

@@ -94,7 +94,12 @@ impl Engine for PagegateEngine {
     }
 
     fn list_notes(&self) -> Vec<String> {
-        Vec::new()
+        let note = if self.environment.setup.uses_own_connections {
+            "Every transaction runs on its database's own connection."
+        } else {
+            "Transactions that only read and write rows use Database::pooled_transaction."
+        };
+        vec![note.to_owned()]
     }
 
     fn seed_database(&self, actor: u32) -> Result<()> {

@@ -13,6 +13,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use super::Host;
 use super::actor::{Origin, spawn_actor};
 use super::executor::Executor;
+use super::pinning::pin_thread;
 use crate::control::{ActorState, Notice};
 use crate::engine::Engine;
 use crate::metrics::{Arrival, Recorder};
@@ -46,8 +47,8 @@ pub struct LoadThreadHandle<E: Engine> {
 }
 
 impl<E: Engine> LoadThreadHandle<E> {
-    /// Starts a thread whose time 0 is `start`.
-    pub fn spawn(host: &Host, engine: Arc<E>, start: Instant) -> Result<Self> {
+    /// Starts a thread whose time 0 is `start`. With `core`, it runs only there.
+    pub fn spawn(host: &Host, engine: Arc<E>, start: Instant, core: Option<usize>) -> Result<Self> {
         let (assignments, receiver) = unbounded_channel();
         let (schedule, notices) = (Arc::clone(&host.schedule), host.notices.clone());
         let (runtime, host_index) = (host.runtime.clone(), host.setup.host_index);
@@ -55,6 +56,7 @@ impl<E: Engine> LoadThreadHandle<E> {
         let deadline_ns =
             schedule.end_ns.saturating_add(host.setup.drain_timeout.as_nanos() as u64);
         let thread = std::thread::Builder::new().name("load".to_owned()).spawn(move || {
+            core.into_iter().for_each(pin_thread);
             let _runtime_context = runtime.enter();
             let thread = Rc::new(LoadThread {
                 host_index,

@@ -4,6 +4,7 @@ mod actor;
 mod executor;
 mod load_thread;
 mod phases;
+mod pinning;
 mod sampler;
 mod ticket_queue;
 
@@ -141,7 +142,11 @@ fn serve_run(
         host_options: setup.host_options.parse()?,
     }
     .check_capacity(directory)?;
-    let default_thread_count = system::count_cores().min(MAX_DEFAULT_THREAD_COUNT) as u32;
+    let core_count = system::count_cores();
+    let flusher_count =
+        if setup.pins_threads { pagegate::HostConfig::default().flusher_thread_count } else { 0 };
+    let default_thread_count =
+        (core_count - flusher_count).clamp(1, MAX_DEFAULT_THREAD_COUNT) as u32;
     let host = Host {
         thread_count: setup.thread_count.unwrap_or(default_thread_count),
         setup: *setup,

@@ -9,6 +9,7 @@ use rayon::prelude::*;
 
 use super::actor::Origin;
 use super::load_thread::{LoadThreadHandle, Sessions};
+use super::pinning::reserve_load_cores;
 use super::sampler::sample_usage;
 use super::{COORDINATOR_ENDED, Host};
 use crate::control::{ActorState, Command, HostDescription, Notice};
@@ -108,8 +109,10 @@ impl Host {
         start: Instant,
     ) -> Result<Sessions<E>> {
         let heavy_thread_count = self.thread_count.min(self.schedule.workload.heavy_actor_count);
+        let cores = self.setup.pins_threads.then(|| reserve_load_cores(self.thread_count));
+        let mut cores = cores.transpose()?.into_iter().flatten();
         let threads = (0..self.thread_count + heavy_thread_count)
-            .map(|_| LoadThreadHandle::spawn(self, Arc::clone(engine), start))
+            .map(|_| LoadThreadHandle::spawn(self, Arc::clone(engine), start, cores.next()))
             .collect::<Result<Vec<_>>>()?;
         // Rates do not increase with the actor number, so round robin balances the threads.
         let (usual_threads, heavy_threads) = threads.split_at(self.thread_count as usize);

@@ -87,6 +87,8 @@ pub struct Report {
     pub latency: Option<String>,
     pub overrides: Overrides,
     pub faults: Vec<FaultOption>,
+    pub own_connections: bool,
+    pub pin_threads: bool,
     pub host_options: toml::Table,
     pub storage_options: toml::Table,
     /// The distinct configurations of the hosts.
@@ -196,6 +198,8 @@ impl Report {
             latency: options.latency.filter(|_| has_latency).map(String::from),
             overrides: options.get_overrides(),
             faults: options.fault.clone(),
+            own_connections: options.own_connections,
+            pin_threads: options.pin_threads,
             host_options: options.get_host_table(),
             storage_options: options.get_storage_table(),
             host_configurations: measurements.descriptions,

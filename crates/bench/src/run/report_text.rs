@@ -41,9 +41,10 @@ impl Report {
             ("host options", format_setting(&self.host_options)),
             ("storage options", format_setting(&self.storage_options)),
         ];
+        let pinning = if self.pin_threads { ", each on its own core" } else { "" };
         for host in &self.host_configurations {
             rows.push(("hardware", format_setting(&host.hardware)));
-            rows.push(("host threads", host.thread_count.to_string()));
+            rows.push(("host threads", format!("{}{pinning}", host.thread_count)));
             rows.extend(host.notes.iter().map(|note| ("note", note.clone())));
         }
         rows.extend(self.warnings.iter().map(|warning| ("warning", warning.clone())));

@@ -186,7 +186,7 @@ fn build_retries() -> Scenario {
     scenario.host_clock_step = Duration::from_secs(3);
     (scenario.budget.host_timeout_count, scenario.budget.reconnect_count) = (1, 1);
     scenario.goals = branch_goals![
-        "open: attempt timed out",
+        "open: start record timed out",
         "flusher: probe sent",
         "flusher: record resent",
         "model: ticket resolved",

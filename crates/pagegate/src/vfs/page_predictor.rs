@@ -2,6 +2,7 @@
 //! them into the CPU's cache. A wrong prediction costs only time; see `journal/host-cpu.md`.
 
 use pagegate_protocol::cpu_cache::AddressRange;
+use pagegate_protocol::patch::is_interior_page;
 
 use crate::cache::LookupPath;
 
@@ -46,7 +47,7 @@ impl PagePredictor {
         self.page_size = buffer.len();
         let page_index = offset as usize >> buffer.len().ilog2();
         if let Some(address) = self.root_addresses.get_mut(page_index) {
-            let is_root = page_index == 0 || matches!(buffer[0], 2 | 5);
+            let is_root = page_index == 0 || is_interior_page(buffer);
             *address = if is_root { buffer.as_ptr().addr() } else { 0 };
         }
     }

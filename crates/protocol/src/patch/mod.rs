@@ -160,6 +160,11 @@ pub fn split_lengths(list: &[u8], target_length: usize) -> Vec<usize> {
     lengths
 }
 
+/// Returns whether `page` starts as an interior b-tree page of SQLite, through which lookups pass.
+pub fn is_interior_page(page: &[u8]) -> bool {
+    matches!(page, [2 | 5, ..])
+}
+
 /// Appends to `list` the patch from `base` to `page`; a reset patch if `base` is `None`.
 /// Appends nothing if `base` equals `page`.
 pub fn encode_difference(page_index: u32, base: Option<&Page>, page: &Page, list: &mut Vec<u8>) {
@@ -169,8 +174,7 @@ pub fn encode_difference(page_index: u32, base: Option<&Page>, page: &Page, list
         Some(base) => shifts::find_copies(base, page, &mut changed),
         None => Vec::new(),
     };
-    // SQLite's interior b-tree pages start with 2 or 5. Every lookup passes through them.
-    let is_hot = matches!(page[0], 2 | 5);
+    let is_hot = is_interior_page(page);
     let checksum = compute_checksum(page);
     let header = Header { page_index, is_reset: base.is_none(), is_hot, checksum };
     write_patch(header, &copies, page, &changed, MAX_JOINED_GAP, list);

@@ -317,7 +317,10 @@ impl Opener {
             return OpenStep::Finish(Event::OpenFailed(OpenError::Timeout(self.describe_wait())));
         }
         if now >= self.attempt_deadline {
-            count_branch("open: attempt timed out");
+            count_branch(match self.phase {
+                Phase::Preparing { .. } => "open: promises timed out",
+                Phase::Starting { .. } => "open: start record timed out",
+            });
             return self.retry_above(self.generation, now, output);
         }
         if matches!(self.phase, Phase::Preparing { next_send, .. } if now >= next_send) {
