@@ -20,7 +20,7 @@ FAULT_START_S = 2
 DEFAULT_FLAGS = "--latency 25ms --max-size-mib 1 --host-cores 16 --duration 20s"
 TMPFS = "--data-dir /dev/shm"
 SERIES_FLAGS = {
-    "pagegate, three replicas on one disk": "",
+    "pagegate, three replicas on one disk": "--pin-threads",
     "SlateDB, in memory": f"{TMPFS} --engine slatedb --warmup 4s --duration 10s --drain-timeout 3s",
 }
 # Each has a kind, a length in seconds and further flags.
@@ -42,7 +42,7 @@ GROUPS = {
         for rate in RATES
     ],
     "faults": [
-        (label, f"--fault {kind}@{FAULT_START_S}s+{length_s}s {flags}")
+        (label, f"--pin-threads --fault {kind}@{FAULT_START_S}s+{length_s}s {flags}")
         for label, (kind, length_s, flags) in FAULTS.items()
     ],
     "peers": [
@@ -51,7 +51,7 @@ GROUPS = {
         for engine in ("pagegate", "sqlite-memory", "sqlite-wal", "slatedb")
     ],
     "ten-minutes": [
-        ("Ten minutes", "--duration 600s --period-s 60 --fault kill-node@599s+1s"),
+        ("Ten minutes", "--pin-threads --duration 600s --period-s 60 --fault kill-node@599s+1s"),
     ],
 }
 HEADER = (
@@ -66,12 +66,15 @@ Report = dict[str, Any]
 
 
 def merge_flags(*layers: list[str]) -> list[str]:
-    """Each layer alternates flags and values. A flag replaces its uses in the earlier layers."""
-    pairs: list[tuple[str, str]] = []
+    """A flag, with the values that follow it, replaces its uses in the earlier layers."""
+    groups: list[list[str]] = []
     for layer in layers:
-        pairs = [pair for pair in pairs if pair[0] not in layer[::2]]
-        pairs += zip(layer[::2], layer[1::2], strict=True)
-    return [argument for pair in pairs for argument in pair]
+        groups = [group for group in groups if group[0] not in layer]
+        for argument in layer:
+            if argument.startswith("--"):
+                groups.append([])
+            groups[-1].append(argument)
+    return [argument for group in groups for argument in group]
 
 
 def run_experiment(executable: Path, flags: list[str]) -> Report:
@@ -142,8 +145,8 @@ def main() -> None:
     separator_index = [*sys.argv, "--"].index("--")
     options = parser.parse_args(sys.argv[1:separator_index])
     extra_flags = sys.argv[separator_index + 1 :]
-    if len(extra_flags) % 2 != 0:
-        parser.error("each flag after -- needs one separate value")
+    if extra_flags and not extra_flags[0].startswith("--"):
+        parser.error(f"the first argument after -- must be a flag, not {extra_flags[0]!r}")
     print(HEADER, flush=True)
     for group in options.groups:
         reports: dict[str, list[Report]] = {}

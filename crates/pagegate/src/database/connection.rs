@@ -2,7 +2,7 @@
 
 use std::ffi::{c_int, c_void};
 use std::mem::ManuallyDrop;
-use std::ptr::{NonNull, null, null_mut};
+use std::ptr::NonNull;
 use std::sync::Arc;
 
 use pagegate_protocol::cpu_cache::AddressRange;
@@ -13,11 +13,10 @@ use rusqlite::{
 };
 
 use super::hooks::Hooks;
+use super::pool::disable_change_counts;
 use super::retry::Retry;
-use super::schema_key::SchemaKey;
 use crate::Error;
 use crate::session::Session;
-use crate::sqlite_header::SqliteHeader;
 use crate::vfs::{self, DatabaseFile, Failure};
 
 const OWN_STATEMENT_CACHE_CAPACITY: usize = 64;
@@ -65,7 +64,7 @@ impl SqlConnection {
         drop(file);
         let connection = failure.map_or_else(|| Ok(result?), Err)?;
         if kind == ConnectionKind::Pooled {
-            connection.hooks.disable_change_counts()?;
+            disable_change_counts(&connection)?;
         }
         Ok(connection)
     }
@@ -137,57 +136,6 @@ impl SqlConnection {
         &self.handles.transaction
     }
 
-    /// Makes the next call of a pooled connection use `session`.
-    pub fn bind_session(&mut self, session: &Arc<Session>) {
-        self.hooks.file.lock().bind_session(session);
-        // SAFETY: the connection is open.
-        unsafe { ffi::sqlite3_set_last_insert_rowid(self.get_connection().handle(), 0) };
-    }
-
-    /// Returns whether leaked rows keep a statement running. Its next user would receive them.
-    pub fn has_running_statement(&self) -> bool {
-        self.hooks.iter_running_statements().next().is_some()
-    }
-
-    /// Empties SQLite's page cache. Returns false if a leaked statement still reads from it.
-    pub fn discard_pages(&mut self) -> bool {
-        // SAFETY: the connection is open, null names every schema or the main one, and this
-        // operation has no argument.
-        unsafe {
-            let (handle, operation) =
-                (self.get_connection().handle(), ffi::SQLITE_FCNTL_RESET_CACHE);
-            ffi::sqlite3_txn_state(handle, null()) == ffi::SQLITE_TXN_NONE
-                && ffi::sqlite3_file_control(handle, null(), operation, null_mut())
-                    == ffi::SQLITE_OK
-        }
-    }
-
-    /// Gives up this connection's lock and pages, so that pooled connections may change the file.
-    /// Returns the key of their pool.
-    pub fn release_file(&mut self) -> Result<SchemaKey, Error> {
-        let (mut file, mut header) = (self.hooks.file.lock(), [0; SqliteHeader::SIZE]);
-        if let Err(failure) = file.read(0, &mut header) {
-            file.failure.get_or_insert(failure);
-            return Err(Error::Unavailable("the database's header cannot be read".into()));
-        }
-        let session = file.clone_session();
-        drop(file);
-        let connection = self.get_connection();
-        let locking_mode: String =
-            connection.pragma_query_value(Some("main"), "locking_mode", |row| row.get(0))?;
-        // The lock is released by the next read after this.
-        connection.pragma_update(Some("main"), "locking_mode", "NORMAL")?;
-        let key = SchemaKey::read(connection, SqliteHeader(&header), &session);
-        connection.pragma_update(Some("main"), "locking_mode", locking_mode)?;
-        let key = key?;
-        if key.has_virtual_table() {
-            // FTS5's part of `integrity_check` does not notice another connection's commits.
-            self.reset_schema()?;
-        }
-        connection.release_memory()?;
-        if self.discard_pages() { Ok(key) } else { Err(Error::TransactionOpen) }
-    }
-
     pub fn is_in_write_transaction(&self) -> bool {
         let state = self.get_connection().transaction_state(None::<&str>);
         !matches!(state, Ok(TransactionState::None | TransactionState::Read))
@@ -254,7 +202,7 @@ impl SqlConnection {
 
     /// Drops the parsed schema. If a read fails while a virtual table connects, SQLite rolls the
     /// transaction back but keeps its schema changes in memory.
-    fn reset_schema(&self) -> rusqlite::Result<()> {
+    pub fn reset_schema(&self) -> rusqlite::Result<()> {
         let (connection, option) =
             (self.get_connection(), DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA);
         let is_writable = connection.db_config(option)?;

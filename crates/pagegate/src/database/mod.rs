@@ -5,9 +5,7 @@ mod hooks;
 mod keyword;
 mod nonblocking;
 mod pool;
-mod pooled;
 mod retry;
-mod schema_key;
 
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -21,8 +19,8 @@ use pagegate_protocol::{DatabaseName, Generation};
 use pagegate_replication::client::StopReason;
 use parking_lot::Mutex;
 pub(crate) use pool::ConnectionPools;
-use pooled::PoolMembership;
-pub use pooled::PooledTransaction;
+use pool::PoolMembership;
+pub use pool::PooledTransaction;
 use retry::Retry;
 use rusqlite::{Connection, Transaction};
 

@@ -111,10 +111,6 @@ impl DatabaseFile {
         &self.session
     }
 
-    pub fn clone_session(&self) -> Arc<Session> {
-        self.session.clone()
-    }
-
     /// Changes the session, between two transactions.
     pub fn bind_session(&mut self, session: &Arc<Session>) {
         self.discard_transaction();

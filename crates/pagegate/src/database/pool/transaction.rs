@@ -1,13 +1,13 @@
-//! Transactions on a connection of the [pool](super::pool).
+//! Transactions on a connection of the pool.
 
 use std::sync::Arc;
 
 use rusqlite::{CachedStatement, Connection, Params, Row};
 
-use super::Database;
-use super::connection::{ConnectionKind, SqlConnection};
-use super::pool::ConnectionPool;
-use super::retry::Retry;
+use super::ConnectionPool;
+use crate::database::Database;
+use crate::database::connection::{ConnectionKind, SqlConnection};
+use crate::database::retry::Retry;
 use crate::vfs::Failure;
 use crate::{Error, Gated};
 
@@ -49,7 +49,7 @@ impl<'a> PooledTransaction<'a> {
 
 /// A database's connection pool.
 #[derive(Default)]
-pub(super) struct PoolMembership {
+pub(in crate::database) struct PoolMembership {
     pool: Option<Arc<ConnectionPool>>,
     /// Whether the database's own connection has been unused since `pool` was chosen.
     pub is_current: bool,
@@ -57,7 +57,7 @@ pub(super) struct PoolMembership {
 
 impl Database {
     /// As [`Self::transaction`], on a connection that all databases with this schema use in turn.
-    /// With many busy databases it takes much less CPU.
+    /// With many busy databases it takes less CPU.
     ///
     /// The closure may read and write rows, and use savepoints. It does not see the pragmas,
     /// functions, temporary tables or attached files of the database's own connection. The first
@@ -81,7 +81,7 @@ impl Database {
     }
 
     async fn join_pool(&mut self) -> Result<(), Error> {
-        let gated = self.run_with_retries(SqlConnection::release_file).await?;
+        let gated = self.run_with_retries(|own| own.release_file(&self.session)).await?;
         let key = gated.into_value_without_durability()?;
         let pool = Some(self.session.services.connection_pools.get_or_create(key));
         self.membership = PoolMembership { pool, is_current: true };

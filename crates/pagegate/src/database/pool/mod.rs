@@ -4,6 +4,11 @@
 //! CPU's cache by its next transaction, and a thread's have not; see `journal/connection-pool.md`.
 //! Between two calls a pooled connection holds its parsed schema and statements, and no page.
 
+mod handoff;
+mod restrictions;
+mod schema_key;
+mod transaction;
+
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -11,8 +16,11 @@ use std::sync::{Arc, Weak};
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 
+pub(super) use self::restrictions::{disable_change_counts, find_unpooled_feature};
+use self::schema_key::SchemaKey;
+pub(super) use self::transaction::PoolMembership;
+pub use self::transaction::PooledTransaction;
 use super::connection::SqlConnection;
-use super::schema_key::SchemaKey;
 
 /// A pool keeps at most this many idle connections.
 const SLOT_COUNT: usize = 64;
@@ -31,7 +39,7 @@ thread_local! {
 pub(crate) struct ConnectionPools(Mutex<HashMap<SchemaKey, Weak<ConnectionPool>>>);
 
 impl ConnectionPools {
-    pub(super) fn get_or_create(&self, key: SchemaKey) -> Arc<ConnectionPool> {
+    fn get_or_create(&self, key: SchemaKey) -> Arc<ConnectionPool> {
         let mut pools = self.0.lock();
         pools.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             // A scan before each growth of the table takes constant time for each insertion.
@@ -49,7 +57,7 @@ impl ConnectionPools {
 }
 
 /// The idle connections of one schema. There are as many as there have been concurrent calls.
-pub(super) struct ConnectionPool {
+struct ConnectionPool {
     slots: Box<[CachePadded<Slot>]>,
 }
 
@@ -61,11 +69,11 @@ impl ConnectionPool {
         after.iter().chain(before).map(|slot| &**slot)
     }
 
-    pub fn take_connection(&self) -> Option<Box<SqlConnection>> {
+    fn take_connection(&self) -> Option<Box<SqlConnection>> {
         self.iter_slots().find_map(|slot| slot.lock().take())
     }
 
-    pub fn return_connection(&self, connection: Box<SqlConnection>) {
+    fn return_connection(&self, connection: Box<SqlConnection>) {
         if let Some(mut slot) = self.iter_slots().map(Mutex::lock).find(|slot| slot.is_none()) {
             *slot = Some(connection);
         }

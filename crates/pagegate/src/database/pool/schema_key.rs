@@ -9,7 +9,7 @@ use crate::sqlite_header::SqliteHeader;
 
 /// Everything that SQLite derives from a database and keeps between two transactions.
 #[derive(PartialEq, Eq, Hash)]
-pub(crate) struct SchemaKey {
+pub(super) struct SchemaKey {
     header_fields: Vec<u8>,
     /// The values of `sqlite_schema`, row by row.
     values: Vec<SchemaValue>,
