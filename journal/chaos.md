@@ -196,12 +196,8 @@ after the schedule and at the end, reported no damage, so repairs did not concea
 A first run of seed 22 ended early without a violation: the shell that had started it in the background exited while the nodes
 were paused, and the kernel sent SIGHUP to the orphaned process group.
 
-## Unresolved: an export that cannot be decided
+## An export that could not be decided
 
 One local run of `every_promise_holds_under_every_fault` on 416a98a violated *Progress*, and no other promise. After the faults, each export of one
-database failed with "the next open of the database decides that". This is the cost that [review.md](review.md#an-export-ends-at-a-durable-head) accepted
-for exporting only durable commits: an abandoned open had left the last commit undecided. The test therefore fails in some runs, and was not changed, because
-a backup that fails until someone opens the database is a defect.
-
-With one replica down, no query can decide that commit. A fix has to write: for example, the export could open the database once two replicas show a promise
-above their heads, since no owner can commit then. It must not fence an open that is in progress.
+database failed with "the next open of the database decides that". The test was right: a backup that fails until someone opens the database is a
+defect. [export.md](export.md) has the fix.

@@ -107,3 +107,4 @@ nodes over loopback, and its own wake-up.
 
 Three known gains are left: the statement's program (0.85 us), one cache shared with SQLite ([host-options.md](host-options.md); at most the
 1.2 us above), and an arena for records' patches (0.2 us). Each needs private structures, a second capture path, or memory outside the backlog's count.
+[Pooled connections](connection-pool.md) later obtained the first two in another way.

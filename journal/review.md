@@ -42,7 +42,7 @@ system should not need that caveat.
 | **Query until a head is both durable and no lower than the best head of some quorum** | A reply without a later promise equals an acknowledgement, so the lower of two such heads is durable. A busy database may need a second query, 100 ms later. |
 
 The cost: if the owner died before it declared its last commit, *and* a later open died between its promises and its start record,
-nothing but another open can decide that commit, and the export fails with that reason. In 20,000 seeds, whose hosts crash during opens
+nothing but another open can decide that commit, and the export failed with that reason ([since fixed](export.md)). In 20,000 seeds, whose hosts crash during opens
 all the time, 178,900 copies were verified and 2,257 exports ended that way. `list` and `status` keep the old rule, because they must
 answer in exactly those situations.
 

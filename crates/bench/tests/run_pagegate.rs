@@ -32,6 +32,14 @@ fn moves_and_reopens_databases_on_one_host() {
 }
 
 #[test]
+fn runs_on_own_connections_and_pinned_threads() {
+    let fixture = Fixture::new(&create_workload_with_events());
+    let report = fixture.run_verified("--own-connections --pin-threads --host-threads 1");
+    assert_eq!((&report["own_connections"], &report["pin_threads"]), (&true.into(), &true.into()));
+    assert_eq!(get_number(&report, "/failed_count"), 0.0);
+}
+
+#[test]
 fn moves_databases_between_two_hosts() {
     let report = Fixture::new(&create_workload_with_events()).run_verified("--hosts 2 --nodes 4");
     assert_eq!(get_number(&report, "/open_ms/count"), 48.0);

@@ -94,7 +94,10 @@ impl Fixture {
     pub fn build_command(&self, flags: &str) -> Command {
         let mut command = Command::new(EXECUTABLE);
         command.current_dir(self.0.path());
-        command.args(["run", "small.toml", "--data-dir", "data", "--host-threads", "2"]);
+        command.args(["run", "small.toml", "--data-dir", "data"]);
+        if !flags.contains("--pin-threads") {
+            command.args(["--host-threads", "2"]);
+        }
         command.args(flags.split_whitespace());
         command
     }

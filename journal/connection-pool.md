@@ -1,0 +1,70 @@
+# One connection for many databases
+
+## Problem
+
+At 600,000 commits/s the host needed 13.5 to 16 of its 16 cores, and p99 followed the machine's speed, from 53 ms to 3 s. Every
+[earlier gain](host-cpu.md) had overlapped cache misses. A new profile asked instead which memory was missing:
+
+| Cold memory of one database's connection | Share of the load threads' samples |
+|---|---|
+| `sqlite3VdbeExec`: the statement's program and registers | 16% |
+| rusqlite's statement cache, its keys, and the statement's parameters | 12% |
+| `pcache1Fetch`, `btreeBeginTrans`, the pager | 7% |
+| Prefetching SQLite's copies of pages, and loading ours | 8% |
+
+All of that is the same for 2,000 rooms of one game, or is a second copy. I had taken "one connection for each database" as part of SQLite's own cost,
+and so of the roofline. It is a choice. With one connection for each thread, the only cold memory is the pages, once.
+
+## Design
+
+A connection belongs to a *schema*. A call binds its VFS file to a database, runs, and empties SQLite's page cache with `SQLITE_FCNTL_RESET_CACHE`.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How does SQLite learn the next file's size? | NORMAL locking, which asks for each transaction. The write of the change counter is dropped. | EXCLUSIVE locking with a constant, false size. It would save journaling page 1, about 1 us by the profile, but a rollback and an old header both trust that size. |
+| How is its cache invalidated? | The documented file control | An impossible change counter. My first choice, all ones, is the value that SQLite stores after a failed read. |
+| Which databases may share? | Equal rows of `sqlite_schema` and equal header fields; no virtual table and no statistics | Equal schema cookies, which say nothing across files |
+| Who decides? | The caller, with `pooled_transaction`. Its closure gets a type without any way to configure the connection, and the authorizer refuses the SQL that could. | Pooling inside `transaction`, and giving a database the connection once a closure has changed it. `&Connection` can register a function or a collation, and only comparing SQLite's private structure could notice. A missed change would reach other databases. |
+| Schema changes | On the database's own connection, which then gives up its lock | A second kind of `Database`, with conversions |
+
+The Node.js package and the extension keep prepared statements in the application's hands, so they cannot use it.
+
+## Results
+
+`peak.toml --max-size-mib 1 --actors 1000 --host-cores 8` on tmpfs and a busy machine, under a profiler. [Performance](../docs/performance.md) has the full size.
+
+| Each on top of the previous one | Host CPU, us | Kept |
+|---|---|---|
+| Own connections | 21.8 | Yes, for everything else |
+| Pooled connections | 19.8, 19.6; later 20.8, 19.7, 19.9 | Yes |
+| A list of the eight most used pages in front of the hash table, prefetched | 18.9; later 20.0, 19.7, 19.6 | Yes: the lookup fell from 1.1 to 0.45 us in the profile |
+| Prefetching those pages whole | 19.2 | No |
+| Vector copies in place of `rep movsb` | 19.1, against 19.0 | No |
+| Not loading the gap of page 1 and of interior pages | Later: 19.6, 19.5, 19.5 | No: 0.3 us for bytes that differ from the file's ([patch](../experiments/connection-pool/README.md)) |
+
+The "later" figures alternated. I had estimated 13 us. The estimate counted the misses that go away, and forgot that a transaction now copies each of its four
+pages whole (2.6 us), initializes them again, and journals page 1. The rest of the profile is flat. I also expected to skip the gap of a root page because it
+is zero; after the root's first split it holds the old cells.
+
+| Other shapes, two load threads, busy machine; three alternating runs | Pooled, host us | Own connections |
+|---|---|---|
+| `fleet.toml --actors 500 --max-size-mib 1 --rate-scale 2` | 89, 105, 91 | 99, 100, 100 |
+| `many-indexes.toml --actors 100 --max-size-mib 4` | 221, 261, 287 | 247, 295, 261 |
+| `large-values.toml --actors 40 --max-size-mib 8` | 438, 517, 563 | 470, 548, 684 |
+| `cold-scans.toml --actors 60 --max-size-mib 4 --rate-scale 0.3` | 171, 204, 227 | 179, 223, 268 |
+| `bulk-changes.toml --actors 24 --max-size-mib 4` | 288, 363, 415 | 312, 369, 458 |
+| `room-moves.toml --actors 100 --max-size-mib 5`: slowest open, ms | 106, 108, 109 | 113, 111, 110 |
+
+At these low rates most of the cost is the flushers' and the generator's wake-ups. No shape got slower by more than the noise.
+
+## What an independent test found
+
+The benchmark verified on the first run, and a reviewer then found five ways in which state still passed between databases. None changed stored data.
+
+| Defect | Fix |
+|---|---|
+| Leaked rows of a statement that reads no table were returned to the next database. I had checked for an open transaction, and such a statement has none. | A connection with a running statement is dropped. |
+| `execute("SAVEPOINT a")` returned another database's row count. | It returns 0. A raw statement's count for such SQL stays meaningless. |
+| SQLite does not call the authorizer for a function in a CHECK constraint, so `changes()` worked there. | The two functions are replaced. |
+| FTS5's part of `integrity_check` used a stale structure on the own connection. | Its schema is reset. |
+| `sqlite_stat4` without `sqlite_stat1` was shared. | Any statistics table prevents sharing. |
