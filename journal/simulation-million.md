@@ -175,7 +175,7 @@ A node must report no damage unless some was injected and is not yet repaired. I
 declared the repair too early.
 
 - **639204.** The damaged last frame of the WAL changed nothing that the audit compared. The next frame made it a gap. The audit now also
-  compares the LSN, which is only stricter.
+  compares the LSN. That also keeps a node marked as damaged for longer; a second reader counted no such case in 61,885 repairs.
 - **436197.** After two disk losses, a delayed announcement gave a peer an incarnation above the repaired node's. Its next start took that for a
   rollback, and caught up from both peers. The audit now accepts this for a shard whose incarnation was still below a lost one at the repair.
 

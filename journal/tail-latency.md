@@ -63,3 +63,38 @@ From the runs at 34 ms I took 14 load threads on 16 cores to be enough. On the m
 of 16.8, those threads were saturated, and p99 was 0.6 to 3.2 s; with 16 threads it was 0.1 to 1.1 s. The same series then held 53 ms for ten minutes.
 At peak load the result follows the machine's speed, so the next gain must come from host CPU: one shared page cache and the statement's program are the
 known ones ([host-cpu.md](host-cpu.md)).
+
+## With cores to spare
+
+[Pooled connections](connection-pool.md) left 3 to 5 of the 16 cores idle, and the local commit still had a p99 of 5 to 9 ms. So utilization was not the whole
+cause. I logged each pause of a load thread with its CPU time, its time in the run queue and its page faults (`pause-log.patch`).
+
+| Half the load on 8 cores, 7 load threads, 6 s | Pauses with page faults | In the run queue | Other, mostly steal | Commit p99 |
+|---|---|---|---|---|
+| mimalloc's default | 81, median 9.3 ms | 59, 2.4 ms | 68, 2.2 ms | 7.6 ms |
+| Without transparent huge pages | 0 | 80, 2.6 ms | 52, 2.8 ms | 2.7 ms |
+
+**Huge pages.** mimalloc asks for them, and this hypervisor backs one with 512 faults of its own, in a row. That is the "first use of fresh memory" above, for which
+I had listed no remedy. With 8 load threads the pauses also vanished, but p99 did not improve (6.7 and 8.3 ms), because the run queue dominated. The nodes and the
+benchmark now use small pages. On the machine of the next table, whose memory earlier runs had touched, huge pages did no harm.
+
+| Full load on disk, an idle machine, 8 s, one run each | Ticket p50 / p99 / p99.9 ms | Commit p99 us | Run-queue pauses | Host CPU us |
+|---|---|---|---|---|
+| 16 load threads | 29.4 / 35.7 / 61 | 2,257 | 482 | 22.7 |
+| 14 (the machine's first run) | 31.6 / 45.9 / 73 | 1,314 | 58 | 22.4 |
+| 14, huge pages | 28.5 / 34.5 / 57 | 645 | 38 | 21.7 |
+| 14, `frame_delay` 250 us | 28.9 / 34.8 / 49 | 1,260 | 48 | 22.8 |
+| 14, checkpoints at `nice` 10 | 28.0 / 33.0 / 52 | 1,004 | 45 | 21.7 |
+| 14, tmpfs | 27.5 / 34.2 / 46 | 877 | 35 | 22.4 |
+| 13, three flushers | 28.5 / 41.0 / 74 | 12,775 | 3 | 22.1 |
+| **14 pinned, the flushers on the other two cores** | 28.2 / 32.8 / 35 | 349 | 2 | 21.1 |
+| The same, checkpoints at `nice` 10 | 28.9 / 41.5 / 52 | 867 | 4 | 22.2 |
+| 13 pinned, three flushers | 28.3 / 33.9 / 37 | 1,040 | 3 | 22.1 |
+
+**Pinning.** It had shown no gain before, because 16 pinned threads left the flushers no core. With two cores of their own the run-queue pauses disappear. It is the
+application's choice, so it became the benchmark's `--pin-threads`. The spike of the last second was in every unpinned run but one, and in one of the three pinned ones; its cause is still
+not established.
+
+On another machine, whose steal was 4 to 9 s, five pinned runs of 10 s had a p99 of 30.9, 30.5, 30.8, 31.5 and 29.6 ms. The fourth had both intervals at 250 us, and the last had checkpoints at
+`nice` 10, which the table contradicts; neither was adopted. In such a run, 110 to 210 of the flushers' 40,000 iterations and 180 to 500 of the WAL writes took over 1.3 ms, and the nodes' locks
+almost never did. A pinned run with 77 s of steal had 48 ms, and one with only 8 s had 41. A pinned run beside a compiler had 1 s: pinning needs cores that nothing else uses.
