@@ -201,3 +201,27 @@ were paused, and the kernel sent SIGHUP to the orphaned process group.
 One local run of `every_promise_holds_under_every_fault` on 416a98a violated *Progress*, and no other promise. After the faults, each export of one
 database failed with "the next open of the database decides that". The test was right: a backup that fails until someone opens the database is a
 defect. [export.md](export.md) has the fix.
+
+## The check at commit e5c76ad
+
+A fourth checker (a model that wrote none of the system) repeated the check after pooled transactions, the export's recovery and the extension's
+record of each thread's last transaction. Release builds, one run each. No promise was violated, and both runs exercised all 26.
+
+| Run | Tickets: Rust | Node.js | Extension | Recoveries compared |
+|---|---|---|---|---|
+| 7 virtual machines, seed 26, 9 minutes | 266,869 | 226,878 | 207,737 | 15,570 |
+| One machine, seed 26, 4 nodes, 240 s: 10 added, 5 removed, 5 destroyed | 76,979 | 45,249 | 35,493 | 11,589 |
+
+The machines and the replacements were as at 416a98a, and the schedule was drawn at random. Power loss hit one node 8 times, all nodes twice, one host
+machine 7 times and every machine 5 times, among 12 pauses (3 of all nodes) and 15 partitions (5 one-way). The nodes' logs reported no damage.
+
+**The driver's edit in 474130e weakens no earlier check.** It repeats the ticket after an open once, on the new error's text only. That ticket only names the
+generation. On a transaction's ticket, or twice in a row, the same error still violates ExpectedErrors. The driver does accept the error without asking whether
+a commit was lost, so the local run used a copy that required `pagegate_status` of the named commit to be `lost` or `expired`: 206 were lost, 30 had expired,
+and none was durable.
+
+**What the runs cannot show.**
+
+- That the new error is never missing. The driver takes each ticket on the transaction's connection; `test_thread_history.py` covers the other case.
+- That an export fences no owner. JustifiedFence accepts any earlier failed open as the cause, and an abandoned open is one. The history also does not
+  record whether an export made an open. `an_export_does_not_fence_an_open_in_progress` and the simulation cover both.
