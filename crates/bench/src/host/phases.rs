@@ -109,6 +109,7 @@ impl Host {
         start: Instant,
     ) -> Result<Sessions<E>> {
         let heavy_thread_count = self.thread_count.min(self.schedule.workload.heavy_actor_count);
+        let all_cores = rustix::thread::sched_getaffinity(None)?;
         let cores = self.setup.pins_threads.then(|| reserve_load_cores(self.thread_count));
         let mut cores = cores.transpose()?.into_iter().flatten();
         let threads = (0..self.thread_count + heavy_thread_count)
@@ -138,6 +139,8 @@ impl Host {
         }
         drop(stop_sampler);
         sampler.join().expect("a panic ends the process")?;
+        // The threads of the verification inherit this.
+        rustix::thread::sched_setaffinity(None, &all_cores)?;
         Ok(threads.into_iter().flat_map(LoadThreadHandle::join).collect())
     }
 
