@@ -98,3 +98,10 @@ not established.
 On another machine, whose steal was 4 to 9 s, five pinned runs of 10 s had a p99 of 30.9, 30.5, 30.8, 31.5 and 29.6 ms. The fourth had both intervals at 250 us, and the last had checkpoints at
 `nice` 10, which the table contradicts; neither was adopted. In such a run, 110 to 210 of the flushers' 40,000 iterations and 180 to 500 of the WAL writes took over 1.3 ms, and the nodes' locks
 almost never did. A pinned run with 77 s of steal had 48 ms, and one with only 8 s had 41. A pinned run beside a compiler had 1 s: pinning needs cores that nothing else uses.
+
+**A second wrong conclusion.** From those runs I expected the final measurement to reach 30 ms. An hour later the same binary on the same machine had 37 and 45 ms, alternating with
+44 and 43 for the final one, and used 21 us for each commit instead of 18.5. The 30 ms were the machine's best half hour. In the slower state the flushers' iterations above 1.3 ms rose from about
+200 to 1,848, and the slow WAL writes to 1,317, so the flushers, at 2.4 us for each commit, are what I would work on next. Before pooled connections, six runs of 20 s had 0.1 to 3.2 s, ten minutes had 53 ms,
+and SlateDB had once held that rate with 19.4 us and a p99 of 70 ms.
+
+The first ten-minute run with `--pin-threads` gave no report: its verification inherited the flushers' two cores and reached the time limit. The benchmark now restores the cores first. That run also had 935 s of steal. The second was interrupted by a restart of the machine; the third is the one in docs/performance.md.
