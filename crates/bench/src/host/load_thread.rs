@@ -56,7 +56,9 @@ impl<E: Engine> LoadThreadHandle<E> {
         let deadline_ns =
             schedule.end_ns.saturating_add(host.setup.drain_timeout.as_nanos() as u64);
         let thread = std::thread::Builder::new().name("load".to_owned()).spawn(move || {
-            core.into_iter().for_each(pin_thread);
+            if let Some(core) = core {
+                pin_thread(None, core).expect("the process may use the core");
+            }
             let _runtime_context = runtime.enter();
             let thread = Rc::new(LoadThread {
                 host_index,

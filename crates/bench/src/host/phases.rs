@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 use super::actor::Origin;
 use super::load_thread::{LoadThreadHandle, Sessions};
-use super::pinning::reserve_load_cores;
+use super::pinning::assign_cores;
 use super::sampler::sample_usage;
 use super::{COORDINATOR_ENDED, Host};
 use crate::control::{ActorState, Command, HostDescription, Notice};
@@ -109,8 +109,7 @@ impl Host {
         start: Instant,
     ) -> Result<Sessions<E>> {
         let heavy_thread_count = self.thread_count.min(self.schedule.workload.heavy_actor_count);
-        let all_cores = rustix::thread::sched_getaffinity(None)?;
-        let cores = self.setup.pins_threads.then(|| reserve_load_cores(self.thread_count));
+        let cores = self.setup.pins_threads.then(|| assign_cores(self.thread_count));
         let mut cores = cores.transpose()?.into_iter().flatten();
         let threads = (0..self.thread_count + heavy_thread_count)
             .map(|_| LoadThreadHandle::spawn(self, Arc::clone(engine), start, cores.next()))
@@ -139,8 +138,6 @@ impl Host {
         }
         drop(stop_sampler);
         sampler.join().expect("a panic ends the process")?;
-        // The threads of the verification inherit this.
-        rustix::thread::sched_setaffinity(None, &all_cores)?;
         Ok(threads.into_iter().flat_map(LoadThreadHandle::join).collect())
     }
 

@@ -1,36 +1,48 @@
-//! `--pin-threads`: a core for each load thread. A kernel that may choose sometimes queues a load
-//! thread and a flusher on one core for a time slice; see `journal/tail-latency.md`.
+//! `--pin-threads`: a core for each load thread and each flusher thread. A kernel that may choose
+//! sometimes queues two of them on one core for several time slices; see `journal/tail-latency.md`.
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-/// Confines every thread of this process to the cores after the first `load_thread_count`, and
-/// returns those first ones.
-pub fn reserve_load_cores(load_thread_count: u32) -> Result<Vec<usize>> {
-    let mut other_cores = sched_getaffinity(None)?;
-    let core_count = other_cores.count();
+/// The contents of a flusher thread's `comm` file.
+const FLUSHER_THREAD_NAME: &str = "pagegate-flush\n";
+
+/// Pins each flusher thread to one of the cores after the first `load_thread_count`, and returns
+/// those first ones. The process's other threads keep every core.
+pub fn assign_cores(load_thread_count: u32) -> Result<Vec<usize>> {
+    let allowed_cores = sched_getaffinity(None)?;
+    let mut cores: Vec<_> =
+        (0..CpuSet::MAX_CPU).filter(|core| allowed_cores.is_set(*core)).collect();
     ensure!(
-        load_thread_count < core_count,
-        "--pin-threads needs more cores than load threads, but has {core_count} for {load_thread_count}"
+        (load_thread_count as usize) < cores.len(),
+        "--pin-threads needs more cores than load threads, but has {} for {load_thread_count}",
+        cores.len()
     );
-    let cores = (0..CpuSet::MAX_CPU).filter(|core| other_cores.is_set(*core));
-    let load_cores: Vec<_> = cores.take(load_thread_count as usize).collect();
-    load_cores.iter().for_each(|core| other_cores.unset(*core));
-    for task in std::fs::read_dir("/proc/self/task")? {
-        let thread_id = task?.file_name().to_string_lossy().parse()?;
-        match sched_setaffinity(Pid::from_raw(thread_id), &other_cores) {
-            // The thread has ended.
-            Err(rustix::io::Errno::SRCH) => {}
-            result => result.with_context(|| format!("cannot move thread {thread_id}"))?,
-        }
+    let flusher_cores = cores.split_off(load_thread_count as usize);
+    for (thread_id, core) in list_flusher_threads()?.into_iter().zip(flusher_cores.iter().cycle()) {
+        pin_thread(Pid::from_raw(thread_id), *core)
+            .with_context(|| format!("cannot pin thread {thread_id} to core {core}"))?;
     }
-    Ok(load_cores)
+    Ok(cores)
 }
 
-/// Confines the calling thread to `core`.
-pub fn pin_thread(core: usize) {
+fn list_flusher_threads() -> Result<Vec<i32>> {
+    let mut thread_ids = Vec::new();
+    for task in std::fs::read_dir("/proc/self/task")? {
+        let task = task?;
+        // The read fails if the thread has ended.
+        let name = std::fs::read_to_string(task.path().join("comm"));
+        if name.is_ok_and(|name| name == FLUSHER_THREAD_NAME) {
+            thread_ids.push(task.file_name().to_string_lossy().parse()?);
+        }
+    }
+    Ok(thread_ids)
+}
+
+/// Confines the thread `thread_id`, or with `None` the calling thread, to `core`.
+pub fn pin_thread(thread_id: Option<Pid>, core: usize) -> rustix::io::Result<()> {
     let mut cores = CpuSet::new();
     cores.set(core);
-    sched_setaffinity(None, &cores).expect("the process may use the core");
+    sched_setaffinity(thread_id, &cores)
 }

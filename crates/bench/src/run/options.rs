@@ -50,8 +50,8 @@ pub struct RunOptions {
     #[arg(long, value_name = "COUNT", conflicts_with = "listen")]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub host_cores: Option<u32>,
-    /// Gives each load thread a core of its own, and the host's other threads the rest. By default
-    /// the rest is one core for each flusher thread.
+    /// Gives each load thread and each flusher thread a core of its own. The default number of load
+    /// threads leaves cores for the flushers.
     #[arg(long, conflicts_with_all = ["hosts", "heavy_actors"])]
     pub pin_threads: bool,
     /// The injected round trip, like 25ms or 15ms..40ms [default: none]
