@@ -104,4 +104,33 @@ almost never did. A pinned run with 77 s of steal had 48 ms, and one with only 8
 200 to 1,848, and the slow WAL writes to 1,317, so the flushers, at 2.4 us for each commit, are what I would work on next. Before pooled connections, six runs of 20 s had 0.1 to 3.2 s, ten minutes had 53 ms,
 and SlateDB had once held that rate with 19.4 us and a p99 of 70 ms.
 
-The first ten-minute run with `--pin-threads` gave no report: its verification inherited the flushers' two cores and reached the time limit. The benchmark now restores the cores first. That run also had 935 s of steal. The second was interrupted by a restart of the machine; the third is the one in docs/performance.md.
+The first ten-minute run with `--pin-threads` gave no report: its verification inherited the flushers' two cores and reached the time limit. That run also had 935 s of steal. The next was interrupted by a restart of the machine.
+
+## Two flushers on one core
+
+The first `--pin-threads` pinned the load threads and confined all others to the remaining two cores. Its p99 was 45, 45 and 47 ms on one machine, alternating with 5,165, 3,930 and 3,940 for
+the baseline, and 44, 39 and 46 on another; 106 and 48 ms with databases of 4 and 5 MiB. The worst second had 96 and 250 ms with a killed node, and 55 and 108 with a paused one. Ten minutes had 45 ms, with 287 s of steal, and
+nine of those minutes lay between 43 and 47. That was too regular for noise. On tmpfs and with no steal, each second had either 28 to 31 ms or 34 to 45.
+
+My first guess was the kernel's congestion control, BBR, which shrinks a connection's window to four segments every 10 s. With Reno the pattern stayed: 39 and 36 ms, against 35 and 49.
+
+The stall log showed slow iterations of both flushers together, each with a wall time of its CPU time plus one 4 ms tick. In a profile of their two cores, each flusher changed its core 11 to 16 times in 10 s. The benchmark's
+sampler and report writer took 9 ms of each second there, and many spikes fell on whole seconds. A flusher is 73% busy, so once one is displaced to the other's core, neither sleeps, and the kernel
+separates them only at a later tick. The flushers' cost was not the problem that I had taken it for.
+
+| 20 s each | Ticket p99, ms | Most seconds, ms |
+|---|---|---|
+| tmpfs, each flusher pinned | 31, 33 | 29 to 32 |
+| tmpfs, the sampler and the writer in the idle scheduling class | 61, 36 | 28 to 44 |
+| tmpfs, both | 33, 43 | 28 to 39 |
+| Disk, the first `--pin-threads` | 40, 152, 39 | 31 to 50 |
+| Disk, alternating with it: **each flusher pinned, the other threads on any core** | 30, 40, 34 | 29 to 37 |
+
+The idle class also raised the peak backlog from 6 to 41 and 45 MiB when combined with pinning, for a reason that I did not find, so it was not adopted. The remaining spikes mostly coincide with a slow
+local commit, which means one load thread, and with steal. The final series had much of that, and does not show pinning ahead: 106, 34 and 38 ms, against 41, 30 and 47 without. Its ten minutes, with
+three times the steal, were worse than the earlier ones. So this removed one regular cause, but whether pinning pays under steal is open: a pinned thread cannot leave a paused core.
+
+**The last second.** `TCP_QUICKACK` after every read left the spike in three of three runs (41 to 48 ms). A profile of the 60 ms after the last arrival has both flushers fully busy, nearly
+three quarters of that in the kernel's wake-up. Under load, the benchmark's executor sleeps so briefly that it is not woken; without arrivals it parks, and each ticket costs a system call.
+Waking once in each iteration (`wake-once.patch`) gave 42, 35 and 35 ms in that second, against 403, 37 and 36, and 47 and 45 us for each commit at 150,000/s, against 45 and 48. That is within the noise,
+and it was not adopted.
