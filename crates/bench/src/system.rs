@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
@@ -33,6 +34,18 @@ pub fn read_hardware() -> Hardware {
 
 pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Returns the cores on which the calling thread may run, in ascending order.
+pub fn list_allowed_cores() -> Result<Vec<usize>> {
+    let allowed_cores = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|core| allowed_cores.is_set(*core)).collect())
+}
+
+pub fn build_cpu_set(cores: &[usize]) -> CpuSet {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|core| set.set(*core));
+    set
 }
 
 fn read_field(path: &str, key: &str) -> Result<String> {

@@ -3,7 +3,9 @@
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Pid;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::sched_setaffinity;
+
+use crate::system::{build_cpu_set, list_allowed_cores};
 
 /// The contents of a flusher thread's `comm` file.
 const FLUSHER_THREAD_NAME: &str = "pagegate-flush\n";
@@ -11,9 +13,7 @@ const FLUSHER_THREAD_NAME: &str = "pagegate-flush\n";
 /// Pins each flusher thread to one of the cores after the first `load_thread_count`, and returns
 /// those first ones. The process's other threads keep every core.
 pub fn assign_cores(load_thread_count: u32) -> Result<Vec<usize>> {
-    let allowed_cores = sched_getaffinity(None)?;
-    let mut cores: Vec<_> =
-        (0..CpuSet::MAX_CPU).filter(|core| allowed_cores.is_set(*core)).collect();
+    let mut cores = list_allowed_cores()?;
     ensure!(
         (load_thread_count as usize) < cores.len(),
         "--pin-threads needs more cores than load threads, but has {} for {load_thread_count}",
@@ -42,7 +42,5 @@ fn list_flusher_threads() -> Result<Vec<i32>> {
 
 /// Confines the thread `thread_id`, or with `None` the calling thread, to `core`.
 pub fn pin_thread(thread_id: Option<Pid>, core: usize) -> rustix::io::Result<()> {
-    let mut cores = CpuSet::new();
-    cores.set(core);
-    sched_setaffinity(thread_id, &cores)
+    sched_setaffinity(thread_id, &build_cpu_set(&[core]))
 }

@@ -1,7 +1,9 @@
 //! Divides the machine's cores between the hosts and the other processes of a run.
 
 use anyhow::{Result, ensure};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_setaffinity};
+
+use crate::system::{build_cpu_set, list_allowed_cores};
 
 #[derive(Clone, Copy)]
 pub struct CorePartition {
@@ -13,19 +15,14 @@ impl CorePartition {
     /// Reserves the first `host_core_count` cores. This thread, and each process that it starts
     /// from now on, uses the others.
     pub fn reserve_host_cores(host_core_count: u32) -> Result<Self> {
-        let mut other_cores = sched_getaffinity(None)?;
-        let core_count = other_cores.count();
+        let cores = list_allowed_cores()?;
+        let core_count = cores.len() as u32;
         ensure!(
             host_core_count < core_count,
             "--host-cores {host_core_count} leaves none of {core_count} cores for the nodes"
         );
-        let mut host_cores = CpuSet::new();
-        for core in 0..CpuSet::MAX_CPU {
-            if other_cores.is_set(core) && host_cores.count() < host_core_count {
-                host_cores.set(core);
-                other_cores.unset(core);
-            }
-        }
+        let (host_cores, other_cores) = cores.split_at(host_core_count as usize);
+        let (host_cores, other_cores) = (build_cpu_set(host_cores), build_cpu_set(other_cores));
         sched_setaffinity(None, &other_cores)?;
         Ok(Self { host_cores, other_cores })
     }
