@@ -95,7 +95,7 @@ impl Fixture {
         let mut command = Command::new(EXECUTABLE);
         command.current_dir(self.0.path());
         command.args(["run", "small.toml", "--data-dir", "data"]);
-        if !flags.contains("--pin-threads") {
+        if !flags.contains("--host-threads") {
             command.args(["--host-threads", "2"]);
         }
         command.args(flags.split_whitespace());
