@@ -8,7 +8,7 @@
 //! An open that was abandoned after its promises can leave no such head, and only another open
 //! decides the tail. The export makes that open once the abandoned attempt's timeout has passed:
 //! that attempt can no longer become an owner, and its promise has fenced every earlier one. Only a
-//! rival with the same counter that opens just then can be stopped by it.
+//! rival that opens just then, with the abandoned counter or the next, can be stopped by it.
 
 use std::time::Duration;
 
