@@ -119,3 +119,15 @@ On an idle machine Python takes 53 against 27, so the goal allows about 41. The 
 Node.js package, and the driver's thread 11 more than the baseline. Tickets add 12, which is the driver's cost for two or more
 statements. In a profile, up to 4 us were SQLite's own mutexes, which I attribute to glibc's faster path for a process with one thread.
 Locks and the journal did not stand out: `xLock` took 1 to 1.5 us, in cache misses that the core now prefetches.
+
+## Timed again with the record of each thread's last transaction
+
+Both bindings were timed at 5d2e5f2 and again at 2251717, on different days and kernels, and so not alternately. With 2,000 databases at 10,000 small commits/s:
+
+| Driver | `:memory:` CPU, us | Ratio | Ticket p99, ms |
+|---|---|---|---|
+| Python, with tickets | 26-28, then 47-48 | 2.33-2.41, then 1.72-1.85 | 32-33, then 34-39 |
+| `better-sqlite3`, with tickets | 25-29, then 42-46 | 2.11-2.39, then 1.46-2.04 | 31-34, then 32-37 |
+| The Node.js package, which has no such record | 26-29, then 41-49 | 1.86-2.12, then 1.63-1.99 | 30-31, then 32-35 |
+
+Stock SQLite slowed by more than half, so the machine explains most of the change, and the lower ratios are no gain. The second series had 116 s of steal. The record's own cost is below what this comparison can show.
