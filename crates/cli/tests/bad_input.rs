@@ -5,7 +5,7 @@ mod support;
 use pagegate_protocol::admin::{AdminReply, AdminRequest, Fault};
 use pagegate_protocol::{
     DatabaseName, Generation, NodeInfo, PAGE_SIZE, Position, Record, RecordKind, Reply, Request,
-    Role, ShardId, codec, patch,
+    Role, ShardId, WireVersion, codec, patch,
 };
 use pagegate_transport::{ClusterConfig, Connector, MAX_FRAME_BYTES, RpcClient};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -55,7 +55,8 @@ async fn bad_frame_closes_only_its_connection() {
     // Each announces the largest frame and never sends it: 1 GiB in all.
     let mut idle_streams = Vec::new();
     for _ in 0..64 {
-        let mut stream = connect_tls(&cluster, &[b"pagegate/1"]).await.unwrap();
+        let mut stream =
+            connect_tls(&cluster, &[&WireVersion::CURRENT.to_alpn_identifier()]).await.unwrap();
         stream.write_all(&build_frame(&vec![0; MAX_FRAME_BYTES])[..100]).await.unwrap();
         stream.flush().await.unwrap();
         idle_streams.push(stream);
@@ -72,7 +73,8 @@ async fn bad_frame_closes_only_its_connection() {
         build_frame(&huge_length),
         build_frame(&vec![0xff; MAX_FRAME_BYTES]),
     ] {
-        let mut stream = connect_tls(&cluster, &[b"pagegate/1"]).await.unwrap();
+        let mut stream =
+            connect_tls(&cluster, &[&WireVersion::CURRENT.to_alpn_identifier()]).await.unwrap();
         stream.write_all(&bytes).await.unwrap();
         stream.flush().await.unwrap();
         let result = await_with_timeout("the node to close the connection", stream.read_u8()).await;

@@ -258,7 +258,7 @@ impl Host {
                 }
                 self.session = None;
             }
-            Event::FetchFailed { .. } | Event::Confirmed { .. } => {}
+            Event::FetchFailed { .. } | Event::Confirmed { .. } | Event::Closed(_) => {}
         }
     }
 

@@ -176,7 +176,7 @@ impl Host {
         let request = build_open_request(name.clone(), OpenMode::Delete);
         let flusher = self.services.select_flusher();
         let (writer, _) = flusher.open(request, self.services.create_account()).await?;
-        writer.close().await;
+        drop(writer);
         // The nodes free the space once the close has reached one of them. A reply on the same
         // connection shows that it has, so the process may exit. The delete is durable regardless.
         let _ = query_latest_state(&self.services, flusher, &name).await;

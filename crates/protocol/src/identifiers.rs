@@ -171,6 +171,27 @@ impl FromStr for Generation {
     }
 }
 
+/// Identifies one database from its creation on. It is random, and changes at each create, import
+/// and accepted loss, so equal commit sequence numbers of one timeline are the same commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Timeline(pub u64);
+
+impl fmt::Display for Timeline {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for Timeline {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let is_valid = text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let value = u64::from_str_radix(text, 16).ok().filter(|_| is_valid);
+        value.map(Self).ok_or_else(|| format!("timeline {text:?} is not 16 hexadecimal digits"))
+    }
+}
+
 /// Identifies one open of a database on a host. It is the nonce without the attempt number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SessionId(u64);

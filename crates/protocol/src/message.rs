@@ -214,6 +214,8 @@ pub enum Reply {
     Promise {
         nonce: u64,
         is_promised: bool,
+        /// Whether the log ends within a batch, as after an interrupted import.
+        ends_with_chunk: bool,
         state: Box<LogState>,
         incarnations: Incarnations,
     },

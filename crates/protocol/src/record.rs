@@ -1,13 +1,10 @@
-//! Log records, and the state that a sequence of them produces.
+//! Log records.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{DatabaseName, Generation, MAX_FILE_SIZE, SessionId, patch};
-
-/// The number of ended generations that a log remembers.
-const HISTORY_LENGTH: usize = 16;
+use crate::{DatabaseName, Generation, MAX_FILE_SIZE, patch};
 
 /// The longest patch list of a record. With the records before it in a transfer, it fits a frame.
 const MAX_PATCH_BYTES: usize = 4 << 20;
@@ -41,18 +38,46 @@ impl Head {
 }
 
 /// What a record does to the database.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum RecordKind {
     /// Completes one or more commits, together with the `Chunk` records directly before it.
     Batch,
     /// A part of a large batch. It has no effect until a `Batch` follows; a `Start` cancels it.
     Chunk,
     /// Begins a generation. With `exists` false it deletes the database or precedes an import.
-    Start { name: DatabaseName, exists: bool },
+    Start { name: DatabaseName, exists: bool, format: StartFormat },
+    /// Ends a generation cleanly: it has issued no ticket above this record's `commit_sequence`.
+    Close,
+}
+
+/// What a start record states beyond its name. A log applies each record by the rules of the format
+/// that wrote it, so replicas agree on its state wherever their checkpoints were at the upgrade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum StartFormat {
+    Version1,
+    Version2 {
+        /// False if the generation ends with this record, as that of a delete or a failed open does.
+        issues_tickets: bool,
+        /// The number of losses that an operator has accepted for the shard.
+        loss_marker: u32,
+    },
+}
+
+impl RecordKind {
+    /// Returns the start of a generation that issues tickets, in a shard without an accepted loss.
+    pub fn new_start(name: DatabaseName, exists: bool) -> Self {
+        let format = StartFormat::Version2 { issues_tickets: true, loss_marker: 0 };
+        Self::Start { name, exists, format }
+    }
+
+    /// Returns whether the record begins or ends a generation, and so changes no page.
+    pub fn is_boundary(&self) -> bool {
+        matches!(self, Self::Start { .. } | Self::Close)
+    }
 }
 
 /// An immutable entry of a database's log.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Record {
     pub generation: Generation,
     /// The head on which this record applies.
@@ -64,10 +89,8 @@ pub struct Record {
     /// A patch list; see [`patch`].
     pub patches: Bytes,
     /// The chained hash, which is also the record's checksum.
-    #[serde(with = "postcard::fixint::le")]
     pub hash: u64,
     /// Whether the connection's decoder has found the record valid, outside the node's lock.
-    #[serde(skip)]
     pub(crate) is_verified: bool,
 }
 
@@ -99,9 +122,16 @@ impl Record {
         let (kind, name) = match &self.kind {
             RecordKind::Batch => (0, 0),
             RecordKind::Chunk => (1, 0),
-            RecordKind::Start { name, exists } => {
-                (2 + u64::from(*exists), xxh3_64_with_seed(name.as_str().as_bytes(), 0))
+            RecordKind::Start { name, exists, format } => {
+                let (kind, seed) = match *format {
+                    StartFormat::Version1 => (2, 0),
+                    StartFormat::Version2 { issues_tickets, loss_marker } => {
+                        (4 + 2 * u64::from(issues_tickets), loss_marker.into())
+                    }
+                };
+                (kind + u64::from(*exists), xxh3_64_with_seed(name.as_str().as_bytes(), seed))
             }
+            RecordKind::Close => (8, 0),
         };
         let Generation { epoch, counter, nonce } = self.generation;
         let index = self.previous.index;
@@ -139,7 +169,7 @@ impl Record {
         let mut lists = Vec::with_capacity(records.size_hint().0);
         let mut complete_count = 0;
         for record in records {
-            if let RecordKind::Start { .. } = record.kind {
+            if record.kind.is_boundary() {
                 lists.truncate(complete_count);
                 continue;
             }
@@ -150,88 +180,5 @@ impl Record {
         }
         lists.truncate(complete_count);
         lists
-    }
-}
-
-/// The last commit of an ended generation that the log contains.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct GenerationEnd {
-    pub generation: Generation,
-    pub commit_sequence: u64,
-}
-
-/// What became of a ticket of an earlier generation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Outcome {
-    /// The commit is part of the database.
-    Survived,
-    /// The commit is not part of the database and never will be.
-    Lost,
-    /// The log no longer records where that generation ended.
-    Expired,
-}
-
-/// Everything about a database at one head, except its pages.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct LogState {
-    pub head: Head,
-    pub name: Option<DatabaseName>,
-    pub exists: bool,
-    pub file_size: u64,
-    pub commit_sequence: u64,
-    /// The most recent ended generations since the database was created, oldest first.
-    pub history: Vec<GenerationEnd>,
-}
-
-impl LogState {
-    /// Advances the state by `record`, which applies on `self.head`.
-    pub fn apply(&mut self, record: &Record) {
-        let ended = self.head.generation;
-        self.head = record.get_head();
-        match &record.kind {
-            RecordKind::Chunk => return,
-            RecordKind::Batch => self.exists = true,
-            RecordKind::Start { name, exists } => {
-                if self.exists && *exists {
-                    self.record_generation_end(ended);
-                } else {
-                    self.history.clear();
-                }
-                self.name = Some(name.clone());
-                self.exists = *exists;
-            }
-        }
-        self.commit_sequence = record.commit_sequence;
-        self.file_size = record.file_size;
-    }
-
-    /// Adds `generation` to the history. It replaces an earlier attempt of the same open, which has
-    /// no tickets, so that retries expire no outcome. The first entry may be the creation, and stays.
-    fn record_generation_end(&mut self, generation: Generation) {
-        let session = SessionId::from_nonce(generation.nonce);
-        let is_attempt =
-            |end: &GenerationEnd| SessionId::from_nonce(end.generation.nonce) == session;
-        if let Some(index) = self.history.iter().rposition(is_attempt).filter(|index| *index > 0) {
-            self.history.remove(index);
-        } else if self.history.len() >= HISTORY_LENGTH {
-            self.history.remove(0);
-        }
-        self.history.push(GenerationEnd { generation, commit_sequence: self.commit_sequence });
-    }
-
-    /// Returns whether a generation above `generation` created the existing database, or `None` if
-    /// the history no longer shows it.
-    pub fn is_created_after(&self, generation: Generation) -> Option<bool> {
-        let oldest = self.history.first().map_or(self.head.generation, |end| end.generation);
-        (oldest <= generation || self.history.len() < HISTORY_LENGTH).then_some(oldest > generation)
-    }
-
-    /// Returns the outcome of commit `sequence` of `generation`, which ended before this head.
-    pub fn get_outcome(&self, generation: Generation, sequence: u64) -> Outcome {
-        match self.history.iter().find(|end| end.generation == generation) {
-            Some(end) if sequence <= end.commit_sequence => Outcome::Survived,
-            Some(_) => Outcome::Lost,
-            None => Outcome::Expired,
-        }
     }
 }

@@ -1,4 +1,5 @@
-//! Version 1 of the wire protocol: one message of each variant, and its stored encoding.
+//! The wire protocol: one message of each variant, and its stored encoding. A change of an encoding
+//! in a released version needs a new `WireVersion`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +10,8 @@ use pagegate_protocol::admin::{
 };
 use pagegate_protocol::*;
 
-/// One message on each line, in hexadecimal.
-const STORED_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wire-version-1.txt");
+/// The version, then one message on each line, in hexadecimal.
+const STORED_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wire-version-2.txt");
 
 const GENERATION: Generation = Generation { epoch: 1, counter: 2, nonce: 3 };
 const POSITION: Position = Position { index: 4, hash: 5 };
@@ -45,7 +46,9 @@ fn build_requests() -> Vec<Request> {
     let kinds = [
         RecordKind::Batch,
         RecordKind::Chunk,
-        RecordKind::Start { name: build_name(), exists: true },
+        RecordKind::Start { name: build_name(), exists: true, format: StartFormat::Version1 },
+        RecordKind::new_start(build_name(), true),
+        RecordKind::Close,
     ];
     let appends = kinds.map(build_record).map(|record| Request::Append {
         database,
@@ -114,9 +117,12 @@ fn build_status() -> NodeStatus {
 fn build_replies() -> Vec<Reply> {
     let (nonce, token, incarnations, shard) = (27, 28, INCARNATIONS, ShardId(29));
     let (head, promised, exists, file_size, durable_index) = (HEAD, GENERATION, true, 30, 31);
-    let history = vec![GenerationEnd { generation: GENERATION, commit_sequence: 32 }];
-    let name = Some(build_name());
-    let state = LogState { head, name, exists, file_size, commit_sequence: 33, history };
+    let mut state = LogState::default();
+    for nonce in [1 << 12, 2 << 12, 3 << 12] {
+        let (generation, kind) =
+            (Generation { nonce, ..GENERATION }, RecordKind::new_start(build_name(), true));
+        state.apply(&Record::seal(generation, state.head.position, kind, 33, 30, Bytes::new()));
+    }
     let snapshot = Snapshot { since_index: 34, state: state.clone(), patch_lists: vec![PATCHES] };
     let records = vec![build_record(RecordKind::Batch)];
     let part = Transfer { snapshot: Some(snapshot), records, durable_index }.into_parts().remove(0);
@@ -131,7 +137,13 @@ fn build_replies() -> Vec<Reply> {
         Reply::Gap { nonce, head: POSITION },
         Reply::Fenced { nonce, promised },
         Reply::Conflict { nonce, index: 38 },
-        Reply::Promise { nonce, is_promised: true, state: state.clone(), incarnations },
+        Reply::Promise {
+            nonce,
+            is_promised: true,
+            ends_with_chunk: false,
+            state: state.clone(),
+            incarnations,
+        },
         Reply::Confirmed { nonce, token, incarnations },
         Reply::Pages { nonce, token, pages },
         Reply::Unavailable { nonce, token, reason: "reason".into() },
@@ -157,7 +169,8 @@ fn format_messages() -> String {
     let format_line = |message: Vec<u8>| {
         message.iter().map(|byte| format!("{byte:02x}")).collect::<String>() + "\n"
     };
-    messages.chain([short_append]).map(format_line).collect()
+    let lines: String = messages.chain([short_append]).map(format_line).collect();
+    format!("{}\n{lines}", WireVersion::CURRENT)
 }
 
 #[test]

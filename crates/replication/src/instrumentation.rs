@@ -36,6 +36,7 @@ pub enum Bug {
     RestartCoversOneSet,
     ExportUnconfirmedTail,
     RecoverBeforeAttemptTimeout,
+    AssumeCleanClose,
 }
 
 impl Bug {
@@ -71,6 +72,7 @@ impl Bug {
         Self::RestartCoversOneSet,
         Self::ExportUnconfirmedTail,
         Self::RecoverBeforeAttemptTimeout,
+        Self::AssumeCleanClose,
     ];
 }
 

@@ -9,13 +9,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use pagegate_protocol::{Generation, LogState, Outcome, Position, Record, RecordKind, SessionId};
+use pagegate_protocol::{
+    Generation, LogState, Outcome, Position, Record, RecordKind, SessionId, Timeline,
+};
 use pagegate_replication::client::OpenMode;
 
 use crate::contents::Contents;
 
-/// The ended generations for which `get_outcome` must have an answer.
-const REMEMBERED_GENERATION_COUNT: usize = 16;
+/// The distinct ends of generations without a clean close for which `get_outcome` has an answer.
+const REMEMBERED_END_COUNT: usize = 16;
+
+/// The tickets that one generation has issued.
+struct IssuedTickets {
+    timeline: Timeline,
+    last_sequence: u64,
+}
 
 struct Entry {
     generation: Generation,
@@ -23,6 +31,8 @@ struct Entry {
     contents: Rc<Contents>,
     /// The number of records that were sent before this one.
     send_order: usize,
+    /// Whether the generation cannot issue a ticket for a later commit.
+    is_final: bool,
 }
 
 /// An open's answer that the database did or did not exist at some time during the call.
@@ -39,20 +49,20 @@ pub(crate) struct Oracle {
     hashes: BTreeMap<(Generation, u64), u64>,
     /// The durable chain, by index. It starts with the empty log.
     chain: Vec<Position>,
-    opened_generations: Vec<Generation>,
+    tickets: BTreeMap<Generation, IssuedTickets>,
     existence_claims: Vec<ExistenceClaim>,
 }
 
 impl Oracle {
     pub fn new(database: usize) -> Self {
         let (generation, previous, contents) = Default::default();
-        let root = Entry { generation, previous, contents, send_order: 0 };
+        let root = Entry { generation, previous, contents, send_order: 0, is_final: true };
         Self {
             database,
             entries: BTreeMap::from([(Position::default(), root)]),
             hashes: BTreeMap::new(),
             chain: vec![Position::default()],
-            opened_generations: Vec::new(),
+            tickets: BTreeMap::new(),
             existence_claims: Vec::new(),
         }
     }
@@ -116,7 +126,10 @@ impl Oracle {
             _ => before.clone(),
         };
         let (previous, send_order) = (record.previous, self.entries.len());
-        self.entries.insert(position, Entry { generation, previous, contents, send_order });
+        let is_final = record.kind == RecordKind::Close
+            || matches!(mode, OpenMode::Delete | OpenMode::Recover { .. });
+        self.entries
+            .insert(position, Entry { generation, previous, contents, send_order, is_final });
         true
     }
 
@@ -192,34 +205,50 @@ impl Oracle {
             self.add_existence_claim(false, durable);
         }
         self.check_outcomes(state);
-        self.opened_generations.push(head.generation);
+        let timeline = state.get_timeline().expect("an open returns a timeline");
+        self.tickets.insert(
+            head.generation,
+            IssuedTickets { timeline, last_sequence: state.commit_sequence },
+        );
     }
 
-    /// Checks `get_outcome` on both sides of the last surviving commit of each earlier generation.
+    /// Records that `generation` has issued a ticket for commit `sequence`.
+    pub fn add_ticket(&mut self, generation: Generation, sequence: u64) {
+        self.tickets.entry(generation).and_modify(|tickets| tickets.last_sequence = sequence);
+    }
+
+    /// Checks `get_outcome` for each earlier generation's last surviving ticket and its lost ones.
     fn check_outcomes(&self, state: &LogState) {
-        let mut last_sequences = BTreeMap::new();
+        // The last record of each generation since the database was created.
+        let mut last_entries = BTreeMap::new();
         let entries = self.chain[..state.head.position.index as usize].iter().rev();
         for entry in entries.map(|position| self.get_entry(*position)) {
             if !state.exists || !entry.contents.exists {
                 break;
             }
-            last_sequences.entry(entry.generation).or_insert(entry.contents.commit_sequence);
+            last_entries.entry(entry.generation).or_insert(entry);
         }
-        for generation in self.opened_generations.iter().filter(|old| **old < state.head.generation)
-        {
-            let last = last_sequences.get(generation).copied();
-            let outcomes =
-                [0, 1].map(|offset| state.get_outcome(*generation, last.unwrap_or(0) + offset));
-            // All attempts of one open count once.
-            let later = last_sequences.range(generation..);
-            let sessions: BTreeSet<_> =
-                later.map(|(it, _)| SessionId::from_nonce(it.nonce)).collect();
-            let may_expire = last.is_none() || sessions.len() > REMEMBERED_GENERATION_COUNT;
-            assert!(
-                last.is_some() && outcomes == [Outcome::Survived, Outcome::Lost]
-                    || may_expire && outcomes == [Outcome::Expired; 2],
-                "wrong outcome: {outcomes:?} for {generation}, which ended at commit {last:?}"
-            );
+        for (&generation, tickets) in self.tickets.range(..state.head.generation) {
+            let end = last_entries.get(&generation).map(|entry| entry.contents.commit_sequence);
+            let unclean = last_entries.range(generation..).filter(|(_, entry)| !entry.is_final);
+            let later_ends: BTreeSet<_> =
+                unclean.map(|(_, entry)| entry.contents.commit_sequence).collect();
+            let first = end.unwrap_or(tickets.last_sequence);
+            for sequence in [first, first + 1, tickets.last_sequence] {
+                let outcome = state.get_outcome(Some(tickets.timeline), generation, sequence);
+                let expected = match end {
+                    Some(end) if sequence <= end => Outcome::Survived,
+                    Some(_) => Outcome::Lost,
+                    None => Outcome::Expired,
+                };
+                assert!(
+                    sequence > tickets.last_sequence
+                        || outcome == expected
+                        || outcome == Outcome::Expired && later_ends.len() > REMEMBERED_END_COUNT,
+                    "wrong outcome: {outcome:?} for commit {sequence} of {generation}, which ended \
+                     at commit {end:?}"
+                );
+            }
         }
     }
 
@@ -249,7 +278,7 @@ impl Oracle {
     /// the contents of some commit.
     pub fn accept_loss(&mut self) {
         self.chain.truncate(1);
-        self.opened_generations.clear();
+        self.tickets.clear();
         self.existence_claims.clear();
     }
 }

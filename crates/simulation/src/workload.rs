@@ -100,13 +100,15 @@ pub enum Action {
     CommitLarge,
     Read,
     Confirm,
+    /// Ends a session at once, as the exit of its process does.
     Close,
+    CloseCleanly,
     Export,
 }
 
 impl Action {
     /// Every action, with its typical weight.
-    pub(crate) const WEIGHTS: [(Self, u32); 12] = [
+    pub(crate) const WEIGHTS: [(Self, u32); 13] = [
         (Self::Open(OpenMode::ExistingOrCreate), 4),
         (Self::Open(OpenMode::Existing), 4),
         (Self::Open(OpenMode::Import), 1),
@@ -118,6 +120,7 @@ impl Action {
         (Self::Read, 8),
         (Self::Confirm, 3),
         (Self::Close, 2),
+        (Self::CloseCleanly, 2),
         (Self::Export, 2),
     ];
 }
@@ -169,6 +172,7 @@ impl Simulation {
                 let min_flushed = self.random.draw_item(&[0, session.get_committed()]);
                 return self.start_read(id, pages, min_flushed);
             }
+            Action::CloseCleanly => return self.start_clean_close(id),
             Action::Confirm => return self.start_confirmation(id),
             Action::CommitBurst => (Write::Small, self.random.u32(20..70)),
             Action::Resize => (Write::Resize(self.random.u32(..=max_page_count)), 1),

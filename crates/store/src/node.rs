@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::admin::NodeStatus;
-use pagegate_protocol::{
-    ClusterMap, DatabaseId, MapError, NodeId, RecordKind, Reply, Request, Role,
-};
+use pagegate_protocol::{ClusterMap, DatabaseId, MapError, NodeId, Reply, Request, Role};
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{ConnectionId, ImageLocation, Replica, ReplicaOutput};
 
@@ -133,9 +131,9 @@ impl Node {
         if let Request::InstallMap(map) = request {
             return self.install_map_or_log(map, now);
         }
-        // Start records still pass, so that databases can be opened, read and deleted.
+        // Start and close records still pass, so that databases can be opened, read and deleted.
         if let Request::Append { record, .. } = &request
-            && !matches!(record.kind, RecordKind::Start { .. })
+            && !record.kind.is_boundary()
             && self.is_disk_low()
         {
             count_branch("node: record refused for disk space");

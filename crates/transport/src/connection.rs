@@ -1,10 +1,12 @@
 //! The handshake of both sides.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use pagegate_protocol::{NodeId, NodeInfo, Role};
+use pagegate_protocol::{NodeId, NodeInfo, Role, WireVersion};
+use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use rustls::{AlertDescription, ClientConfig, ServerConfig};
 use tokio::net::TcpStream;
@@ -14,11 +16,14 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::credentials::{Credential, CredentialError, format_dns_name, parse_role};
 use crate::reload::ReloadingConfig;
 use crate::socket::{Socket, configure_socket};
-use crate::tls::{PROTOCOL_NAME, build_client_config, build_server_config};
+use crate::tls::{build_client_config, build_server_config};
 use crate::{FrameReader, FrameWriter};
 
 /// Covers name resolution, the TCP and TLS handshakes and the greeting.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A client of another wire version retries twice in each second, so its warning is limited.
+const MISMATCH_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The ciphertext that rustls may hold. A whole frame of a `SendQueue` fits, and is one `writev`.
 const TLS_SEND_BUFFER_BYTES: usize = 512 << 10;
@@ -40,10 +45,18 @@ enum ConnectCause {
     ExpiredServer,
     #[error("it rejected this credential (TLS alert {0:?})")]
     RejectedCredential(AlertDescription),
-    #[error("it does not support protocol {PROTOCOL_NAME}")]
+    #[error("it {}", describe_protocol_mismatch())]
     ProtocolMismatch,
     #[error("{0}")]
     Io(io::Error),
+}
+
+fn describe_protocol_mismatch() -> String {
+    format!(
+        "does not support protocol {}; run one release on both sides (pagegate/1, the protocol of \
+         release 0.1.0, works with no other)",
+        WireVersion::CURRENT
+    )
 }
 
 impl ConnectError {
@@ -88,7 +101,7 @@ pub struct Connection {
 
 impl Connection {
     fn new(mut stream: TlsStream<Socket>) -> io::Result<Self> {
-        if stream.get_ref().1.alpn_protocol() != Some(PROTOCOL_NAME.as_bytes()) {
+        if stream.get_ref().1.alpn_protocol().and_then(WireVersion::find_supported).is_none() {
             return Err(io::Error::other(rustls::Error::NoApplicationProtocol));
         }
         let limit = Some(TLS_SEND_BUFFER_BYTES);
@@ -144,18 +157,37 @@ impl Connector {
 
 /// Authenticates the connections that a node accepts.
 #[derive(Clone)]
-pub struct Acceptor(Arc<ReloadingConfig<ServerConfig>>);
+pub struct Acceptor {
+    config: Arc<ReloadingConfig<ServerConfig>>,
+    /// When a client of another wire version was last logged.
+    last_mismatch: Arc<Mutex<Option<Instant>>>,
+}
 
 impl Acceptor {
     pub fn new(credential: &Credential) -> Result<Self, CredentialError> {
-        Ok(Self(Arc::new(ReloadingConfig::new(credential, build_server_config)?)))
+        let config = Arc::new(ReloadingConfig::new(credential, build_server_config)?);
+        Ok(Self { config, last_mismatch: Arc::default() })
+    }
+
+    fn report_protocol_mismatch(&self, address: SocketAddr) {
+        let mut last_mismatch = self.last_mismatch.lock();
+        if last_mismatch.is_none_or(|time| time.elapsed() >= MISMATCH_WARNING_INTERVAL) {
+            *last_mismatch = Some(Instant::now());
+            tracing::warn!(%address, "a client {}", describe_protocol_mismatch());
+        }
     }
 
     /// Performs the handshake on `stream`, and returns the role of the client's certificate.
     pub async fn accept(&self, stream: TcpStream) -> io::Result<(Role, Connection)> {
         run_handshake(async {
-            let acceptor = TlsAcceptor::from(self.0.get_config());
-            let stream = acceptor.accept(configure_socket(stream)?).await?;
+            let acceptor = TlsAcceptor::from(self.config.get_config());
+            let address = stream.peer_addr()?;
+            let stream = acceptor.accept(configure_socket(stream)?).await.inspect_err(|error| {
+                let cause = error.get_ref().and_then(|inner| inner.downcast_ref());
+                if cause == Some(&rustls::Error::NoApplicationProtocol) {
+                    self.report_protocol_mismatch(address);
+                }
+            })?;
             let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
             let role = certificate
                 .and_then(parse_role)

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use pagegate_protocol::WireVersion;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::server::WebPkiClientVerifier;
@@ -10,15 +11,17 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::credentials::Credential;
 
-/// The ALPN identifier, which carries the version of the wire protocol.
-pub(crate) const PROTOCOL_NAME: &str = "pagegate/1";
+/// Returns the ALPN identifiers. A server selects the first of its own that the client offers.
+fn list_protocols() -> Vec<Vec<u8>> {
+    WireVersion::SUPPORTED.iter().map(|version| version.to_alpn_identifier()).collect()
+}
 
 pub(crate) fn build_client_config(credential: &Credential) -> Result<ClientConfig, rustls::Error> {
     let mut config = ClientConfig::builder_with_provider(build_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(build_root_store(credential)?)
         .with_client_auth_cert(vec![credential.certificate.clone()], credential.key.clone_key())?;
-    config.alpn_protocols = vec![PROTOCOL_NAME.into()];
+    config.alpn_protocols = list_protocols();
     config.resumption = Resumption::disabled();
     Ok(config)
 }
@@ -28,7 +31,7 @@ pub(crate) fn build_server_config(credential: &Credential) -> Result<ServerConfi
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(build_client_verifier(credential)?)
         .with_single_cert(vec![credential.certificate.clone()], credential.key.clone_key())?;
-    config.alpn_protocols = vec![PROTOCOL_NAME.into()];
+    config.alpn_protocols = list_protocols();
     config.send_tls13_tickets = 0;
     Ok(config)
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
+use pagegate_protocol::WireVersion;
 use pagegate_transport::ClusterConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -15,7 +16,7 @@ use crate::support::tls::{build_provider, connect_tls};
 use crate::support::{TestCluster, await_with_timeout};
 use crate::{MANIFEST_NAMES, NODE_COUNT, VERSION_OFFSET, edit_file, read_files, restore_cluster};
 
-const NEWER_PROTOCOL: &[u8] = b"pagegate/2";
+const NEWER_PROTOCOL: &[u8] = b"pagegate/3.1";
 
 fn build_store_command(cluster: &TestCluster) -> Invocation {
     Invocation::new(&["store", "--config", format_path(&cluster.get_node_config_path(0))])
@@ -61,17 +62,20 @@ async fn a_newer_configuration_is_refused_by_a_node_and_by_a_host() {
 }
 
 #[tokio::test]
-async fn a_node_refuses_a_newer_protocol_and_accepts_a_client_that_offers_both() {
+async fn a_node_refuses_other_protocols_and_selects_its_own_from_an_offer() {
     let cluster = TestCluster::start().await;
-    let error = connect_tls(&cluster, &[NEWER_PROTOCOL]).await.unwrap_err();
-    let expected = rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol);
-    assert_eq!(error.downcast::<rustls::Error>().unwrap(), expected);
-    let stream = connect_tls(&cluster, &[NEWER_PROTOCOL, b"pagegate/1"]).await.unwrap();
-    assert_eq!(stream.get_ref().1.alpn_protocol(), Some(&b"pagegate/1"[..]));
+    for protocol in [NEWER_PROTOCOL, b"pagegate/1"] {
+        let error = connect_tls(&cluster, &[protocol]).await.unwrap_err();
+        let expected = rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol);
+        assert_eq!(error.downcast::<rustls::Error>().unwrap(), expected);
+    }
+    let current = WireVersion::CURRENT.to_alpn_identifier();
+    let stream = connect_tls(&cluster, &[NEWER_PROTOCOL, &current]).await.unwrap();
+    assert_eq!(stream.get_ref().1.alpn_protocol(), Some(&current[..]));
 }
 
 #[tokio::test]
-async fn a_host_reports_nodes_of_a_newer_protocol() {
+async fn a_host_reports_nodes_of_another_protocol() {
     let cluster = restore_cluster().await;
     let nodes = ClusterConfig::from_file(cluster.get_config_path()).unwrap().nodes;
     for node in &nodes[..NODE_COUNT] {
@@ -82,7 +86,7 @@ async fn a_host_reports_nodes_of_a_newer_protocol() {
         let builder = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
         let key = PrivateKeyDer::from_pem_file(&path).unwrap();
         let mut config = builder.with_single_cert(certificates, key).unwrap();
-        config.alpn_protocols = vec![NEWER_PROTOCOL.to_vec()];
+        config.alpn_protocols = vec![NEWER_PROTOCOL.to_vec(), b"pagegate/1".to_vec()];
         let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
         let listener = TcpListener::bind(&node.address).await.unwrap();
         tokio::spawn(async move {
@@ -92,6 +96,6 @@ async fn a_host_reports_nodes_of_a_newer_protocol() {
         });
     }
     let list =
-        cluster.build_command(&["list"]).expect_failure("does not support protocol pagegate/1");
+        cluster.build_command(&["list"]).expect_failure("does not support protocol pagegate/2.");
     await_with_timeout("the command to fail", list).await;
 }

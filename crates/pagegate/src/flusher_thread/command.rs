@@ -42,7 +42,8 @@ pub(super) enum Command {
         session: SessionId,
         responder: Responder<Vec<FetchedPage>>,
     },
-    /// Answered with the position of the last durable record.
+    /// With a responder, a clean close, answered with the position of the log's last record.
+    /// Without one, it stops the generation at once.
     Close {
         session: SessionId,
         responder: Option<oneshot::Sender<Position>>,

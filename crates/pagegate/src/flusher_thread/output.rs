@@ -4,9 +4,12 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use pagegate_protocol::cpu_cache::{self, AddressRange};
-use pagegate_protocol::{ClusterMap, DatabaseName, FetchedPage, NodeId, Request, SessionId};
+use pagegate_protocol::{
+    ClusterMap, DatabaseName, FetchedPage, NodeId, Position, Request, SessionId,
+};
 use pagegate_replication::client::{ClientOutput, Event, Opened, StopReason};
 use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
 
 use super::links::Links;
 use super::{FlusherThread, Responder};
@@ -28,6 +31,8 @@ pub(super) struct RunningSession {
     /// The pending fetches and confirmations, by token.
     responders: FxHashMap<u64, Responder<Vec<FetchedPage>>>,
     last_token: u64,
+    /// Set while a clean close is in progress.
+    pub close_responder: Option<oneshot::Sender<Position>>,
     pub samples: SessionSamples,
 }
 
@@ -137,6 +142,7 @@ impl ClientOutput for Output {
                     account: open.account,
                     responders: FxHashMap::default(),
                     last_token: 0,
+                    close_responder: None,
                     samples: SessionSamples::new(self.sampler.metrics.clone(), progress.clone()),
                 };
                 self.sessions.insert(session, running);
@@ -155,6 +161,12 @@ impl ClientOutput for Output {
                 self.respond(session, token, Err(self.flusher.explain_timeout(reason)));
             }
             Event::Confirmed { token } => self.respond(session, token, Ok(Vec::new())),
+            Event::Closed(position) => {
+                let responder =
+                    self.sessions.get_mut(&session).and_then(|it| it.close_responder.take());
+                self.stop_session(session, StopReason::Closed);
+                responder.map(|responder| responder.send(position));
+            }
             Event::Stopped(reason) => {
                 tracing::info!(?session, %reason, "a generation stopped");
                 self.stop_session(session, reason);

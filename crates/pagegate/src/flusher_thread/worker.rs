@@ -198,13 +198,14 @@ impl Worker {
                 let token = running.add_responder(responder);
                 client.confirm_ownership(session, token, now, output);
             }
-            Command::Close { session, responder } => {
-                let position = client.get_flushed_position(session);
+            Command::Close { session, responder: Some(responder) } => {
+                let Some(running) = output.sessions.get_mut(&session) else { return };
+                running.close_responder = Some(responder);
+                client.close_cleanly(session, now, output);
+            }
+            Command::Close { session, responder: None } => {
                 client.close(session, output);
                 output.stop_session(session, StopReason::Closed);
-                if let (Some(responder), Some(position)) = (responder, position) {
-                    let _ = responder.send(position);
-                }
             }
             Command::Send { node, request } => output.links.send(&[node], &request),
             Command::Route { token, sender: Some(sender) } => {

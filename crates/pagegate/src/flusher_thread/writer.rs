@@ -100,7 +100,8 @@ impl Writer {
         })
     }
 
-    /// Stops the generation. Returns its last durable position, unless it had stopped before.
+    /// Flushes the generation and records its clean end. No commit may follow the first poll.
+    /// Returns the position of its last record, or `None` if it stopped before that.
     pub async fn close(&self) -> Option<Position> {
         let (session, (responder, response)) = (self.guard.session, oneshot::channel());
         self.guard.flusher.submit(Command::Close { session, responder: Some(responder) });

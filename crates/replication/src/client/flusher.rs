@@ -14,7 +14,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pagegate_protocol::cpu_cache::AddressRange;
-use pagegate_protocol::{Generation, Incarnations, Position, Record, Request, SLOT_COUNT};
+use pagegate_protocol::{
+    Generation, Incarnations, Position, Record, RecordKind, Request, SLOT_COUNT,
+};
 
 use super::route::Route;
 use super::unsealed::{Batch, UnsealedCommits};
@@ -39,6 +41,18 @@ const MAX_COPIED_CHUNK_COUNT: usize = 4;
 /// records queue behind them, on the host and in each node's WAL.
 const BURST_BYTES: usize = 128 << 10;
 
+/// How long a close record may stay unacknowledged after the last commit has become durable.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    Running,
+    /// The close record follows the unsealed commits.
+    Closing,
+    /// The close record is sealed, at this position.
+    Closed(Position),
+}
+
 /// The flow control that all flushers of a client share.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Window {
@@ -58,6 +72,9 @@ pub(super) struct Flusher {
     generation: Generation,
     unsealed: UnsealedCommits,
     committed_sequence: u64,
+    /// The file size after the last commit.
+    file_size: u64,
+    phase: Phase,
     /// The sealed records that are not yet durable. The first `sent_count` are in flight.
     /// Only the start record is ever queued before it is sent.
     queue: VecDeque<QueuedRecord>,
@@ -87,6 +104,8 @@ impl Flusher {
             generation: start.generation,
             unsealed: UnsealedCommits::default(),
             committed_sequence: start.commit_sequence,
+            file_size: start.file_size,
+            phase: Phase::Running,
             sent_count: 0,
             in_flight_bytes: 0,
             flushed: Position::default(),
@@ -129,7 +148,7 @@ impl Flusher {
     }
 
     fn has_pending(&self) -> bool {
-        !self.queue.is_empty() || !self.unsealed.is_empty()
+        !self.queue.is_empty() || !self.unsealed.is_empty() || self.phase == Phase::Closing
     }
 
     pub fn is_idle(&self) -> bool {
@@ -148,15 +167,39 @@ impl Flusher {
         window: &Window,
         now: Duration,
     ) {
+        assert!(self.phase == Phase::Running, "a commit follows the close of its generation");
         if !self.has_pending() {
             self.record_progress(now);
         }
         self.committed_sequence += 1;
+        self.file_size = file_size;
         if patches.len() > window.options.chunk_bytes.saturating_mul(MAX_COPIED_CHUNK_COUNT) {
             self.unsealed.add_large_commit(patches.into_owned().into(), file_size);
         } else {
             self.released_bytes += self.unsealed.add_commit(&patches, file_size);
         }
+    }
+
+    /// Makes [`Self::send_records`] end the log with a close record.
+    pub fn start_close(&mut self, now: Duration) {
+        if self.phase == Phase::Running {
+            if !self.has_pending() {
+                self.record_progress(now);
+            }
+            self.phase = Phase::Closing;
+        }
+    }
+
+    /// Returns the position of the close record, if it is sealed and every commit is durable.
+    pub fn find_close_position(&self) -> Option<Position> {
+        let Phase::Closed(position) = self.phase else { return None };
+        (self.flushed_sequence == self.committed_sequence).then_some(position)
+    }
+
+    /// As [`Self::find_close_position`], once that record is durable or has timed out.
+    pub fn find_completed_close(&self, now: Duration) -> Option<Position> {
+        self.find_close_position()
+            .filter(|_| self.queue.is_empty() || self.has_timed_out(CLOSE_TIMEOUT, now))
     }
 
     /// Loads both ends of the queue, and the buffer of the next commit, into the CPU's cache.
@@ -184,7 +227,10 @@ impl Flusher {
         while self.is_window_open(window) {
             let next = match self.queue.remove(self.sent_count) {
                 Some(start) => start,
-                None if self.unsealed.is_empty() => return,
+                None if self.unsealed.is_empty() => match self.phase {
+                    Phase::Closing => self.seal_close_record(),
+                    _ => return,
+                },
                 None if self.burst_bytes >= BURST_BYTES => {
                     self.is_paced = true;
                     return;
@@ -230,14 +276,29 @@ impl Flusher {
     fn seal_record(&mut self, chunk_bytes: usize) -> QueuedRecord {
         let (kind, Batch { patches, file_size, commit_count, charge }) =
             self.unsealed.take_record(chunk_bytes);
-        let (previous, previous_sequence) = match self.queue.back() {
-            Some(last) => (last.record.get_position(), last.record.commit_sequence),
-            None => (self.flushed, self.flushed_sequence),
-        };
+        let (previous, previous_sequence) = self.get_last_sealed();
         let sequence = previous_sequence + commit_count as u64;
         debug_assert_eq!(sequence == self.committed_sequence, self.unsealed.is_empty());
         let record = Record::seal(self.generation, previous, kind, sequence, file_size, patches);
         QueuedRecord { record, charge }
+    }
+
+    fn seal_close_record(&mut self) -> QueuedRecord {
+        let (previous, sequence) = self.get_last_sealed();
+        assert_eq!(sequence, self.committed_sequence, "a close record precedes a commit");
+        let (kind, patches) = (RecordKind::Close, Bytes::new());
+        let record =
+            Record::seal(self.generation, previous, kind, sequence, self.file_size, patches);
+        self.phase = Phase::Closed(record.get_position());
+        QueuedRecord { record, charge: 0 }
+    }
+
+    /// Returns the position and the commit sequence of the last sealed record.
+    fn get_last_sealed(&self) -> (Position, u64) {
+        match self.queue.back() {
+            Some(last) => (last.record.get_position(), last.record.commit_sequence),
+            None => (self.flushed, self.flushed_sequence),
+        }
     }
 
     fn build_append(&self, record: Record) -> Request {
@@ -392,73 +453,5 @@ impl Flusher {
 }
 
 #[cfg(test)]
-mod tests {
-    use pagegate_protocol::{
-        ClusterMap, DatabaseName, NodeId, NodeInfo, PAGE_SIZE, RecordKind, SessionId, patch,
-    };
-
-    use super::*;
-    use crate::client::Event;
-
-    /// The position and the patch length of each record that was sent.
-    #[derive(Default)]
-    struct SentRecords(Vec<(Position, usize)>);
-
-    impl ClientOutput for SentRecords {
-        fn send(&mut self, _nodes: &[NodeId], request: &Request) {
-            if let Request::Append { record, .. } = request {
-                self.0.push((record.get_position(), record.patches.len()));
-            }
-        }
-
-        fn emit(&mut self, _session: SessionId, _event: Event) {}
-    }
-
-    #[test]
-    fn group_of_acknowledgements_releases_one_burst() {
-        let build_node = |id| NodeInfo {
-            id: NodeId(id),
-            address: format!("node-{id}:1"),
-            zone: format!("zone-{id}"),
-        };
-        let map = ClusterMap::build((0..3).map(build_node).collect(), 1).unwrap();
-        let name: DatabaseName = "room".parse().unwrap();
-        let route = Route::new(&map, name.to_id());
-        let kind = RecordKind::Start { name, exists: true };
-        let start =
-            Record::seal(Generation::default(), Position::default(), kind, 0, 0, Bytes::new());
-        let mut flusher = Flusher::new(route, start, Duration::ZERO);
-        let options = ClientOptions { bulk_window_bytes: 64 << 20, ..ClientOptions::default() };
-        let mut window = Window { options, in_flight_bytes: 0 };
-        let (page_count, mut patches) = (2048, Vec::new());
-        for page_index in 0..page_count {
-            patch::encode_difference(page_index, None, &[1; PAGE_SIZE], &mut patches);
-        }
-        let file_size = u64::from(page_count) * PAGE_SIZE as u64;
-        flusher.add_commit(patches.into(), file_size, &window, Duration::ZERO);
-
-        let mut first_window = SentRecords::default();
-        while flusher.is_window_open(&window) {
-            flusher.start_burst();
-            flusher.send_records(&mut window, &mut first_window);
-        }
-        assert!(
-            (MAX_WINDOW_BYTES..MAX_WINDOW_BYTES + BURST_BYTES).contains(&window.in_flight_bytes)
-        );
-
-        let mut released = SentRecords::default();
-        let incarnations =
-            Incarnations { config_epoch: route.get_config_epoch(), slots: [1; SLOT_COUNT] };
-        flusher.start_burst();
-        for (head, _) in first_window.0 {
-            for slot in 0..2 {
-                flusher.handle_ack(slot, head, incarnations, &mut window, Duration::ZERO).unwrap();
-            }
-            assert_eq!(flusher.get_flushed(), head);
-            flusher.send_records(&mut window, &mut released);
-        }
-        let released_bytes: usize = released.0.iter().map(|(_, length)| length).sum();
-        assert!((BURST_BYTES..2 * BURST_BYTES).contains(&released_bytes), "{released_bytes}");
-        assert!(flusher.is_paced);
-    }
-}
+#[path = "flusher_tests.rs"]
+mod tests;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::{
-    ClusterMap, DatabaseName, FetchedPage, Generation, LogState, NodeId, Request, SessionId,
+    ClusterMap, DatabaseName, FetchedPage, Generation, LogState, NodeId, Position, Request,
+    SessionId,
 };
 
 /// The interval at which the caller invokes `Client::tick` while `Client::is_idle` is false.
@@ -60,7 +61,9 @@ pub enum OpenMode {
     /// Fails if the database exists. It exists from the session's first commit on. The open fences
     /// an owner even when it fails, so the caller queries first.
     Import,
-    /// Deletes the database; fails if it does not exist. The caller closes the session afterwards.
+    /// Deletes the database; fails if it does not exist, or if `OpenRequest::epoch` is below its
+    /// epoch. It also cancels an interrupted import, whose chunks hold disk space. The caller
+    /// closes the session afterwards.
     /// A database that a rival creates after the delete has taken effect is fenced, but kept.
     Delete,
     /// As `Existing`, to decide the log that the attempt `abandoned` left undecided. It makes one
@@ -121,7 +124,7 @@ pub struct Opened {
     pub hot_pages: Vec<FetchedPage>,
 }
 
-/// What happened to a session. `OpenFailed` and `Stopped` end it; no event follows them.
+/// What happened to a session. `OpenFailed`, `Stopped` and `Closed` end it; no event follows them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
     Opened(Box<Opened>),
@@ -146,6 +149,9 @@ pub enum Event {
         token: u64,
     },
     Stopped(StopReason),
+    /// Answers `Client::close_cleanly`: every commit is durable. The position is that of the close
+    /// record, which the next open adopts unless the store failed just then.
+    Closed(Position),
 }
 
 /// Receives the outputs of a [`Client`](super::Client).

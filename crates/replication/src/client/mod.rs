@@ -178,7 +178,17 @@ impl Client {
         });
     }
 
-    /// Declares the durable head and ends the session without an event.
+    /// Ends an open session's log with a record that tells later generations that none of its
+    /// tickets is lost, so that it uses no entry of the history. No commit may follow. The session
+    /// ends with `Event::Closed`, or with `Event::Stopped` if a commit does not become durable.
+    pub fn close_cleanly(&mut self, id: SessionId, now: Duration, output: &mut impl ClientOutput) {
+        self.update(id, output, |session, window, output| {
+            session.get_flusher_mut().expect("a close follows Event::Opened").start_close(now);
+            session.advance(false, window, now, output)
+        });
+    }
+
+    /// Declares the durable head and ends the session at once, without an event.
     pub fn close(&mut self, id: SessionId, output: &mut impl ClientOutput) {
         let Some(mut session) = self.sessions.remove(&id) else { return };
         if let Some(flusher) = session.get_flusher_mut() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pagegate_protocol::{
     FetchedPage, Generation, Incarnations, LogState, NodeId, PageSelection, Record, RecordKind,
-    Request, SessionId,
+    Request, SessionId, StartFormat,
 };
 
 use super::route::Route;
@@ -35,10 +35,20 @@ pub(crate) fn get_attempt_timeout(generation: Generation) -> Duration {
     (FIRST_ATTEMPT_TIMEOUT * factor).min(MAX_ATTEMPT_TIMEOUT)
 }
 
+/// A replica's `Reply::Promise`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct PromiseVote {
+    pub is_promised: bool,
+    pub ends_with_chunk: bool,
+    pub state: LogState,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Phase {
-    /// Each vote is whether the replica promised, and its log's state.
-    Preparing { votes: Box<Votes<(bool, LogState)>>, next_send: Duration },
+    Preparing {
+        votes: Box<Votes<PromiseVote>>,
+        next_send: Duration,
+    },
     Starting {
         result: Result<Opened, OpenError>,
         /// The slot that has yet to answer the read of hot pages.
@@ -120,7 +130,7 @@ impl Opener {
             generation: self.generation,
             only_if_exists: self.only_if_exists,
         };
-        let is_missing = |slot| votes.get_current(slot).is_none_or(|(is_promised, _)| !is_promised);
+        let is_missing = |slot| votes.get_current(slot).is_none_or(|vote| !vote.is_promised);
         self.route.send_where(is_missing, &request, output);
     }
 
@@ -143,27 +153,29 @@ impl Opener {
     pub fn handle_promise(
         &mut self,
         slot: usize,
-        vote: (bool, LogState),
+        vote: PromiseVote,
         incarnations: Incarnations,
         now: Duration,
         output: &mut impl ClientOutput,
     ) -> OpenStep {
         let Phase::Preparing { votes, .. } = &mut self.phase else { return OpenStep::Wait };
         votes.merge(slot, vote, incarnations, |old, new| {
-            if !old.0 {
+            if !old.is_promised {
                 *old = new;
             }
         });
         let mut has_disagreement = false;
         let mut adopted = None;
         for quorum in votes.iter_quorums() {
-            let [(_, (_, first)), ..] = quorum;
-            let is_missing = |(_, (is_promised, state)): &(usize, &(bool, LogState))| {
-                !is_promised && state.head.generation == first.head.generation
+            let [(_, first), ..] = quorum;
+            let is_missing = |(_, vote): &(usize, &PromiseVote)| {
+                !vote.is_promised
+                    && vote.state.head.generation == first.state.head.generation
+                    && !(vote.ends_with_chunk && self.request.mode == OpenMode::Delete)
             };
-            if quorum.iter().all(|(_, (is_promised, _))| *is_promised) {
-                adopted = quorum.into_iter().max_by_key(|(voter, (_, state))| {
-                    let (generation, index) = state.head.get_rank();
+            if quorum.iter().all(|(_, vote)| vote.is_promised) {
+                adopted = quorum.into_iter().max_by_key(|(voter, vote)| {
+                    let (generation, index) = vote.state.head.get_rank();
                     let generation = (!has_bug(Bug::AdoptLongestLog)).then_some(generation);
                     // Of equal logs, the one that answered first is likely the least loaded.
                     (generation, index, *voter != slot)
@@ -174,9 +186,9 @@ impl Opener {
                 has_disagreement = true;
             }
         }
-        if let Some((slot, (_, state))) = adopted {
-            let state = state.clone();
-            return self.adopt_log(slot, state, output);
+        if let Some((slot, vote)) = adopted {
+            let vote = vote.clone();
+            return self.adopt_log(slot, vote, output);
         }
         if has_disagreement && std::mem::take(&mut self.only_if_exists) {
             count_branch("open: replicas disagree on existence");
@@ -190,43 +202,49 @@ impl Opener {
     fn adopt_log(
         &mut self,
         slot: usize,
-        mut state: LogState,
+        PromiseVote { mut state, ends_with_chunk, .. }: PromiseVote,
         output: &mut impl ClientOutput,
     ) -> OpenStep {
         // A database that was created after this call's first delete belongs to a rival.
-        let is_recreated = self.first_delete.map_or(Some(false), |own| state.is_created_after(own));
+        let is_recreated = self.first_delete.is_some_and(|own| state.is_created_after(own));
         let (exists, error) = match (self.request.mode, state.exists) {
-            (OpenMode::Delete, true) if is_recreated != Some(false) => {
+            (OpenMode::Delete, true) if is_recreated => {
                 count_branch("open: retried delete found a newer database");
-                let reason = "rival opens interrupted the delete, and its outcome is unknown";
-                (true, is_recreated.is_none().then(|| OpenError::Timeout(reason.to_owned())))
+                (true, None)
             }
             (OpenMode::ExistingOrCreate, _)
             | (OpenMode::Existing | OpenMode::Recover { .. }, true) => (true, None),
             (OpenMode::Import, true) => (true, Some(OpenError::AlreadyExists)),
             (OpenMode::Import, false) | (OpenMode::Delete, true) => (false, None),
-            (OpenMode::Delete, false) if self.first_delete.is_some() => (false, None),
+            (OpenMode::Delete, false) if self.first_delete.is_some() || ends_with_chunk => {
+                (false, None)
+            }
             (OpenMode::Existing | OpenMode::Delete | OpenMode::Recover { .. }, false) => {
                 (false, Some(OpenError::NotFound))
             }
         };
-        if self.request.mode == OpenMode::Delete && state.exists {
+        if self.request.mode == OpenMode::Delete && (state.exists || ends_with_chunk) {
             self.first_delete.get_or_insert(self.generation);
         }
         self.only_if_exists = false;
         let head = state.head.position;
+        let is_owner = !matches!(self.request.mode, OpenMode::Delete | OpenMode::Recover { .. });
+        let issues_tickets = is_owner && error.is_none();
+        let format = StartFormat::Version2 {
+            issues_tickets: issues_tickets && !has_bug(Bug::AssumeCleanClose),
+            loss_marker: 0,
+        };
         let record = Record::seal(
             self.generation,
             head,
-            RecordKind::Start { name: self.request.name.clone(), exists },
+            RecordKind::Start { name: self.request.name.clone(), exists, format },
             state.commit_sequence,
             if exists { state.file_size } else { 0 },
             Bytes::new(),
         );
         state.apply(&record);
         let is_cache_valid = self.request.cached_head_hash == Some(head.hash);
-        let is_read = !matches!(self.request.mode, OpenMode::Delete | OpenMode::Recover { .. });
-        let needs_hot_pages = error.is_none() && is_read && state.file_size > 0 && !is_cache_valid;
+        let needs_hot_pages = issues_tickets && state.file_size > 0 && !is_cache_valid;
         if needs_hot_pages {
             let request = Request::Read {
                 database: self.route.database,
@@ -286,7 +304,11 @@ impl Opener {
         output: &mut impl ClientOutput,
     ) -> OpenStep {
         if let Some(requested) = self.request.epoch.filter(|epoch| *epoch < promised.epoch) {
-            let error = OpenError::StaleEpoch { requested, current: promised.epoch };
+            let mut error = OpenError::StaleEpoch { requested, current: promised.epoch };
+            if self.first_delete.is_some() {
+                // The rival may have adopted the record that deletes the database.
+                error = OpenError::Timeout(format!("the delete's outcome is unknown: {error}"));
+            }
             return OpenStep::Finish(Event::OpenFailed(error));
         }
         if let OpenMode::Recover { .. } = self.request.mode {

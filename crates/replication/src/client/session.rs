@@ -7,7 +7,7 @@ use pagegate_protocol::{DatabaseId, Generation, NodeId, Reply, SessionId};
 
 use super::flusher::{Flusher, Window};
 use super::map_refresh::STALL_INTERVAL;
-use super::opener::{HOT_PAGES_TOKEN, OpenStep, Opener};
+use super::opener::{HOT_PAGES_TOKEN, OpenStep, Opener, PromiseVote};
 use super::reads::{Reads, verify_pages};
 use super::route::Route;
 use super::{ClientOutput, Event, StopReason};
@@ -131,6 +131,10 @@ impl Session {
             let flushed = flusher.get_flushed_sequence();
             output.emit(self.id, Event::Progress { flushed, released_bytes });
         }
+        if let Some(position) = flusher.find_completed_close(now) {
+            flusher.declare_durable(output);
+            return Flow::Break(Event::Closed(position));
+        }
         if !self.reads.is_empty() {
             self.reads.send_due(&self.route, flusher, now, output);
         }
@@ -160,6 +164,12 @@ impl Session {
         Flow::Continue(())
     }
 
+    /// Ends an open generation. A close whose commits are all durable has succeeded regardless.
+    fn stop(&self, reason: StopReason) -> Flow {
+        let position = self.get_flusher().and_then(Flusher::find_close_position);
+        Flow::Break(position.map_or(Event::Stopped(reason), Event::Closed))
+    }
+
     /// Stops an open generation. A session that is still opening tries again above `promised`.
     fn handle_rejection(
         &mut self,
@@ -169,7 +179,7 @@ impl Session {
         now: Duration,
         output: &mut impl ClientOutput,
     ) -> Flow {
-        let Some(opener) = &mut self.opener else { return Flow::Break(Event::Stopped(reason)) };
+        let Some(opener) = &mut self.opener else { return self.stop(reason) };
         let step = opener.retry_above(promised, now, output);
         self.apply_step(step, window, now, output)
     }
@@ -210,10 +220,14 @@ impl Session {
                 opener.record_problem(node, &format!("its log conflicts at index {index}"));
             }
             (Reply::Conflict { index, .. }, None, _) => {
-                return Flow::Break(Event::Stopped(StopReason::Contradiction { node, index }));
+                return self.stop(StopReason::Contradiction { node, index });
             }
-            (Reply::Promise { is_promised, state, incarnations, .. }, Some(opener), _) => {
-                let vote = (is_promised, *state);
+            (
+                Reply::Promise { is_promised, ends_with_chunk, state, incarnations, .. },
+                Some(opener),
+                _,
+            ) => {
+                let vote = PromiseVote { is_promised, ends_with_chunk, state: *state };
                 let step = opener.handle_promise(slot, vote, incarnations, now, output);
                 return self.apply_step(step, window, now, output);
             }
@@ -301,7 +315,7 @@ impl Session {
             || self.reads.has_expired_confirmation(now)
         {
             count_branch("session: durability timeout");
-            return Flow::Break(Event::Stopped(StopReason::DurabilityTimeout));
+            return self.stop(StopReason::DurabilityTimeout);
         }
         if let Some(flusher) = &mut self.flusher {
             flusher.tick(now, output);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pagegate_protocol::{
     DatabaseId, Generation, Incarnations, ListedDatabase, MAX_READ_PAGE_COUNT, PageSelection,
-    Position, PullRequest, Record, Reply, Request, Role, ShardId,
+    Position, PullRequest, Record, RecordKind, Reply, Request, Role, ShardId,
 };
 
 use super::database::{Database, Placement};
@@ -244,6 +244,8 @@ impl Replica {
         // may have adopted the log before the delete. Otherwise the opener must make it durable.
         let is_contested = state.head.position.index > 0
             && database.is_some_and(|known| known.log.get_promised() > state.head.generation);
+        let last_record = database.and_then(|known| known.log.iter_records_after(0).last());
+        let ends_with_chunk = last_record.is_some_and(|record| record.kind == RecordKind::Chunk);
         let is_promised = state.exists || !only_if_exists || is_contested;
         if is_promised {
             let database = Self::get_or_insert(&mut self.databases, id);
@@ -252,7 +254,13 @@ impl Replica {
             }
             database.promise(generation, output);
         }
-        let reply = Reply::Promise { nonce: generation.nonce, is_promised, state, incarnations };
+        let reply = Reply::Promise {
+            nonce: generation.nonce,
+            is_promised,
+            ends_with_chunk,
+            state,
+            incarnations,
+        };
         output.send_reply(connection, &reply);
         Ok(())
     }

@@ -183,10 +183,10 @@ impl Simulation {
         id
     }
 
-    /// Commits `write` in an open session, unless the backlog is full. Returns whether it did. The
-    /// commit is sent by [`Self::flush_commits`] or the next tick.
+    /// Commits `write` in an open session, unless it is closing or the backlog is full. Returns
+    /// whether it did. The commit is sent by [`Self::flush_commits`] or the next tick.
     pub fn commit_write(&mut self, id: SessionId, write: Write) -> bool {
-        let host = self.sessions[&id].host;
+        let Session { host, is_closing: false, .. } = self.sessions[&id] else { return false };
         let sessions = self.hosts[host].sessions.iter();
         let backlog_bytes: usize = sessions.map(|id| self.sessions[id].backlog_bytes).sum();
         if backlog_bytes >= self.profile.backlog_limit_bytes {
@@ -198,6 +198,7 @@ impl Simulation {
         let (contents, patches) = write.apply(session.get_contents(), &mut self.random);
         self.hosts[host].client.commit(id, &patches, contents.file_size, self.now);
         session.backlog_bytes += compute_commit_charge(patches.len());
+        self.oracles[session.database].add_ticket(session.generation, contents.commit_sequence);
         session.commits.push(Rc::new(contents));
         true
     }
@@ -236,6 +237,13 @@ impl Simulation {
             (self.hosts[host].allocate_token(), self.oracles[database].get_owner());
         self.get_session_mut(id).confirmations.insert(token, owner);
         self.update_client(host, |client, now, out| client.confirm_ownership(id, token, now, out));
+    }
+
+    /// Begins the clean close of an open session.
+    pub fn start_clean_close(&mut self, id: SessionId) {
+        self.get_session_mut(id).is_closing = true;
+        let host = self.sessions[&id].host;
+        self.update_client(host, |client, now, out| client.close_cleanly(id, now, out));
     }
 
     /// Closes a session in any state. If all of it is durable, the host keeps its local file.

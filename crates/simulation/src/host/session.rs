@@ -28,6 +28,8 @@ pub struct Session {
     pub mode: OpenMode,
     pub state: SessionState,
     pub generation: Generation,
+    /// Whether a clean close has begun, after which it makes no commit.
+    pub is_closing: bool,
     /// The last commit whose ticket has resolved.
     pub flushed: u64,
     pub backlog_bytes: usize,
@@ -60,6 +62,7 @@ impl Session {
             mode: request.mode,
             state: SessionState::Opening,
             generation: Generation::default(),
+            is_closing: false,
             flushed: 0,
             backlog_bytes: 0,
             completed_read_count: 0,
@@ -93,6 +96,7 @@ impl Session {
     /// Returns whether the session is open and waits for nothing.
     pub fn is_drained(&self) -> bool {
         self.state == SessionState::Open
+            && !self.is_closing
             && self.flushed == self.get_committed()
             && self.reads.is_empty()
             && self.confirmations.is_empty()
@@ -215,6 +219,17 @@ impl Simulation {
                     owner <= generation,
                     "two owners: {generation} confirmed after {owner} opened"
                 );
+            }
+            Event::Closed(position) => {
+                count_branch("host: closed cleanly");
+                assert!(
+                    session.is_closing && session.flushed == session.get_committed(),
+                    "wrong close: {} has commits that are not durable",
+                    session.generation
+                );
+                let file = (position.hash, session.get_contents().clone());
+                self.hosts[session.host].cached_files.insert(session.database, file);
+                self.end_session(id, SessionState::Closed);
             }
             Event::Stopped(reason) => {
                 assert!(

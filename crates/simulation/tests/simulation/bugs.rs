@@ -22,6 +22,7 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         | Bug::SkipStartRecordQuorum => (LOST_WRITE, None),
         Bug::AcknowledgeBeforeFsync | Bug::DropTailAtCheckpoint => ("synced state lost", None),
         Bug::ResendDifferentBytes => ("resend differs", None),
+        Bug::AssumeCleanClose => ("wrong outcome", None),
         Bug::ResolveAfterStop => ("event in state Stopped", None),
         Bug::PromiseOnlyOnOpen => ("generation order", None),
         Bug::FoldUndeclaredRecords | Bug::ServeReadsAtAnyHead => ("wrong read", None),

@@ -3,6 +3,7 @@
 #[cfg(debug_assertions)]
 mod bugs;
 #[cfg(debug_assertions)]
+mod closes;
 mod coverage;
 mod disk_failures;
 mod disk_model;

@@ -192,7 +192,7 @@ fn a_damaged_image_is_repaired_from_a_peer_with_an_abandoned_tail() {
 
 #[test]
 pub fn a_retried_delete_keeps_a_database_that_a_rival_has_created_since() {
-    // After 16 opens, the log no longer shows which generation created the database.
+    // The log shows which generation created the database, also after more opens than its history holds.
     for open_count in [1, 17] {
         let (mut simulation, _) = start_cluster();
         set_host_links(&mut simulation, 1, &[A, B, C], LinkMode::Hold);
@@ -206,11 +206,7 @@ pub fn a_retried_delete_keeps_a_database_that_a_rival_has_created_since() {
         simulation.write_durably(rivals[open_count - 1], Write::Fill(2));
         simulation.end_faults();
         simulation.wait_until_drained();
-        let state = &simulation.get_session(delete).state;
-        match open_count {
-            1 => assert_eq!(*state, SessionState::Closed),
-            _ => assert!(matches!(state, SessionState::OpenFailed(OpenError::Timeout(_)))),
-        }
+        assert_eq!(simulation.get_session(delete).state, SessionState::Closed);
         let session = simulation.open_database(0, 0);
         assert_eq!(simulation.get_session(session).count_pages(), 2);
         simulation.check_recovery();

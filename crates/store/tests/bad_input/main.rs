@@ -102,8 +102,7 @@ fn delete_frees_the_image_of_a_node_that_missed_the_declaration_of_durability() 
     let (mut cluster, name) =
         (Cluster::start(Default::default(), 1).unwrap(), "room".parse().unwrap());
     cluster.write_reference_database(&name);
-    let (previous, kind) =
-        (cluster.get_head(0, &name), RecordKind::Start { name: name.clone(), exists: false });
+    let (previous, kind) = (cluster.get_head(0, &name), RecordKind::new_start(name.clone(), false));
     let generation = Generation { counter: 2, ..previous.generation };
     let record = Record::seal(generation, previous.position, kind, 0, 0, Default::default());
     for (index, durable_index) in [0, 0, record.get_position().index].into_iter().enumerate() {

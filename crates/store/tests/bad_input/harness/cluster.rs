@@ -148,11 +148,7 @@ impl Cluster {
 
     /// Creates `name` with two image layers and further commits in the WAL.
     pub fn write_reference_database(&mut self, name: &DatabaseName) {
-        self.append_record(
-            name,
-            RecordKind::Start { name: name.clone(), exists: true },
-            Vec::new(),
-        );
+        self.append_record(name, RecordKind::new_start(name.clone(), true), Vec::new());
         for version in 0..=LAST_VERSION {
             let mut patches = Vec::new();
             for page_index in 0..PAGE_COUNT {

@@ -130,8 +130,10 @@ fn generate_request(
             build_read(name, head, PageSelection::Listed(pages))
         }
         _ => {
-            let start = RecordKind::Start { name: name.clone(), exists: input.arbitrary()? };
-            let kind = input.choose(&[RecordKind::Batch, RecordKind::Chunk, start])?.clone();
+            let start = RecordKind::new_start(name.clone(), input.arbitrary()?);
+            let kind = input
+                .choose(&[RecordKind::Batch, RecordKind::Chunk, RecordKind::Close, start])?
+                .clone();
             let file_size = *input.choose(&[0, 1, 4096, 24576, 28672, MAX_FILE_SIZE, u64::MAX])?;
             let (sequence, patches) = (vary_number(input, 9)?, generate_patches(input)?.into());
             let record = Record::seal(generation, position, kind, sequence, file_size, patches);

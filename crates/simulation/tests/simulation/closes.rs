@@ -1,0 +1,84 @@
+//! Clean closes and deletes. The oracle checks the outcome of every earlier ticket at each open.
+
+use std::time::Duration;
+
+use pagegate_replication::client::{OpenError, OpenMode, StopReason};
+use pagegate_simulation::Endpoint::{Host, Node};
+use pagegate_simulation::{LinkMode, SessionState, Simulation, Write};
+
+use crate::support::*;
+
+#[test]
+fn a_lost_ticket_keeps_its_outcome_across_clean_closes_whose_hosts_exit_at_once() {
+    let (mut simulation, failed) = start_cluster();
+    simulation.commit_write(failed, Write::Small);
+    simulation.crash_host(0);
+    for _ in 0..40 {
+        let session = simulation.open_database(1, 0);
+        simulation.commit_write(session, Write::Small);
+        simulation.start_clean_close(session);
+        simulation.wait_until("the close is complete", |simulation| {
+            simulation.get_session(session).state == SessionState::Closed
+        });
+        simulation.crash_host(1);
+    }
+    assert_eq!(recover_sequence(&mut simulation, 0), 41);
+    simulation.check_recovery();
+}
+
+#[test]
+fn a_close_without_a_store_succeeds_only_if_its_commits_are_durable() {
+    for has_pending_commit in [false, true] {
+        let (mut simulation, session) = start_cluster();
+        set_host_links(&mut simulation, 0, &[A, B, C], LinkMode::Hold);
+        if has_pending_commit {
+            simulation.commit_write(session, Write::Small);
+        }
+        simulation.start_clean_close(session);
+        simulation.run_for(Duration::from_millis(if has_pending_commit { 31_000 } else { 1100 }));
+        let expected = match has_pending_commit {
+            true => SessionState::Stopped(StopReason::DurabilityTimeout),
+            false => SessionState::Closed,
+        };
+        assert_eq!(simulation.get_session(session).state, expected);
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn a_delete_with_a_stale_epoch_leaves_the_owner_running() {
+    let (mut simulation, _) = start_cluster();
+    let owner = simulation.start_open_with(0, 0, OpenMode::Existing, Some(9), 1);
+    simulation.run_for(SETTLE_TIME);
+    let delete = simulation.start_open_with(1, 0, OpenMode::Delete, Some(5), u64::MAX);
+    simulation.run_for(SETTLE_TIME);
+    let error = OpenError::StaleEpoch { requested: 5, current: 9 };
+    assert_eq!(simulation.get_session(delete).state, SessionState::OpenFailed(error));
+    simulation.write_durably(owner, Write::Small);
+    simulation.check_recovery();
+}
+
+#[test]
+fn a_delete_cancels_the_chunks_of_an_interrupted_import() {
+    let (mut simulation, _) = start_cluster();
+    simulation.start_open(0, 0, OpenMode::Delete);
+    simulation.run_for(SETTLE_TIME);
+    let import = simulation.start_open(0, 0, OpenMode::Import);
+    simulation.run_for(SETTLE_TIME);
+    // More than the window, so that the batch is incomplete when the host crashes.
+    simulation.commit_write(import, Write::Fill(1000));
+    [A, B, C].into_iter().for_each(|node| {
+        simulation.set_link_mode(Node(node), Host(0), LinkMode::Hold);
+    });
+    simulation.flush_commits(0);
+    simulation.run_for(SETTLE_TIME);
+    simulation.crash_host(0);
+    let count_bytes =
+        |simulation: &Simulation| simulation.get_log(A, 0).unwrap().count_unfoldable_bytes();
+    assert!(count_bytes(&simulation) > 0);
+    let delete = simulation.start_open(1, 0, OpenMode::Delete);
+    simulation.run_for(SETTLE_TIME);
+    assert_eq!(simulation.get_session(delete).state, SessionState::Closed);
+    assert_eq!(count_bytes(&simulation), 0);
+    simulation.check_recovery();
+}
