@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use pagegate_replication::instrumentation::count_branch;
-use pagegate_store::{Disk, DiskFile};
+use pagegate_store::{CacheMode, Disk, DiskFile, FreeSpace};
 use parking_lot::Mutex;
 
 use crate::random::Distributions;
@@ -273,12 +273,12 @@ impl SimulatedDisk {
 }
 
 impl Disk for SimulatedDisk {
-    fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+    fn open(&self, name: &str, _mode: CacheMode) -> io::Result<Box<dyn DiskFile>> {
         let inode = self.0.lock().find_inode(name)?;
         Ok(Box::new(OpenFile { disk: self.clone(), inode }))
     }
 
-    fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+    fn create(&self, name: &str, _mode: CacheMode) -> io::Result<Box<dyn DiskFile>> {
         let mut state = self.0.lock();
         state.begin_operation()?;
         if state.get_free_bytes() == 0 && !state.names.contains_key(name) {
@@ -321,6 +321,10 @@ impl Disk for SimulatedDisk {
         }
         state.store_directory();
         Ok(())
+    }
+
+    fn get_free_space(&self) -> io::Result<FreeSpace> {
+        Ok(FreeSpace { bytes: self.get_free_bytes(), inode_count: u64::MAX })
     }
 }
 
@@ -379,5 +383,13 @@ impl DiskFile for OpenFile {
         file.write_back(|| true);
         // The process can also end after the fsync, before it acts on the result.
         state.begin_operation()
+    }
+
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        self.write_all_at(&vec![0; length as usize], 0)
+    }
+
+    fn is_at_path(&self) -> io::Result<bool> {
+        Ok(self.disk.0.lock().names.values().any(|inode| *inode == self.inode))
     }
 }

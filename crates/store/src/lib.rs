@@ -20,7 +20,10 @@ mod server;
 pub mod wal;
 mod wal_entry;
 
-pub use disk::{DirectoryDisk, Disk, DiskFile};
+pub use disk::{
+    BLOCK_BYTES, CacheMode, DataFile, Directory, DirectoryDisk, Disk, DiskFile, Files, FreeSpace,
+    MemoryDisk,
+};
 pub use error::{NodeError, StorageError};
 pub use job::{Completion, Job, JobClass, JobContext};
 pub use manifest::Identity;

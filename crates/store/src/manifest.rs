@@ -17,8 +17,7 @@ use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{ImageLocation, ShardRecord};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{read_file, replace_file};
-use crate::{Disk, NodeError, StorageError};
+use crate::{Directory, NodeError, StorageError};
 
 /// The version of the manifest, and of the WAL and the images that it refers to.
 const FORMAT_VERSION: u32 = 1;
@@ -26,7 +25,6 @@ const MAGIC: &[u8; 8] = b"pagegate";
 pub(crate) const FILE_NAMES: [&str; 2] = ["manifest-a", "manifest-b"];
 /// No node counts this far, so a larger LSN or number is damage, and a smaller one cannot overflow.
 pub(crate) const MAX_COUNTER: u64 = u64::MAX / 2;
-const TEMPORARY_NAME: &str = "manifest-new";
 
 /// The node that a data directory belongs to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,13 +81,13 @@ impl Manifest {
     }
 
     /// Durably replaces both copies.
-    pub fn write(&self, disk: &dyn Disk) -> Result<(), StorageError> {
+    pub fn write(&self, disk: &Directory) -> Result<(), StorageError> {
         let bytes = codec::encode_file(MAGIC, FORMAT_VERSION, self);
-        FILE_NAMES.iter().try_for_each(|name| replace_file(disk, name, TEMPORARY_NAME, &bytes))
+        FILE_NAMES.iter().try_for_each(|name| disk.replace_file(name, &bytes))
     }
 
     /// Returns the newest intact copy.
-    pub fn read(disk: &dyn Disk) -> Result<Option<Self>, NodeError> {
+    pub fn read(disk: &Directory) -> Result<Option<Self>, NodeError> {
         let mut copies = Vec::new();
         for name in FILE_NAMES {
             match Self::read_copy(disk, name) {
@@ -103,8 +101,8 @@ impl Manifest {
         Ok(copies.into_iter().max_by_key(|copy| copy.sequence))
     }
 
-    fn read_copy(disk: &dyn Disk, name: &str) -> Result<Self, NodeError> {
-        match codec::decode_file(MAGIC, FORMAT_VERSION, &read_file(disk, name)?) {
+    fn read_copy(disk: &Directory, name: &str) -> Result<Self, NodeError> {
+        match codec::decode_file(MAGIC, FORMAT_VERSION, &disk.read_file(name)?) {
             Ok(manifest) if Self::is_in_range(&manifest) => Ok(manifest),
             Err(FileError::UnsupportedVersion(found)) => {
                 Err(NodeError::UnsupportedFormat { found, supported: FORMAT_VERSION })

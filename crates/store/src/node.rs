@@ -188,10 +188,10 @@ impl Node {
     }
 
     /// Reports that `group` could not be written. The driver tries it again later.
-    pub fn fail_group(&mut self, group: &mut Group, error: &std::io::Error) {
+    pub fn fail_group(&mut self, group: &mut Group, error: &str) {
         count_branch("node: WAL write failed");
         group.checkpoint_lsn = self.checkpointer.get_durable_lsn();
-        if self.wal_error.replace(error.to_string()).is_none() {
+        if self.wal_error.replace(error.to_owned()).is_none() {
             tracing::error!(%error, "cannot write the WAL; retrying");
         }
     }

@@ -60,6 +60,11 @@ impl StorageOptions {
         3 * self.checkpoint_wal_bytes
     }
 
+    /// Returns the part of `reserved_disk_bytes` that the node holds in preallocated files.
+    pub fn get_held_disk_bytes(&self) -> u64 {
+        self.reserved_disk_bytes / 4
+    }
+
     /// Overrides the defaults with the keys of `table`.
     pub fn from_table(table: toml::Table) -> Result<Self, String> {
         let table: StorageTable = table.try_into().map_err(|error| format!("{error}"))?;

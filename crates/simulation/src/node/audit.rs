@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pagegate_protocol::{DatabaseId, Generation, NodeId, Rank, ShardId};
 use pagegate_replication::replica::Replica;
-use pagegate_store::JobContext;
+use pagegate_store::{Directory, JobContext};
 
 use crate::Simulation;
 use crate::instrumentation::run_without_counting;
@@ -134,7 +134,7 @@ impl Simulation {
         {
             return false;
         }
-        let context = JobContext::new(Arc::new(disk), self.profile.storage.clone());
+        let context = JobContext::new(Directory::new(Arc::new(disk)), self.profile.storage.clone());
         for step in 0..=copy.get_replica().count_logs() as u32 {
             let now = Duration::from_secs(3600) * step;
             if let Some(job) = std::iter::from_fn(|| copy.take_job(now)).find(|job| job.is_scrub())

@@ -13,8 +13,8 @@ use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{Log, Replica};
 use pagegate_store::wal::WalWriter;
 use pagegate_store::{
-    Completion, Destination, Group, Identity, Job, JobClass, JobContext, Node, NodeError,
-    StorageError, recover_node,
+    Completion, Destination, Directory, Group, Identity, Job, JobClass, JobContext, Node,
+    NodeError, StorageError, recover_node,
 };
 
 use self::audit::LogMarks;
@@ -147,7 +147,13 @@ impl Simulation {
         let options = self.profile.storage.clone();
         let is_initial = node < self.profile.node_count;
         let map = if is_initial { self.initial_map.clone() } else { self.build_seed_map() };
-        recover_node(disk, identity, map, options, self.random.u64(..))
+        recover_node(
+            &Directory::new(Arc::new(disk.clone())),
+            identity,
+            map,
+            options,
+            self.random.u64(..),
+        )
     }
 
     /// Starts `node` unless it is running. If a disk fault ends the start, another follows later.
@@ -163,7 +169,7 @@ impl Simulation {
         }
         let (core, wal) = match result {
             Ok(recovered) => recovered,
-            Err(NodeError::Storage(StorageError::Io(_) | StorageError::SyncFailed(_))) => {
+            Err(NodeError::Storage(StorageError::Retryable(_) | StorageError::Fatal(_))) => {
                 count_branch("process: recovery failed");
                 return self.restart_node_later(node, Termination::Crash);
             }
@@ -172,7 +178,7 @@ impl Simulation {
         self.nodes[node].process = Some(Process {
             node: core,
             wal,
-            context: JobContext::new(Arc::new(disk), self.profile.storage.clone()),
+            context: JobContext::new(Directory::new(Arc::new(disk)), self.profile.storage.clone()),
             start_time: self.now,
             is_writing_group: false,
             job_count: 0,
@@ -330,7 +336,8 @@ impl Simulation {
         marks: LogMarks,
     ) -> Option<(Duration, DiskWork)> {
         let disk = self.nodes[node].disk.clone();
-        let result = self.get_process(node).wal.write_group(&disk, &mut group);
+        let result =
+            self.get_process(node).wal.write_group(&Directory::new(Arc::new(disk)), &mut group);
         if self.handle_termination(node) {
             count_branch("process: ended during a WAL write");
             return None;
@@ -350,7 +357,7 @@ impl Simulation {
                 self.get_process(node).is_writing_group = false;
                 self.update_node(node, |core, _| core.complete_group(*group));
             }
-            Err(StorageError::Io(error)) => {
+            Err(StorageError::Retryable(error)) => {
                 self.update_node(node, |core, _| core.fail_group(&mut group, &error));
                 return Some((WAL_RETRY_INTERVAL, DiskWork::WriteGroup(group, marks)));
             }

@@ -19,7 +19,7 @@ use quick_cache::sync::Cache;
 
 use self::table::{PageTable, TableWeighter};
 pub(crate) use self::writer::PendingImage;
-use crate::{Disk, StorageOptions};
+use crate::{Directory, StorageOptions};
 use pagegate_replication::replica::ImageLocation;
 
 pub(crate) const FILE_PREFIX: &str = "image-";
@@ -32,13 +32,13 @@ fn format_name(file_number: u64) -> String {
 
 /// The image files of a node. A file is open only while a job uses it.
 pub(crate) struct Images {
-    disk: Arc<dyn Disk>,
+    disk: Directory,
     options: StorageOptions,
     tables: Cache<ImageLocation, Arc<PageTable>, TableWeighter>,
 }
 
 impl Images {
-    pub fn new(disk: Arc<dyn Disk>, options: StorageOptions) -> Self {
+    pub fn new(disk: Directory, options: StorageOptions) -> Self {
         // A low estimate of the item count gives few cache shards, each large enough for any table.
         Self { disk, options, tables: Cache::with_weighter(256, TABLE_CACHE_BYTES, TableWeighter) }
     }

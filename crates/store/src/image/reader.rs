@@ -13,8 +13,7 @@ use pagegate_replication::replica::{ImageLocation, PageView};
 
 use super::table::{PageTable, Piece};
 use super::{Images, format_name};
-use crate::disk::read_range;
-use crate::{DiskFile, StorageError};
+use crate::{DataFile, StorageError};
 
 /// An open returns the first pages, where SQLite keeps the schema and the roots, then interior
 /// b-tree pages, then the most recently changed pages.
@@ -29,7 +28,7 @@ pub(super) type RecentPatch<'a> = (u64, Patch<'a>);
 
 /// An open image, or an empty one, with the patches of a view.
 pub(super) struct ViewReader<'a> {
-    pub file: Option<Box<dyn DiskFile>>,
+    pub file: Option<DataFile>,
     pub table: Arc<PageTable>,
     /// Ordered by page, then from oldest to newest.
     pub recent: Vec<RecentPatch<'a>>,
@@ -62,8 +61,8 @@ impl<'a> ViewReader<'a> {
         page_index: u32,
         piece: Piece,
     ) -> Result<(Vec<u8>, Option<Piece>), StorageError> {
-        let file = self.file.as_deref().ok_or_else(|| report_lost_page(page_index))?;
-        let mut bytes = read_range(file, piece.offset.into(), piece.length.into())?;
+        let file = self.file.as_ref().ok_or_else(|| report_lost_page(page_index))?;
+        let mut bytes = file.read_range(piece.offset.into(), piece.length.into())?;
         let parse = || {
             let (checksum, mut body) = bytes.split_first_chunk()?;
             (compute_checksum(body) == u32::from_le_bytes(*checksum)).then_some(())?;
@@ -204,9 +203,8 @@ impl Images {
         let Some(image) = view.image else {
             return Ok(ViewReader { file: None, table: Arc::default(), recent, page_count });
         };
-        let file =
-            self.disk.open(&format_name(image.file_number)).map_err(StorageError::from_read)?;
-        let load = || PageTable::load(&*file, view.database, image.length).map(Arc::new);
+        let file = self.disk.open(&format_name(image.file_number))?;
+        let load = || PageTable::load(&file, view.database, image.length).map(Arc::new);
         let table = self.tables.get_or_insert_with(&image, load)?;
         Ok(ViewReader { file: Some(file), table, recent, page_count })
     }
@@ -255,9 +253,8 @@ impl Images {
 
     /// Reads the directories and every page of an image from the disk.
     pub fn verify(&self, database: DatabaseId, image: ImageLocation) -> Result<(), StorageError> {
-        let file =
-            self.disk.open(&format_name(image.file_number)).map_err(StorageError::from_read)?;
-        let table = Arc::new(PageTable::load(&*file, database, image.length)?);
+        let file = self.disk.open_direct(&format_name(image.file_number))?;
+        let table = Arc::new(PageTable::load(&file, database, image.length)?);
         let page_count = table.pieces.len() as u32;
         let reader = ViewReader { file: Some(file), table, recent: Vec::new(), page_count };
         (0..page_count).try_for_each(|page_index| reader.read_page(page_index).map(drop))

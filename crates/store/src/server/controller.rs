@@ -9,18 +9,16 @@ use pagegate_protocol::{ClusterMap, NodeId, Role};
 use pagegate_transport::Connector;
 
 use super::Server;
-use crate::disk::{read_file, replace_file};
-use crate::{DirectoryDisk, Disk, NodeError};
+use crate::{Directory, NodeError, StorageError};
 
 const STATE_FILE_NAME: &str = "controller";
-const TEMPORARY_NAME: &str = "controller.new";
 
 /// The server owns the controller, and Raft's tasks can outlive both for a moment.
 struct Adapter(Weak<Server>);
 
 /// Returns the contents of the controller's state file. Its peers replace an unreadable one.
-fn read_state_file(disk: &DirectoryDisk) -> Option<Vec<u8>> {
-    let result = read_file(disk, STATE_FILE_NAME);
+fn read_state_file(disk: &Directory) -> Option<Vec<u8>> {
+    let result = disk.read_file(STATE_FILE_NAME);
     if let Err(error) = &result
         && disk.list().is_ok_and(|names| names.iter().any(|name| name == STATE_FILE_NAME))
     {
@@ -38,7 +36,7 @@ pub(super) fn create_controller(
     configured_map: Arc<ClusterMap>,
 ) -> Result<(), NodeError> {
     let adapter = Arc::new(Adapter(Arc::downgrade(server)));
-    let file = read_state_file(&server.disk);
+    let file = read_state_file(&server.directory);
     let controller =
         Controller::new(own_id, options, adapter, connector, configured_map, file.as_deref())?;
     server.controller.get_or_init(|| controller);
@@ -83,11 +81,14 @@ impl LocalNode for Adapter {
         self.0.upgrade().is_none_or(|server| server.faults.is_partitioned(Role::Node(peer)))
     }
 
-    /// A retry after a failed fsync writes a new file, so it does not depend on the failed one.
     fn write_state_file(&self, bytes: &[u8]) -> io::Result<()> {
         // This reference keeps the directory locked until the write has ended.
         let server = self.0.upgrade().ok_or_else(|| io::Error::other("the node has stopped"))?;
-        replace_file(&*server.disk, STATE_FILE_NAME, TEMPORARY_NAME, bytes)
-            .map_err(io::Error::other)
+        let result = server.directory.with_reserve().replace_file(STATE_FILE_NAME, bytes);
+        // The directory is shared, so a failed fsync may also have dropped the engine's changes.
+        if let Err(error @ StorageError::Fatal(_)) = &result {
+            server.fail(error.clone().into());
+        }
+        result.map_err(io::Error::other)
     }
 }

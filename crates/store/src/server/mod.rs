@@ -27,8 +27,7 @@ use tokio::task::JoinSet;
 use self::faults::Faults;
 use self::workers::JobQueues;
 use crate::{
-    DirectoryDisk, Identity, JobContext, Node, NodeError, StorageError, StorageOptions,
-    recover_node,
+    Directory, DirectoryDisk, Identity, JobContext, Node, NodeError, StorageOptions, recover_node,
 };
 
 /// What the tasks and threads of a node share.
@@ -42,6 +41,7 @@ struct Server {
     connections: RwLock<HashMap<ConnectionId, SendQueue>>,
     peers: RwLock<HashMap<NodeId, Link>>,
     disk: Arc<DirectoryDisk>,
+    directory: Directory,
     controller: OnceLock<Controller>,
     faults: Faults,
     monitor: monitor::Monitor,
@@ -111,8 +111,9 @@ pub async fn run_node(
         shard_count: config.shard_count,
     };
     let disk = Arc::new(DirectoryDisk::lock(&config.data_directory)?);
+    let directory = Directory::new(disk.clone());
     let (node, wal) = tokio::task::block_in_place(|| {
-        recover_node(&*disk, identity, map.clone(), options.clone(), rand::random())
+        recover_node(&directory, identity, map.clone(), options.clone(), rand::random())
     })?;
     let listener = TcpListener::bind(&config.listen)
         .await
@@ -130,7 +131,8 @@ pub async fn run_node(
         pacer: pacer::Pacer::new(options.repair_bytes_per_s),
         connections: RwLock::default(),
         peers: RwLock::default(),
-        disk: disk.clone(),
+        disk,
+        directory: directory.clone(),
         controller: OnceLock::new(),
         faults: Faults::new(config.fault_injection, config.latency),
         monitor: monitor::Monitor::new(&config, connector.clone()),
@@ -147,8 +149,9 @@ pub async fn run_node(
             server.get_controller().run(async { controller_stopped.await.unwrap_or(()) }).await
         }
     });
+    let reserve_bytes = options.get_held_disk_bytes();
     let threads =
-        workers::spawn_threads(&server, batch_receiver, wal, JobContext::new(disk, options));
+        workers::spawn_threads(&server, batch_receiver, wal, JobContext::new(directory, options));
     let mut tasks = JoinSet::new();
     tasks.spawn(peers::maintain_peer_links(
         server.clone(),
@@ -157,7 +160,7 @@ pub async fn run_node(
         connector.clone(),
     ));
     tasks.spawn(connections::accept_connections(server.clone(), listener, acceptor));
-    tasks.spawn(run_ticks(server.clone()));
+    tasks.spawn(run_ticks(server.clone(), reserve_bytes));
     tasks.spawn(monitor::run_monitor(server.clone(), metrics_listener));
 
     let result = tokio::select! {
@@ -174,14 +177,14 @@ pub async fn run_node(
     result
 }
 
-async fn run_ticks(server: Arc<Server>) {
+async fn run_ticks(server: Arc<Server>, reserve_bytes: u64) {
     let mut interval = tokio::time::interval(TICK_INTERVAL);
     interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         interval.tick().await;
-        let free_disk_bytes = match server.disk.get_free_bytes() {
+        let free_disk_bytes = match server.directory.refill_reserve(reserve_bytes) {
             Ok(free_disk_bytes) => free_disk_bytes,
-            Err(error) => return server.fail(StorageError::Io(error).into()),
+            Err(error) => return server.fail(error.into()),
         };
         server.update_node(|node, now| {
             node.set_drops_acks(server.faults.drops_acks());

@@ -10,11 +10,10 @@ use pagegate_protocol::{
 use pagegate_replication::replica::ConnectionId;
 use pagegate_store::wal::WalWriter;
 use pagegate_store::{
-    Destination, Identity, JobContext, Node, NodeError, StorageOptions, recover_node,
+    Destination, Directory, Files, Identity, JobContext, MemoryDisk, Node, NodeError,
+    StorageOptions, recover_node,
 };
 use pagegate_transport::MAX_FRAME_BYTES;
-
-use super::memory_disk::{Files, MemoryDisk};
 
 /// The connection from node i is `ConnectionId(i)`.
 const HOST_CONNECTION: ConnectionId = ConnectionId(100);
@@ -26,7 +25,7 @@ pub const PAGE_COUNT: u32 = 6;
 struct Member {
     node: Node,
     wal: WalWriter,
-    disk: Arc<MemoryDisk>,
+    disk: MemoryDisk,
     context: JobContext,
 }
 
@@ -48,13 +47,14 @@ impl Cluster {
             Self { members: Vec::new(), host_replies: Vec::new(), now: Duration::ZERO };
         for (files, id) in directories.into_iter().zip(0..) {
             let identity = Identity { cluster_id: "test".into(), node: NodeId(id), shard_count: 2 };
-            let disk = Arc::new(MemoryDisk::new(files));
+            let disk = MemoryDisk::new(files);
+            let directory = Directory::new(Arc::new(disk.clone()));
             let (mut node, wal) =
-                recover_node(&*disk, identity, map.clone(), options.clone(), nonce)?;
+                recover_node(&directory, identity, map.clone(), options.clone(), nonce)?;
             for peer in (0..3).filter(|peer| *peer != id) {
                 node.handle_link(NodeId(peer), true, cluster.now);
             }
-            let context = JobContext::new(disk.clone(), options.clone());
+            let context = JobContext::new(directory, options.clone());
             cluster.members.push(Member { node, wal, disk, context });
         }
         cluster.advance_time(Duration::from_millis(300), 4);
@@ -105,7 +105,7 @@ impl Cluster {
         let has_worked = completion.is_some() || node.has_group();
         completion.into_iter().for_each(|completion| node.complete_job(completion, self.now));
         if let Some(mut group) = node.take_group() {
-            wal.write_group(&**disk, &mut group).unwrap();
+            wal.write_group(&Directory::new(Arc::new(disk.clone())), &mut group).unwrap();
             frames.extend(group.take_messages());
             node.complete_group(group);
         }

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
 use pagegate_protocol::{DatabaseName, PageSelection, compute_checksum};
+use pagegate_store::Files;
 
 use super::cluster::{Cluster, build_read};
-use super::memory_disk::Files;
 
 static NAME: LazyLock<DatabaseName> = LazyLock::new(|| "reference".parse().unwrap());
 static DIRECTORIES: LazyLock<[Files; 3]> = LazyLock::new(|| {

@@ -4,7 +4,6 @@
 pub mod cluster;
 mod decoders;
 mod files;
-mod memory_disk;
 mod requests;
 
 pub use decoders::{check_patches, check_wire};

@@ -1,0 +1,180 @@
+//! The file operations of the engine, with classified errors.
+
+use std::io;
+use std::sync::Arc;
+
+use super::reserve::Reserve;
+use super::{CacheMode, Disk, DiskFile};
+use crate::StorageError;
+use crate::error::Operation;
+
+/// A handle to a node's data directory. Clones share the disk and its reserve.
+#[derive(Clone)]
+pub struct Directory {
+    disk: Arc<dyn Disk>,
+    reserve: Arc<Reserve>,
+    may_use_reserve: bool,
+}
+
+/// An open file of a [`Directory`].
+pub struct DataFile {
+    file: Box<dyn DiskFile>,
+    name: String,
+    directory: Directory,
+}
+
+impl Directory {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, reserve: Arc::default(), may_use_reserve: false }
+    }
+
+    /// Returns a handle whose operations spend the reserve when the file system has no free bytes
+    /// or inodes. It is for the WAL, the root, and whatever else is needed to free space.
+    pub fn with_reserve(&self) -> Self {
+        Self { may_use_reserve: true, ..self.clone() }
+    }
+
+    /// Takes the missing parts of a reserve of `reserve_bytes` from the file system, as far as it
+    /// has space. Returns the bytes that the node can write, the reserve included, or 0 if the
+    /// file system has no inode left.
+    pub fn refill_reserve(&self, reserve_bytes: u64) -> Result<u64, StorageError> {
+        self.run(Operation::List, ".", || self.reserve.refill(&*self.disk, reserve_bytes))
+    }
+
+    fn run<T>(
+        &self,
+        operation: Operation,
+        name: &str,
+        mut call: impl FnMut() -> io::Result<T>,
+    ) -> Result<T, StorageError> {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        loop {
+            let error = match call() {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            let needs_space = matches!(error.kind(), StorageFull | QuotaExceeded)
+                && matches!(operation, Operation::Create | Operation::Write | Operation::Rename);
+            if !(needs_space && self.may_use_reserve && self.reserve.release_part(&*self.disk)) {
+                return Err(StorageError::classify(operation, &self.format_path(name), &error));
+            }
+        }
+    }
+
+    /// Returns the path of `name` for messages.
+    pub fn format_path(&self, name: &str) -> String {
+        self.disk.format_path(name)
+    }
+
+    fn open_file(
+        &self,
+        operation: Operation,
+        name: &str,
+        mode: CacheMode,
+    ) -> Result<DataFile, StorageError> {
+        let file = self.run(operation, name, || match operation {
+            Operation::Create => self.disk.create(name, mode),
+            _ => self.disk.open(name, mode),
+        })?;
+        Ok(DataFile { file, name: name.to_owned(), directory: self.clone() })
+    }
+
+    /// Opens a file that should exist.
+    pub fn open(&self, name: &str) -> Result<DataFile, StorageError> {
+        self.open_file(Operation::Open, name, CacheMode::Cached)
+    }
+
+    /// Like [`Self::open`], with [`CacheMode::Direct`].
+    pub fn open_direct(&self, name: &str) -> Result<DataFile, StorageError> {
+        self.open_file(Operation::Open, name, CacheMode::Direct)
+    }
+
+    /// Creates `name`, or empties it.
+    pub fn create(&self, name: &str) -> Result<DataFile, StorageError> {
+        self.open_file(Operation::Create, name, CacheMode::Cached)
+    }
+
+    /// Like [`Self::create`], with [`CacheMode::Direct`].
+    pub fn create_direct(&self, name: &str) -> Result<DataFile, StorageError> {
+        self.open_file(Operation::Create, name, CacheMode::Direct)
+    }
+
+    pub fn list(&self) -> Result<Vec<String>, StorageError> {
+        self.run(Operation::List, ".", || self.disk.list())
+    }
+
+    pub fn rename(&self, from: &str, to: &str) -> Result<(), StorageError> {
+        self.run(Operation::Rename, from, || self.disk.rename(from, to))
+    }
+
+    /// Removes `name`, if it exists.
+    pub fn remove(&self, name: &str) -> Result<(), StorageError> {
+        self.run(Operation::Remove, name, || match self.disk.remove(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        })
+    }
+
+    /// Makes the creations, renames and removals so far durable.
+    pub fn sync(&self) -> Result<(), StorageError> {
+        self.run(Operation::Sync, ".", || self.disk.sync_directory())
+    }
+
+    /// Reads the whole of file `name`, which should exist, from the device.
+    pub fn read_file(&self, name: &str) -> Result<Vec<u8>, StorageError> {
+        let file = self.open_direct(name)?;
+        file.read_range(0, file.get_length()? as usize)
+    }
+
+    /// Replaces file `name` atomically and durably, through the file `NAME.new`.
+    pub fn replace_file(&self, name: &str, bytes: &[u8]) -> Result<(), StorageError> {
+        let file = self.create(&format!("{name}.new"))?;
+        file.write_all_at(bytes, 0)?;
+        file.sync()?;
+        self.rename(file.get_name(), name)?;
+        self.sync()
+    }
+}
+
+impl DataFile {
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn get_length(&self) -> Result<u64, StorageError> {
+        self.directory.run(Operation::Read, &self.name, || self.file.get_length())
+    }
+
+    /// Fills `buffer` with bytes that should exist at `offset`.
+    pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> Result<(), StorageError> {
+        self.directory.run(Operation::Read, &self.name, || self.file.read_exact_at(buffer, offset))
+    }
+
+    /// Reads `length` bytes that should exist at `offset`.
+    pub fn read_range(&self, offset: u64, length: usize) -> Result<Vec<u8>, StorageError> {
+        let mut bytes = vec![0; length];
+        self.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes)
+    }
+
+    pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> Result<(), StorageError> {
+        self.directory.run(Operation::Write, &self.name, || self.file.write_all_at(bytes, offset))
+    }
+
+    pub fn sync(&self) -> Result<(), StorageError> {
+        self.directory.run(Operation::Sync, &self.name, || self.file.sync())
+    }
+
+    /// Fails with [`StorageError::Fatal`] unless the file's name still refers to it. Writes to a
+    /// file that was removed or replaced succeed, and are gone at the next start.
+    pub fn check_path(&self) -> Result<(), StorageError> {
+        let reason =
+            match self.directory.run(Operation::Open, &self.name, || self.file.is_at_path()) {
+                Ok(true) => return Ok(()),
+                Ok(false) => "it was removed or replaced".to_owned(),
+                Err(error) => error.to_string(),
+            };
+        let path = self.directory.format_path(&self.name);
+        Err(StorageError::Fatal(format!("{path} no longer names the node's open file: {reason}")))
+    }
+}

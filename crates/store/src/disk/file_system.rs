@@ -1,0 +1,271 @@
+//! A [`Disk`] on the real file system.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, StatxFlags};
+use rustix::io::Errno;
+
+use super::{BLOCK_BYTES, CacheMode, Disk, DiskFile, FreeSpace};
+use crate::NodeError;
+
+/// The most that a direct read or write copies through an aligned buffer at once.
+const ALIGNED_BUFFER_BYTES: usize = 1 << 20;
+
+/// A directory of the real file system, locked against other processes while this value lives.
+pub struct DirectoryDisk {
+    path: PathBuf,
+    directory: File,
+    counters: Arc<Counters>,
+}
+
+#[derive(Default)]
+struct Counters {
+    written_bytes: AtomicU64,
+    operation_count: AtomicU64,
+}
+
+impl Counters {
+    fn count_operation(&self) {
+        self.operation_count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+/// How a file's [`CacheMode`] is implemented.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Access {
+    Cached,
+    Direct,
+    /// The file system has no `O_DIRECT`, so each read first evicts its range from the cache.
+    Evicting,
+}
+
+struct RealFile {
+    file: File,
+    access: Access,
+    path: PathBuf,
+    /// The device and the inode.
+    identity: (u64, u64),
+    counters: Arc<Counters>,
+}
+
+impl DirectoryDisk {
+    /// Creates `path` if it is missing, and locks it.
+    pub fn lock(path: &Path) -> Result<Self, NodeError> {
+        let to_error = |error| NodeError::Directory { path: path.to_owned(), error };
+        pagegate_fs::create_directory(path).map_err(to_error)?;
+        let directory = File::open(path).map_err(to_error)?;
+        directory.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => NodeError::DirectoryInUse(path.to_owned()),
+            TryLockError::Error(error) => to_error(error),
+        })?;
+        Ok(Self { path: path.to_owned(), directory, counters: Arc::default() })
+    }
+
+    pub fn get_written_bytes(&self) -> u64 {
+        self.counters.written_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the number of reads, writes and fsyncs so far, those that the cache served included.
+    pub fn get_operation_count(&self) -> u64 {
+        self.counters.operation_count.load(Ordering::Relaxed)
+    }
+
+    fn open_file(
+        &self,
+        name: &str,
+        mode: CacheMode,
+        is_new: bool,
+    ) -> io::Result<Box<dyn DiskFile>> {
+        let path = self.path.join(name);
+        let mut options = File::options();
+        options.read(true).write(true).create(is_new).truncate(is_new).mode(0o600);
+        let file = options.open(&path)?;
+        let access = match mode {
+            CacheMode::Cached => Access::Cached,
+            CacheMode::Direct => match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
+                Ok(()) => Access::Direct,
+                Err(Errno::INVAL) => Access::Evicting,
+                Err(error) => return Err(error.into()),
+            },
+        };
+        let metadata = file.metadata()?;
+        let (identity, counters) = ((metadata.dev(), metadata.ino()), self.counters.clone());
+        Ok(Box::new(RealFile { file, access, path, identity, counters }))
+    }
+}
+
+impl Disk for DirectoryDisk {
+    fn open(&self, name: &str, mode: CacheMode) -> io::Result<Box<dyn DiskFile>> {
+        self.open_file(name, mode, false)
+    }
+
+    fn create(&self, name: &str, mode: CacheMode) -> io::Result<Box<dyn DiskFile>> {
+        self.open_file(name, mode, true)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(&self.path)?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.counters.count_operation();
+        self.directory.sync_all()
+    }
+
+    fn get_free_space(&self) -> io::Result<FreeSpace> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        // A file system without an inode table, such as Btrfs, reports a total of 0.
+        let inode_count = if statistics.f_files == 0 { u64::MAX } else { statistics.f_favail };
+        Ok(FreeSpace { bytes: statistics.f_bavail * statistics.f_frsize, inode_count })
+    }
+
+    fn format_path(&self, name: &str) -> String {
+        if name == "." { self.path.clone() } else { self.path.join(name) }.display().to_string()
+    }
+}
+
+/// Returns `length` bytes of `storage` whose address is a multiple of [`BLOCK_BYTES`].
+fn align_buffer(storage: &mut Vec<u8>, length: usize) -> &mut [u8] {
+    storage.resize(length + BLOCK_BYTES, 0);
+    let start = storage.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+    &mut storage[start..start + length]
+}
+
+fn is_aligned(bytes: &[u8]) -> bool {
+    bytes.as_ptr().addr().is_multiple_of(BLOCK_BYTES)
+}
+
+impl RealFile {
+    fn read_direct(&self, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
+        let mut storage = Vec::new();
+        while !buffer.is_empty() {
+            let skipped = (offset % BLOCK_BYTES as u64) as usize;
+            let length = (skipped + buffer.len()).min(ALIGNED_BUFFER_BYTES);
+            let blocks = align_buffer(&mut storage, length.next_multiple_of(BLOCK_BYTES));
+            self.counters.count_operation();
+            let end = match self.file.read_at(blocks, offset - skipped as u64) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                result => result?.min(length),
+            };
+            if end <= skipped {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            let (filled, remainder) = buffer.split_at_mut(end - skipped);
+            filled.copy_from_slice(&blocks[skipped..end]);
+            (buffer, offset) = (remainder, offset + filled.len() as u64);
+        }
+        Ok(())
+    }
+}
+
+impl DiskFile for RealFile {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        match self.access {
+            Access::Direct => return self.read_direct(buffer, offset),
+            Access::Evicting => rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?,
+            Access::Cached => {}
+        }
+        self.counters.count_operation();
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.counters.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        if self.access != Access::Direct || is_aligned(bytes) {
+            self.counters.count_operation();
+            return self.file.write_all_at(bytes, offset);
+        }
+        let mut storage = Vec::new();
+        let offsets = (offset..).step_by(ALIGNED_BUFFER_BYTES);
+        bytes.chunks(ALIGNED_BUFFER_BYTES).zip(offsets).try_for_each(|(chunk, offset)| {
+            let blocks = align_buffer(&mut storage, chunk.len());
+            blocks.copy_from_slice(chunk);
+            self.counters.count_operation();
+            self.file.write_all_at(blocks, offset)
+        })
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.counters.count_operation();
+        self.file.sync_data()
+    }
+
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        match rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, length) {
+            _ if length == 0 => Ok(()),
+            Err(Errno::OPNOTSUPP) => self.write_all_at(&vec![0; length as usize], 0),
+            result => Ok(result?),
+        }
+    }
+
+    fn is_at_path(&self) -> io::Result<bool> {
+        // After a query of its timestamps, the next write to a file has to journal its inode.
+        match rustix::fs::statx(rustix::fs::CWD, &self.path, AtFlags::empty(), StatxFlags::INO) {
+            Ok(found) => {
+                let device = rustix::fs::makedev(found.stx_dev_major, found.stx_dev_minor);
+                Ok((device, found.stx_ino) == self.identity)
+            }
+            Err(Errno::NOENT) => Ok(false),
+            Err(Errno::NOSYS) => {
+                self.path.metadata().map(|found| (found.dev(), found.ino()) == self.identity)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Directory, StorageError};
+
+    fn create_directory() -> (tempfile::TempDir, Directory) {
+        let path = tempfile::tempdir().unwrap();
+        let directory = Directory::new(Arc::new(DirectoryDisk::lock(path.path()).unwrap()));
+        (path, directory)
+    }
+
+    #[test]
+    fn a_direct_read_returns_any_range() {
+        let (_path, directory) = create_directory();
+        let bytes: Vec<_> = (0..(2 << 20) + 5000u32).map(|index| (index % 251) as u8).collect();
+        directory.create_direct("file").unwrap().write_all_at(&bytes[..2 << 20], 0).unwrap();
+        directory.open("file").unwrap().write_all_at(&bytes[2 << 20..], 2 << 20).unwrap();
+        let file = directory.open_direct("file").unwrap();
+        for range in [0..0, 0..1, 4095..4097, 7..bytes.len(), bytes.len() - 3..bytes.len()] {
+            assert!(file.read_range(range.start as u64, range.len()).unwrap() == bytes[range]);
+        }
+        let result = file.read_range(bytes.len() as u64 - 3, 4);
+        assert!(matches!(result, Err(StorageError::Damaged(_))), "{result:?}");
+    }
+
+    #[test]
+    fn the_path_check_fails_for_a_removed_or_replaced_file() {
+        let (_path, directory) = create_directory();
+        let file = directory.create("file").unwrap();
+        assert_eq!(file.check_path(), Ok(()));
+        directory.replace_file("file", b"other").unwrap();
+        assert!(matches!(file.check_path(), Err(StorageError::Fatal(_))));
+        let file = directory.open("file").unwrap();
+        directory.remove("file").unwrap();
+        assert!(matches!(file.check_path(), Err(StorageError::Fatal(_))));
+    }
+}

@@ -1,0 +1,62 @@
+//! Disk space and inodes that the node holds, so that it can still free space on a full file system.
+//!
+//! The reserve is a few preallocated files without contents. Removing one returns its bytes and its
+//! inode. They need not be durable: each process checks them at its first refill.
+
+use std::io;
+
+use parking_lot::Mutex;
+
+use super::{CacheMode, Disk};
+
+const PART_COUNT: u64 = 8;
+/// A refill leaves this many inodes, so that it does not take back those that were just released.
+const MIN_FREE_INODE_COUNT: u64 = 2 * PART_COUNT;
+
+fn format_name(index: u64) -> String {
+    format!("reserve-{index}")
+}
+
+#[derive(Default)]
+pub(super) struct Reserve {
+    /// The size of each part that is known to be allocated. Part `i` is the file `reserve-i`.
+    parts: Mutex<Vec<u64>>,
+}
+
+impl Reserve {
+    /// Removes one part. Returns false if none is left.
+    pub fn release_part(&self, disk: &dyn Disk) -> bool {
+        let mut parts = self.parts.lock();
+        // An earlier process may have left parts that this one has not checked.
+        let released =
+            (0..PART_COUNT).rev().find(|index| disk.remove(&format_name(*index)).is_ok());
+        parts.truncate(released.unwrap_or(0) as usize);
+        released.is_some()
+    }
+
+    /// See `Directory::refill_reserve`.
+    pub fn refill(&self, disk: &dyn Disk, reserve_bytes: u64) -> io::Result<u64> {
+        let part_bytes = reserve_bytes / PART_COUNT;
+        let mut parts = self.parts.lock();
+        let mut free = disk.get_free_space()?;
+        while (parts.len() as u64) < PART_COUNT {
+            let name = format_name(parts.len() as u64);
+            let has_space =
+                free.bytes >= 2 * reserve_bytes && free.inode_count >= MIN_FREE_INODE_COUNT;
+            let result = match disk.open(&name, CacheMode::Cached) {
+                Ok(file) if file.get_length().ok() == Some(part_bytes) => Ok(()),
+                _ if !has_space => break,
+                _ => {
+                    disk.create(&name, CacheMode::Cached).and_then(|file| file.allocate(part_bytes))
+                }
+            };
+            if let Err(error) = result {
+                tracing::debug!(%error, name, "cannot allocate a part of the reserve");
+                break;
+            }
+            parts.push(part_bytes);
+            free = disk.get_free_space()?;
+        }
+        Ok(if free.inode_count == 0 { 0 } else { free.bytes.saturating_add(parts.iter().sum()) })
+    }
+}
