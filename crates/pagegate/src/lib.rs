@@ -35,6 +35,7 @@ mod flusher_thread;
 mod gate;
 mod host;
 mod idle;
+mod math_functions;
 mod metrics;
 mod page_prefetch;
 mod progress;

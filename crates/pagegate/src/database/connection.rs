@@ -81,6 +81,7 @@ impl SqlConnection {
         let connection = vfs::open_with(file.clone(), |vfs_name| {
             Connection::open_with_flags_and_vfs("main", flags, vfs_name)
         })?;
+        crate::math_functions::register_math_functions(&connection)?;
         let (locking_mode, statement_count) = match kind {
             ConnectionKind::Own => {
                 disable_lookaside(&connection);
