@@ -17,6 +17,8 @@ const FILES = new Map([
   ["/", { type: "text/html", path: "../../public/index.html" }],
   ["/style.css", { type: "text/css", path: "../../public/style.css" }],
   ["/page.js", { type: "text/javascript", path: "page.js" }],
+  ["/elements.js", { type: "text/javascript", path: "elements.js" }],
+  ["/offer-list.js", { type: "text/javascript", path: "offer-list.js" }],
   ["/protocol.js", { type: "text/javascript", path: "protocol.js" }],
 ]);
 

@@ -98,9 +98,11 @@ export class Market {
         return `You withdrew your ${offer.item}.`;
       }
       case "buy": {
-        const takeCheapest = db.prepare<Offer>(`DELETE FROM offer WHERE id = (
-          SELECT id FROM offer WHERE item = ? AND price <= ? AND seller != ? ORDER BY price, id) RETURNING *`);
-        const offer = takeCheapest.get(action.item, action.maxPrice, player);
+        // AUTOINCREMENT never reuses an identifier, so it names one seller, item and price.
+        const take = db.prepare<Offer>(
+          "DELETE FROM offer WHERE id = ? AND seller != ? RETURNING *",
+        );
+        const offer = take.get(action.offerId, player);
         if (!offer) throw new RuleError("Somebody else was faster.");
         this.changeGold(player, -offer.price);
         this.changeGold(offer.seller, offer.price);
@@ -135,8 +137,7 @@ export function parseRequest(text: string): Request | undefined {
     const hasItem = ITEMS.includes(fields.item as string);
     const isValid =
       (fields.type === "sell" && hasItem && isAmount(fields.price)) ||
-      (fields.type === "buy" && hasItem && isAmount(fields.maxPrice)) ||
-      (fields.type === "cancel" && isAmount(fields.offerId));
+      ((fields.type === "buy" || fields.type === "cancel") && isAmount(fields.offerId));
     return isValid && typeof fields.id === "string" ? (fields as Request) : undefined;
   } catch {
     return undefined;

@@ -1,5 +1,7 @@
 /** The browser's side. It shows only what the host sends, and repeats unanswered requests. */
 
+import { createButton, createPrice, createRow, getElement, setButtonEnabled } from "./elements.js";
+import { OfferList } from "./offer-list.js";
 import {
   type Action,
   NAME_PATTERN,
@@ -8,7 +10,6 @@ import {
   type ServerMessage,
 } from "./protocol.js";
 
-const ICONS: Record<string, string> = { wheat: "🌾", timber: "🪵", iron: "⚒️", gems: "💎" };
 const RECONNECT_DELAY_MS = 300;
 
 const query = new URLSearchParams(location.search);
@@ -19,52 +20,22 @@ const storageKey = `pending/${room}/${player}`;
 let pendingRequests = JSON.parse(sessionStorage.getItem(storageKey) ?? "[]") as Request[];
 /** Set once the room has accepted this connection. */
 let roomSocket: WebSocket | undefined;
-const priceInputs = new Map<string, HTMLInputElement>();
+let roomState: RoomState = { players: [], offers: [], trades: [] };
 
-function getElement(id: string): HTMLElement {
-  const element = document.getElementById(id);
-  if (!element) throw new Error(`the page has no element ${id}`);
-  return element;
-}
+/** Rows with controls are created once, because replacing one would lose a click or the focus. */
+const holdingRows = new Map<string, { stockText: Text; button: HTMLElement }>();
+const offerList = new OfferList(getElement("offers"), player, sendAction);
 
-function createElement(
-  tag: string,
-  className: string,
-  ...children: (Node | string)[]
-): HTMLElement {
-  const element = Object.assign(document.createElement(tag), { className });
-  element.append(...children);
-  return element;
-}
-
-function createButton(
-  text: string,
-  label: string,
-  getAction: () => Action | undefined,
-  isEnabled = true,
-) {
-  const button = Object.assign(document.createElement("button"), {
-    textContent: text,
-    ariaLabel: label,
-  });
-  button.className = text.toLowerCase();
-  button.disabled = !isEnabled;
-  button.onclick = () => {
-    const action = getAction();
-    if (!action) return;
-    const request = { ...action, id: crypto.randomUUID() };
-    setPendingRequests([...pendingRequests, request]);
-    roomSocket?.send(JSON.stringify(request));
-  };
-  return button;
+function sendAction(action: Action): void {
+  const request = { ...action, id: crypto.randomUUID() };
+  setPendingRequests([...pendingRequests, request]);
+  renderPage();
+  roomSocket?.send(JSON.stringify(request));
 }
 
 function setPendingRequests(requests: Request[]): void {
   pendingRequests = requests;
   sessionStorage.setItem(storageKey, JSON.stringify(requests));
-  getElement("pending").textContent =
-    requests.length > 0 ? `Saving ${requests.length}…` : "All saved";
-  getElement("pending").classList.toggle("waiting", requests.length > 0);
 }
 
 function setConnectionStatus(text: string, isWaiting: boolean): void {
@@ -72,70 +43,39 @@ function setConnectionStatus(text: string, isWaiting: boolean): void {
   getElement("connection").classList.toggle("waiting", isWaiting);
 }
 
-function createRow(item: string, title: string, detail: string, ...controls: Node[]): HTMLElement {
-  const text = createElement(
-    "div",
-    "text",
-    createElement("b", "", title),
-    createElement("small", "", detail),
-  );
-  return createElement(
-    "li",
-    "",
-    createElement("span", "icon", ICONS[item] ?? "⛵"),
-    text,
-    ...controls,
-  );
-}
-
-function createPrice(gold: number): HTMLElement {
-  return createElement("span", "price", `${gold} gold`);
-}
-
-function createHoldingRow(item: string, count: number): HTMLElement {
-  const attributes = {
+function appendHoldingRow(item: string) {
+  const input = Object.assign(document.createElement("input"), {
     type: "number",
     min: "1",
     max: "9999",
     value: "10",
     required: true,
     ariaLabel: `Price of ${item}`,
-  };
-  const input = priceInputs.get(item) ?? Object.assign(document.createElement("input"), attributes);
-  priceInputs.set(item, input);
-  const getAction = (): Action | undefined =>
-    input.reportValidity() ? { type: "sell", item, price: input.valueAsNumber } : undefined;
-  return createRow(
-    item,
-    item,
-    `${count} in stock`,
-    input,
-    createButton("Sell", `Sell ${item}`, getAction, count > 0),
-  );
+  });
+  const button = createButton("Sell", `Sell ${item}`, () => {
+    if (input.reportValidity()) sendAction({ type: "sell", item, price: input.valueAsNumber });
+  });
+  const row = { stockText: new Text(), button };
+  getElement("holdings").append(createRow(item, item, row.stockText, input, button));
+  holdingRows.set(item, row);
+  return row;
 }
 
-function renderState({ players, offers, trades }: RoomState): void {
-  const { gold = 0, items = {} } = players.find(({ name }) => name === player) ?? {};
-  const focused = document.activeElement;
-  getElement("gold").textContent = `${gold} gold`;
-  getElement("holdings").replaceChildren(
-    ...Object.entries(items).map(([item, count]) => createHoldingRow(item, count)),
-  );
-  if (focused instanceof HTMLInputElement) focused.focus();
-  getElement("offers").replaceChildren(
-    ...offers.map(({ id, seller, item, price }) => {
-      const button =
-        seller === player
-          ? createButton("Cancel", `Cancel ${item}`, () => ({ type: "cancel", offerId: id }))
-          : createButton(
-              "Buy",
-              `Buy ${item}`,
-              () => ({ type: "buy", item, maxPrice: price }),
-              gold >= price,
-            );
-      return createRow(item, item, `from ${seller}`, createPrice(price), button);
-    }),
-  );
+function renderPage(): void {
+  const { players, offers, trades } = roomState;
+  const pendingCount = pendingRequests.length;
+  getElement("pending").textContent = pendingCount > 0 ? `Saving ${pendingCount}…` : "All saved";
+  getElement("pending").classList.toggle("waiting", pendingCount > 0);
+  const ownPlayer = players.find(({ name }) => name === player);
+  if (!ownPlayer) return;
+  getElement("gold").textContent = `${ownPlayer.gold} gold`;
+  for (const [item, count] of Object.entries(ownPlayer.items)) {
+    const { stockText, button } = holdingRows.get(item) ?? appendHoldingRow(item);
+    const isPending = pendingRequests.some((it) => it.type === "sell" && it.item === item);
+    stockText.data = `${count} in stock`;
+    setButtonEnabled(button, count > 0 && !isPending);
+  }
+  offerList.renderOffers(offers, ownPlayer.gold, pendingRequests);
   getElement("trades").replaceChildren(
     ...trades.map(({ buyer, seller, item, price }) =>
       createRow(item, item, `${seller} → ${buyer}`, createPrice(price)),
@@ -163,9 +103,11 @@ async function runConnection(): Promise<void> {
       setPendingRequests(pendingRequests.filter(({ id }) => id !== message.id));
       getElement("message").textContent = message.text;
       getElement("message").classList.toggle("refused", !message.isAccepted);
+      // The state that follows every reply renders the page, so no button is enabled too early.
       return;
     }
-    renderState(message.state);
+    roomState = message.state;
+    renderPage();
     if (roomSocket) return;
     roomSocket = socket;
     setConnectionStatus(`Host ${host.name}`, false);
@@ -178,7 +120,7 @@ async function runConnection(): Promise<void> {
 if (NAME_PATTERN.test(player) && NAME_PATTERN.test(room)) {
   document.body.classList.add("playing");
   getElement("identity").textContent = `${player} in ${room}`;
-  setPendingRequests(pendingRequests);
+  renderPage();
   for (;;) {
     await runConnection().catch(console.warn);
     roomSocket = undefined;

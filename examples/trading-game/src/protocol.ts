@@ -15,9 +15,7 @@ export interface RoomState {
 }
 
 export type Action =
-  | { type: "sell"; item: string; price: number }
-  | { type: "buy"; item: string; maxPrice: number }
-  | { type: "cancel"; offerId: number };
+  { type: "sell"; item: string; price: number } | { type: "buy" | "cancel"; offerId: number };
 
 /** The page chooses `id`, and repeats the request with the same one until it has a reply. */
 export type Request = Action & { id: string };

@@ -74,12 +74,13 @@ async function waitForText(page: Page, selector: string, text: string | RegExp):
   await page.locator(selector).filter({ hasText: text }).waitFor();
 }
 
-async function joinRoom(player: string): Promise<Page> {
+async function joinRoom(player: string, room = "harbor"): Promise<Page> {
   const page = await browser.newPage({ viewport: { width: 980, height: 760 } });
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => assert.fail(error));
   await page.goto(pageUrl);
   await page.getByLabel("Your name").fill(player);
+  await page.getByLabel("Room").fill(room);
   await page.getByRole("button", { name: "Join" }).click();
   await waitForText(page, "#gold", "100 gold");
   return page;
@@ -111,9 +112,74 @@ function getStoredSequence(): number {
   return (JSON.parse(status) as { database: { commit_sequence: number } }).database.commit_sequence;
 }
 
+/** Moves the mouse to the Buy button of the offer whose row contains `text`. */
+async function hoverOverOffer(page: Page, text: string): Promise<void> {
+  await page.locator("#offers li", { hasText: text }).getByRole("button").first().hover();
+}
+
+async function clickMouse(page: Page, clickCount = 1): Promise<void> {
+  await page.mouse.down({ clickCount });
+  await page.mouse.up({ clickCount });
+}
+
+/** Returns the text of each trade, once the host has answered every request of `page`. */
+async function readTrades(page: Page): Promise<string[]> {
+  await waitForText(page, "#pending", "All saved");
+  // The reply to this request follows the state that includes the earlier ones.
+  await sellItem(page, "timber", 999);
+  return page.locator("#trades li").allTextContents();
+}
+
+test("Buy purchases the offer that was clicked", async () => {
+  const [buyer, first, second] = [
+    await joinRoom("Ada", "sellers"),
+    await joinRoom("Grace", "sellers"),
+    await joinRoom("Linus", "sellers"),
+  ];
+  await sellItem(first, "wheat", 10);
+  await sellItem(second, "wheat", 12);
+  await hoverOverOffer(buyer, "from Linus");
+  await clickMouse(buyer);
+  assert.deepEqual(await readTrades(buyer), ["🌾wheatLinus → Ada12 gold"]);
+});
+
+test("a second click buys nothing, before or after the reply to the first", async () => {
+  const [buyer, seller] = [await joinRoom("Ada", "clicks"), await joinRoom("Grace", "clicks")];
+  for (const price of [10, 10, 90]) await sellItem(seller, "iron", price);
+  await waitForText(buyer, "#offers", "90 gold");
+  await hoverOverOffer(buyer, "10 gold");
+  runCommand("fault", "stall", "10m");
+  try {
+    await clickMouse(buyer);
+    await clickMouse(buyer);
+  } finally {
+    runCommand("fault", "clear");
+  }
+  await waitForText(buyer, "#trades", "iron");
+  await clickMouse(buyer, 2);
+  await clickMouse(buyer);
+  assert.deepEqual(await readTrades(buyer), ["⚒️ironGrace → Ada10 gold"]);
+});
+
+test("another player's move keeps the pressed button, its position and the focus", async () => {
+  const [buyer, seller] = [await joinRoom("Ada", "focus"), await joinRoom("Grace", "focus")];
+  await sellItem(seller, "wheat", 10);
+  await hoverOverOffer(buyer, "wheat");
+  await buyer.mouse.down();
+  // In sorted order, this offer would take the position under the pointer.
+  await sellItem(seller, "gems", 80);
+  await waitForText(buyer, "#offers", "gems");
+  await buyer.mouse.up();
+  assert.deepEqual(await readTrades(buyer), ["🌾wheatGrace → Ada10 gold"]);
+
+  await buyer.getByLabel("Sell iron").focus();
+  await sellItem(seller, "iron", 33);
+  await waitForText(buyer, "#offers", "33 gold");
+  assert.equal(await buyer.evaluate("document.activeElement.ariaLabel"), "Sell iron");
+});
+
 test("trades are shown only once durable, and happen exactly once across failures", async (context) => {
   const [ada, grace] = [await joinRoom("Ada"), await joinRoom("Grace")];
-  // With a second offer at the same price, a repeated purchase would succeed.
   for (let count = 0; count < 3; count++) await sellItem(grace, "wheat", 10);
   const buyWheat = () => ada.getByLabel("Buy wheat").first().click();
   const readNodePid = (index: number) =>
@@ -138,6 +204,8 @@ test("trades are shown only once durable, and happen exactly once across failure
       await killHost(ada);
       for (const node of ["1", "2"]) runCommand("fault", "clear", "--node", node);
       await checkPurchases(ada, grace, 2);
+      // A second run of the request would have been refused.
+      await waitForText(ada, "#message", "You bought wheat from Grace");
       assert.equal(await ada.getByLabel("Buy wheat").count(), 1);
     },
   );
@@ -184,7 +252,7 @@ test("a move against the rules changes nothing, and a malformed one closes the s
   const messages = on(socket, "message") as AsyncIterator<unknown[], never>;
   const receiveText = async () => String((await messages.next()).value[0]);
   const state = await receiveText();
-  socket.send(JSON.stringify({ id: "1", type: "buy", item: "gems", maxPrice: 5 }));
+  socket.send(JSON.stringify({ id: "1", type: "buy", offerId: 5 }));
   assert.match(await receiveText(), /"isAccepted":false/);
   assert.equal(await receiveText(), state);
   socket.send(JSON.stringify({ id: "2", type: "sell", item: "gems", price: -5 }));
