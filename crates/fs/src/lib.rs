@@ -75,6 +75,11 @@ impl Replacement {
         self.file.as_file()
     }
 
+    /// Returns the path of the temporary file.
+    pub fn get_path(&self) -> &Path {
+        self.file.path()
+    }
+
     /// Replaces the target atomically and durably.
     pub fn commit(self) -> io::Result<()> {
         self.get_file().sync_all()?;

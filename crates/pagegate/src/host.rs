@@ -208,7 +208,7 @@ impl Host {
     /// [`Error::InvalidFile`] for a target with a `-wal` or `-journal` file beside it.
     pub async fn export(&self, name: &str, path: impl AsRef<Path>) -> Result<(), Error> {
         let (name, path) = (name.parse()?, path.as_ref().to_owned());
-        self.services.run_task(files::export_database(self.services.clone(), name, path)).await
+        files::export_database(&self.services, name, path).await
     }
 
     /// Drops the local pages of the closed database `name`, so that its next open reads from the

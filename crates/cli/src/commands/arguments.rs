@@ -64,6 +64,8 @@ pub enum Command {
     },
     /// Print the name of every database
     List {
+        /// Print only the names that start with this text
+        prefix: Option<String>,
         /// Print the names and file sizes as JSON
         #[arg(long)]
         json: bool,

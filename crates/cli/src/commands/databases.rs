@@ -13,8 +13,9 @@ use super::output::{print_line, print_text};
 use crate::admin::AdminClient;
 use crate::cluster_status::ClusterStatus;
 
-pub async fn list_databases(config_path: &Path, is_json: bool) -> Result<()> {
+pub async fn list_databases(config_path: &Path, prefix: &str, is_json: bool) -> Result<()> {
     let databases = connect_host(config_path).await?.list().await?.into_iter();
+    let databases = databases.filter(|info| info.name.as_str().starts_with(prefix));
     if is_json {
         let entries = databases.map(|info| json!({"name": info.name, "file_size": info.file_size}));
         print_line(entries.collect::<serde_json::Value>())

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use pagegate::Host;
+use pagegate::{Error, Host};
 use pagegate_protocol::DatabaseName;
 
 use super::connect_host;
@@ -26,6 +26,12 @@ const SQLITE_MAGIC: &[u8; 16] = b"SQLite format 3\0";
 /// The file of each database to transfer.
 type Transfers = BTreeMap<DatabaseName, PathBuf>;
 
+enum Transfer {
+    Completed,
+    /// With the note to print.
+    Skipped(String),
+}
+
 pub async fn import_file(config_path: &Path, path: &Path, name: &DatabaseName) -> Result<()> {
     import_database(&connect_host(config_path).await?, name, path).await
 }
@@ -41,8 +47,11 @@ pub async fn import_directory(config_path: &Path, directory: &Path, prefix: &str
     collect_files(directory, &normalize_prefix(prefix), &mut transfers, &mut refusals)?;
     ensure!(transfers.len() + refusals.len() > 0, "directory {directory:?} has no files");
     let host = connect_host(config_path).await?;
-    run_transfers("imported", &transfers, refusals, |name, path| import_database(&host, name, path))
-        .await
+    let host = &host;
+    run_transfers("imported", &transfers, refusals, |name, path| async move {
+        import_database(host, name, path).await.map(|()| Transfer::Completed)
+    })
+    .await
 }
 
 /// Exports each database under `prefix/` to a file that [`import_directory`] maps back to its name.
@@ -64,7 +73,17 @@ pub async fn export_directory(config_path: &Path, prefix: &str, directory: &Path
     let (host, prefix_length) = (&host, prefix.len());
     run_transfers("exported", &transfers, Vec::new(), |name, path| async move {
         write_name_file(path, &name.as_str()[prefix_length..])?;
-        export_database(host, name, path).await
+        match export_database(host, name, path).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound(_))) => {
+                let mut note =
+                    format!("skipped {:?}: it was deleted during the export", name.as_str());
+                if path.exists() {
+                    note += &format!("; {path:?} is from an earlier export");
+                }
+                Ok(Transfer::Skipped(note))
+            }
+            result => result.map(|()| Transfer::Completed),
+        }
     })
     .await
 }
@@ -121,7 +140,7 @@ async fn export_database(host: &Host, name: &DatabaseName, path: &Path) -> Resul
 }
 
 /// Runs every transfer, even after one fails. Each is atomic by itself. `refusals` count as failed.
-async fn run_transfers<'a, F: Future<Output = Result<()>>>(
+async fn run_transfers<'a, F: Future<Output = Result<Transfer>>>(
     past_participle: &str,
     transfers: &'a Transfers,
     refusals: Vec<anyhow::Error>,
@@ -134,16 +153,21 @@ async fn run_transfers<'a, F: Future<Output = Result<()>>>(
         .map(|(name, path)| transfer(name, path))
         .buffer_unordered(CONCURRENT_TRANSFER_COUNT);
     let mut results = stream::iter(refusals).map(Err).chain(results);
-    let mut failure_count = 0;
+    let (mut completed_count, mut failure_count) = (0, 0);
     while let Some(result) = results.next().await {
-        if let Err(error) = result {
-            failure_count += 1;
-            progress.suspend(|| print_diagnostic(format_args!("error: {}", format_error(&error))));
+        match result {
+            Ok(Transfer::Completed) => completed_count += 1,
+            Ok(Transfer::Skipped(note)) => progress.suspend(|| print_diagnostic(note)),
+            Err(error) => {
+                failure_count += 1;
+                let message = format!("error: {}", format_error(&error));
+                progress.suspend(|| print_diagnostic(message));
+            }
         }
         progress.inc(1);
     }
     progress.finish_and_clear();
-    print_line(format_args!("{past_participle} {} databases", total_count - failure_count))?;
+    print_line(format_args!("{past_participle} {completed_count} databases"))?;
     ensure!(failure_count == 0, "{failure_count} of {total_count} databases failed");
     Ok(())
 }

@@ -121,7 +121,9 @@ async fn run_command(command: Command, config_path: Option<PathBuf>) -> Result<(
         Command::Export { name, file, recursive: false } => {
             file_transfer::export_file(get_config_path()?, &name.parse()?, &file).await
         }
-        Command::List { json } => databases::list_databases(get_config_path()?, json).await,
+        Command::List { prefix, json } => {
+            databases::list_databases(get_config_path()?, &prefix.unwrap_or_default(), json).await
+        }
         Command::Delete { name } => databases::delete_database(get_config_path()?, &name).await,
         Command::Placement { names, hosts } => placement::print_placement(&names, hosts),
         Command::Status { name, json } => {
@@ -143,9 +145,16 @@ fn build_fault(command: FaultCommand) -> Fault {
     }
 }
 
+/// Connects a host without local page files, which needs no writable directory.
 async fn connect_host(config_path: &Path) -> Result<Host> {
+    let mut config = load_host_config(config_path)?;
+    config.local_file_limit_mib = 0;
+    Ok(Host::connect(config).await?)
+}
+
+fn load_host_config(config_path: &Path) -> Result<HostConfig> {
     let mut config = HostConfig::from_file(config_path)?;
     // The port belongs to the application, which may run on this machine with the same file.
     config.metrics_listen = None;
-    Ok(Host::connect(config).await?)
+    Ok(config)
 }

@@ -20,6 +20,10 @@ async fn databases_are_listed_and_deleted_by_their_exact_names() {
     }
     let list = || cluster.build_command(&["list"]).expect_success();
     assert_eq!(list().await, "../größe ?x=%41'\nroom/1\nroom/2\n");
+    assert_eq!(
+        cluster.build_command(&["list", "room/"]).expect_success().await,
+        "room/1\nroom/2\n"
+    );
     cluster.build_command(&["delete", "room/1"]).expect_success().await;
     assert_eq!(list().await, "../größe ?x=%41'\nroom/2\n");
     assert_eq!(cluster.run_sql("room/1", "SELECT count(*) FROM sqlite_schema").await, "0\n");

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod databases;
+mod file_transfer;
 mod operations;
 mod sql;
 #[path = "../support/mod.rs"]

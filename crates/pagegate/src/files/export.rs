@@ -13,7 +13,7 @@ use pagegate_replication::export::{DatabaseCopy, HeadSearch, MAX_ABANDONMENT_DEL
 use pagegate_transport::RpcClient;
 use tokio::time::timeout;
 
-use super::target::{check_target, write_database};
+use super::target::{CancellationGuard, WritePermit, check_target, write_database};
 use crate::Error;
 use crate::flusher_thread::build_open_request;
 use crate::query::query_database;
@@ -27,11 +27,23 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Each export has a connection of its own, so a small one counts as this size to bound their number.
 const MIN_RESERVED_BYTES: u64 = 8 << 20;
 
-/// Runs on the host's runtime.
+/// The target does not change after the future has been dropped.
 pub(crate) async fn export_database(
+    services: &Arc<Services>,
+    name: DatabaseName,
+    path: PathBuf,
+) -> Result<(), Error> {
+    let permit = WritePermit::default();
+    let _guard = CancellationGuard(permit.clone());
+    services.run_task(copy_database(services.clone(), name, path, permit)).await
+}
+
+/// Runs on the host's runtime.
+async fn copy_database(
     services: Arc<Services>,
     name: DatabaseName,
     path: PathBuf,
+    permit: WritePermit,
 ) -> Result<(), Error> {
     check_target(&path)?;
     let (mut node, mut state) = query_existing_state(&services, &name).await?;
@@ -41,9 +53,11 @@ pub(crate) async fn export_database(
     loop {
         let reason = match pull_log(&services, node, &name, silence_timeout).await {
             Ok(transfer) => {
-                let (name, path) = (name.clone(), path.clone());
+                let (name, path, permit) = (name.clone(), path.clone(), permit.clone());
                 match services
-                    .run_blocking(move || write_transfer(transfer, state.head, name, &path))
+                    .run_blocking(move || {
+                        write_transfer(transfer, state.head, name, &path, &permit)
+                    })
                     .await
                 {
                     Err(Error::Unavailable(reason)) => reason,
@@ -130,6 +144,7 @@ fn write_transfer(
     head: Head,
     name: DatabaseName,
     path: &Path,
+    permit: &WritePermit,
 ) -> Result<(), Error> {
     let copy = DatabaseCopy::from_transfer(transfer, head)
         .ok_or_else(|| Error::Unavailable("its copy is malformed or out of date".into()))?;
@@ -137,5 +152,6 @@ fn write_transfer(
         return Err(Error::NotFound(name));
     }
     let describe = |page_index| Error::Unavailable(format!("its page {page_index} is damaged"));
-    write_database(path, copy.iter_pages().map(|page| page.map_err(describe)), copy.state.file_size)
+    let pages = copy.iter_pages().map(|page| page.map_err(describe));
+    write_database(path, pages, copy.state.file_size, head.position.hash as u32, permit)
 }

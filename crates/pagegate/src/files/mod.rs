@@ -2,6 +2,7 @@
 
 mod export;
 mod import;
+mod integrity;
 mod source;
 mod source_file;
 mod target;

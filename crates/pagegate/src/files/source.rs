@@ -1,5 +1,6 @@
 //! Reads the committed contents of an SQLite file without changing it or its directory.
 
+use std::fmt::Display;
 use std::fs;
 use std::io::{ErrorKind, Read};
 use std::os::unix::fs::PermissionsExt;
@@ -7,8 +8,9 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use pagegate_protocol::MAX_FILE_SIZE;
-use rusqlite::{Connection, ErrorCode, OpenFlags};
+use rusqlite::{Connection, OpenFlags};
 
+use super::integrity::{find_damage, is_corruption};
 use super::source_file::SourceFile;
 use super::{RECOVERY_SUFFIXES, append_suffix};
 use crate::Error;
@@ -36,14 +38,7 @@ pub(super) fn read_database(path: &Path, scratch_directory: &Path) -> Result<Vec
         std::thread::sleep(TIMESTAMP_RESOLUTION);
     }
     let result = match versions {
-        // An interrupted download into a preallocated file has the right length and ends in zeros.
-        [_, None, None] => match read_file(&real_path) {
-            Ok(image) if image.starts_with(MAGIC) && image.ends_with(&[0; MIN_PAGE_SIZE]) => {
-                drop(image);
-                recover_copy(&real_path, scratch_directory)
-            }
-            result => result,
-        },
+        [_, None, None] => read_file(&real_path),
         [None, Some(_), _] => Err(Error::from_file_reason(path, "it is empty, but has a WAL")),
         _ => recover_copy(&real_path, scratch_directory),
     };
@@ -52,7 +47,14 @@ pub(super) fn read_database(path: &Path, scratch_directory: &Path) -> Result<Vec
     }
     let mut image = result?;
     normalize_image(&mut image).map_err(|reason| Error::from_file_reason(path, reason))?;
-    Ok(image)
+    match find_damage(&image).map_err(|error| Error::from_file_reason(path, error))? {
+        Some(damage) => Err(describe_damage(path, damage)),
+        None => Ok(image),
+    }
+}
+
+fn describe_damage(path: &Path, damage: impl Display) -> Error {
+    Error::from_file_reason(path, format!("it is truncated or corrupt: {damage}"))
 }
 
 /// Returns the versions of the database, its WAL and its journal.
@@ -107,30 +109,14 @@ fn recover_copy(path: &Path, scratch_directory: &Path) -> Result<Vec<u8>, Error>
             copy_file().map_err(Error::wrap_io("copy", &source_path))?;
         }
     }
-    match recover_in_place(&copy_path) {
-        Ok(None) => read_file(&copy_path),
-        Ok(Some(damage)) => {
-            Err(Error::from_file_reason(path, format!("it is truncated or corrupt: {damage}")))
-        }
-        Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt) => {
-            Err(Error::from_file_reason(path, format!("it is truncated or corrupt: {error}")))
-        }
+    let recover_in_place = || {
+        Connection::open_with_flags(&copy_path, OpenFlags::SQLITE_OPEN_READ_WRITE)?
+            .execute_batch("PRAGMA synchronous = OFF; PRAGMA journal_mode = DELETE")
+    };
+    match recover_in_place() {
+        Ok(()) => read_file(&copy_path),
+        Err(error) if is_corruption(&error) => Err(describe_damage(path, error)),
         Err(error) => Err(Error::from_file_reason(path, error)),
-    }
-}
-
-/// Applies the WAL or the journal, and returns a description of any damage. Recovery fills the
-/// missing part of a truncated file with zeros, which only a check of its contents detects.
-fn recover_in_place(path: &Path) -> rusqlite::Result<Option<String>> {
-    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
-    connection.execute_batch(
-        "PRAGMA synchronous = OFF; PRAGMA journal_mode = DELETE; PRAGMA ignore_check_constraints = ON",
-    )?;
-    match connection.query_row("PRAGMA quick_check(1)", [], |row| row.get::<_, String>(0)) {
-        Ok(report) => Ok(Some(report).filter(|report| report != "ok")),
-        // The schema uses a collation or a function that only its application defines.
-        Err(error) if error.sqlite_error_code() == Some(ErrorCode::Unknown) => Ok(None),
-        Err(error) => Err(error),
     }
 }
 

@@ -22,6 +22,23 @@ impl SourceFile {
     pub fn open(path: &Path) -> io::Result<Self> {
         File::open(path).map(|file| Self(Some(file)))
     }
+
+    /// Returns false if the kernel confirms that no other descriptor of any process refers to the
+    /// file. Linux grants a write lease only in that case, and only to the file's owner.
+    pub fn may_be_open_elsewhere(&self) -> bool {
+        #[cfg(target_os = "linux")]
+        if let Some(descriptor) = self.0.as_ref().map(File::as_raw_fd) {
+            const F_SETSIG: libc::c_int = 10;
+            // SAFETY: the descriptor is open, and these commands take an integer. An open during the
+            // lease sends a signal, so SIGURG, which is ignored by default, replaces SIGIO.
+            return unsafe {
+                libc::fcntl(descriptor, F_SETSIG, libc::SIGURG) != 0
+                    || libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_WRLCK) != 0
+                    || libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_UNLCK) != 0
+            };
+        }
+        true
+    }
 }
 
 impl Read for SourceFile {

@@ -12,13 +12,14 @@ use std::io::{self, IsTerminal};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use pagegate::Host;
 use pagegate_protocol::DatabaseName;
 
 use self::executor::Executor;
-use super::connect_host;
+use super::load_host_config;
 
 pub async fn run_shell(config_path: &Path, name: &DatabaseName, create: bool) -> Result<()> {
-    let host = connect_host(config_path).await?;
+    let host = Host::connect(load_host_config(config_path)?).await?;
     let name = name.as_str();
     let database = if create { host.open_or_create(name).await } else { host.open(name).await };
     let database = database.with_context(|| format!("cannot open {name:?}"))?;
