@@ -16,15 +16,15 @@ use pagegate_protocol::codec;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::engine::EngineKind;
+use crate::engine::{CallForm, EngineKind};
 use crate::metrics::Windows;
 use crate::schedule::Cursor;
-use crate::system::Hardware;
+use crate::system::{Hardware, MachineTime};
 use crate::verification::Outcomes;
 use crate::workload::Overrides;
 
 /// Starts every connection, in both directions.
-const GREETING: &[u8; 16] = b"pagegate-bench/1";
+const GREETING: &[u8; 16] = b"pagegate-bench/2";
 
 /// Everything from which a host derives the schedule and its engine.
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,15 +38,12 @@ pub struct Setup {
     pub seed: u64,
     pub engine: EngineKind,
     pub thread_count: Option<u32>,
-    /// Whether the run has `--pin-threads`.
-    pub pins_threads: bool,
     pub drain_timeout: Duration,
     pub latency: Latency,
     pub cluster_file: Option<PathBuf>,
     /// Entries of the `[host]` table, as TOML.
     pub host_options: String,
-    /// Whether the run has `--own-connections`.
-    pub uses_own_connections: bool,
+    pub call_form: CallForm,
     pub name_prefix: String,
     /// Whether the run has `--placement affine`.
     pub is_affine: bool,
@@ -90,7 +87,7 @@ pub enum Notice {
     Progress,
     Done,
     Windows(Windows),
-    /// The outcomes so far of a load thread's actors. It is sent each second.
+    /// The outcomes so far of the host's actors. It is sent each second.
     Outcomes(Vec<(u32, Outcomes)>),
     /// The database of an actor of `Recover` is open.
     Recovered {
@@ -110,7 +107,7 @@ pub enum Notice {
         actor: u32,
         reason: String,
     },
-    /// The first failed arrival of a load thread.
+    /// The first failed arrival of the host.
     Warning(String),
     /// The run cannot continue.
     Failed(String),
@@ -121,6 +118,8 @@ pub struct HostDescription {
     #[serde(rename = "host_threads")]
     pub thread_count: u32,
     pub hardware: Hardware,
+    /// The longest time for which the generator holds an arrival back.
+    pub batch_interval_us: u64,
     /// How the engine is configured, and how it differs from the workload's definition.
     pub notes: Vec<String>,
 }
@@ -129,6 +128,7 @@ pub struct HostDescription {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct HostSample {
     pub cpu_time_us: u64,
+    pub machine_time: MachineTime,
     pub rss_bytes: u64,
     pub backlog_bytes: u64,
 }

@@ -1,3 +1,5 @@
+mod allocator;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -5,7 +7,7 @@ use clap::Parser;
 use pagegate_bench::{chaos, host, run};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::SubcommandAllocator = allocator::SubcommandAllocator;
 
 /// Benchmarks pagegate, its baselines and its peers.
 #[derive(Parser)]

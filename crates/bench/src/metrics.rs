@@ -1,10 +1,13 @@
 //! Counts and latency histograms for one-second windows.
 //!
-//! Window 0 starts at the end of the warm-up, and window -1 is the whole warm-up. Load threads
-//! record into their own windows and hand them over each second; the coordinator merges them.
+//! Window 0 starts at the end of the warm-up, and window -1 is the whole warm-up. Each thread of a
+//! host records into its own windows. The host hands them over each second, and the coordinator
+//! merges them.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::schedule::{NANOS_PER_SECOND, Schedule};
@@ -68,6 +71,7 @@ pub struct Window {
     /// Arrivals that were refused at least once.
     pub refused_count: u64,
     pub failed_count: u64,
+    /// The local commits of the arrivals that are sampled.
     pub commit: Histogram,
     /// With `heavy`, has exactly one value for each arrival, failed ones included.
     pub ticket: Histogram,
@@ -104,59 +108,97 @@ pub struct Arrival {
     pub opens_database: bool,
     pub is_heavy: bool,
     pub is_quiet: bool,
+    /// Whether the actor awaits the local commit, to record its latency.
+    pub is_sampled: bool,
 }
 
-/// One load thread's measurements since it last handed them over.
+impl Arrival {
+    pub fn new(
+        schedule: &Schedule,
+        actor: u32,
+        time_ns: u64,
+        sequence: u64,
+        opens_database: bool,
+    ) -> Self {
+        let (is_heavy, is_quiet) = (schedule.is_heavy(actor), schedule.is_quiet(actor));
+        // The offset gives actors with few arrivals their share of the sample.
+        let is_selected =
+            (sequence + u64::from(actor)).is_multiple_of(schedule.commit_sample_interval);
+        let is_sampled = is_quiet || is_selected && !is_heavy;
+        Self { time_ns, sequence, opens_database, is_heavy, is_quiet, is_sampled }
+    }
+}
+
+/// The alignment keeps the locks of two threads in different cache lines.
+#[derive(Default)]
+#[repr(align(128))]
+struct ThreadWindows(Mutex<Windows>);
+
+/// One host's measurements since it last handed them over.
 pub struct Recorder {
     warmup_ns: u64,
     end_ns: u64,
-    windows: Windows,
+    threads: Box<[ThreadWindows]>,
 }
 
 impl Recorder {
-    pub fn new(schedule: &Schedule) -> Self {
-        Self { warmup_ns: schedule.warmup_ns, end_ns: schedule.end_ns, windows: Windows::new() }
+    /// Up to `thread_count` threads record without contention.
+    pub fn new(schedule: &Schedule, thread_count: usize) -> Self {
+        let threads = (0..thread_count).map(|_| ThreadWindows::default()).collect();
+        Self { warmup_ns: schedule.warmup_ns, end_ns: schedule.end_ns, threads }
     }
 
-    fn get_window(&mut self, time_ns: u64) -> &mut Window {
+    fn update_window(&self, time_ns: u64, update: impl FnOnce(&mut Window)) {
+        static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+        thread_local!(static THREAD_INDEX: usize = THREAD_COUNT.fetch_add(1, Ordering::Relaxed));
+        let windows = &self.threads[THREAD_INDEX.with(|index| index % self.threads.len())].0;
         let offset_ns = time_ns.checked_sub(self.warmup_ns);
         let index = offset_ns.map_or(WARMUP_WINDOW, |offset| (offset / NANOS_PER_SECOND) as i64);
-        self.windows.entry(index).or_default()
+        update(windows.lock().entry(index).or_default());
     }
 
-    pub fn record_refusal(&mut self, arrival: Arrival) {
-        let window = self.get_window(arrival.time_ns);
-        window.refused_count += 1;
-        window.quiet_refused_count += u64::from(arrival.is_quiet);
+    pub fn record_refusal(&self, arrival: Arrival) {
+        self.update_window(arrival.time_ns, |window| {
+            window.refused_count += 1;
+            window.quiet_refused_count += u64::from(arrival.is_quiet);
+        });
     }
 
     /// Records a local commit at `now_ns`, or with `None` an arrival that never committed.
-    pub fn record_commit(&mut self, arrival: Arrival, now_ns: Option<u64>) {
-        if !arrival.is_heavy {
-            let Window { commit, quiet_commit, .. } = self.get_window(arrival.time_ns);
-            let histogram = if arrival.is_quiet { quiet_commit } else { commit };
-            histogram.record_values(compute_latency(arrival, now_ns), 1);
+    pub fn record_commit(&self, arrival: Arrival, now_ns: Option<u64>) {
+        if arrival.is_sampled {
+            self.update_window(arrival.time_ns, |Window { commit, quiet_commit, .. }| {
+                let histogram = if arrival.is_quiet { quiet_commit } else { commit };
+                histogram.record_values(compute_latency(arrival, now_ns), 1);
+            });
         }
     }
 
     /// Records a completion at `now_ns`, or with `None` a failure.
-    pub fn record_ticket(&mut self, arrival: Arrival, now_ns: Option<u64>) {
+    pub fn record_ticket(&self, arrival: Arrival, now_ns: Option<u64>) {
         let latency_us = compute_latency(arrival, now_ns);
-        let window = self.get_window(arrival.time_ns);
-        let histogram = if arrival.is_heavy { &mut window.heavy } else { &mut window.ticket };
-        histogram.record_values(latency_us, 1);
-        if arrival.opens_database {
-            window.open.record_values(latency_us, 1);
-        }
-        match now_ns {
-            None => window.failed_count += 1,
-            Some(now_ns) if now_ns < self.end_ns => self.get_window(now_ns).durable_count += 1,
-            Some(_) => {}
+        self.update_window(arrival.time_ns, |window| {
+            let histogram = if arrival.is_heavy { &mut window.heavy } else { &mut window.ticket };
+            histogram.record_values(latency_us, 1);
+            if arrival.opens_database {
+                window.open.record_values(latency_us, 1);
+            }
+            window.failed_count += u64::from(now_ns.is_none());
+        });
+        if let Some(now_ns) = now_ns.filter(|now_ns| *now_ns < self.end_ns) {
+            self.update_window(now_ns, |window| window.durable_count += 1);
         }
     }
 
-    pub fn take_windows(&mut self) -> Windows {
-        std::mem::take(&mut self.windows)
+    pub fn take_windows(&self) -> Windows {
+        let mut merged = Windows::new();
+        for thread in &self.threads {
+            let windows = std::mem::take(&mut *thread.0.lock());
+            for (index, window) in windows {
+                merged.entry(index).or_default().merge_window(&window);
+            }
+        }
+        merged
     }
 }
 

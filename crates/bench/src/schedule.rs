@@ -4,21 +4,25 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use rand::RngExt;
 use rand::seq::{SliceRandom, index};
+use rand::{Rng, RngExt};
 use rand_distr::Exp1;
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 
 use crate::affinity::{choose_neighbour, select_home_host};
 use crate::random::{Stream, create_generator};
-use crate::workload::{Action, Event, Program, Workload};
+use crate::workload::{Action, Event, Program, Transaction, Workload};
 
 pub const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
 /// Bounds the memory of a schedule.
 const MAX_SELECTION_COUNT: f64 = 5e7;
 const MAX_ACTOR_COUNT: u32 = 50_000_000;
+
+/// A sampled local commit costs its actor a wake-up, so a busy host samples only a small fraction.
+const MAX_COMMIT_SAMPLE_INTERVAL: u64 = 32;
+const MIN_COMMIT_SAMPLES_PER_S: f64 = 200.0;
 
 /// A position in one actor's schedule. It travels with the actor when the actor moves.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +83,8 @@ pub struct Schedule {
     actors: Vec<ActorSchedule>,
     /// Whether actors are placed by the keys of their names.
     pub is_affine: bool,
+    /// One of this many arrivals of each actor is in `commit_us`.
+    pub commit_sample_interval: u64,
 }
 
 fn convert_to_nanos(seconds: f64) -> u64 {
@@ -115,7 +121,7 @@ impl Schedule {
             hosts.shuffle(&mut create_generator(seed, Stream::Placement, 0, 0));
             hosts
         };
-        let actors = (0..actor_count)
+        let actors: Vec<_> = (0..actor_count)
             .map(|actor| ActorSchedule {
                 initial_host: hosts[actor as usize],
                 scale: workload.compute_scale(actor),
@@ -127,7 +133,12 @@ impl Schedule {
         let warmup_ns = workload.warmup.as_nanos() as u64;
         let end_ns = warmup_ns + workload.duration.as_nanos() as u64;
         let is_affine = affine_name_prefix.is_some();
-        let mut schedule = Self { workload, seed, warmup_ns, end_ns, actors, is_affine };
+        let total_rate: f64 = actors.iter().map(|actor| actor.base_rate).sum();
+        let commit_sample_interval =
+            ((total_rate / f64::from(host_count) / MIN_COMMIT_SAMPLES_PER_S) as u64)
+                .clamp(1, MAX_COMMIT_SAMPLE_INTERVAL);
+        let mut schedule =
+            Self { workload, seed, warmup_ns, end_ns, actors, is_affine, commit_sample_interval };
         schedule.apply_events(hosts, host_count)?;
         Ok(schedule)
     }
@@ -256,11 +267,21 @@ impl Schedule {
         }
     }
 
-    /// Draws the transaction and the parameter values of `actor`'s arrival number `sequence`.
-    pub fn draw_request(&self, actor: u32, sequence: u64) -> Request {
+    /// Also returns the generator from which the parameter values follow.
+    fn draw_transaction_index(&self, actor: u32, sequence: u64) -> (usize, impl Rng) {
         let mut random = create_generator(self.seed, Stream::Transaction, actor, sequence);
         let heavy_weights = self.workload.heavy_weights.as_ref().filter(|_| self.is_heavy(actor));
-        let transaction_index = random.sample(heavy_weights.unwrap_or(&self.workload.weights));
+        (random.sample(heavy_weights.unwrap_or(&self.workload.weights)), random)
+    }
+
+    /// Returns the transaction of [`Self::draw_request`], without drawing its values.
+    pub fn select_transaction(&self, actor: u32, sequence: u64) -> &Transaction {
+        &self.workload.transactions[self.draw_transaction_index(actor, sequence).0]
+    }
+
+    /// Draws the transaction and the parameter values of `actor`'s arrival number `sequence`.
+    pub fn draw_request(&self, actor: u32, sequence: u64) -> Request {
+        let (transaction_index, mut random) = self.draw_transaction_index(actor, sequence);
         let program = &self.workload.transactions[transaction_index].program;
         let scale = self.actors[actor as usize].scale;
         let values = program.draw_values(&mut random, actor, scale, sequence);

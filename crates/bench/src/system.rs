@@ -1,5 +1,6 @@
 //! The machine and the current process, as Linux reports them.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -65,8 +66,9 @@ pub fn read_available_memory_bytes() -> Result<u64> {
     Ok(available.min(cgroup_limit.trim().parse().unwrap_or(u64::MAX)))
 }
 
-pub fn read_rss_bytes() -> Result<u64> {
-    read_byte_field("/proc/self/status", "VmRSS")
+/// `process` is a pid, or `self`.
+pub fn read_rss_bytes(process: impl std::fmt::Display) -> Result<u64> {
+    read_byte_field(&format!("/proc/{process}/status"), "VmRSS")
 }
 
 pub fn read_peak_rss_bytes() -> Result<u64> {
@@ -82,6 +84,50 @@ pub fn reset_peak_rss() {
 pub fn read_cpu_time_us() -> u64 {
     let time = clock_gettime(ClockId::ProcessCPUTime);
     time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
+}
+
+/// The time of all cores of the machine since it booted.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct MachineTime {
+    /// The part of `total_ms` in which the hypervisor ran something else.
+    pub steal_ms: u64,
+    pub total_ms: u64,
+}
+
+pub fn read_machine_time() -> Result<MachineTime> {
+    const MILLIS_PER_TICK: u64 = 10;
+    // The later columns are guest times, which the first two include.
+    let ticks: [u64; 8] = read_counters("/proc/stat", 1)?;
+    let total_ms = ticks.iter().sum::<u64>() * MILLIS_PER_TICK;
+    Ok(MachineTime { steal_ms: ticks[7] * MILLIS_PER_TICK, total_ms })
+}
+
+/// Returns the reads, writes and flushes that the block device of `directory` has completed, for all
+/// processes. Returns `None` for a file system without one.
+pub fn read_device_operation_counts(directory: &Path) -> Option<[u64; 3]> {
+    let device = rustix::fs::stat(directory).ok()?.st_dev;
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    let counters: [u64; 16] =
+        read_counters(&format!("/sys/dev/block/{major}:{minor}/stat"), 0).ok()?;
+    Some([counters[0], counters[4], counters[15]])
+}
+
+/// Parses the words of the file at `path` that follow the first `skipped_count`.
+fn read_counters<const COUNT: usize>(path: &str, skipped_count: usize) -> Result<[u64; COUNT]> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?;
+    let words = text.split_whitespace().skip(skipped_count).take(COUNT);
+    let counters: Vec<u64> = words.map_while(|word| word.parse().ok()).collect();
+    counters.try_into().ok().with_context(|| format!("{path} has fewer than {COUNT} counters"))
+}
+
+/// Returns the allocated size of the files under `path`. A file that is removed meanwhile counts as 0.
+pub fn measure_disk_use_bytes(path: &Path) -> u64 {
+    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+    let measure_entry = |entry: std::fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => measure_disk_use_bytes(&entry.path()),
+        metadata => metadata.map_or(0, |metadata| metadata.blocks() * 512),
+    };
+    entries.map(measure_entry).sum()
 }
 
 pub fn read_free_disk_bytes(directory: &Path) -> Result<u64> {

@@ -23,7 +23,8 @@ pub struct Outcomes {
     lost: Vec<RangeInclusive<u64>>,
     /// Arrivals whose tickets failed, each with the ticket's identifier.
     unknown: Vec<(u64, String)>,
-    /// The latest arrival that is decided, and the database's number of commits after it.
+    /// The latest arrival that is decided, and the database's number of commits after it. That number
+    /// is an estimate unless the arrival's local commit was awaited.
     acknowledged: (u64, u64),
     interruptions: Vec<Interruption>,
 }
@@ -70,6 +71,11 @@ impl Outcomes {
     /// Returns the latest arrival that is decided.
     pub fn get_acknowledged_arrival(&self) -> u64 {
         self.acknowledged.0
+    }
+
+    /// Returns the number of commits after [`Self::get_acknowledged_arrival`].
+    pub fn get_acknowledged_commit_count(&self) -> u64 {
+        self.acknowledged.1
     }
 
     /// Decides every unknown outcome. `has_survived` receives the ticket's identifier.

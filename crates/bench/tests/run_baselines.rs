@@ -17,7 +17,7 @@ fn reports_every_documented_key_and_the_overrides() {
     );
     let keys = "offered_per_s durable_per_s worst_window_ticket_p99_ms refused_count failed_count \
         host_cpu_us_per_commit store_cpu_us_per_commit wire_bytes_per_commit disk_bytes_per_commit \
-        host_peak_rss_mib host_peak_backlog_mib";
+        host_peak_rss_mib host_peak_backlog_mib steal_s";
     keys.split_whitespace().for_each(|key| assert!(report[key].is_number(), "{key}"));
     for key in ["commit_us", "ticket_ms", "open_ms"] {
         let values = ["p50", "p99", "p999", "max"].map(|rank| report[key][rank].as_f64().unwrap());

@@ -26,17 +26,30 @@ fn moves_and_reopens_databases_on_one_host() {
     assert_eq!(get_number(&report, "/cross_host_move_count"), 0.0);
     assert_eq!(get_number(&report, "/failed_count"), 0.0);
     assert!(get_number(&report, "/ticket_ms/p50") >= 10.0);
-    for key in ["/store_cpu_us_per_commit", "/wire_bytes_per_commit", "/disk_bytes_per_commit"] {
+    let keys = "/store_cpu_us_per_commit /wire_bytes_per_commit /disk_bytes_per_commit \
+        /store_peak_rss_mib /store_peak_disk_mib /timeline/1/store_rss_mib \
+        /timeline/1/store_disk_mib /store_restart_s";
+    for key in keys.split_whitespace() {
         assert!(get_number(&report, key) > 0.0, "{key}");
     }
 }
 
 #[test]
-fn runs_on_own_connections_and_pinned_threads() {
+fn runs_each_form_of_call() {
     let fixture = Fixture::new(&create_workload_with_events());
-    let report = fixture.run_verified("--own-connections --pin-threads --host-threads 1");
-    assert_eq!((&report["own_connections"], &report["pin_threads"]), (&true.into(), &true.into()));
-    assert_eq!(get_number(&report, "/failed_count"), 0.0);
+    for call in ["awaited", "repeatable"] {
+        let report = fixture.run_verified(&format!("--call {call} --host-threads 1"));
+        assert_eq!((&report["call"], &report["failed_count"]), (&call.into(), &0.into()));
+    }
+}
+
+#[test]
+fn samples_local_commits_at_a_high_rate() {
+    let report = Fixture::new(SMALL_WORKLOAD).run_verified("--rate-scale 4");
+    assert_eq!(get_number(&report, "/commit_sample_interval"), 6.0);
+    let expected_count = get_number(&report, "/ticket_ms/count") / 6.0;
+    let actor_count = get_number(&report, "/actor_count");
+    assert!((get_number(&report, "/commit_us/count") - expected_count).abs() <= actor_count);
 }
 
 #[test]

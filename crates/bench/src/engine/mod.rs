@@ -6,13 +6,13 @@ pub mod slatedb;
 pub mod sqlite;
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Setup;
-use crate::schedule::{Request, Schedule};
+use crate::metrics::Arrival;
+use crate::schedule::Schedule;
 use crate::verification::Outcomes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
@@ -27,34 +27,62 @@ pub enum EngineKind {
     Slatedb,
 }
 
+/// How the `pagegate` engine makes a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum CallForm {
+    /// `transaction`, on library threads. The actor continues without awaiting the local commit.
+    Queued,
+    /// `transaction`, on library threads. The actor awaits each local commit.
+    Awaited,
+    /// `repeatable_transaction`, on the actor's tokio worker.
+    Repeatable,
+}
+
 /// What an engine is built from.
 pub struct Environment {
     pub setup: Setup,
-    pub schedule: Arc<Schedule>,
+    pub schedule: &'static Schedule,
     /// A directory that only this host uses.
     pub directory: PathBuf,
     pub thread_count: u32,
     pub runtime: tokio::runtime::Handle,
 }
 
-/// Why an arrival did not commit.
+/// Why an arrival did not complete.
+#[derive(Debug)]
 pub enum ExecutionError {
     /// Nothing was applied, and the transaction is retried.
     Refused,
     /// Nothing was applied. The arrival fails, and the next one opens the database again.
-    Unavailable(String),
+    NotApplied(String),
+    /// As `NotApplied`, but only a later session can tell from `ticket_id` whether it was applied.
+    Unknown { ticket_id: String, reason: String },
     /// The run fails.
     Fatal(anyhow::Error),
 }
 
-/// The futures of an engine are polled on the load threads, inside the context of the runtime.
-/// The other methods may block, and run on worker threads.
-#[expect(async_fn_in_trait, reason = "the futures stay on the thread that creates them")]
+/// The key of a call in its gate.
+#[derive(Clone, Copy)]
+pub struct Submission {
+    pub arrival: Arrival,
+    /// The database's number of commits after the call, over all sessions, if the actor has learned it.
+    pub commit_count: Option<u64>,
+}
+
+/// A call that its gate has released, and its result.
+pub type Completion = (Submission, Result<(), ExecutionError>);
+
+/// The futures of an engine run on the tokio runtime. The other methods may block, and run on
+/// threads of their own.
 pub trait Engine: Send + Sync + Sized + 'static {
     /// An open database.
     type Session: Send + 'static;
-    /// Resolves when the transaction and the session's earlier commits are durable.
-    type Ticket: Future<Output = Result<(), TicketFailure>> + Unpin + 'static;
+    /// A transaction that is submitted, and not yet durable.
+    type Call: Send;
+    /// A queue that releases a session's calls in order, each once it is durable.
+    type Gate: Send + Sync + 'static;
+    type Receiver: Send + 'static;
 
     /// Whether a database can change hosts. Otherwise a `move` is a `reopen`.
     const CAN_MOVE: bool = false;
@@ -66,28 +94,39 @@ pub trait Engine: Send + Sync + Sized + 'static {
 
     fn seed_database(&self, actor: u32) -> Result<()>;
 
-    async fn open_session(&self, actor: u32) -> Result<Self::Session, ExecutionError>;
+    fn open_session(
+        &self,
+        actor: u32,
+    ) -> impl Future<Output = Result<Self::Session, ExecutionError>> + Send;
 
-    async fn execute_request(
+    /// Submits the transaction of `arrival`. If the arrival is sampled, returns after its local commit.
+    /// Returns no call if the transaction is already complete. A refusal is returned here, never by
+    /// the gate.
+    fn submit_call(
         &self,
         session: &mut Self::Session,
-        request: &Request,
-    ) -> Result<Self::Ticket, ExecutionError>;
+        actor: u32,
+        arrival: Arrival,
+    ) -> impl Future<Output = Result<(Submission, Option<Self::Call>), ExecutionError>> + Send;
 
-    /// Closes a session whose tickets have resolved or failed.
-    async fn close_session(&self, actor: u32, session: Self::Session);
+    fn create_gate() -> (Self::Gate, Self::Receiver);
+
+    /// Waits only while the gate is full.
+    fn push_call(
+        gate: &Self::Gate,
+        submission: Submission,
+        call: Self::Call,
+    ) -> impl Future<Output = ()> + Send;
+
+    /// Returns `None` once the gate is dropped and empty.
+    fn receive_result(
+        receiver: &mut Self::Receiver,
+    ) -> impl Future<Output = Option<Completion>> + Send;
+
+    /// Closes a session whose calls all have their results.
+    fn close_session(&self, actor: u32, session: Self::Session) -> impl Future<Output = ()> + Send;
 
     fn discard_local_state(&self, _actor: u32) {}
-
-    /// Returns the identifier from which a later session finds the outcome of a failed ticket.
-    fn get_ticket_id(_ticket: &Self::Ticket) -> String {
-        String::new()
-    }
-
-    /// Returns the number of commits that `ticket` covers, over all sessions.
-    fn get_ticket_commit_count(_ticket: &Self::Ticket) -> u64 {
-        0
-    }
 
     /// Returns the number of commits of the database, over all sessions.
     fn get_commit_count(_session: &Self::Session) -> u64 {
@@ -109,6 +148,3 @@ pub trait Engine: Send + Sync + Sized + 'static {
 
     fn verify_database(&self, actor: u32, outcomes: Outcomes) -> Result<()>;
 }
-
-/// Why a ticket failed. The outcome of its transaction is unknown.
-pub struct TicketFailure(pub String);

@@ -1,18 +1,17 @@
 //! The `pagegate` engine, on the public API of the host library only.
 
 use std::path::Path;
-use std::pin::Pin;
-use std::task::{self, Poll};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt};
-use pagegate::{Database, Error, Host, HostConfig, Outcome, PooledTransaction, Ticket};
+use pagegate::{Database, Error, Host, HostConfig, Outcome, Ticket};
 use pagegate_transport::ClusterConfig;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::{Engine, Environment, ExecutionError, TicketFailure};
+use super::{Completion, Engine, Environment, ExecutionError, Submission};
 use crate::affinity::format_database_name;
-use crate::schedule::Request;
+use crate::metrics::Arrival;
 use crate::seeding::seed_file;
 use crate::verification::{Outcomes, verify_database};
 
@@ -69,7 +68,7 @@ fn connect_phase_host(
 fn classify_error(error: Error) -> ExecutionError {
     match error {
         error if error.is_retryable() => ExecutionError::Refused,
-        Error::Stopped(_) => ExecutionError::Unavailable(error.to_string()),
+        Error::Stopped(_) => ExecutionError::NotApplied(error.to_string()),
         error => ExecutionError::Fatal(error.into()),
     }
 }
@@ -82,7 +81,9 @@ impl PagegateEngine {
 
 impl Engine for PagegateEngine {
     type Session = Database;
-    type Ticket = ObservedTicket;
+    type Call = Ticket;
+    type Gate = UnboundedSender<(Submission, Ticket)>;
+    type Receiver = UnboundedReceiver<(Submission, Ticket)>;
 
     const CAN_MOVE: bool = true;
 
@@ -94,12 +95,7 @@ impl Engine for PagegateEngine {
     }
 
     fn list_notes(&self) -> Vec<String> {
-        let note = if self.environment.setup.uses_own_connections {
-            "Every transaction runs on its database's own connection."
-        } else {
-            "Transactions that only read and write rows use Database::pooled_transaction."
-        };
-        vec![note.to_owned()]
+        Vec::new()
     }
 
     fn seed_database(&self, actor: u32) -> Result<()> {
@@ -112,41 +108,47 @@ impl Engine for PagegateEngine {
 
     async fn open_session(&self, actor: u32) -> Result<Database, ExecutionError> {
         self.host.open(&self.format_name(actor)).await.map_err(|error| match error {
-            Error::Unavailable(_) => ExecutionError::Unavailable(error.to_string()),
+            Error::Unavailable(_) => ExecutionError::NotApplied(error.to_string()),
             error => classify_error(error),
         })
     }
 
-    async fn execute_request(
+    async fn submit_call(
         &self,
         database: &mut Database,
-        request: &Request,
-    ) -> Result<ObservedTicket, ExecutionError> {
-        let program = self.environment.schedule.get_program(request);
+        actor: u32,
+        arrival: Arrival,
+    ) -> Result<(Submission, Option<Ticket>), ExecutionError> {
+        let request = self.environment.schedule.draw_request(actor, arrival.sequence);
+        let program = self.environment.schedule.get_program(&request);
         let run_statements = |connection: &rusqlite::Connection| {
             connection.set_prepared_statement_cache_capacity(self.statement_cache_capacity);
             program.run_statements(connection, &request.values)
         };
-        let gated = match program.get_statement_count() {
-            _ if program.has_only_row_statements
-                && !self.environment.setup.uses_own_connections =>
-            {
-                let run_pooled = |transaction: PooledTransaction<'_>| {
-                    program
-                        .run_statements_with(|sql| transaction.prepare_cached(sql), &request.values)
-                };
-                database.pooled_transaction(run_pooled).await
-            }
-            1 => database.execute(run_statements).await,
-            _ => database.transaction(|transaction| run_statements(transaction)).await,
+        let gated = match program.is_vacuum {
+            true => database.execute(run_statements).await,
+            false => database.transaction(|transaction| run_statements(transaction)).await,
         };
-        let gated = gated.map_err(classify_error)?;
-        let ticket = gated.ticket();
-        // The value is only the SQL status. An SQL error fails the run, durable or not.
-        gated
-            .into_value_without_durability()
-            .map_err(|error| ExecutionError::Fatal(error.into()))?;
-        Ok(ObservedTicket(ticket))
+        let (result, ticket) = gated.map_err(classify_error)?.into_parts_without_durability();
+        result.map_err(|error| ExecutionError::Fatal(error.into()))?;
+        Ok((Submission { arrival, commit_count: Some(ticket.sequence()) }, Some(ticket)))
+    }
+
+    fn create_gate() -> (Self::Gate, Self::Receiver) {
+        unbounded_channel()
+    }
+
+    async fn push_call(gate: &Self::Gate, submission: Submission, ticket: Ticket) {
+        assert!(gate.send((submission, ticket)).is_ok(), "the receiver ends after the gate");
+    }
+
+    async fn receive_result(receiver: &mut Self::Receiver) -> Option<Completion> {
+        let (submission, mut ticket) = receiver.recv().await?;
+        let result = (&mut ticket).await.map_err(|error| ExecutionError::Unknown {
+            ticket_id: ticket.id().to_string(),
+            reason: error.to_string(),
+        });
+        Some((submission, result))
     }
 
     async fn close_session(&self, _actor: u32, database: Database) {
@@ -156,14 +158,6 @@ impl Engine for PagegateEngine {
 
     fn discard_local_state(&self, actor: u32) {
         self.host.discard_local_state(&self.format_name(actor));
-    }
-
-    fn get_ticket_id(ticket: &ObservedTicket) -> String {
-        ticket.0.id().to_string()
-    }
-
-    fn get_ticket_commit_count(ticket: &ObservedTicket) -> u64 {
-        ticket.0.sequence()
     }
 
     fn get_commit_count(database: &Database) -> u64 {
@@ -201,16 +195,5 @@ impl Engine for PagegateEngine {
         runtime.block_on(database.close())?;
         self.discard_local_state(actor);
         result
-    }
-}
-
-/// A [`Ticket`] with the error type of the [`Engine`] interface.
-pub struct ObservedTicket(Ticket);
-
-impl Future for ObservedTicket {
-    type Output = Result<(), TicketFailure>;
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut task::Context) -> Poll<Self::Output> {
-        Pin::new(&mut self.0).poll(context).map_err(|error| TicketFailure(error.to_string()))
     }
 }

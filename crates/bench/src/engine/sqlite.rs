@@ -1,15 +1,15 @@
 //! The baselines on stock SQLite: `sqlite-memory` and `sqlite-wal`.
 
 use std::collections::HashMap;
-use std::future::{Ready, ready};
+use std::convert::Infallible;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rusqlite::{Connection, ffi};
 
-use super::{Engine, EngineKind, Environment, ExecutionError, TicketFailure};
-use crate::schedule::Request;
+use super::{Completion, Engine, EngineKind, Environment, ExecutionError, Submission};
+use crate::metrics::Arrival;
 use crate::seeding::{seed_database, seed_file};
 use crate::verification::{Outcomes, verify_database};
 
@@ -62,7 +62,10 @@ impl SqliteEngine {
 
 impl Engine for SqliteEngine {
     type Session = Connection;
-    type Ticket = Ready<Result<(), TicketFailure>>;
+    /// A transaction is complete when it commits, so none enters a gate.
+    type Call = Infallible;
+    type Gate = ();
+    type Receiver = ();
 
     fn create(environment: Environment) -> Result<Self> {
         disable_memory_statistics()?;
@@ -82,7 +85,7 @@ impl Engine for SqliteEngine {
     }
 
     fn seed_database(&self, actor: u32) -> Result<()> {
-        let schedule = &self.environment.schedule;
+        let schedule = self.environment.schedule;
         if let Some(path) = self.get_path(actor) {
             return seed_file(&path, &schedule.workload, schedule.seed, actor);
         }
@@ -96,14 +99,29 @@ impl Engine for SqliteEngine {
         self.open_connection(actor).map_err(ExecutionError::Fatal)
     }
 
-    async fn execute_request(
+    async fn submit_call(
         &self,
         connection: &mut Connection,
-        request: &Request,
-    ) -> Result<Self::Ticket, ExecutionError> {
-        let program = self.environment.schedule.get_program(request);
-        let result = program.run_transaction(connection, &request.values);
-        result.map(|()| ready(Ok(()))).map_err(|error| ExecutionError::Fatal(error.into()))
+        actor: u32,
+        arrival: Arrival,
+    ) -> Result<(Submission, Option<Infallible>), ExecutionError> {
+        let schedule = self.environment.schedule;
+        let request = schedule.draw_request(actor, arrival.sequence);
+        let result = schedule.get_program(&request).run_transaction(connection, &request.values);
+        result.map_err(|error| ExecutionError::Fatal(error.into()))?;
+        Ok((Submission { arrival, commit_count: None }, None))
+    }
+
+    fn create_gate() -> ((), ()) {
+        ((), ())
+    }
+
+    async fn push_call((): &(), _submission: Submission, call: Infallible) {
+        match call {}
+    }
+
+    async fn receive_result((): &mut ()) -> Option<Completion> {
+        None
     }
 
     async fn close_session(&self, actor: u32, connection: Connection) {
@@ -118,6 +136,6 @@ impl Engine for SqliteEngine {
     }
 
     fn verify_database(&self, actor: u32, outcomes: Outcomes) -> Result<()> {
-        verify_database(&self.open_connection(actor)?, &self.environment.schedule, actor, &outcomes)
+        verify_database(&self.open_connection(actor)?, self.environment.schedule, actor, &outcomes)
     }
 }

@@ -1,35 +1,39 @@
 //! Executes one actor's schedule, from its start or its arrival on this host until its end or its
 //! next move.
+//!
+//! An actor is two tasks. One submits a call for each arrival, and pushes it to a gate. The other
+//! receives the results from that gate, as the task that answers the players would.
 
-use std::cell::{Cell, RefCell};
-use std::future::poll_fn;
-use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
 
-use super::DRAIN_TIMEOUT;
-use super::load_thread::LoadThread;
-use super::ticket_queue::{PendingTicket, TicketQueue};
+use super::load::Load;
 use crate::control::{ActorState, Notice};
-use crate::engine::{Engine, ExecutionError, TicketFailure};
+use crate::engine::{Engine, ExecutionError, Submission};
 use crate::metrics::Arrival;
-use crate::schedule::{Cursor, Request, Step};
+use crate::schedule::{Cursor, Step};
 use crate::verification::Outcomes;
 
-const MIN_RETRY_DELAY_NS: u64 = 1_000_000;
-const MAX_RETRY_DELAY_NS: u64 = 64_000_000;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(64);
+/// The failure reason of an arrival that has not completed in time.
+const DRAIN_TIMEOUT: &str = "it did not complete within --drain-timeout of the last arrival";
 
-/// The state that the actor's task shares with the observer of its tickets.
-struct Actor<E: Engine> {
-    index: u32,
-    thread: Rc<LoadThread<E>>,
-    tickets: RefCell<TicketQueue<E::Ticket>>,
-    outcomes: Rc<RefCell<Outcomes>>,
+/// The state that the two tasks of an actor share.
+pub struct Results {
+    actor: u32,
+    pub outcomes: Mutex<Outcomes>,
     /// Whether the session has failed, so that the next arrival must reopen the database.
-    has_failed: Cell<bool>,
+    has_failed: AtomicBool,
 }
 
-/// How an actor comes to a load thread.
+/// How an actor comes to a host.
 pub enum Origin<Session> {
     /// It starts there, with its open database.
     Start(Session),
@@ -37,201 +41,232 @@ pub enum Origin<Session> {
     LostHost,
 }
 
-pub fn spawn_actor<E: Engine>(
-    thread: &Rc<LoadThread<E>>,
+/// An open database, its gate, and the task that receives from the gate.
+struct Room<E: Engine> {
+    session: E::Session,
+    gate: E::Gate,
+    receiver: JoinHandle<()>,
+}
+
+struct Actor<E: Engine> {
+    index: u32,
+    load: Arc<Load<E>>,
+    results: Arc<Results>,
+    room: Option<Room<E>>,
+}
+
+/// Returns the notice that hands the actor to the coordinator, or that fails the run.
+pub async fn run_actor<E: Engine>(
+    load: Arc<Load<E>>,
     state: ActorState,
     origin: Origin<E::Session>,
-) {
-    let actor = Rc::new(Actor {
-        index: state.actor,
-        thread: Rc::clone(thread),
-        tickets: RefCell::new(TicketQueue::new()),
-        outcomes: Rc::new(RefCell::new(state.outcomes)),
-        has_failed: Cell::new(false),
-    });
-    thread.actor_outcomes.borrow_mut().insert(actor.index, Rc::clone(&actor.outcomes));
-    thread.executor.spawn_task(Rc::clone(&actor).observe_tickets());
-    thread.executor.spawn_task(async move {
-        let result = actor.run_schedule(state.cursor, origin).await;
-        let notice = result
-            .unwrap_or_else(|error| Notice::Failed(format!("actor {}: {error:#}", actor.index)));
-        actor.thread.send_notice(notice);
-    });
+) -> Notice {
+    let ActorState { actor: index, cursor, outcomes } = state;
+    let has_failed = AtomicBool::new(false);
+    let results = Arc::new(Results { actor: index, outcomes: outcomes.into(), has_failed });
+    load.actor_results.lock().insert(index, Arc::clone(&results));
+    let result = Actor { index, load, results, room: None }.run_schedule(cursor, origin).await;
+    result.unwrap_or_else(|error| Notice::Failed(format!("actor {index}: {error:#}")))
 }
 
 impl<E: Engine> Actor<E> {
-    /// Returns the notice that hands the actor to the coordinator.
-    async fn run_schedule(&self, mut cursor: Cursor, origin: Origin<E::Session>) -> Result<Notice> {
-        let LoadThread { schedule, executor, engine, .. } = &*self.thread;
-        let mut session = match origin {
+    async fn run_schedule(
+        mut self,
+        mut cursor: Cursor,
+        origin: Origin<E::Session>,
+    ) -> Result<Notice> {
+        let (load, index) = (Arc::clone(&self.load), self.index);
+        let Load { schedule, generator, engine, .. } = &*load;
+        match origin {
             Origin::Start(session) => {
-                self.outcomes.borrow_mut().acknowledge_arrival(0, E::get_commit_count(&session));
-                Some(session)
+                self.results.outcomes.lock().acknowledge_arrival(0, E::get_commit_count(&session));
+                self.room = Some(self.start_room(session));
             }
-            Origin::Move => None,
-            Origin::LostHost => Some(Box::pin(self.recover_database(&mut cursor)).await?),
-        };
+            Origin::Move => {}
+            Origin::LostHost => Box::pin(self.recover_database(&mut cursor)).await?,
+        }
+        generator.subscribe_actor(index, cursor.clone());
         let destination = loop {
-            match schedule.advance_cursor(self.index, &mut cursor) {
+            match schedule.advance_cursor(index, &mut cursor) {
                 Step::Arrival { time_ns, sequence } => {
-                    executor.sleep_until(time_ns).await;
-                    if self.has_failed.get() {
-                        self.close_session(&mut session).await;
+                    let now_ns = generator.wait_for_step(index, time_ns).await;
+                    if self.results.has_failed.load(Ordering::Relaxed) {
+                        Box::pin(self.close_room()).await?;
                     }
-                    let arrival = Arrival {
-                        time_ns,
-                        sequence,
-                        opens_database: session.is_none(),
-                        is_heavy: schedule.is_heavy(self.index),
-                        is_quiet: schedule.is_quiet(self.index),
-                    };
-                    self.run_arrival(arrival, &mut session).await?;
+                    let arrival =
+                        Arrival::new(schedule, index, time_ns, sequence, self.room.is_none());
+                    self.run_arrival(arrival, now_ns).await?;
                 }
                 Step::Close { time_ns, destination } => {
-                    executor.sleep_until(time_ns).await;
-                    self.close_session(&mut session).await;
+                    generator.wait_for_step(index, time_ns).await;
+                    Box::pin(self.close_room()).await?;
                     match destination.filter(|_| E::CAN_MOVE) {
-                        Some(host) if host != self.thread.host_index => break Some(host),
-                        Some(_) => engine.discard_local_state(self.index),
+                        Some(host) if host != load.host_index => break Some(host),
+                        Some(_) => engine.discard_local_state(index),
                         None => {}
                     }
                 }
                 Step::End => break None,
             }
         };
-        self.wait_for_tickets().await;
-        self.tickets.borrow_mut().close();
-        self.thread.open_sessions.borrow_mut().extend(session.map(|session| (self.index, session)));
-        self.thread.actor_outcomes.borrow_mut().remove(&self.index);
-        let mut outcomes = self.outcomes.take();
+        let session = self.wait_for_results().await?;
+        load.open_sessions.lock().extend(session.map(|session| (index, session)));
+        load.actor_results.lock().remove(&index);
+        let mut outcomes = std::mem::take(&mut *self.results.outcomes.lock());
         outcomes.arrival_count = cursor.arrival_count;
-        let state = ActorState { actor: self.index, cursor, outcomes };
+        let state = ActorState { actor: index, cursor, outcomes };
         Ok(match destination {
             Some(destination) => Notice::Handoff { destination, state },
             None => Notice::Finished(state),
         })
     }
 
-    /// Fences the lost host, and skips the arrivals that it can have executed until then.
-    async fn recover_database(&self, cursor: &mut Cursor) -> Result<E::Session> {
-        let LoadThread { schedule, executor, engine, .. } = &*self.thread;
-        let session = loop {
-            match executor.run_until_deadline(engine.open_session(self.index)).await {
-                Some(Ok(session)) => break session,
-                Some(Err(ExecutionError::Fatal(error))) => return Err(error),
-                _ if executor.is_past_deadline() => {
-                    bail!("open after a lost host: {DRAIN_TIMEOUT}")
+    fn start_room(&self, session: E::Session) -> Room<E> {
+        let (gate, mut receiver) = E::create_gate();
+        let (load, results) = (Arc::clone(&self.load), Arc::clone(&self.results));
+        let receiver = tokio::spawn(async move {
+            while let Some((submission, result)) = E::receive_result(&mut receiver).await {
+                if let Err(error) = results.record_result(&load, submission, result) {
+                    load.send_notice(Notice::Failed(format!("actor {}: {error:#}", results.actor)));
                 }
-                _ => executor.sleep_until(executor.get_time_ns() + MAX_RETRY_DELAY_NS).await,
             }
-        };
-        let mut outcomes = self.outcomes.borrow_mut();
-        engine.resolve_outcomes(&session, &mut outcomes)?;
-        let acknowledged_arrival = outcomes.get_acknowledged_arrival();
-        schedule.skip_steps(self.index, cursor, executor.get_time_ns(), acknowledged_arrival);
-        outcomes.add_interruption(cursor.arrival_count, E::get_commit_count(&session));
-        self.thread.send_notice(Notice::Recovered { actor: self.index });
-        Ok(session)
+        });
+        Room { session, gate, receiver }
     }
 
-    async fn run_arrival(&self, arrival: Arrival, session: &mut Option<E::Session>) -> Result<()> {
-        let LoadThread { schedule, executor, recorder, .. } = &*self.thread;
-        let request = schedule.draw_request(self.index, arrival.sequence);
-        let transaction = &schedule.workload.transactions[request.transaction_index];
-        let mut retry_delay_ns = MIN_RETRY_DELAY_NS;
-        let reason = loop {
-            if executor.is_past_deadline() {
-                break DRAIN_TIMEOUT.to_owned();
-            }
-            match executor.run_until_deadline(self.execute_request(&request, session)).await {
-                Some(Ok(ticket)) => {
-                    recorder.borrow_mut().record_commit(arrival, Some(executor.get_time_ns()));
-                    let pending =
-                        PendingTicket { arrival, read_only: transaction.read_only, ticket };
-                    self.tickets.borrow_mut().push_ticket(pending);
-                    return Ok(());
+    async fn open_room(&mut self) -> Result<Room<E>, ExecutionError> {
+        let engine = &self.load.engine;
+        let session = engine.open_session(self.index).await?;
+        // The store remembers only the most recent generations, so this cannot wait.
+        let mut outcomes = self.results.outcomes.lock();
+        engine.resolve_outcomes(&session, &mut outcomes).map_err(ExecutionError::Fatal)?;
+        Ok(self.start_room(session))
+    }
+
+    /// Fences the lost host, and skips the arrivals that it can have executed until then.
+    async fn recover_database(&mut self, cursor: &mut Cursor) -> Result<()> {
+        let load = Arc::clone(&self.load);
+        let Load { schedule, generator, deadline_ns, .. } = &*load;
+        let room = loop {
+            match self.open_room().await {
+                Ok(room) => break room,
+                Err(ExecutionError::Fatal(error)) => return Err(error),
+                _ if generator.get_time_ns() > *deadline_ns => {
+                    bail!("open after a lost host: {DRAIN_TIMEOUT}")
                 }
-                Some(Err(ExecutionError::Refused)) => {
-                    if retry_delay_ns == MIN_RETRY_DELAY_NS {
-                        recorder.borrow_mut().record_refusal(arrival);
-                    }
-                    executor.sleep_until(executor.get_time_ns() + retry_delay_ns).await;
-                    retry_delay_ns = (retry_delay_ns * 2).min(MAX_RETRY_DELAY_NS);
-                }
-                Some(Err(ExecutionError::Unavailable(reason))) => {
-                    self.has_failed.set(true);
-                    break reason;
-                }
-                Some(Err(ExecutionError::Fatal(error))) => {
-                    return Err(error).with_context(|| {
-                        format!("arrival {}, transaction {:?}", arrival.sequence, transaction.name)
-                    });
-                }
-                None => {}
+                _ => sleep(MAX_RETRY_DELAY).await,
             }
         };
-        self.outcomes.borrow_mut().add_lost(arrival.sequence);
-        recorder.borrow_mut().record_commit(arrival, None);
-        self.thread.record_failure(self.index, arrival, &reason);
+        let mut outcomes = self.results.outcomes.lock();
+        let acknowledged_arrival = outcomes.get_acknowledged_arrival();
+        schedule.skip_steps(self.index, cursor, generator.get_time_ns(), acknowledged_arrival);
+        outcomes.add_interruption(cursor.arrival_count, E::get_commit_count(&room.session));
+        self.load.send_notice(Notice::Recovered { actor: self.index });
+        self.room = Some(room);
         Ok(())
     }
 
-    async fn execute_request(
+    /// Returns once `arrival` is submitted or has failed, so that a retry precedes later arrivals.
+    async fn run_arrival(&mut self, arrival: Arrival, mut now_ns: u64) -> Result<()> {
+        let mut retry_delay = MIN_RETRY_DELAY;
+        let error = loop {
+            if now_ns > self.load.deadline_ns {
+                break ExecutionError::NotApplied(DRAIN_TIMEOUT.to_owned());
+            }
+            match self.submit_arrival(arrival).await {
+                Ok(()) => return Ok(()),
+                Err(ExecutionError::Refused) => {}
+                Err(error) => break error,
+            }
+            if retry_delay == MIN_RETRY_DELAY {
+                self.load.recorder.record_refusal(arrival);
+            }
+            Box::pin(sleep(retry_delay)).await;
+            retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+            now_ns = self.load.generator.get_time_ns();
+        };
+        self.load.recorder.record_commit(arrival, None);
+        let submission = Submission { arrival, commit_count: None };
+        self.results.record_result(&self.load, submission, Err(error))
+    }
+
+    async fn submit_arrival(&mut self, arrival: Arrival) -> Result<(), ExecutionError> {
+        if self.room.is_none() {
+            // Boxed, so that the rare open does not enlarge the state of every transaction.
+            self.room = Some(Box::pin(self.open_room()).await?);
+        }
+        let Room { session, gate, .. } = self.room.as_mut().expect("the room is open");
+        let Load { engine, generator, recorder, .. } = &*self.load;
+        let (submission, call) = engine.submit_call(session, self.index, arrival).await?;
+        if arrival.is_sampled {
+            recorder.record_commit(arrival, Some(generator.get_time_ns()));
+        }
+        if let Some(call) = call {
+            E::push_call(gate, submission, call).await;
+            return Ok(());
+        }
+        self.results.record_result(&self.load, submission, Ok(())).map_err(ExecutionError::Fatal)
+    }
+
+    /// Returns the open database, if any, once every submitted call has its result.
+    async fn wait_for_results(&mut self) -> Result<Option<E::Session>> {
+        let Some(Room { session, gate, receiver }) = self.room.take() else { return Ok(None) };
+        drop(gate);
+        receiver.await?;
+        Ok(Some(session))
+    }
+
+    async fn close_room(&mut self) -> Result<()> {
+        if let Some(session) = self.wait_for_results().await? {
+            self.load.engine.close_session(self.index, session).await;
+        }
+        self.results.has_failed.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+impl Results {
+    /// Records how an arrival ended. An error fails the run.
+    fn record_result<E: Engine>(
         &self,
-        request: &Request,
-        session: &mut Option<E::Session>,
-    ) -> Result<E::Ticket, ExecutionError> {
-        let engine = &self.thread.engine;
-        let session = match session {
-            Some(session) => session,
-            None => {
-                // Boxed, so that the rare open does not enlarge the state of every transaction.
-                let opened = Box::pin(engine.open_session(self.index)).await?;
-                // The store remembers only the most recent generations, so this cannot wait.
-                engine
-                    .resolve_outcomes(&opened, &mut self.outcomes.borrow_mut())
-                    .map_err(ExecutionError::Fatal)?;
-                session.insert(opened)
+        load: &Load<E>,
+        Submission { arrival, commit_count }: Submission,
+        result: Result<(), ExecutionError>,
+    ) -> Result<()> {
+        let (now_ns, sequence) = (load.generator.get_time_ns(), arrival.sequence);
+        let get_transaction = || load.schedule.select_transaction(self.actor, sequence);
+        let mut outcomes = self.outcomes.lock();
+        let reason = match result {
+            Ok(()) => {
+                let commit_count = commit_count.unwrap_or_else(|| {
+                    outcomes.get_acknowledged_commit_count()
+                        + u64::from(!get_transaction().read_only)
+                });
+                outcomes.acknowledge_arrival(sequence, commit_count);
+                match now_ns <= load.deadline_ns {
+                    true => load.recorder.record_ticket(arrival, Some(now_ns)),
+                    false => load.record_failure(self.actor, arrival, DRAIN_TIMEOUT),
+                }
+                return Ok(());
+            }
+            Err(ExecutionError::Unknown { ticket_id, reason }) if !get_transaction().read_only => {
+                outcomes.add_unknown(sequence, ticket_id);
+                reason
+            }
+            Err(ExecutionError::NotApplied(reason) | ExecutionError::Unknown { reason, .. }) => {
+                outcomes.add_lost(sequence);
+                reason
+            }
+            Err(ExecutionError::Refused) => {
+                bail!("arrival {sequence} was refused after later arrivals had been submitted")
+            }
+            Err(ExecutionError::Fatal(error)) => {
+                let name = &get_transaction().name;
+                return Err(error).context(format!("arrival {sequence}, transaction {name:?}"));
             }
         };
-        engine.execute_request(session, request).await
-    }
-
-    async fn wait_for_tickets(&self) {
-        poll_fn(|context| self.tickets.borrow_mut().poll_drained(context)).await;
-    }
-
-    async fn close_session(&self, session: &mut Option<E::Session>) {
-        self.wait_for_tickets().await;
-        self.has_failed.set(false);
-        if let Some(session) = session.take() {
-            let closing = Box::pin(self.thread.engine.close_session(self.index, session));
-            self.thread.executor.run_until_deadline(closing).await;
-        }
-    }
-
-    async fn observe_tickets(self: Rc<Self>) {
-        let LoadThread { executor, recorder, .. } = &*self.thread;
-        while let Some((pending, result)) = poll_fn(|context| {
-            self.tickets.borrow_mut().poll_oldest(context, executor.is_past_deadline())
-        })
-        .await
-        {
-            let PendingTicket { arrival, read_only, ticket } = pending;
-            let Err(TicketFailure(reason)) = result else {
-                recorder.borrow_mut().record_ticket(arrival, Some(executor.get_time_ns()));
-                let commit_count = E::get_ticket_commit_count(&ticket);
-                self.outcomes.borrow_mut().acknowledge_arrival(arrival.sequence, commit_count);
-                continue;
-            };
-            self.has_failed.set(true);
-            self.thread.record_failure(self.index, arrival, &reason);
-            let mut outcomes = self.outcomes.borrow_mut();
-            if read_only {
-                outcomes.add_lost(arrival.sequence);
-            } else {
-                outcomes.add_unknown(arrival.sequence, E::get_ticket_id(&ticket));
-            }
-        }
+        self.has_failed.store(true, Ordering::Relaxed);
+        load.record_failure(self.actor, arrival, &reason);
+        Ok(())
     }
 }

@@ -1,19 +1,21 @@
 //! A host process: it seeds, loads and verifies its share of the actors as the coordinator commands.
+//!
+//! The load is an ordinary tokio program. Every engine gets the same runtime, `generator` and
+//! `actor`, so their cost is in the figures of each.
 
 mod actor;
-mod executor;
-mod load_thread;
+mod generator;
+mod load;
 mod phases;
-mod pinning;
 mod sampler;
-mod ticket_queue;
 
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
+use tokio::runtime::Builder;
 
 use crate::capacity::Footprint;
 use crate::control::{Command, Notice, Setup, spawn_connection};
@@ -25,10 +27,7 @@ use crate::system;
 use crate::workload::Workload;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
-const MAX_DEFAULT_THREAD_COUNT: usize = 16;
 const COORDINATOR_ENDED: &str = "the coordinator ended the run";
-/// The failure reason of an arrival that has not completed in time.
-const DRAIN_TIMEOUT: &str = "it did not complete within --drain-timeout of the last arrival";
 
 #[derive(clap::Args)]
 pub struct HostOptions {
@@ -45,10 +44,11 @@ pub struct HostOptions {
 
 struct Host {
     setup: Setup,
-    schedule: Arc<Schedule>,
+    schedule: &'static Schedule,
     /// The actors that start on this host.
     actors: Vec<u32>,
     directory: PathBuf,
+    /// The number of workers of `runtime`.
     thread_count: u32,
     runtime: tokio::runtime::Handle,
     commands: mpsc::Receiver<Command>,
@@ -57,7 +57,7 @@ struct Host {
 
 /// Serves one run. Returns when the coordinator closes the connection, or on SIGINT or SIGTERM.
 pub fn run_host(options: HostOptions) -> Result<()> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let stream = connect_to_coordinator(&options.coordinator)?;
     let signal = {
         let _runtime_context = runtime.enter();
@@ -86,19 +86,17 @@ pub fn run_host(options: HostOptions) -> Result<()> {
         let _ = closed_sender.send(anyhow!("a thread panicked"));
     }));
 
-    let (path, handle) = (directory.path().to_owned(), runtime.handle().clone());
+    let path = directory.path().to_owned();
     // The connection stays open until the coordinator ends it, after the slowest host has finished.
     let _open_connection = notices.clone();
     std::thread::spawn(move || {
-        let result = serve_run(options.cluster, &path, handle, commands, notices.clone());
+        let result = serve_run(options.cluster, &path, commands, notices.clone());
         let notice = result.as_ref().err().map(|error| Notice::Failed(format!("{error:#}")));
         let _ = results.send(result);
         let _ = notices.send(notice.unwrap_or(Notice::Done));
     });
     let stop_reason = closed.recv().expect("the panic hook holds a sender");
     drop(directory);
-    // Threads that are still running would panic if the runtime shut down under them.
-    std::mem::forget(runtime);
     first_result.try_recv().unwrap_or(Err(stop_reason))
 }
 
@@ -120,7 +118,6 @@ fn connect_to_coordinator(address: &str) -> Result<TcpStream> {
 fn serve_run(
     cluster_file: Option<PathBuf>,
     directory: &Path,
-    runtime: tokio::runtime::Handle,
     commands: mpsc::Receiver<Command>,
     notices: mpsc::Sender<Notice>,
 ) -> Result<()> {
@@ -130,30 +127,31 @@ fn serve_run(
     setup.cluster_file = cluster_file.or(setup.cluster_file);
     let workload = Workload::parse(&setup.workload_text, &setup.overrides)?;
     let affine_name_prefix = setup.is_affine.then_some(&*setup.name_prefix);
-    let schedule =
-        Arc::new(Schedule::build(workload, setup.seed, setup.host_count, affine_name_prefix)?);
+    let schedule = Schedule::build(workload, setup.seed, setup.host_count, affine_name_prefix)?;
+    // Each call's closure refers to it. With an `Arc`, all threads would write to one counter.
+    let schedule: &Schedule = Box::leak(Box::new(schedule));
     let actors = schedule.list_initial_actors(setup.host_index);
     Footprint {
         engine: setup.engine,
-        schedule: &schedule,
+        schedule,
         actors: &actors,
         host_count: 1,
         node_count: 0,
         host_options: setup.host_options.parse()?,
     }
     .check_capacity(directory)?;
-    let core_count = system::count_cores();
-    let flusher_count =
-        if setup.pins_threads { pagegate::HostConfig::default().flusher_thread_count } else { 0 };
-    let default_thread_count =
-        (core_count - flusher_count).clamp(1, MAX_DEFAULT_THREAD_COUNT) as u32;
+    let thread_count = setup.thread_count.unwrap_or(system::count_cores() as u32);
+    let runtime =
+        Builder::new_multi_thread().worker_threads(thread_count as usize).enable_all().build()?;
+    // After an error, tasks that still run would panic if the runtime shut down under them.
+    let runtime = std::mem::ManuallyDrop::new(runtime);
     let host = Host {
-        thread_count: setup.thread_count.unwrap_or(default_thread_count),
+        thread_count,
         setup: *setup,
         schedule,
         actors,
         directory: directory.to_owned(),
-        runtime,
+        runtime: runtime.handle().clone(),
         commands,
         notices,
     };

@@ -6,10 +6,11 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
 use rayon::prelude::*;
+use tokio::task::JoinSet;
 
-use super::actor::Origin;
-use super::load_thread::{LoadThreadHandle, Sessions};
-use super::pinning::assign_cores;
+use super::actor::{Origin, run_actor};
+use super::generator::BATCH_INTERVAL_NS;
+use super::load::{Load, Sessions};
 use super::sampler::sample_usage;
 use super::{COORDINATOR_ENDED, Host};
 use crate::control::{ActorState, Command, HostDescription, Notice};
@@ -27,7 +28,7 @@ impl Host {
         let _runtime_context = self.runtime.enter();
         let mut engine = E::create(Environment {
             setup: self.setup.clone(),
-            schedule: Arc::clone(&self.schedule),
+            schedule: self.schedule,
             directory: self.directory.clone(),
             thread_count: self.thread_count,
             runtime: self.runtime.clone(),
@@ -35,6 +36,7 @@ impl Host {
         self.notices.send(Notice::Description(HostDescription {
             thread_count: self.thread_count,
             hardware: system::read_hardware(),
+            batch_interval_us: BATCH_INTERVAL_NS / 1000,
             notes: engine.list_notes(),
         }))?;
         let mut sessions = Vec::new();
@@ -51,10 +53,8 @@ impl Host {
                 Command::Open => sessions = self.open_sessions(&engine)?,
                 Command::Sync => rustix::fs::syncfs(std::fs::File::open(&self.directory)?)?,
                 Command::Start { delay } => {
-                    let shared = Arc::new(engine);
-                    let start = Instant::now() + delay;
-                    sessions = self.generate_load(&shared, std::mem::take(&mut sessions), start)?;
-                    engine = Arc::into_inner(shared).expect("the load threads have ended");
+                    (engine, sessions) =
+                        self.generate_load(engine, sessions, Instant::now() + delay)?;
                 }
                 Command::Verify(states) => {
                     engine.prepare_verification(sessions)?;
@@ -94,51 +94,49 @@ impl Host {
             let error = match runtime.block_on(engine.open_session(actor)) {
                 Ok(session) => return Ok((actor, session)),
                 Err(ExecutionError::Fatal(error)) => error,
-                Err(ExecutionError::Unavailable(reason)) => anyhow!(reason),
-                Err(ExecutionError::Refused) => anyhow!("refused"),
+                Err(error) => anyhow!("{error:?}"),
             };
             Err(error.context(format!("opening the database of actor {actor}")))
         })
     }
 
-    /// Runs the actors until `Stop`. Returns the databases that are open then.
+    /// Runs the actors until `Stop`. Returns the engine, and the databases that are open then.
     fn generate_load<E: Engine>(
         &self,
-        engine: &Arc<E>,
+        engine: E,
         sessions: Sessions<E>,
         start: Instant,
-    ) -> Result<Sessions<E>> {
-        let heavy_thread_count = self.thread_count.min(self.schedule.workload.heavy_actor_count);
-        let cores = self.setup.pins_threads.then(|| assign_cores(self.thread_count));
-        let mut cores = cores.transpose()?.into_iter().flatten();
-        let threads = (0..self.thread_count + heavy_thread_count)
-            .map(|_| LoadThreadHandle::spawn(self, Arc::clone(engine), start, cores.next()))
-            .collect::<Result<Vec<_>>>()?;
-        // Rates do not increase with the actor number, so round robin balances the threads.
-        let (usual_threads, heavy_threads) = threads.split_at(self.thread_count as usize);
-        let select_thread = |actor, position: usize| {
-            let group = if self.schedule.is_heavy(actor) { heavy_threads } else { usual_threads };
-            &group[position % group.len()]
+    ) -> Result<(E, Sessions<E>)> {
+        let load = Arc::new(Load::start(self, engine, start)?);
+        let mut tasks = JoinSet::new();
+        let mut spawn_actor = |state, origin| {
+            let load = Arc::clone(&load);
+            while tasks.try_join_next().is_some() {}
+            tasks.spawn(async move {
+                load.send_notice(run_actor(Arc::clone(&load), state, origin).await)
+            });
         };
-        for (position, (actor, session)) in sessions.into_iter().enumerate() {
-            select_thread(actor, position)
-                .assign_actor(ActorState { actor, ..Default::default() }, Origin::Start(session));
+        for (actor, session) in sessions {
+            spawn_actor(ActorState { actor, ..Default::default() }, Origin::Start(session));
         }
-        let (engine, schedule) = (Arc::clone(engine), Arc::clone(&self.schedule));
-        let (notices, (stop_sampler, stop)) = (self.notices.clone(), mpsc::channel());
-        let sampler =
-            thread::spawn(move || sample_usage(&*engine, &schedule, start, &notices, stop));
+        let (sampled_load, (stop_sampler, stop)) = (Arc::clone(&load), mpsc::channel());
+        let sampler = thread::spawn(move || {
+            if let Err(error) = sample_usage(&sampled_load, start, stop) {
+                sampled_load.send_notice(Notice::Failed(format!("{error:#}")));
+            }
+        });
         loop {
-            let (state, origin) = match self.commands.recv().context(COORDINATOR_ENDED)? {
-                Command::Adopt(state) => (state, Origin::Move),
-                Command::Recover(state) => (state, Origin::LostHost),
+            match self.commands.recv().context(COORDINATOR_ENDED)? {
+                Command::Adopt(state) => spawn_actor(state, Origin::Move),
+                Command::Recover(state) => spawn_actor(state, Origin::LostHost),
                 _ => break,
-            };
-            select_thread(state.actor, state.actor as usize).assign_actor(state, origin);
+            }
         }
+        self.runtime.block_on(tasks.join_all());
         drop(stop_sampler);
-        sampler.join().expect("a panic ends the process")?;
-        Ok(threads.into_iter().flat_map(LoadThreadHandle::join).collect())
+        sampler.join().expect("a panic ends the process");
+        let load = Arc::into_inner(load).expect("the tasks and the sampler have ended");
+        Ok((load.engine, load.open_sessions.into_inner()))
     }
 
     fn verify_databases<E: Engine>(&self, engine: &E, states: Vec<ActorState>) -> Result<()> {

@@ -18,7 +18,7 @@ use crate::control::{Command, Notice, Setup};
 use crate::metrics::list_window_boundaries;
 use crate::schedule::Schedule;
 
-/// The time that hosts get to start their load threads.
+/// The time that hosts get to start their actors.
 const START_DELAY: Duration = Duration::from_millis(500);
 const LOCAL_IDLE_TIMEOUT: Duration = Duration::from_secs(900);
 /// A cluster that other clients use never becomes idle.
@@ -81,6 +81,10 @@ impl<'a> Coordinator<'a> {
         self.generate_load(faults).await?;
         self.run_command(|_| Command::Stop).await?;
         self.hosts.set_loss_timeout(None);
+        if let Some(store) = self.store {
+            self.start_progress("restarting nodes", 0);
+            self.measurements.store_restart_time = store.restart_nodes().await?;
+        }
         let executed_count: u64 =
             self.placement.iter_states().map(|state| state.outcomes.arrival_count).sum();
         let recorded_count: u64 = self
@@ -176,7 +180,7 @@ impl<'a> Coordinator<'a> {
                 let Some(store) = store else { break };
                 sleep_until(start + Duration::from_nanos(time_ns)).await;
                 store.check_processes().await?;
-                samples.push(store.take_sample().await);
+                samples.push(store.take_load_sample().await?);
             }
             Ok(samples)
         };

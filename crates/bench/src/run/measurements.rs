@@ -42,11 +42,13 @@ pub struct Measurements {
     pub mismatches: BTreeMap<u32, String>,
     pub warnings: Vec<String>,
     pub seeding_time: Duration,
+    /// From the kill of every node before the verification until all were ready.
+    pub store_restart_time: Option<Duration>,
     pub verification_time: Duration,
 }
 
 impl Measurements {
-    /// Merges the windows that one load thread of `host` has handed over.
+    /// Merges the windows that `host` has handed over.
     pub fn merge_windows(&mut self, host: usize, windows: Windows) {
         for (index, window) in windows {
             if index != WARMUP_WINDOW {

@@ -9,7 +9,7 @@ use pagegate_protocol::REPLICA_COUNT;
 use pagegate_protocol::admin::Latency;
 
 use super::fault::{FaultKind, FaultOption};
-use crate::engine::EngineKind;
+use crate::engine::{CallForm, EngineKind};
 use crate::workload::Overrides;
 
 const MIN_HOST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -43,17 +43,13 @@ pub struct RunOptions {
     /// The number of storage processes [default: 3]
     #[arg(long, conflicts_with = "cluster", value_parser = value_parser!(u32).range(3..=1000))]
     pub nodes: Option<u32>,
-    /// Load threads for each host [default: its cores, at most 16]
+    /// Workers of each host's tokio runtime [default: its cores]
     #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
     pub host_threads: Option<u32>,
     /// Confines the hosts to the first COUNT cores, and the nodes to the others [default: all share]
     #[arg(long, value_name = "COUNT", conflicts_with = "listen")]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub host_cores: Option<u32>,
-    /// Gives each load thread and each flusher thread a core of its own. The default number of load
-    /// threads leaves cores for the flushers.
-    #[arg(long, conflicts_with_all = ["hosts", "heavy_actors"])]
-    pub pin_threads: bool,
     /// The injected round trip, like 25ms or 15ms..40ms [default: none]
     #[arg(long, conflicts_with = "cluster")]
     pub latency: Option<Latency>,
@@ -95,8 +91,7 @@ pub struct RunOptions {
     /// Overrides duration_s, like 20s.
     #[arg(long, value_parser = humantime::parse_duration)]
     pub duration: Option<Duration>,
-    /// Runs the last COUNT actors on threads of their own, and reports their latency as heavy_ms.
-    /// Events select only among them.
+    /// Reports the latency of the last COUNT actors as heavy_ms. Events select only among them.
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u32).range(1..=1_000_000))]
     pub heavy_actors: Option<u32>,
     /// Gives this transaction to the heavy actors alone. They then run no others, at 0.25 arrivals
@@ -116,10 +111,9 @@ pub struct RunOptions {
     /// length. Repeatable.
     #[arg(long, value_name = "KIND@START+LENGTH")]
     pub fault: Vec<FaultOption>,
-    /// Runs every transaction on its database's own SQLite connection. By default, one that only
-    /// reads and writes rows uses Database::pooled_transaction.
-    #[arg(long)]
-    pub own_connections: bool,
+    /// Where closures run, and whether the actor awaits each local commit.
+    #[arg(long, value_enum, default_value = "queued")]
+    pub call: CallForm,
     /// An entry of the [host] table. Repeatable.
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_table_entry)]
     pub host_option: Vec<(String, toml::Value)>,
@@ -143,7 +137,7 @@ impl RunOptions {
             ("--host-timeout", self.host_timeout.is_some()),
             ("--placement affine", self.placement == PlacementKind::Affine),
             ("--fault", !self.fault.is_empty()),
-            ("--own-connections", self.own_connections),
+            ("--call", self.call != CallForm::Queued),
             ("--host-option", !self.host_option.is_empty()),
             ("--storage-option", !self.storage_option.is_empty()),
         ];

@@ -9,12 +9,14 @@ use super::options::{PlacementKind, RunOptions};
 use super::store::{NodeRestart, StoreSample};
 use crate::MIB;
 use crate::control::{HostDescription, HostSample};
-use crate::engine::EngineKind;
+use crate::engine::{CallForm, EngineKind};
 use crate::metrics::{Histogram, WARMUP_WINDOW, Window, list_window_boundaries};
 use crate::schedule::Schedule;
 use crate::workload::Overrides;
 
 const MAX_LISTED_MISMATCH_COUNT: usize = 5;
+/// A run with more steal does not measure the product.
+const MAX_STEAL_PERCENT: f64 = 2.0;
 const MICROS_PER_MILLI: f64 = 1000.0;
 
 /// All values are 0 if `count` is.
@@ -32,6 +34,28 @@ impl Percentiles {
         let [p50, p99, p999, max] =
             [0.5, 0.99, 0.999, 1.0].map(|rank| histogram.get_quantile_us(rank) as f64 / unit_us);
         Self { p50, p99, p999, max, count: histogram.get_count() }
+    }
+}
+
+/// The requests that the block device of the nodes completed, divided by the number of nodes. They
+/// include those of the hosts' local files and of other processes, so they are an upper bound.
+#[derive(Serialize)]
+pub struct DeviceOperations {
+    pub reads: f64,
+    pub writes: f64,
+    pub flushes: f64,
+    pub total: f64,
+}
+
+impl DeviceOperations {
+    /// Returns the rates between the first and the last of `samples`, which are `duration_s` apart.
+    fn compute(samples: &[StoreSample], node_count: usize, duration_s: f64) -> Option<Self> {
+        let first = samples.first()?.device_operation_counts?;
+        let last = samples.last()?.device_operation_counts?;
+        let [reads, writes, flushes] = [0, 1, 2].map(|index| {
+            ((last[index] - first[index]) as f64 / node_count as f64 / duration_s).round()
+        });
+        Some(Self { reads, writes, flushes, total: reads + writes + flushes })
     }
 }
 
@@ -53,6 +77,11 @@ pub struct TimelineEntry {
     pub host_backlog_mib: f64,
     /// The sum over all nodes.
     pub store_wal_mib: f64,
+    /// The largest of any node that this command started, as is `store_disk_mib`.
+    pub store_rss_mib: f64,
+    pub store_disk_mib: f64,
+    /// The `total` of [`DeviceOperations`].
+    pub device_operations: Option<f64>,
     pub unreachable_nodes: usize,
     /// The replicas that reachable nodes are joining, restoring or catching up on.
     pub incomplete_replicas: usize,
@@ -87,8 +116,8 @@ pub struct Report {
     pub latency: Option<String>,
     pub overrides: Overrides,
     pub faults: Vec<FaultOption>,
-    pub own_connections: bool,
-    pub pin_threads: bool,
+    /// `None` for the other engines.
+    pub call: Option<CallForm>,
     pub host_options: toml::Table,
     pub storage_options: toml::Table,
     /// The distinct configurations of the hosts.
@@ -98,6 +127,8 @@ pub struct Report {
     pub offered_per_s: f64,
     pub durable_per_s: f64,
     pub commit_us: Percentiles,
+    /// `commit_us` has one of this many arrivals.
+    pub commit_sample_interval: u64,
     pub ticket_ms: Percentiles,
     /// `ticket_ms` of each host.
     pub host_ticket_ms: Vec<Percentiles>,
@@ -119,12 +150,23 @@ pub struct Report {
     pub wire_bytes_per_commit: f64,
     pub disk_bytes_per_commit: f64,
     pub store_checkpoint_count: u64,
+    /// The largest of any node that this command started, as is `store_peak_disk_mib`.
+    pub store_peak_rss_mib: f64,
+    pub store_peak_disk_mib: f64,
+    /// `None` unless the nodes are on a block device of this machine.
+    pub device_operations_per_s: Option<DeviceOperations>,
+    /// That of the host whose machine lost the most.
+    pub steal_s: f64,
+    /// `steal_s` as a share of that machine's core-seconds.
+    pub steal_percent: f64,
     pub host_peak_rss_mib: f64,
     pub host_peak_backlog_mib: f64,
     pub verified: bool,
     pub mismatch_count: usize,
     pub mismatches: Vec<String>,
     pub seeding_s: f64,
+    /// From the kill of every node until all were ready. `None` if this command started none.
+    pub store_restart_s: Option<f64>,
     pub verification_s: f64,
     /// The start of second 0 of the timeline, on the coordinator's clock.
     pub start_unix_s: f64,
@@ -157,7 +199,7 @@ impl Report {
         let mut total = Window::default();
         measurements.windows.values().for_each(|window| total.merge_window(window));
         let timeline: Vec<_> = (0..list_window_boundaries(schedule).len() - 1)
-            .map(|second| build_timeline_entry(&measurements, second))
+            .map(|second| build_timeline_entry(&measurements, node_count, second))
             .collect();
         let periods = options.period_s.iter().flat_map(|&length| timeline.chunks(length as usize));
         let periods = periods.map(|entries| build_period(&measurements, entries)).collect();
@@ -171,6 +213,15 @@ impl Report {
         let host_samples = measurements.host_samples.values();
         let host_cpu_time_us: u64 =
             host_samples.map(|samples| compute_increase(samples, |entry| entry.cpu_time_us)).sum();
+        let find_store_peak_mib = |gauge: fn(&StoreSample) -> u64| {
+            convert_to_mib(store_samples.iter().map(gauge).max().unwrap_or(0))
+        };
+        let machine_times = measurements.host_samples.values().map(|samples| {
+            let steal_ms = compute_increase(samples, |entry| entry.machine_time.steal_ms);
+            (steal_ms, compute_increase(samples, |entry| entry.machine_time.total_ms))
+        });
+        let (steal_ms, total_ms) = machine_times.max().unwrap_or_default();
+        let steal_percent = round_figure(100.0 * steal_ms as f64 / total_ms.max(1) as f64);
         let has_latency = matches!(options.engine, EngineKind::Pagegate | EngineKind::Slatedb);
         let mut warnings = measurements.warnings;
         if is_tmpfs && options.get_local_node_count() > 0 {
@@ -180,6 +231,9 @@ impl Report {
             compute_increase(store_samples, |entry| entry.checkpoint_count);
         if node_count > 0 && store_checkpoint_count == 0 {
             warnings.push("no node completed a checkpoint in the measured interval".to_owned());
+        }
+        if steal_percent > MAX_STEAL_PERCENT {
+            warnings.push(format!("the machine lost {steal_percent}% of its time to steal"));
         }
         if cfg!(debug_assertions) {
             warnings.push("this is a debug build".to_owned());
@@ -198,8 +252,7 @@ impl Report {
             latency: options.latency.filter(|_| has_latency).map(String::from),
             overrides: options.get_overrides(),
             faults: options.fault.clone(),
-            own_connections: options.own_connections,
-            pin_threads: options.pin_threads,
+            call: (options.engine == EngineKind::Pagegate).then_some(options.call),
             host_options: options.get_host_table(),
             storage_options: options.get_storage_table(),
             host_configurations: measurements.descriptions,
@@ -209,6 +262,7 @@ impl Report {
             ),
             durable_per_s: round_figure(total.durable_count as f64 / duration_s),
             commit_us: Percentiles::compute(&total.commit, 1.0),
+            commit_sample_interval: schedule.commit_sample_interval,
             ticket_ms: Percentiles::compute(&total.ticket, MICROS_PER_MILLI),
             host_ticket_ms: (measurements.host_tickets.values())
                 .map(|tickets| Percentiles::compute(tickets, MICROS_PER_MILLI))
@@ -230,12 +284,24 @@ impl Report {
             wire_bytes_per_commit: compute_replica_cost(|sample| sample.wire_bytes),
             disk_bytes_per_commit: compute_replica_cost(|sample| sample.disk_bytes),
             store_checkpoint_count,
+            store_peak_rss_mib: find_store_peak_mib(|sample| sample.rss_bytes),
+            store_peak_disk_mib: find_store_peak_mib(|sample| sample.disk_use_bytes),
+            device_operations_per_s: DeviceOperations::compute(
+                store_samples,
+                node_count,
+                duration_s,
+            ),
+            steal_s: steal_ms as f64 / 1000.0,
+            steal_percent,
             host_peak_rss_mib: convert_to_mib(measurements.peak_rss_bytes),
             host_peak_backlog_mib: convert_to_mib(measurements.peak_backlog_bytes),
             verified: measurements.mismatches.is_empty(),
             mismatch_count: measurements.mismatches.len(),
             mismatches: mismatches.map(|(actor, text)| format!("actor {actor}: {text}")).collect(),
             seeding_s: round_figure(measurements.seeding_time.as_secs_f64()),
+            store_restart_s: measurements
+                .store_restart_time
+                .map(|time| round_figure(time.as_secs_f64())),
             verification_s: round_figure(measurements.verification_time.as_secs_f64()),
             start_unix_s: round_figure(measurements.start_unix_s),
             periods,
@@ -261,14 +327,19 @@ fn build_period(measurements: &Measurements, entries: &[TimelineEntry]) -> Perio
     }
 }
 
-fn build_timeline_entry(measurements: &Measurements, second: usize) -> TimelineEntry {
+fn build_timeline_entry(
+    measurements: &Measurements,
+    node_count: usize,
+    second: usize,
+) -> TimelineEntry {
     let window = measurements.windows.get(&(second as i64)).cloned().unwrap_or_default();
     let ticket_ms = Percentiles::compute(&window.ticket, MICROS_PER_MILLI);
     let find_largest_mib = |gauge: fn(&HostSample) -> u64| {
         let samples = measurements.host_samples.values().filter_map(|list| list.get(second + 1));
         convert_to_mib(samples.map(gauge).max().unwrap_or(0))
     };
-    let store_sample = measurements.store_samples.get(second + 1).copied().unwrap_or_default();
+    let store_samples = measurements.store_samples.get(second..second + 2).unwrap_or_default();
+    let store_sample = store_samples.last().copied().unwrap_or_default();
     TimelineEntry {
         second,
         offered: ticket_ms.count + window.heavy.get_count(),
@@ -282,6 +353,10 @@ fn build_timeline_entry(measurements: &Measurements, second: usize) -> TimelineE
         host_rss_mib: find_largest_mib(|sample| sample.rss_bytes),
         host_backlog_mib: find_largest_mib(|sample| sample.backlog_bytes),
         store_wal_mib: convert_to_mib(store_sample.wal_bytes),
+        store_rss_mib: convert_to_mib(store_sample.rss_bytes),
+        store_disk_mib: convert_to_mib(store_sample.disk_use_bytes),
+        device_operations: DeviceOperations::compute(store_samples, node_count, 1.0)
+            .map(|it| it.total),
         unreachable_nodes: store_sample.unreachable_node_count,
         incomplete_replicas: store_sample.incomplete_replica_count,
         map_version: store_sample.map_version,

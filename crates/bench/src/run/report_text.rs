@@ -33,6 +33,7 @@ impl Report {
         let mut rows = vec![
             ("workload", format!("{workload}, seed {seed}, {duration_s} s after {warmup_s} s")),
             ("engine", format_setting(&self.engine)),
+            ("call", format_setting(&self.call)),
             ("setup", format!("actors {actor_count}, hosts {hosts}, storage nodes {nodes}")),
             ("placement", if *hosts > 1 { format_setting(&self.placement) } else { String::new() }),
             ("injected latency", format_setting(&self.latency)),
@@ -41,10 +42,9 @@ impl Report {
             ("host options", format_setting(&self.host_options)),
             ("storage options", format_setting(&self.storage_options)),
         ];
-        let pinning = if self.pin_threads { ", each on its own core" } else { "" };
         for host in &self.host_configurations {
             rows.push(("hardware", format_setting(&host.hardware)));
-            rows.push(("host threads", format!("{}{pinning}", host.thread_count)));
+            rows.push(("host threads", host.thread_count.to_string()));
             rows.extend(host.notes.iter().map(|note| ("note", note.clone())));
         }
         rows.extend(self.warnings.iter().map(|warning| ("warning", warning.clone())));
@@ -95,6 +95,10 @@ impl fmt::Display for Report {
             "{:.2} us of CPU per commit, peak RSS {:.0} MiB, peak backlog {:.1} MiB",
             self.host_cpu_us_per_commit, self.host_peak_rss_mib, self.host_peak_backlog_mib
         );
+        let node_peaks = format!(
+            "peak RSS {:.0} MiB, peak disk use {:.0} MiB",
+            self.store_peak_rss_mib, self.store_peak_disk_mib
+        );
         let failure_note = "a failed arrival is recorded with a latency of one hour";
         let warmup_misses = match self.warmup_failed_count {
             0 => String::new(),
@@ -110,6 +114,12 @@ impl fmt::Display for Report {
             ("quiet actors", self.overrides.quiet_actors.map_or(String::new(), |_| quiet_misses)),
             ("host", host_cost),
             ("each replica", if self.nodes > 0 { replica_cost } else { String::new() }),
+            (
+                "largest node",
+                if self.store_peak_rss_mib > 0.0 { node_peaks } else { String::new() },
+            ),
+            ("device per node/s", format_setting(&self.device_operations_per_s)),
+            ("steal", format!("{} s, {}%", self.steal_s, self.steal_percent)),
         ];
         rows.iter().try_for_each(|(label, text)| write_row(formatter, label, text))?;
         for restart in &self.node_restarts {

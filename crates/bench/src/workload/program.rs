@@ -8,7 +8,7 @@ use rusqlite::types::Value;
 use rusqlite::{CachedStatement, Connection};
 
 use super::generator::{Generator, GeneratorEntry};
-use super::sql_text::{check_statement, is_row_statement};
+use super::sql_text::{check_statement, is_vacuum};
 
 /// The names of the first values of every execution.
 const PREDEFINED_PARAMETERS: [&str; 2] = ["actor", "scale"];
@@ -23,8 +23,8 @@ pub(super) struct Statement {
 pub struct Program {
     pub(super) statements: Vec<Statement>,
     generators: Vec<Generator>,
-    /// Whether every statement only reads or writes rows.
-    pub has_only_row_statements: bool,
+    /// Whether the program is a `VACUUM`, which cannot run inside a transaction.
+    pub is_vacuum: bool,
 }
 
 impl Program {
@@ -54,8 +54,8 @@ impl Program {
             let is_used = statements.iter().any(|entry| entry.value_indexes.contains(&index));
             ensure!(is_used, "params.{name} is not used");
         }
-        let has_only_row_statements = sql.iter().all(|sql| is_row_statement(sql));
-        Ok(Self { statements, generators, has_only_row_statements })
+        let is_vacuum = matches!(sql, [sql] if is_vacuum(sql));
+        Ok(Self { statements, generators, is_vacuum })
     }
 
     pub(super) fn compile_without_parameters(sql: &[String]) -> Result<Self> {

@@ -95,14 +95,8 @@ pub fn check_statement(sql: &str) -> Result<Vec<&str>> {
     Ok(parameters)
 }
 
-/// Returns whether `sql` only reads or writes rows, without the connection's counters.
-pub fn is_row_statement(sql: &str) -> bool {
-    const KEYWORDS: [&str; 7] =
-        ["select", "insert", "replace", "update", "delete", "with", "values"];
-    let is_counter = |token: &Token| matches!(token, Token::Word(word) if word.ends_with("changes") || word == "last_insert_rowid" || word.starts_with("pragma_"));
-    let tokens = split_tokens(sql);
-    matches!(tokens.first(), Some(Token::Word(word)) if KEYWORDS.contains(&word.as_str()))
-        && !tokens.iter().any(is_counter)
+pub fn is_vacuum(sql: &str) -> bool {
+    matches!(split_tokens(sql).first(), Some(Token::Word(word)) if word == "vacuum")
 }
 
 fn check_word(keyword: &str, word: &str, following: &[Token]) -> Result<()> {

@@ -9,17 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::FutureExt;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::try_join_all;
 use rand::{Rng, RngExt};
-use rayon::prelude::*;
 use slatedb::bytes::Bytes;
 use slatedb::object_store::ObjectStore;
 use slatedb::object_store::memory::InMemory;
-use slatedb::{Db, Settings, WriteBatch};
-use tokio::runtime::{Builder, Runtime};
+use slatedb::{Db, Settings, WriteBatch, WriteHandle};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::{Engine, Environment, ExecutionError, TicketFailure};
+use super::{Completion, Engine, Environment, ExecutionError, Submission};
+use crate::metrics::Arrival;
 use crate::random::{Stream, create_generator};
 use crate::schedule::Request;
 use crate::verification::Outcomes;
@@ -37,11 +36,8 @@ const MIN_ROWS_PER_ACTOR: usize = 4096;
 pub struct SlatedbEngine {
     environment: Environment,
     objects: Arc<InMemory>,
-    /// One for each load thread, shared by the actors. That is faster than one for each actor.
+    /// One for each tokio worker, shared by the actors. That is faster than one for each actor.
     databases: Vec<Db>,
-    /// For each database, the runtime of its batch writer. The writing thread drives it, as the
-    /// documentation of `with_write_runtime` advises, so a write wakes no other thread.
-    write_runtimes: Vec<Runtime>,
     change_sizes: Vec<ChangeSize>,
 }
 
@@ -53,19 +49,17 @@ impl SlatedbEngine {
             l0_max_ssts_per_key: L0_MAX_SST_COUNT,
             ..Settings::default()
         };
-        let opens = self.write_runtimes.iter().enumerate().map(|(index, runtime)| {
+        let opens = (0..self.environment.thread_count).map(|index| {
             Db::builder(format!("database-{index}"), store.clone())
                 .with_settings(settings.clone())
-                .with_write_runtime(runtime.handle().clone())
                 .build()
         });
         self.databases = self.environment.runtime.block_on(try_join_all(opens))?;
         Ok(())
     }
 
-    fn get_database(&self, actor: u32) -> (&Db, &Runtime) {
-        let index = actor as usize % self.databases.len();
-        (&self.databases[index], &self.write_runtimes[index])
+    fn get_database(&self, actor: u32) -> &Db {
+        &self.databases[actor as usize % self.databases.len()]
     }
 
     /// Returns the keys and values of `request`. A read-only request has one key.
@@ -87,42 +81,35 @@ impl SlatedbEngine {
         self.environment.schedule.workload.transactions[request.transaction_index].read_only
     }
 
-    async fn run_request(&self, actor: u32, request: &Request) -> Result<Ticket> {
-        let (database, write_runtime) = self.get_database(actor);
+    /// Returns no handle for a read, which the gate releases after the actor's earlier writes.
+    async fn run_request(&self, actor: u32, request: &Request) -> Result<Option<WriteHandle>> {
+        let database = self.get_database(actor);
         if self.is_read_only(request) {
             for (key, _) in self.draw_entries(actor, request) {
                 std::hint::black_box(database.get(key).await?);
             }
-            // The ticket queue resolves this after the actor's earlier writes.
-            return Ok(std::future::ready(Ok(())).boxed());
+            return Ok(None);
         }
         let mut batch = WriteBatch::new();
         self.draw_entries(actor, request).for_each(|(key, value)| batch.put_bytes(key, value));
-        let handle = write_runtime.block_on(database.write(batch))?;
-        let durable = async move { handle.await_durable().await };
-        Ok(durable.map(|result| result.map_err(|error| TicketFailure(error.to_string()))).boxed())
+        Ok(Some(database.write(batch).await?))
     }
 }
 
-type Ticket = BoxFuture<'static, Result<(), TicketFailure>>;
-
 impl Engine for SlatedbEngine {
-    /// The actor.
-    type Session = u32;
-    type Ticket = Ticket;
+    type Session = ();
+    type Call = Option<WriteHandle>;
+    type Gate = UnboundedSender<(Submission, Self::Call)>;
+    type Receiver = UnboundedReceiver<(Submission, Self::Call)>;
 
     fn create(environment: Environment) -> Result<Self> {
         super::sqlite::disable_memory_statistics()?;
         let objects = Arc::new(InMemory::new());
         let store = Arc::new(DelayedStore::new(objects.clone(), environment.setup.latency));
-        let write_runtimes = (0..environment.thread_count)
-            .map(|_| Builder::new_current_thread().enable_time().build())
-            .collect::<Result<_, _>>()?;
         let mut engine = Self {
             objects,
             databases: Vec::new(),
-            write_runtimes,
-            change_sizes: measure_changes(&environment.schedule)?,
+            change_sizes: measure_changes(environment.schedule)?,
             environment,
         };
         engine.open_databases(store)?;
@@ -147,8 +134,7 @@ impl Engine for SlatedbEngine {
             format!(
                 "The actors share {} databases that start empty, with no fence for each actor; a \
                  reopen or move costs nothing. flush_interval is {FLUSH_INTERVAL:?} and l0_max_ssts \
-                 {L0_MAX_SST_COUNT}, and the load threads drive the batch writers. \
-                 The object store is in the host's memory, without TLS, fsync \
+                 {L0_MAX_SST_COUNT}. The object store is in the host's memory, without TLS, fsync \
                  or replicas, and adds the injected latency to each request.",
                 self.databases.len()
             ),
@@ -159,30 +145,45 @@ impl Engine for SlatedbEngine {
         Ok(())
     }
 
-    async fn open_session(&self, actor: u32) -> Result<u32, ExecutionError> {
-        Ok(actor)
+    async fn open_session(&self, _actor: u32) -> Result<(), ExecutionError> {
+        Ok(())
     }
 
-    async fn execute_request(
+    async fn submit_call(
         &self,
-        actor: &mut u32,
-        request: &Request,
-    ) -> Result<Ticket, ExecutionError> {
-        self.run_request(*actor, request).await.map_err(ExecutionError::Fatal)
+        _session: &mut (),
+        actor: u32,
+        arrival: Arrival,
+    ) -> Result<(Submission, Option<Self::Call>), ExecutionError> {
+        let request = self.environment.schedule.draw_request(actor, arrival.sequence);
+        let call = self.run_request(actor, &request).await.map_err(ExecutionError::Fatal)?;
+        Ok((Submission { arrival, commit_count: None }, Some(call)))
     }
 
-    async fn close_session(&self, _actor: u32, _session: u32) {}
+    fn create_gate() -> (Self::Gate, Self::Receiver) {
+        unbounded_channel()
+    }
 
-    fn prepare_verification(&mut self, _sessions: Vec<(u32, u32)>) -> Result<()> {
-        let databases = self.databases.par_iter().zip(&self.write_runtimes);
-        databases.try_for_each(|(database, runtime)| runtime.block_on(database.close()))?;
+    async fn push_call(gate: &Self::Gate, submission: Submission, call: Self::Call) {
+        assert!(gate.send((submission, call)).is_ok(), "the receiver ends after the gate");
+    }
+
+    async fn receive_result(receiver: &mut Self::Receiver) -> Option<Completion> {
+        let (submission, call) = receiver.recv().await?;
+        let Some(handle) = call else { return Some((submission, Ok(()))) };
+        let result = handle.await_durable().await;
+        Some((submission, result.map_err(|error| ExecutionError::Fatal(error.into()))))
+    }
+
+    async fn close_session(&self, _actor: u32, _session: ()) {}
+
+    fn prepare_verification(&mut self, _sessions: Vec<(u32, ())>) -> Result<()> {
+        self.environment.runtime.block_on(try_join_all(self.databases.iter().map(Db::close)))?;
         // A scan requests one block at a time, so verification omits the injected latency.
         self.open_databases(self.objects.clone())
     }
 
-    fn verify_database(&self, actor: u32, mut outcomes: Outcomes) -> Result<()> {
-        // `Db::close` has flushed the writes whose tickets missed `--drain-timeout`.
-        outcomes.resolve_unknown(|_| Ok(true))?;
+    fn verify_database(&self, actor: u32, outcomes: Outcomes) -> Result<()> {
         let mut expected = BTreeMap::new();
         for sequence in outcomes.list_surviving()? {
             let request = self.environment.schedule.draw_request(actor, sequence);
@@ -192,7 +193,7 @@ impl Engine for SlatedbEngine {
         }
         self.environment.runtime.block_on(async {
             let keys = actor.to_be_bytes().to_vec()..(actor + 1).to_be_bytes().to_vec();
-            let mut entries = self.get_database(actor).0.scan(keys).await?;
+            let mut entries = self.get_database(actor).scan(keys).await?;
             while let Some(entry) = entries.next().await? {
                 let is_expected = expected.remove(&entry.key) == Some(entry.value);
                 ensure!(is_expected, "key {:?} differs from the acknowledged writes", entry.key);

@@ -16,6 +16,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::options::RunOptions;
+use crate::system;
 pub use faults::NodeRestart;
 use node::Node;
 
@@ -37,6 +38,11 @@ pub struct StoreSample {
     pub incomplete_replica_count: usize,
     /// The newest version on any node.
     pub map_version: u64,
+    /// The largest of any node that this run started, as is `disk_use_bytes`; not counters.
+    pub rss_bytes: u64,
+    pub disk_use_bytes: u64,
+    /// The reads, writes and flushes of the block device under the nodes that this run started.
+    pub device_operation_counts: Option<[u64; 3]>,
 }
 
 impl StoreSample {
@@ -105,6 +111,43 @@ impl Store {
             sample.map_version = sample.map_version.max(status.map_version);
         }
         sample
+    }
+
+    /// As [`Self::take_sample`], with what the kernel reports about the nodes that this run started.
+    pub async fn take_load_sample(&self) -> Result<StoreSample> {
+        let mut sample = self.take_sample().await;
+        let Some(cluster) = &self.local_cluster else { return Ok(sample) };
+        let nodes: Vec<_> = {
+            let cluster = cluster.lock().await;
+            let describe = |index| (cluster.get_node_pid(index), cluster.get_node_directory(index));
+            cluster.list_node_indexes().map(describe).collect()
+        };
+        let measure_nodes = move || {
+            sample.device_operation_counts = system::read_device_operation_counts(&nodes[0].1);
+            for (pid, directory) in nodes {
+                let rss_bytes = pid.and_then(|pid| system::read_rss_bytes(pid).ok());
+                sample.rss_bytes = sample.rss_bytes.max(rss_bytes.unwrap_or(0));
+                let disk_use_bytes = system::measure_disk_use_bytes(&directory);
+                sample.disk_use_bytes = sample.disk_use_bytes.max(disk_use_bytes);
+            }
+            sample
+        };
+        Ok(tokio::task::spawn_blocking(measure_nodes).await?)
+    }
+
+    /// Kills every node that this run started and starts them again, so that the verification reads
+    /// only what they had written to their files. Returns how long that took, if there are any.
+    pub async fn restart_nodes(&self) -> Result<Option<Duration>> {
+        let Some(cluster) = &self.local_cluster else { return Ok(None) };
+        self.check_processes().await?;
+        let (mut cluster, start) = (cluster.lock().await, Instant::now());
+        let indexes: Vec<_> = cluster.list_node_indexes().collect();
+        // A large process takes a while to exit, in which the others could finish a checkpoint.
+        indexes.iter().try_for_each(|index| cluster.pause_node(*index))?;
+        indexes.iter().try_for_each(|index| cluster.kill_node(*index))?;
+        indexes.iter().try_for_each(|index| cluster.start_node(*index))?;
+        cluster.wait_until_ready().await.context("restart of the nodes before the verification")?;
+        Ok(Some(start.elapsed()))
     }
 
     /// Waits until every replica is complete and catch-up, checkpoints and page downloads have
