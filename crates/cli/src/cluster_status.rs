@@ -111,7 +111,7 @@ impl ClusterStatus {
                     == map.get_config(shard).get_join_epoch(id)
         });
         let changes = map.iter_shards().zip(&map.shards).filter_map(|(shard, config)| {
-            let Replacement { leaving, joining } = config.replacement?;
+            let Replacement { leaving, joining, .. } = config.replacement?;
             Some(ShardChange { shard, leaving, joining })
         });
         Self {

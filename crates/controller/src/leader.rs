@@ -9,7 +9,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use pagegate_protocol::admin::NodeStatus;
-use pagegate_protocol::{ClusterMap, NodeId, Replacement};
+use pagegate_protocol::{ClusterMap, NodeId};
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 
 use crate::message::{LeaderStatus, Message};
@@ -17,13 +17,9 @@ use crate::planner::{self, Observations};
 use crate::raft::{Proposal, Raft};
 use crate::{Controller, voters};
 
-/// Also the interval at which a node is polled while a replacement depends on it.
+/// Also the interval at which a node is polled while it joins a shard.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// A poll is overdue after this time plus `OVERDUE_FACTOR` times the duration of the node's previous
-/// poll. The second term keeps a slow network from aborting every replacement.
-const MIN_OVERDUE_TIME: Duration = Duration::from_millis(250);
-const OVERDUE_FACTOR: u32 = 2;
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A leader that no quorum has acknowledged for this long may be isolated, and does nothing.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
@@ -80,10 +76,8 @@ struct Leader<'a> {
     term: u64,
     observations: Observations,
     polls: FuturesUnordered<BoxFuture<'a, (NodeId, Option<NodeStatus>)>>,
-    /// The start of each poll in progress.
-    poll_starts: BTreeMap<NodeId, Instant>,
-    /// The duration of each node's previous poll.
-    poll_durations: BTreeMap<NodeId, Duration>,
+    /// The nodes of the polls in progress.
+    polled_ids: BTreeSet<NodeId>,
     /// The change of the map or of the voters that is in progress, if any.
     changes: FuturesUnordered<BoxFuture<'a, ()>>,
     /// The map of the previous step, whose nodes all receive the next one.
@@ -101,8 +95,7 @@ impl<'a> Leader<'a> {
             term,
             observations: Observations::new(&controller.options),
             polls: FuturesUnordered::new(),
-            poll_starts: BTreeMap::new(),
-            poll_durations: BTreeMap::new(),
+            polled_ids: BTreeSet::new(),
             changes: FuturesUnordered::new(),
             previous_map: controller.storage.expect_state().machine.map.clone(),
             last_round: None,
@@ -119,7 +112,7 @@ impl<'a> Leader<'a> {
         loop {
             tokio::select! {
                 Some((id, status)) = self.polls.next() => {
-                    self.poll_durations.extend(self.poll_starts.remove(&id).map(|start| (id, start.elapsed())));
+                    self.polled_ids.remove(&id);
                     self.observations.record_poll(id, status);
                     needs_step = true;
                 }
@@ -134,7 +127,7 @@ impl<'a> Leader<'a> {
                 }
                 _ = ticks.tick() => {
                     self.start_polls();
-                    if self.record_overdue_polls() || needs_step {
+                    if needs_step {
                         self.run_step(last_step.elapsed());
                         (needs_step, last_step) = (false, Instant::now());
                     }
@@ -153,18 +146,11 @@ impl<'a> Leader<'a> {
             self.controller.peers.add_addresses(&map);
             ids.extend(map.nodes.iter().chain(&previous_map.nodes).map(|node| node.id));
         } else {
-            let is_reachable = |id: &NodeId| self.observations.get_status(*id).is_some();
-            for config in &map.shards {
-                let Some(Replacement { leaving, joining }) = config.replacement else { continue };
-                // If a staying member fails, an abort helps only while the leaving one runs.
-                let is_watched =
-                    |id: &NodeId| *id == joining || *id != leaving && is_reachable(&leaving);
-                ids.extend(config.iter_nodes().filter(is_watched).filter(is_reachable));
-            }
+            let joining = map.shards.iter().filter_map(|config| Some(config.replacement?.joining));
+            ids.extend(joining.filter(|id| self.observations.get_status(*id).is_some()));
         }
-        ids.retain(|id| !self.poll_starts.contains_key(id));
+        ids.retain(|id| self.polled_ids.insert(*id));
         for id in ids {
-            self.poll_starts.insert(id, Instant::now());
             let version = self.observations.get_status(id).map(|status| status.map_version);
             let new_map = (version < Some(map.version)).then(|| map.clone());
             let controller = self.controller;
@@ -176,18 +162,6 @@ impl<'a> Leader<'a> {
             };
             self.polls.push(poll.boxed());
         }
-    }
-
-    /// Returns whether a poll has become overdue since the last call.
-    fn record_overdue_polls(&mut self) -> bool {
-        let mut has_changed = false;
-        for (id, start) in &self.poll_starts {
-            let previous = self.poll_durations.get(id).copied().unwrap_or_default();
-            if start.elapsed() > MIN_OVERDUE_TIME + previous * OVERDUE_FACTOR {
-                has_changed |= self.observations.record_overdue_poll(*id);
-            }
-        }
-        has_changed
     }
 
     fn has_quorum(&self) -> bool {

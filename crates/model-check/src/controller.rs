@@ -17,7 +17,8 @@ pub const SHARD: ShardId = ShardId(0);
 pub enum MapChange {
     /// Begins the next of the scenario's replacements.
     Begin,
-    Complete,
+    /// Ends a learner epoch or a joint one, after the joining node has reported its copy.
+    Advance,
     Abort,
 }
 
@@ -25,8 +26,15 @@ pub enum MapChange {
 pub struct Controller {
     /// The maps after the initial one, oldest first.
     maps: Vec<Id>,
-    /// Whether the joining node has reported its copy at any time in the current joint epoch.
+    /// Whether the joining node has reported its copy at any time in the current epoch.
     is_copy_reported: bool,
+}
+
+impl Controller {
+    /// Returns the learner map of the first replacement, if it has begun.
+    pub fn get_first_map(&self) -> Option<Id> {
+        self.maps.first().copied()
+    }
 }
 
 /// Returns version 1, in which nodes 0 to 2 are the members and node 3 has no shard.
@@ -83,13 +91,20 @@ impl Cluster {
         self.iter_configs(state).last().expect("there is an initial map")
     }
 
+    /// Returns the number of replacements that have ended.
+    pub fn count_replacements(&self, state: &State) -> usize {
+        self.iter_configs(state).skip(1).filter(|config| config.replacement.is_none()).count()
+    }
+
     /// Returns whether the receiver of `message` has left its epoch for good.
     pub(crate) fn is_of_past_epoch(&self, state: &State, message: &Message) -> bool {
         let Some(epoch) = message.payload.get_config_epoch() else { return false };
         match message.destination.checked_sub(FIRST_HOST) {
             Some(host) => {
                 let config = self.get_host(state, host).get_map().map(|map| map.get_config(SHARD));
-                config.is_some_and(|config| epoch < config.epoch)
+                // A session returns to an earlier epoch only at a timeout.
+                self.context.scenario.budget.host_timeout_count == 0
+                    && config.is_some_and(|config| epoch < config.epoch)
             }
             None => {
                 let may_roll_back = matches!(message.payload, Payload::Request(_))
@@ -102,7 +117,8 @@ impl Cluster {
 
     pub(crate) fn may_tick(&self, state: &State, address: Address) -> bool {
         let config = self.get_node(state, address).get_map().get_config(SHARD);
-        self.context.scenario.may_delete_retired_logs || config.contains(NodeId(address as u32))
+        self.context.scenario.may_delete_retired_logs
+            || config.contains(self.context.scenario.get_node_id(address))
     }
 
     pub(crate) fn build_install(&self, state: &State) -> Input {
@@ -119,10 +135,10 @@ impl Cluster {
     pub(crate) fn add_controller_actions(&self, state: &State, actions: &mut Vec<Action>) {
         let Controller { maps, is_copy_reported } = &state.controller;
         if self.get_config(state).replacement.is_some() {
-            actions.extend(is_copy_reported.then_some(Action::ChangeMap(MapChange::Complete)));
+            actions.extend(is_copy_reported.then_some(Action::ChangeMap(MapChange::Advance)));
             let may_abort = state.budget.abort_count > 0;
             actions.extend(may_abort.then_some(Action::ChangeMap(MapChange::Abort)));
-        } else if maps.len() / 2 < self.context.scenario.replacements.len() {
+        } else if self.count_replacements(state) < self.context.scenario.replacements.len() {
             actions.push(Action::ChangeMap(MapChange::Begin));
         }
         let node_versions = self.iter_nodes(state).map(|node| Some(node.get_map().version));
@@ -144,13 +160,13 @@ impl Cluster {
         let epoch = map.get_config(SHARD).epoch;
         let result = match change {
             MapChange::Begin => {
-                let nodes = self.context.scenario.replacements[state.controller.maps.len() / 2];
+                let nodes = self.context.scenario.replacements[self.count_replacements(state)];
                 let [leaving, joining] = nodes.map(|address| NodeId(address as u32));
                 map.begin_replacement(SHARD, leaving, joining)
             }
-            MapChange::Complete => {
-                assert!(state.controller.is_copy_reported, "the setup completes before the copy");
-                map.complete_replacement(SHARD, epoch)
+            MapChange::Advance => {
+                assert!(state.controller.is_copy_reported, "the setup advances before the copy");
+                map.advance_replacement(SHARD, epoch)
             }
             MapChange::Abort => {
                 state.budget.abort_count -= 1;

@@ -151,10 +151,13 @@ impl Host {
 
     fn call_client(&mut self, input: Input, context: &Context, output: &mut Output) {
         let (id, plan) = (self.get_session_id(), self.get_plan(context));
-        if let Input::Open { resolved } = input {
+        if let Input::Open { resolved, map } = input {
             self.has_started = true;
             self.session = Some(Session {
-                client: Client::new(context.map.clone(), context.scenario.client_options.clone()),
+                client: Client::new(
+                    map.map_or(&context.map, |id| &context.maps[id]).clone(),
+                    context.scenario.client_options.clone(),
+                ),
                 now: Duration::ZERO,
                 nonce: id.to_nonce(0),
                 has_adopted_log: false,
@@ -181,7 +184,7 @@ impl Host {
             Input::Receive(message) => {
                 let Message { source, payload, .. } = context.messages[message].clone();
                 let Payload::Reply(reply) = payload else { unreachable!("hosts receive replies") };
-                client.handle_reply(NodeId(source as u32), reply, now, output);
+                client.handle_reply(context.scenario.get_node_id(source), reply, now, output);
             }
             Input::Commit => {
                 session.commit_count += 1;

@@ -104,7 +104,8 @@ impl Cluster {
     }
 
     pub fn iter_nodes(&self, state: &State) -> impl Iterator<Item = &Node> {
-        (0..self.context.scenario.count_nodes()).map(move |address| self.get_node(state, address))
+        (0..self.context.scenario.count_node_processes())
+            .map(move |address| self.get_node(state, address))
     }
 
     pub fn iter_hosts(&self, state: &State) -> impl Iterator<Item = &Host> {
@@ -125,7 +126,8 @@ impl Cluster {
 
     pub(crate) fn build_open(&self, state: &State) -> Input {
         let resolved = self.find_resolved(state).cloned().unwrap_or_default();
-        Input::Open { resolved: self.context.histories.intern(resolved) }
+        let map = state.controller.get_first_map().filter(|_| !self.has_run_setup);
+        Input::Open { resolved: self.context.histories.intern(resolved), map }
     }
 
     /// Returns whether the process added a message to the network.
@@ -268,7 +270,7 @@ impl Model for Cluster {
         }
         self.add_host_actions(state, actions);
         self.add_controller_actions(state, actions);
-        let nodes = 0..self.context.scenario.count_nodes();
+        let nodes = 0..self.context.scenario.count_node_processes();
         actions.extend(
             nodes
                 .filter(|address| self.may_tick(state, *address))

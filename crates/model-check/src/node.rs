@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_protocol::{ClusterMap, Head, NodeId, RecordKind, Reply, Request, Role};
+use pagegate_protocol::{ClusterMap, Head, Incarnations, NodeId, RecordKind, Reply, Request, Role};
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{
     Change, ConnectionId, Log, ReadKind, ReadTask, Replica, ReplicaOutput, ShardRecord,
@@ -37,7 +37,9 @@ pub struct Node {
     pub is_damaged: bool,
     /// The log that the replica would report to an open, or `None` while it does not vote.
     pub vote: Option<(Head, History)>,
-    /// The epoch of the replica's map, and the joint epoch for which its status reports a copy.
+    /// With a copied node, the incarnations in that vote. They decide which process counts.
+    pub incarnations: Option<Incarnations>,
+    /// The epoch of the replica's map, and the epoch for which its status reports a copy.
     pub config_epoch: u32,
     pub copied_epoch: Option<u32>,
 }
@@ -120,6 +122,7 @@ impl Node {
             start_count: 0,
             is_damaged: false,
             vote: None,
+            incarnations: None,
             config_epoch: 1,
             copied_epoch: None,
         }
@@ -143,7 +146,7 @@ impl Node {
         match input {
             Input::Receive(id) => {
                 let Message { source, payload, .. } = context.messages[id].clone();
-                let peer = NodeId(source as u32);
+                let peer = context.scenario.get_node_id(source);
                 match payload {
                     Payload::Request(request) => {
                         let role = if source < FIRST_HOST { Role::Node(peer) } else { Role::Host };
@@ -160,8 +163,9 @@ impl Node {
             }
             Input::Restart { .. } => {
                 replica.tick(now, output);
-                for peer in (0..context.scenario.count_nodes()).filter(|peer| *peer != address) {
-                    replica.handle_link(NodeId(peer as u32), true, now, output);
+                let ids = (0..context.scenario.count_nodes() as u32).map(NodeId);
+                for peer in ids.filter(|peer| *peer != context.scenario.get_node_id(address)) {
+                    replica.handle_link(peer, true, now, output);
                 }
             }
             Input::Capture { is_written } if replica.get_log(context.database).is_some() => {
@@ -189,6 +193,9 @@ impl Node {
         self.config_epoch = self.replica.get_map().get_config(SHARD).epoch;
         self.copied_epoch = self.replica.list_copied_shards(u64::MAX).pop().map(|(_, epoch)| epoch);
         self.vote = self.query_vote(context);
+        let is_compared = self.vote.is_some() && context.scenario.copied_node.is_some();
+        let record = self.replica.iter_shard_records().next().filter(|_| is_compared);
+        self.incarnations = record.map(|(_, record)| record.incarnations);
         if self.vote.is_some() && std::mem::take(&mut self.is_damaged) {
             count_branch("model: damaged node votes again");
         }
@@ -197,9 +204,10 @@ impl Node {
     fn recover_replica(&mut self, context: &Context) {
         self.start_count += 1;
         self.now = Duration::ZERO;
-        let node = NodeId(self.address as u32);
+        let node = context.scenario.get_node_id(self.address);
         let map = self.disk.map.as_ref().unwrap_or(&context.map).clone();
-        self.replica = Replica::new(map, node, self.start_count << 32);
+        self.replica =
+            Replica::new(map, node, self.start_count << 32 | (self.address as u64) << 16);
         if let Some(log) = &self.disk.log {
             self.replica.restore_log(context.database, log.clone());
         }

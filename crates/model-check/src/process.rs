@@ -22,6 +22,8 @@ use crate::scenario::Scenario;
 pub type Address = usize;
 
 pub const FIRST_HOST: Address = SLOT_COUNT;
+/// The second process of `Scenario::copied_node`.
+pub const COPY_ADDRESS: Address = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Payload {
@@ -46,6 +48,8 @@ pub enum Input {
     /// `resolved` is the longest history that any host has seen durable.
     Open {
         resolved: Id,
+        /// The host's first map, unless it is the initial one.
+        map: Option<Id>,
     },
     Commit,
     Read,
@@ -77,6 +81,7 @@ impl Process {
         match (self, other) {
             (Self::Node(left), Self::Node(right)) => {
                 left.vote == right.vote
+                    && left.incarnations == right.incarnations
                     && left.is_damaged == right.is_damaged
                     && (left.vote.is_none() || left.config_epoch == right.config_epoch)
                     && left.copied_epoch == right.copied_epoch
@@ -193,7 +198,19 @@ impl Context {
         if result.is_err() {
             effects.report_violation(SafetyProperty::NoPanic, format!("{input:?} panicked"));
         }
-        effects.messages.retain(|message| !message.payload.is_map_exchange());
+        effects.messages.retain(|message| match message.payload {
+            Payload::Request(Request::Announce { incarnation, .. }) => {
+                incarnation <= self.scenario.max_incarnation
+            }
+            _ => !message.payload.is_map_exchange(),
+        });
+        let for_copy = effects.messages.iter().filter(|message| {
+            Some(message.destination) == self.scenario.copied_node
+                && matches!(message.payload, Payload::Request(_))
+        });
+        let for_copy: Vec<_> =
+            for_copy.map(|sent| Message { destination: COPY_ADDRESS, ..sent.clone() }).collect();
+        effects.messages.extend(for_copy);
         let branch_counts = take_branch_counts();
         let goals = self.scenario.goals.iter().enumerate();
         Transition {

@@ -5,6 +5,7 @@ use stateright::Property;
 
 use crate::history::Operation;
 use crate::model::{Cluster, State};
+use crate::node::Node;
 use crate::process::{FIRST_HOST, Violation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -64,12 +65,19 @@ fn check_quorums(cluster: &Cluster, state: &State) -> Option<Violation> {
     let configs = cluster.iter_configs(state);
     let mut subsets = configs.flat_map(|config| (0..1u8 << FIRST_HOST).map(move |m| (config, m)));
     subsets.find_map(|(config, mask)| {
-        let is_selected = |node: &NodeId| mask & 1 << node.0 != 0;
+        let scenario = &cluster.context.scenario;
+        let addresses = (0..scenario.count_node_processes()).filter(|index| mask & 1 << index != 0);
+        let is_selected =
+            |node: &NodeId| addresses.clone().any(|it| scenario.get_node_id(it) == *node);
         let mut sets = config.iter_member_sets();
         sets.all(|set| set.into_iter().filter(is_selected).count() == 2).then_some(())?;
         let mut best = None;
-        for node in config.iter_nodes().filter(is_selected) {
-            let node = cluster.get_node(state, node.0 as usize);
+        for address in addresses.clone() {
+            let node = cluster.get_node(state, address);
+            let slot = config.find_slot(scenario.get_node_id(address))?;
+            let get_known = |node: &Node| node.incarnations.map(|known| known.slots[slot]);
+            let mut voters = addresses.clone().map(|other| cluster.get_node(state, other));
+            voters.all(|other| get_known(other) <= get_known(node)).then_some(())?;
             let vote = node.vote.as_ref().filter(|_| node.config_epoch == config.epoch)?;
             best = best.into_iter().chain([vote]).max_by_key(|(head, _)| head.get_rank());
         }
@@ -81,7 +89,7 @@ fn check_quorums(cluster: &Cluster, state: &State) -> Option<Violation> {
         } else {
             return None;
         };
-        let nodes: Vec<_> = config.iter_nodes().filter(is_selected).collect();
+        let nodes: Vec<_> = addresses.collect();
         let description =
             format!("resolved {resolved:?}; {nodes:?} of {config:?} have {adopted:?}");
         Some(Violation { property, description })

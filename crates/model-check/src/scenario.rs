@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use pagegate_protocol::NodeId;
 use pagegate_replication::client::{ClientOptions, OpenMode};
 
 use crate::model::{Cluster, State};
-use crate::process::Address;
+use crate::process::{Address, COPY_ADDRESS};
 use crate::setup::SetupStep;
 
 /// The most faults and timeouts of one execution.
@@ -71,6 +72,12 @@ pub struct Scenario {
     pub replacements: &'static [[Address; 2]],
     /// Whether a node that has left may tick, which leads to the deletion of its log.
     pub may_delete_retired_logs: bool,
+    /// The node of which a second process runs at address 3. Each request for that node goes to both
+    /// processes, as far as its sender's plan allows.
+    pub copied_node: Option<Address>,
+    /// Announcements of a higher incarnation are lost. Two processes of one node can otherwise
+    /// exceed each other without end.
+    pub max_incarnation: u32,
     pub hosts: Vec<HostPlan>,
     pub(crate) setup: Vec<SetupStep>,
     pub(crate) goals: Vec<Goal>,
@@ -83,5 +90,13 @@ impl Scenario {
     /// Node 3 exists only if the members change.
     pub(crate) fn count_nodes(&self) -> usize {
         3 + usize::from(!self.replacements.is_empty())
+    }
+
+    pub(crate) fn count_node_processes(&self) -> usize {
+        self.count_nodes() + usize::from(self.copied_node.is_some())
+    }
+
+    pub(crate) fn get_node_id(&self, address: Address) -> NodeId {
+        NodeId(self.copied_node.filter(|_| address == COPY_ADDRESS).unwrap_or(address) as u32)
     }
 }

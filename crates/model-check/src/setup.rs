@@ -5,7 +5,7 @@ use pagegate_protocol::Request;
 use crate::controller::MapChange;
 use crate::interner::Id;
 use crate::model::{Cluster, State};
-use crate::process::{Address, FIRST_HOST, Input, Payload};
+use crate::process::{Address, COPY_ADDRESS, FIRST_HOST, Input, Payload};
 
 /// The number of deliveries after which a step of a script is assumed not to terminate.
 const MAX_DELIVERY_COUNT: usize = 1000;
@@ -38,7 +38,11 @@ pub enum SetupStep {
     Restart {
         node: Address,
     },
-    /// Changes the map, which `nodes` adopt, and the running hosts that may.
+    /// Starts a second process on a copy of the disk of `Scenario::copied_node`. Its probes stay in
+    /// flight.
+    StartCopy,
+    /// Changes the map, which `nodes` adopt, and the running hosts that may. If any node adopts a
+    /// learner map, every running host does.
     ChangeMap {
         change: MapChange,
         nodes: &'static [Address],
@@ -66,14 +70,22 @@ impl Cluster {
                 SetupStep::Restart { node } => {
                     (node, Input::Restart { disk: None }, &[0, 1, 2][..])
                 }
+                SetupStep::StartCopy => {
+                    let node = self.context.scenario.copied_node.expect("a node is copied");
+                    let disk = self.context.disks.intern(self.get_node(state, node).disk.clone());
+                    (COPY_ADDRESS, Input::Restart { disk: Some(disk) }, &[0, 1, 2, 3][..])
+                }
                 SetupStep::ChangeMap { change, nodes } => {
                     self.change_map(state, change);
                     for node in nodes {
                         self.apply_input(state, *node, self.build_install(state));
                     }
                     self.deliver_all(state, nodes, |_| false);
+                    let is_learner_map = change == MapChange::Begin && !nodes.is_empty();
                     for (index, plan) in self.context.scenario.hosts.iter().enumerate() {
-                        if plan.can_adopt_maps && self.get_host(state, index).is_running() {
+                        if (plan.can_adopt_maps || is_learner_map)
+                            && self.get_host(state, index).is_running()
+                        {
                             self.apply_input(state, FIRST_HOST + index, self.build_install(state));
                         }
                     }
@@ -86,7 +98,7 @@ impl Cluster {
                 SetupStep::Prepare { .. } => {
                     matches!(payload, Payload::Request(Request::Append { .. }))
                 }
-                SetupStep::Restart { .. } => true,
+                SetupStep::Restart { .. } | SetupStep::StartCopy => true,
                 _ => false,
             }));
         }

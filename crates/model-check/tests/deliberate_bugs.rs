@@ -130,3 +130,23 @@ fn detects_restart_that_covers_one_set() {
 fn detects_votes_of_different_epochs() {
     assert_detected(Bug::CombineConfigEpochs, "stale-host", LOST_WRITE);
 }
+
+#[test]
+fn detects_completion_on_the_learners_copy() {
+    assert_detected(Bug::CompleteOnLearnerCopy, "replacement", LOST_WRITE);
+}
+
+#[test]
+fn detects_final_merge_without_promises() {
+    assert_detected(Bug::FinalMergeWithoutPromises, "copied-promise", LOST_WRITE);
+}
+
+#[test]
+fn detects_adoption_of_the_incarnation_of_another_process() {
+    assert_detected(Bug::AdoptOtherIncarnation, "running-copy", LOST_WRITE);
+}
+
+#[test]
+fn detects_two_nonces_for_one_incarnation() {
+    assert_detected(Bug::AcceptSecondNonce, "simultaneous-copies", LOST_WRITE);
+}

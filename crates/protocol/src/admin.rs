@@ -159,12 +159,15 @@ impl fmt::Display for ShardCondition {
 /// A node's state and its counters since it started.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeStatus {
+    /// Random at each start of the node's process.
+    pub process_nonce: u64,
     /// The version of the newest cluster map that is fsynced.
     pub map_version: u64,
     pub shard_count: u32,
     /// The shards of which this node does not hold a complete, voting replica.
     pub incomplete_shards: Vec<(ShardId, ShardCondition)>,
-    /// The shards that this node is joining and has durably copied, each with its joint epoch.
+    /// The shards that this node is joining and has durably copied, each with the epoch that the
+    /// controller may now end.
     pub copied_shards: Vec<(ShardId, u32)>,
     /// The number of shards that this node has left, and whose logs it has not yet deleted.
     pub retired_shard_count: u32,
@@ -177,6 +180,10 @@ pub struct NodeStatus {
     pub damage_count: u64,
     /// The latest disk error, while it prevents WAL writes or checkpoints.
     pub disk_error: Option<String>,
+    /// Whether the disk makes the node refuse commits, or leave them unread.
+    pub is_refusing_writes: bool,
+    /// How long the oldest change that is not fsynced has waited.
+    pub wal_wait: Duration,
     pub free_disk_bytes: u64,
     pub disk_written_bytes: u64,
     /// TCP payload bytes, sent and received, TLS included.

@@ -41,10 +41,8 @@ impl ClusterHealth {
             };
             let is_voting = |node: &&NodeId| {
                 let Ok(status) = get_status(**node) else { return false };
-                let has_replica = config.members.contains(node)
-                    || status.copied_shards.contains(&(shard, config.epoch));
-                let condition = find_condition(status, shard);
-                has_replica && condition.is_none_or(ShardCondition::is_voting)
+                !status.is_refusing_writes
+                    && find_condition(status, shard).is_none_or(ShardCondition::is_voting)
             };
             let has_quorum =
                 |set: [NodeId; REPLICA_COUNT]| set.iter().filter(is_voting).count() >= QUORUM_SIZE;
@@ -78,7 +76,7 @@ fn find_problem(node: NodeId, status: &NodeStatus, shard: ShardId) -> Option<Str
     }
 }
 
-/// During a replacement the two staying members may be the only quorum. A member with another map
+/// A restart during a replacement can make the controller discard the copy. A member with another map
 /// reports on other shards than those that `map` gives it.
 fn find_pending_change(
     map: &ClusterMap,

@@ -3,7 +3,9 @@
 //! The maps that reach nodes must form a single history; the controller's log provides it.
 
 use crate::admin::NodeStatus;
-use crate::{ClusterMap, MapError, NodeId, NodeInfo, Replacement, ShardConfig, ShardId};
+use crate::{
+    ClusterMap, MapError, NodeId, NodeInfo, Replacement, ReplacementPhase, ShardConfig, ShardId,
+};
 
 impl ClusterMap {
     pub fn add_node(&mut self, node: NodeInfo) -> Result<(), MapError> {
@@ -38,8 +40,8 @@ impl ClusterMap {
         Ok(())
     }
 
-    /// Makes `shard` joint. This is always safe, but the copy starts only once both staying members
-    /// are up and recovered, and until it is complete the shard needs both of them for a quorum.
+    /// Makes `joining` a learner of `shard`. This is always safe, and changes no quorum. The copy
+    /// starts once both staying members are up and recovered.
     pub fn begin_replacement(
         &mut self,
         shard: ShardId,
@@ -59,12 +61,13 @@ impl ClusterMap {
         if staying.filter_map(|member| self.get_node(member)).any(|member| member.zone == *zone) {
             return Err(MapError::ZoneInUse { shard, zone: zone.clone() });
         }
-        config.replacement = Some(Replacement { leaving, joining });
+        let (join_epoch, phase) = (config.epoch + 1, ReplacementPhase::Learner);
+        config.replacement = Some(Replacement { leaving, joining, join_epoch, phase });
         self.advance_epoch(shard, config);
         Ok(())
     }
 
-    /// Lists the arguments with which [`Self::complete_replacement`] is safe, given a `status` that
+    /// Lists the arguments with which [`Self::advance_replacement`] is safe, given a `status` that
     /// `node` reported. The status may be of any age.
     pub fn list_ready_replacements(
         &self,
@@ -72,30 +75,38 @@ impl ClusterMap {
         status: &NodeStatus,
     ) -> Vec<(ShardId, u32)> {
         let is_ready = |&(shard, epoch): &(ShardId, u32)| {
-            let joint = self.find_joint_config(shard, epoch);
-            joint.is_ok_and(|(_, replacement)| replacement.joining == node)
+            let found = self.find_replacement(shard, epoch);
+            found.is_ok_and(|(_, replacement)| replacement.joining == node)
         };
         status.copied_shards.iter().copied().filter(is_ready).collect()
     }
 
-    /// Ends the joint `epoch` of `shard` with the new members. Durable commits can be lost unless
-    /// [`Self::list_ready_replacements`] has returned `(shard, epoch)`.
-    pub fn complete_replacement(&mut self, shard: ShardId, epoch: u32) -> Result<(), MapError> {
-        let (mut config, replacement) = self.find_joint_config(shard, epoch)?;
-        let slot = config.get_leaving_slot().expect("the leaving node is a member");
-        (config.members[slot], config.join_epochs[slot]) = (replacement.joining, epoch);
-        self.advance_epoch(shard, ShardConfig { replacement: None, ..config });
+    /// Ends `epoch` of `shard`: a learner epoch with the joint configuration, and a joint epoch with
+    /// the new members. Durable commits can be lost unless [`Self::list_ready_replacements`] has
+    /// returned `(shard, epoch)`.
+    pub fn advance_replacement(&mut self, shard: ShardId, epoch: u32) -> Result<(), MapError> {
+        let (mut config, replacement) = self.find_replacement(shard, epoch)?;
+        if config.is_joint() {
+            let slot = config.get_leaving_slot().expect("the leaving node is a member");
+            config.members[slot] = replacement.joining;
+            config.join_epochs[slot] = replacement.join_epoch;
+            config.replacement = None;
+        } else {
+            config.replacement =
+                Some(Replacement { phase: ReplacementPhase::Joint, ..replacement });
+        }
+        self.advance_epoch(shard, config);
         Ok(())
     }
 
-    /// Ends the joint `epoch` of `shard` with the old members. This is always safe.
+    /// Ends the learner or joint `epoch` of `shard` with the old members. This is always safe.
     pub fn abort_replacement(&mut self, shard: ShardId, epoch: u32) -> Result<(), MapError> {
-        let (config, _) = self.find_joint_config(shard, epoch)?;
+        let (config, _) = self.find_replacement(shard, epoch)?;
         self.advance_epoch(shard, ShardConfig { replacement: None, ..config });
         Ok(())
     }
 
-    fn find_joint_config(
+    fn find_replacement(
         &self,
         shard: ShardId,
         epoch: u32,

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{AdminReply, AdminRequest};
 use crate::{
     ClusterMap, DatabaseId, DatabaseName, Generation, Head, Incarnations, LogState, Position,
-    Record, Role, ShardConfig, ShardId, TransferPart,
+    ProcessNonces, Record, Role, ShardConfig, ShardId, TransferPart,
 };
 
 /// The pages that a read asks for.
@@ -111,6 +111,7 @@ pub enum Request {
         token: u64,
     },
     /// From a member: makes its `incarnation` durable, then asks for the shard's summary.
+    /// `token` is the nonce of the sending process.
     Announce {
         shard: ShardId,
         config_epoch: u32,
@@ -169,6 +170,9 @@ pub struct LogSummary {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShardSummary {
     pub incarnations: Incarnations,
+    pub nonces: ProcessNonces,
+    /// Changes when an operator accepts a loss in the shard.
+    pub loss_marker: u32,
     /// Whether the member knows that its disk lost state which it has not yet recovered.
     pub has_lost_state: bool,
     /// Whether every log has reached the rank that the member's last start requires.
@@ -259,6 +263,7 @@ pub enum Reply {
         /// Whether the member holds a complete replica without known damage.
         is_complete: bool,
         incarnations: Incarnations,
+        nonces: ProcessNonces,
     },
     Summary {
         shard: ShardId,
@@ -280,6 +285,16 @@ pub enum Reply {
 }
 
 impl Reply {
+    /// Returns the configuration epoch of a vote for a generation.
+    pub fn get_vote_epoch(&self) -> Option<u32> {
+        match self {
+            Self::Ack { incarnations, .. }
+            | Self::Promise { incarnations, .. }
+            | Self::Confirmed { incarnations, .. } => Some(incarnations.config_epoch),
+            _ => None,
+        }
+    }
+
     /// Returns the nonce of the generation that this reply addresses.
     pub fn get_nonce(&self) -> Option<u64> {
         match *self {

@@ -10,20 +10,33 @@ pub const REPLICA_COUNT: usize = 3;
 pub const JOINING_SLOT: usize = REPLICA_COUNT;
 pub const SLOT_COUNT: usize = REPLICA_COUNT + 1;
 
+/// The two configurations of a replacement, in their order. Each has an epoch of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplacementPhase {
+    /// The joining node copies the shard. It is in no quorum, and no member's restart needs it.
+    Learner,
+    /// There is an old and a new set of members, and a quorum needs two nodes of each.
+    Joint,
+}
+
 /// The exchange of one member for another node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Replacement {
     pub leaving: NodeId,
     pub joining: NodeId,
+    /// The first epoch of the replacement.
+    pub join_epoch: u32,
+    pub phase: ReplacementPhase,
 }
 
-/// The nodes of a shard in one configuration epoch. With a `replacement` the configuration is
-/// *joint*: it has an old and a new set of members, and a quorum needs two nodes of each.
+/// The nodes of a shard in one configuration epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "EncodedConfig", into = "EncodedConfig")]
 pub struct ShardConfig {
     /// Increases with each change. It starts at 1; no replica votes in epoch 0.
     pub epoch: u32,
-    /// The members by slot; the old set while the configuration is joint.
+    /// The members by slot; the old set during a replacement.
     pub members: [NodeId; REPLICA_COUNT],
     /// The epoch in which each member joined. A node that leaves and rejoins is a new member.
     pub join_epochs: [u32; REPLICA_COUNT],
@@ -52,19 +65,94 @@ impl ShardConfig {
         self.find_slot(self.replacement?.leaving)
     }
 
-    /// Iterates over the old set of members and, while the configuration is joint, the new one.
+    pub fn is_joint(&self) -> bool {
+        self.replacement.is_some_and(|replacement| replacement.phase == ReplacementPhase::Joint)
+    }
+
+    /// Returns the members after the replacement in progress, if there is one.
+    pub fn get_final_members(&self) -> [NodeId; REPLICA_COUNT] {
+        self.members.map(|member| match self.replacement {
+            Some(replacement) if member == replacement.leaving => replacement.joining,
+            _ => member,
+        })
+    }
+
+    /// Iterates over the sets of which a quorum needs two nodes: the members and, while the
+    /// configuration is joint, the final members.
     pub fn iter_member_sets(&self) -> impl Iterator<Item = [NodeId; REPLICA_COUNT]> + use<> {
-        let new_set = self.replacement.map(|Replacement { leaving, joining }| {
-            self.members.map(|member| if member == leaving { joining } else { member })
-        });
-        std::iter::once(self.members).chain(new_set)
+        std::iter::once(self.members).chain(self.is_joint().then(|| self.get_final_members()))
     }
 
     /// Returns the epoch in which `node` joined, if it is a member or the joining node.
     pub fn get_join_epoch(&self, node: NodeId) -> Option<u32> {
-        Some(self.join_epochs.get(self.find_slot(node)?).copied().unwrap_or(self.epoch))
+        let join_epoch = self.join_epochs.get(self.find_slot(node)?).copied();
+        join_epoch.or(self.replacement.map(|replacement| replacement.join_epoch))
+    }
+
+    /// Converts one value for each slot of this configuration to the slots of `to`. A node that has
+    /// joined in between gets the default.
+    pub fn convert_slots<T: Copy + Default>(
+        &self,
+        values: [T; SLOT_COUNT],
+        to: &Self,
+    ) -> [T; SLOT_COUNT] {
+        let mut converted = [T::default(); SLOT_COUNT];
+        for (value, node) in converted.iter_mut().zip(to.iter_nodes()) {
+            if let Some(slot) = self.find_slot(node)
+                && self.get_join_epoch(node) == to.get_join_epoch(node)
+            {
+                *value = values[slot];
+            }
+        }
+        converted
     }
 }
+
+/// A [`ShardConfig`] on disk and on the wire, in every format version.
+#[derive(Serialize, Deserialize)]
+struct EncodedConfig {
+    epoch: u32,
+    members: [NodeId; REPLICA_COUNT],
+    join_epochs: [u32; REPLICA_COUNT],
+    replacement: EncodedReplacement,
+}
+
+#[derive(Serialize, Deserialize)]
+enum EncodedReplacement {
+    None,
+    /// A joint configuration that no learner epoch preceded.
+    Version1 {
+        leaving: NodeId,
+        joining: NodeId,
+    },
+    Version2(Replacement),
+}
+
+impl From<ShardConfig> for EncodedConfig {
+    fn from(ShardConfig { epoch, members, join_epochs, replacement }: ShardConfig) -> Self {
+        let replacement =
+            replacement.map_or(EncodedReplacement::None, EncodedReplacement::Version2);
+        Self { epoch, members, join_epochs, replacement }
+    }
+}
+
+impl From<EncodedConfig> for ShardConfig {
+    fn from(EncodedConfig { epoch, members, join_epochs, replacement }: EncodedConfig) -> Self {
+        let replacement = match replacement {
+            EncodedReplacement::None => None,
+            EncodedReplacement::Version1 { leaving, joining } => {
+                let phase = ReplacementPhase::Joint;
+                Some(Replacement { leaving, joining, join_epoch: epoch, phase })
+            }
+            EncodedReplacement::Version2(replacement) => Some(replacement),
+        };
+        Self { epoch, members, join_epochs, replacement }
+    }
+}
+
+/// For each slot, the nonce of the process that announced the highest known incarnation. It is 0 if
+/// that process is unknown, or if two processes announced the same number.
+pub type ProcessNonces = [u64; SLOT_COUNT];
 
 /// The stamp of a vote: the voter's configuration epoch, and the highest incarnation that it knows
 /// for each slot of that configuration.
@@ -86,14 +174,6 @@ impl Incarnations {
     /// Converts incarnations of configuration `from` to the slots of `to`. A node that has joined
     /// in between starts at 0.
     pub fn convert(self, from: &ShardConfig, to: &ShardConfig) -> Self {
-        let mut slots = [0; SLOT_COUNT];
-        for (incarnation, node) in slots.iter_mut().zip(to.iter_nodes()) {
-            if let Some(slot) = from.find_slot(node)
-                && from.get_join_epoch(node) == to.get_join_epoch(node)
-            {
-                *incarnation = self.slots[slot];
-            }
-        }
-        Self { config_epoch: to.epoch, slots }
+        Self { config_epoch: to.epoch, slots: from.convert_slots(self.slots, to) }
     }
 }

@@ -114,7 +114,7 @@ proptest! {
             let (previous, shard) = (map.clone(), ShardId(shard));
             let result = match kind {
                 0 | 1 => map.begin_replacement(shard, NodeId(first), NodeId(second)),
-                2 => map.complete_replacement(shard, first),
+                2 => map.advance_replacement(shard, first),
                 3 => map.abort_replacement(shard, first),
                 _ => map.remove_node(NodeId(first)),
             };
@@ -138,12 +138,14 @@ fn incarnations_follow_their_nodes_and_restart_at_a_rejoin() {
     let leaving = map.get_members(shard)[1];
     let joining = (0..4).map(NodeId).find(|node| !map.get_config(shard).contains(*node)).unwrap();
     map.begin_replacement(shard, leaving, joining).unwrap();
-    let (joint, known) =
+    let (learner, known) =
         (*map.get_config(shard), Incarnations { config_epoch: 2, slots: [5, 6, 7, 8] });
-    map.complete_replacement(shard, 2).unwrap();
-    assert_eq!(known.convert(&joint, map.get_config(shard)).slots, [5, 8, 7, 0]);
+    map.advance_replacement(shard, 2).unwrap();
+    assert_eq!(known.convert(&learner, map.get_config(shard)).slots, [5, 6, 7, 8]);
+    map.advance_replacement(shard, 3).unwrap();
+    assert_eq!(known.convert(&learner, map.get_config(shard)).slots, [5, 8, 7, 0]);
     map.begin_replacement(shard, joining, leaving).unwrap();
-    map.complete_replacement(shard, 4).unwrap();
-    let expected = Incarnations { config_epoch: 5, slots: [5, 0, 7, 0] };
-    assert_eq!(known.convert(&joint, map.get_config(shard)), expected);
+    (5..7).for_each(|epoch| map.advance_replacement(shard, epoch).unwrap());
+    let expected = Incarnations { config_epoch: 7, slots: [5, 0, 7, 0] };
+    assert_eq!(known.convert(&learner, map.get_config(shard)), expected);
 }

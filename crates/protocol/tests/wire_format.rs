@@ -21,7 +21,12 @@ const CONFIG: ShardConfig = ShardConfig {
     epoch: 11,
     members: [NodeId(12), NodeId(13), NodeId(14)],
     join_epochs: [1, 2, 3],
-    replacement: Some(Replacement { leaving: NodeId(12), joining: NodeId(15) }),
+    replacement: Some(Replacement {
+        leaving: NodeId(12),
+        joining: NodeId(15),
+        join_epoch: 10,
+        phase: ReplacementPhase::Joint,
+    }),
 };
 /// Page 1: a copy of 3 bytes from offset 4 to offset 2, and the byte 9 at offset 7.
 const PATCHES: Bytes = Bytes::from_static(&[12, 0, 0, 0, 0, 7, 1, 2, 3, 4, 7, 1, 9]);
@@ -96,6 +101,9 @@ fn build_status() -> NodeStatus {
         ShardCondition::NoIntactCopy(2),
     ];
     NodeStatus {
+        process_nonce: 18,
+        is_refusing_writes: true,
+        wal_wait: Duration::from_millis(1019),
         map_version: 3,
         shard_count: 4,
         incomplete_shards: conditions.map(|condition| (ShardId(5), condition)).into(),
@@ -128,7 +136,14 @@ fn build_replies() -> Vec<Reply> {
     let part = Transfer { snapshot: Some(snapshot), records, durable_index }.into_parts().remove(0);
     let database = build_name().to_id();
     let logs = vec![LogSummary { database, promised, head, file_size, durable_index }];
-    let summary = ShardSummary { incarnations, has_lost_state: true, is_recovered: false, logs };
+    let summary = ShardSummary {
+        incarnations,
+        nonces: [42, 43, 44, 45],
+        loss_marker: 46,
+        has_lost_state: true,
+        is_recovered: false,
+        logs,
+    };
     let pages = vec![FetchedPage { page_index: 35, checksum: 36, bytes: vec![37].into() }];
     let databases = vec![ListedDatabase { name: build_name(), head, exists, file_size }];
     let state = Box::new(state);
@@ -150,7 +165,7 @@ fn build_replies() -> Vec<Reply> {
         Reply::State { token, state, promised, durable_index, incarnations },
         Reply::Listing { token, databases, incarnations },
         Reply::Transfer { token, part },
-        Reply::Probed { shard, token, is_complete: true, incarnations },
+        Reply::Probed { shard, token, is_complete: true, incarnations, nonces: [42, 43, 44, 45] },
         Reply::Summary { shard, token, summary },
         Reply::MapVersion(39),
         Reply::Map(build_map()),

@@ -8,12 +8,14 @@ use crate::instrumentation::{Bug, count_branch, has_bug};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct QuorumRule {
     pub config_epoch: u32,
-    pub leaving_slot: Option<u8>,
+    /// Present only in a joint configuration. A learner is in no quorum.
+    leaving_slot: Option<u8>,
 }
 
 impl QuorumRule {
     pub fn new(config: &ShardConfig) -> Self {
-        let leaving_slot = config.get_leaving_slot().map(|slot| slot as u8);
+        let is_joint = config.is_joint() || has_bug(Bug::JointQuorumWithLearner);
+        let leaving_slot = config.get_leaving_slot().filter(|_| is_joint).map(|slot| slot as u8);
         Self { config_epoch: config.epoch, leaving_slot }
     }
 

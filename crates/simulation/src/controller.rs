@@ -18,9 +18,9 @@ pub(crate) fn build_node_info(node: usize) -> NodeInfo {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ControllerAction {
     Begin,
-    /// Reads the status of a joining node, for a later `Complete`.
+    /// Reads the status of a joining node, for a later `Advance`.
     Poll,
-    Complete,
+    Advance,
     Abort,
     Publish,
 }
@@ -29,8 +29,8 @@ impl ControllerAction {
     /// Every action, with its typical weight.
     pub(crate) const WEIGHTS: [(Self, u32); 5] = [
         (Self::Begin, 6),
-        (Self::Poll, 8),
-        (Self::Complete, 8),
+        (Self::Poll, 12),
+        (Self::Advance, 12),
         (Self::Abort, 1),
         (Self::Publish, 3),
     ];
@@ -77,36 +77,51 @@ impl Simulation {
         self.change_map(|map| map.abort_replacement(shard, map.get_config(shard).epoch));
     }
 
-    /// Completes the replacements that `status` of `node` allows. Returns whether there were any.
-    pub fn complete_reported_replacements(&mut self, node: usize, status: &NodeStatus) -> bool {
+    /// Replaces the newest map with one that the production planner derived from it.
+    pub fn commit_map(&mut self, next: ClusterMap) {
+        self.change_map(|map| map.check_successor(&next).map(|()| *map = next));
+    }
+
+    /// Ends the learner and joint epochs that `status` of `node` allows. Returns whether there were
+    /// any.
+    pub fn advance_reported_replacements(&mut self, node: usize, status: &NodeStatus) -> bool {
         let ready = self.map.list_ready_replacements(NodeId(node as u32), status);
         for &(shard, epoch) in &ready {
-            count_branch("controller: replacement completed");
-            self.change_map(|map| map.complete_replacement(shard, epoch));
+            count_branch(match self.map.get_config(shard).is_joint() {
+                true => "controller: replacement completed",
+                false => "controller: joint epoch begun",
+            });
+            self.change_map(|map| map.advance_replacement(shard, epoch));
         }
         !ready.is_empty()
     }
 
-    /// Completes the replacements that the current status of `node` allows.
-    pub fn complete_replacements(&mut self, node: usize) -> bool {
+    /// Ends the learner and joint epochs that the current status of `node` allows.
+    pub fn advance_replacements(&mut self, node: usize) -> bool {
         let status = self.get_status(node).unwrap_or_default();
-        self.complete_reported_replacements(node, &status)
+        self.advance_reported_replacements(node, &status)
+    }
+
+    /// Publishes the newest map to `joining` alone, and ends that epoch once its copy is complete.
+    pub fn finish_epoch(&mut self, joining: usize) {
+        self.publish_map(&[joining]);
+        self.wait_until("the copy is complete", |simulation| {
+            simulation.advance_replacements(joining)
+        });
     }
 
     /// Replaces `leaving` in `shard` from start to end, and publishes each map to `joining` alone.
     pub fn replace_member(&mut self, shard: ShardId, leaving: usize, joining: usize) {
         self.begin_replacement(shard, leaving, joining);
-        self.publish_map(&[joining]);
-        self.wait_until("the copy is complete", |simulation| {
-            simulation.complete_replacements(joining)
-        });
+        self.finish_epoch(joining);
+        self.finish_epoch(joining);
         self.publish_map(&[joining]);
     }
 
     /// Completes every replacement in progress. One node receives each map, and spreads it.
     pub(crate) fn finish_replacements(&mut self) {
         self.wait_until("every replacement is complete", |simulation| {
-            (0..simulation.nodes.len()).for_each(|node| _ = simulation.complete_replacements(node));
+            (0..simulation.nodes.len()).for_each(|node| _ = simulation.advance_replacements(node));
             simulation.publish_map(&[simulation.map.version as usize % simulation.nodes.len()]);
             simulation.map.shards.iter().all(|config| config.replacement.is_none())
         });
@@ -135,9 +150,9 @@ impl Simulation {
                 let node = joining.0 as usize;
                 self.polled_statuses.extend(self.get_status(node).map(|status| (node, status)));
             }
-            (ControllerAction::Complete, _) => {
+            (ControllerAction::Advance, _) => {
                 for (node, status) in std::mem::take(&mut self.polled_statuses) {
-                    self.complete_reported_replacements(node, &status);
+                    self.advance_reported_replacements(node, &status);
                 }
             }
             (ControllerAction::Abort, Some(_)) => self.abort_replacement(shard),

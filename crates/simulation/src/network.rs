@@ -28,6 +28,9 @@ pub enum LinkMode {
     Drop,
     /// Keeps them for [`Simulation::take_held_frames`].
     Hold,
+    /// Drops each frame with this probability, in percent.
+    Lose(u8),
+    Delay(Duration),
 }
 
 /// A frame of encoded messages.
@@ -45,8 +48,11 @@ impl Envelope {
         codec::decode_all(&self.frame).map(|request| request.expect("a request is well formed"))
     }
 
-    /// Removes the requests of this frame for which `is_kept` is false.
+    /// Removes all messages of this frame but the requests for which `is_kept` holds.
     pub fn retain_requests(&mut self, is_kept: impl Fn(&Request) -> bool) {
+        if self.connection.is_none() {
+            return self.frame.clear();
+        }
         let mut frame = Vec::new();
         self.decode_requests()
             .filter(is_kept)
@@ -193,15 +199,20 @@ impl Simulation {
     fn send_frame(&mut self, envelope: Envelope) {
         let (random, profile) = (&mut self.random, &self.profile.network);
         let link = self.network.get_link(envelope.from, envelope.to);
+        let mut extra_delay = Duration::ZERO;
         match if self.now < link.mode_end { link.mode } else { LinkMode::Deliver } {
             LinkMode::Deliver => {}
             LinkMode::Drop => return count_branch("network: frame dropped by a partition"),
             LinkMode::Hold => return link.held_frames.push(envelope),
+            LinkMode::Lose(percent) if random.u8(..100) < percent => return,
+            LinkMode::Lose(_) => {}
+            LinkMode::Delay(delay) => extra_delay = delay,
         }
         if random.draw_chance(profile.loss_probability) {
             return count_branch("network: frame lost");
         }
         let mut arrival = self.now + profile.min_delay + random.draw_duration(profile.max_jitter);
+        arrival += extra_delay;
         if arrival < link.last_arrival && profile.reorders_frames {
             count_branch("network: frame reordered");
         } else {

@@ -273,6 +273,8 @@ impl Node {
         let needs_space = self.is_disk_low() || self.replica.is_waiting_for_disk_space();
         let disk_low = needs_space.then(|| DISK_LOW.to_owned());
         NodeStatus {
+            process_nonce: self.replica.get_process_nonce(),
+            is_refusing_writes: self.is_disk_low() || self.wal_error.is_some(),
             map_version: self.durable_map_version,
             shard_count: self.replica.iter_shard_records().count() as u32,
             incomplete_shards: self.replica.list_incomplete_shards(),

@@ -1,6 +1,5 @@
 //! What the controller does by itself.
 
-use pagegate_cli::admin::AdminClient;
 use pagegate_controller::planner::{BlockReason, Health};
 use pagegate_protocol::admin::Fault;
 
@@ -110,38 +109,5 @@ async fn change_is_aborted_when_its_target_is_destroyed() {
     assert_eq!(list_replica_counts(&status), [16, 16, 16, 0]);
     // A shard that were still joint could not do without this node.
     cluster.kill_node(0).unwrap();
-    load.verify(&cluster).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn change_is_aborted_before_the_poll_of_a_paused_staying_member_fails() {
-    let (mut cluster, load) = start_high_latency_cluster_with_load().await;
-    let leader_id = get_leader(&wait_until_healthy(&cluster).await).id;
-    add_node_without_waiting(&mut cluster).await;
-    let admin = AdminClient::from_file(cluster.get_config_path()).unwrap();
-    let paused_id = NodeId((leader_id.0 + 1) % 3);
-    let find_health_without_dependency = async || {
-        let status = admin.get_controller_status(leader_id).await.unwrap();
-        let has_dependency = status.map.shards.iter().any(|config| {
-            config.contains(paused_id)
-                && config.replacement.is_some_and(|it| it.leaving != paused_id)
-        });
-        let mut health = status.leader.unwrap().health.into_iter();
-        health.find(|(id, _)| *id == paused_id && !has_dependency).map(|(_, health)| health)
-    };
-    wait_until("a move needs the node", async || find_health_without_dependency().await.is_none())
-        .await;
-
-    cluster.pause_node(paused_id.0 as usize).unwrap();
-    let mut health = None;
-    wait_until("no move needs the node", async || {
-        health = find_health_without_dependency().await;
-        health.is_some()
-    })
-    .await;
-    assert_eq!(health, Some(Health::Up));
-    load.expect_progress().await;
-    cluster.resume_node(paused_id.0 as usize).unwrap();
-    wait_until_healthy(&cluster).await;
     load.verify(&cluster).await;
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use pagegate_protocol::admin::NodeStatus;
-use pagegate_protocol::{ClusterMap, NodeId, REPLICA_COUNT, Replacement, ShardId};
+use pagegate_protocol::{ClusterMap, NodeId, REPLICA_COUNT, Replacement, ShardConfig, ShardId};
 use serde::{Deserialize, Serialize};
 
 pub use self::detector::{FailureDetector, Health};
@@ -23,29 +23,21 @@ pub struct Observations {
     detector: FailureDetector,
     /// The answer of each node whose last poll succeeded.
     statuses: BTreeMap<NodeId, NodeStatus>,
-    /// The nodes whose current poll has taken much longer than usual, but has not failed yet.
-    overdue_ids: BTreeSet<NodeId>,
 }
 
 impl Observations {
     pub fn new(options: &ControllerOptions) -> Self {
         let detector = FailureDetector::new(options.failure_timeout);
-        Self { detector, statuses: BTreeMap::new(), overdue_ids: BTreeSet::new() }
+        Self { detector, statuses: BTreeMap::new() }
     }
 
     /// `status` is `None` if the node did not answer.
     pub fn record_poll(&mut self, id: NodeId, status: Option<NodeStatus>) {
         self.detector.record_poll(id, status.as_ref().is_some_and(|it| it.disk_error.is_none()));
-        self.overdue_ids.remove(&id);
         match status {
             Some(status) => self.statuses.insert(id, status),
             None => self.statuses.remove(&id),
         };
-    }
-
-    /// Records that the current poll of `id` is overdue. Returns whether that is new.
-    pub fn record_overdue_poll(&mut self, id: NodeId) -> bool {
-        self.overdue_ids.insert(id)
     }
 
     pub fn advance_time(&mut self, map: &ClusterMap, elapsed: std::time::Duration) {
@@ -73,10 +65,6 @@ impl Observations {
     fn is_majority_reachable(&self, map: &ClusterMap) -> bool {
         let members: BTreeSet<_> = map.shards.iter().flat_map(|config| config.members).collect();
         2 * members.iter().filter(|id| self.statuses.contains_key(id)).count() > members.len()
-    }
-
-    fn is_responsive(&self, id: NodeId) -> bool {
-        self.statuses.contains_key(&id) && !self.overdue_ids.contains(&id)
     }
 
     fn has_complete_replica(&self, id: NodeId, shard: ShardId) -> bool {
@@ -141,8 +129,8 @@ pub fn plan_changes(
     let mut changed_shards = BTreeSet::new();
     for (id, status) in &observations.statuses {
         for (shard, epoch) in map.list_ready_replacements(*id, status) {
-            if changed_shards.insert(shard) {
-                next.complete_replacement(shard, epoch).expect("the replacement is in progress");
+            if can_advance(map.get_config(shard), observations) && changed_shards.insert(shard) {
+                next.advance_replacement(shard, epoch).expect("the replacement is in progress");
             }
         }
     }
@@ -166,24 +154,30 @@ pub fn plan_changes(
     Placement::new(next, observations, changed_shards, options).begin_replacements()
 }
 
+/// A joint epoch can end only with both staying members, so it does not begin without them.
+fn can_advance(config: &ShardConfig, observations: &Observations) -> bool {
+    config.is_joint()
+        || config.get_final_members().iter().all(|id| observations.get_status(*id).is_some())
+}
+
+/// No commit waits for an abort, because both epochs of a replacement survive any one fault. It
+/// frees the shard for another change, and ends a joint epoch before a second fault.
 fn must_abort(
     map: &ClusterMap,
     observations: &Observations,
     shard: ShardId,
-    Replacement { leaving, joining }: Replacement,
+    Replacement { leaving, joining, .. }: Replacement,
 ) -> bool {
+    let config = map.get_config(shard);
     let is_reachable = |id| observations.get_status(id).is_some();
     let is_dead = |id| observations.get_health(id) == Health::Dead;
-    // Until the copy is complete a quorum needs both staying members, while the old set needs any
-    // two. So these aborts wait neither for `failure_timeout` nor for the poll's timeout.
-    let is_blocked_by = |id| {
-        (!observations.is_responsive(id) && is_reachable(leaving))
-            || (!is_reachable(id) && is_dead(id))
-    };
+    // A learner continues its copy from the other members while a staying one restarts.
+    let is_blocked_by =
+        |id| !is_reachable(id) && (is_dead(id) || config.is_joint() && is_reachable(leaving));
     !is_reachable(joining)
         || is_dead(joining)
         || map.draining_nodes.contains(&joining)
-        || map.get_members(shard).into_iter().filter(|id| *id != leaving).any(is_blocked_by)
+        || config.members.into_iter().filter(|id| *id != leaving).any(is_blocked_by)
 }
 
 /// A member that has not adopted the last change would wait for `id` after a restart. The node

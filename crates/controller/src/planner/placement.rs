@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use pagegate_protocol::{ClusterMap, NodeId, ShardConfig, ShardId};
+use pagegate_protocol::{ClusterMap, NodeId, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{BlockReason, Health, Observations, Plan};
@@ -46,7 +46,7 @@ impl<'a> Placement<'a> {
         };
         let mut usages: BTreeMap<_, _> = ids().map(|id| (id, Usage::default())).collect();
         for config in &map.shards {
-            for id in get_final_members(config) {
+            for id in config.get_final_members() {
                 let usage = usages.entry(id).or_default();
                 usage.load += 1;
                 usage.change_count += u32::from(config.replacement.is_some());
@@ -91,7 +91,7 @@ impl<'a> Placement<'a> {
         for shard in self.map.iter_shards() {
             let config = *self.map.get_config(shard);
             let mut leaving_ids =
-                get_final_members(&config).into_iter().filter(|id| must_leave(*id));
+                config.get_final_members().into_iter().filter(|id| must_leave(*id));
             if !self.is_idle(shard) {
                 has_work |= leaving_ids.next().is_some();
                 continue;
@@ -158,7 +158,7 @@ impl<'a> Placement<'a> {
     fn count_adjacent_shards(&self, shard: ShardId, id: NodeId) -> i32 {
         let indexes = [shard.0.wrapping_sub(1), shard.0 + 1].into_iter();
         let configs = indexes.filter_map(|index| self.map.shards.get(index as usize));
-        configs.filter(|config| get_final_members(config).contains(&id)).count() as i32
+        configs.filter(|config| config.get_final_members().contains(&id)).count() as i32
     }
 
     fn compute_cost(&self, shard: ShardId, target: NodeId) -> TargetCost {
@@ -188,9 +188,8 @@ impl<'a> Placement<'a> {
     }
 
     fn has_sources(&self, shard: ShardId, leaving: NodeId) -> bool {
-        self.iter_staying(shard, leaving).all(|id| {
-            self.observations.is_responsive(id) && self.observations.has_complete_replica(id, shard)
-        })
+        self.iter_staying(shard, leaving)
+            .all(|id| self.observations.has_complete_replica(id, shard))
     }
 
     /// Iterates over the nodes that can replace `leaving` and keep the zones of `shard` distinct.
@@ -225,8 +224,4 @@ impl<'a> Placement<'a> {
         self.usages.entry(leaving).or_default().load -= 1;
         self.usages.entry(joining).or_default().load += 1;
     }
-}
-
-fn get_final_members(config: &ShardConfig) -> [NodeId; pagegate_protocol::REPLICA_COUNT] {
-    config.iter_member_sets().last().unwrap_or(config.members)
 }

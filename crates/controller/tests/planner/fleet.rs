@@ -16,13 +16,11 @@ pub struct Fleet {
     pub map: ClusterMap,
     pub voters: BTreeSet<NodeId>,
     pub down_ids: BTreeSet<NodeId>,
-    /// The nodes whose polls neither answer nor fail.
-    pub overdue_ids: BTreeSet<NodeId>,
     pub block_reasons: Vec<BlockReason>,
     /// Every replacement that was begun.
     pub copies: Vec<Replacement>,
     pub random: StdRng,
-    /// The chance that a copy completes within a step.
+    /// The chance that a learner's copy completes within a step. A final merge always does.
     pub copy_probability: f64,
     options: ControllerOptions,
     observations: Observations,
@@ -41,7 +39,6 @@ impl Fleet {
             voters: choose_initial_voters(&map),
             map,
             down_ids: BTreeSet::new(),
-            overdue_ids: BTreeSet::new(),
             block_reasons: Vec::new(),
             copies: Vec::new(),
             random: StdRng::seed_from_u64(seed),
@@ -88,18 +85,14 @@ impl Fleet {
     fn run_step(&mut self) {
         let mut copied = BTreeMap::<NodeId, Vec<(ShardId, u32)>>::new();
         for (shard, config) in self.map.iter_shards().zip(&self.map.shards) {
-            if let Some(Replacement { leaving, joining }) = config.replacement
+            if let Some(Replacement { leaving, joining, .. }) = config.replacement
                 && config.iter_nodes().all(|id| id == leaving || !self.down_ids.contains(&id))
-                && self.random.random_bool(self.copy_probability)
+                && (config.is_joint() || self.random.random_bool(self.copy_probability))
             {
                 copied.entry(joining).or_default().push((shard, config.epoch));
             }
         }
         for id in self.map.nodes.iter().map(|node| node.id) {
-            if self.overdue_ids.contains(&id) {
-                self.observations.record_overdue_poll(id);
-                continue;
-            }
             let copied_shards = copied.get(&id).cloned().unwrap_or_default();
             let status =
                 NodeStatus { map_version: self.map.version, copied_shards, ..Default::default() };
@@ -127,24 +120,27 @@ impl Fleet {
         for shard in next.iter_shards() {
             let (old, new) = (self.map.get_config(shard), next.get_config(shard));
             if new.replacement.is_some() {
-                let members = new.iter_member_sets().last().unwrap();
+                let members = new.get_final_members();
                 members.into_iter().for_each(|id| *change_counts.entry(id).or_default() += 1);
             }
             if new == old {
                 continue;
             }
             assert_eq!(new.epoch, old.epoch + 1);
-            for members in new.iter_member_sets() {
+            for members in [new.members, new.get_final_members()] {
                 assert_eq!(BTreeSet::from(members.map(|id| self.get_zone(id))).len(), 3);
             }
-            if new.members != old.members {
+            if new.members != old.members || new.is_joint() {
+                assert_eq!(old.is_joint(), !new.is_joint());
                 assert!(copied[&old.replacement.unwrap().joining].contains(&(shard, old.epoch)));
             }
-            if let Some(replacement @ Replacement { leaving, joining }) = new.replacement {
+            if let Some(replacement @ Replacement { leaving, joining, .. }) = new.replacement {
                 assert!(new.iter_nodes().all(|id| id == leaving || !self.down_ids.contains(&id)));
-                assert_eq!(self.observations.get_health(joining), Health::Up);
-                assert!(!next.draining_nodes.contains(&joining));
-                self.copies.push(replacement);
+                if !new.is_joint() {
+                    assert_eq!(self.observations.get_health(joining), Health::Up);
+                    assert!(!next.draining_nodes.contains(&joining));
+                    self.copies.push(replacement);
+                }
             }
         }
         assert!(

@@ -133,42 +133,26 @@ fn nothing_changes_while_or_right_after_most_nodes_are_unreachable() {
 }
 
 #[test]
-fn change_is_aborted_when_its_target_or_a_staying_member_stops() {
-    for stopped_id in [0, 3].map(NodeId) {
+fn change_is_aborted_when_its_target_stops_or_a_staying_member_blocks_it() {
+    // A learner outlasts a staying member's restart, so that its copy is not lost.
+    for (stopped_id, is_joint, abort_seconds) in
+        [(3, false, 1), (3, true, 1), (0, true, 1), (0, false, 30)]
+    {
         let mut fleet = Fleet::new(3, 3, 16, 1);
+        fleet.copy_probability = 1.0;
+        fleet.map.add_node(build_node(3, 1)).unwrap();
+        fleet.run_seconds(1 + u32::from(is_joint));
         fleet.copy_probability = 0.0;
-        fleet.map.add_node(build_node(3, 3)).unwrap();
-        let count_dependent_changes = |fleet: &Fleet| {
-            let joint = fleet.map.shards.iter().filter_map(|it| Some((it, it.replacement?)));
-            joint
-                .filter(|(it, change)| it.contains(stopped_id) && change.leaving != stopped_id)
-                .count()
+        fleet.down_ids.insert(NodeId(stopped_id));
+        let count_changes = |fleet: &Fleet| {
+            let changes = fleet.map.shards.iter().filter(|it| it.replacement.is_some());
+            changes.inspect(|config| assert_eq!(config.is_joint(), is_joint)).count()
         };
-        fleet.run_seconds(1);
-        assert!(count_dependent_changes(&fleet) > 0);
-        fleet.down_ids.insert(stopped_id);
-        fleet.run_seconds(1);
-        assert_eq!(count_dependent_changes(&fleet), 0);
-    }
-}
-
-#[test]
-fn change_is_aborted_and_not_repeated_while_a_staying_member_is_overdue() {
-    let mut fleet = Fleet::new(3, 3, 16, 1);
-    fleet.copy_probability = 0.0;
-    fleet.map.add_node(build_node(3, 1)).unwrap();
-    let count_changes =
-        |fleet: &Fleet| fleet.map.shards.iter().filter(|it| it.replacement.is_some()).count();
-    fleet.run_seconds(1);
-    assert!(count_changes(&fleet) > 0);
-    fleet.overdue_ids.insert(NodeId(0));
-    for _ in 0..3 {
+        fleet.run_seconds(abort_seconds - 1);
+        assert!(count_changes(&fleet) > 0);
         fleet.run_seconds(1);
         assert_eq!(count_changes(&fleet), 0);
     }
-    fleet.overdue_ids.clear();
-    fleet.run_seconds(1);
-    assert!(count_changes(&fleet) > 0);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Scenarios of membership changes. Unless stated otherwise, node 3 replaces node 2.
 
 use super::{ALL_NODES, branch_goals, build_base, plan_writer};
-use crate::controller::MapChange::{Begin, Complete};
+use crate::controller::MapChange::{Advance, Begin};
 use crate::process::Address;
 use crate::scenario::{Goal, HostPlan, Scenario};
 use crate::setup::SetupStep::{ChangeMap, Commit, Prepare};
@@ -10,9 +10,11 @@ const FOUR_NODES: &[Address] = &[0, 1, 2, 3];
 
 pub fn list_small() -> Vec<Scenario> {
     vec![
+        build_learner(),
         build_replacement(),
         build_joint_quorums(),
         build_copied_promise(),
+        build_earlier_epoch(),
         build_abort(),
         build_rollback_during_copy(),
         build_rollback_after_copy(),
@@ -26,7 +28,19 @@ pub fn list_large() -> Vec<Scenario> {
     let mut rollback =
         Scenario { name: "rollback-during-copy-large", ..build_rollback_during_copy() };
     (rollback.faulty_nodes, rollback.budget.backup_count) = (FOUR_NODES, 1);
-    vec![replacement, rollback, build_rollback_to_old_epoch()]
+    let mut learner = Scenario { name: "learner-large", ..build_learner() };
+    (learner.budget.rollback_count, learner.faulty_nodes) = (1, &[3]);
+    let mut earlier = Scenario { name: "earlier-epoch-large", ..build_earlier_epoch() };
+    (earlier.budget.node_timeout_count, earlier.faulty_nodes) = (1, &[3]);
+    earlier.goals.push(NEW_MEMBERS_VOTE);
+    vec![
+        replacement,
+        rollback,
+        learner,
+        earlier,
+        build_joining_rollback(),
+        build_rollback_to_old_epoch(),
+    ]
 }
 
 const NEW_MEMBERS_VOTE: Goal = Goal {
@@ -35,33 +49,69 @@ const NEW_MEMBERS_VOTE: Goal = Goal {
         let config = cluster.get_config(state);
         let mut members =
             config.members.iter().map(|node| cluster.get_node(state, node.0 as usize));
-        config.epoch as usize == 1 + 2 * cluster.context.scenario.replacements.len()
+        cluster.count_replacements(state) == cluster.context.scenario.replacements.len()
             && config.members.iter().any(|node| node.0 == 3)
             && members.all(|node| node.vote.is_some() && node.config_epoch == config.epoch)
     },
 };
 
-/// Returns a scenario whose joint map exists, and is known to `informed_nodes` only.
+/// The index in the setup of [`build_joint`] between the learner's copy and the joint map.
+const AFTER_LEARNER_COPY: usize = 3;
+
+/// Returns a scenario in which the learner has made its copy. The joint map exists, and is known to
+/// `informed_nodes` only.
 fn build_joint(
     name: &'static str,
     hosts: &[HostPlan],
     informed_nodes: &'static [Address],
 ) -> Scenario {
     let mut scenario = Scenario { replacements: &[[2, 3]], ..build_base(name, hosts) };
-    scenario.setup.push(ChangeMap { change: Begin, nodes: informed_nodes });
+    scenario.setup.push(ChangeMap { change: Begin, nodes: FOUR_NODES });
+    scenario.setup.push(ChangeMap { change: Advance, nodes: informed_nodes });
     scenario.goals.push(NEW_MEMBERS_VOTE);
     scenario
 }
 
-/// Returns the plan of an owner that never learns of a change, and commits once more.
+/// Returns the plan of an owner that learns of no change after the setup, and commits once more.
 fn plan_stale_writer(nodes: &'static [Address]) -> HostPlan {
     HostPlan { can_adopt_maps: false, ..plan_writer(1, 2, nodes) }
 }
 
 /// A whole replacement, while a stale owner commits to one staying member and the leaving one.
+fn build_learner() -> Scenario {
+    let mut scenario = build_base("learner", &[plan_stale_writer(&[0, 2])]);
+    scenario.replacements = &[[2, 3]];
+    scenario.setup.push(ChangeMap { change: Begin, nodes: &[] });
+    scenario.goals.push(NEW_MEMBERS_VOTE);
+    scenario
+}
+
+/// The joint epoch and its end, while an owner in the learner epoch commits to one staying member
+/// and the leaving one.
 fn build_replacement() -> Scenario {
     let mut scenario = build_joint("replacement", &[plan_stale_writer(&[0, 2])], &[]);
-    scenario.goals.extend(branch_goals!["membership: copy complete"]);
+    scenario
+        .goals
+        .extend(branch_goals!["membership: copy complete", "membership: log below its final rank"]);
+    scenario
+}
+
+/// The owner has the joint map and reaches nodes 0 and 2. It may return to their learner epoch,
+/// which they leave at any point.
+fn build_earlier_epoch() -> Scenario {
+    let mut scenario = build_joint("earlier-epoch", &[plan_writer(1, 2, &[0, 2])], &[1, 3]);
+    scenario.budget.host_timeout_count = 1;
+    scenario.goals =
+        branch_goals!["model: ticket resolved", "client: stalled session moved to another epoch"];
+    scenario
+}
+
+/// Node 3 votes on a commit with nodes 0 and 2 before its final merge, and loses its disk.
+fn build_joining_rollback() -> Scenario {
+    let mut scenario =
+        build_joint("joining-rollback", &[plan_writer(1, 2, &[0, 2, 3])], &[0, 2, 3]);
+    (scenario.budget.rollback_count, scenario.faulty_nodes) = (1, &[3]);
+    scenario.goals.extend(branch_goals!["model: damaged node votes again"]);
     scenario
 }
 
@@ -72,9 +122,9 @@ fn build_joint_quorums() -> Scenario {
 
 /// A new generation's promises are on nodes 0 and 2. The old one commits to nodes 1 and 3.
 fn build_copied_promise() -> Scenario {
-    let hosts = [plan_writer(1, 2, &[1, 3]), plan_stale_writer(&[])];
+    let hosts = [plan_writer(1, 2, &[1, 3]), plan_stale_writer(&[0])];
     let mut scenario = build_joint("copied-promise", &hosts, ALL_NODES);
-    scenario.setup.insert(2, Prepare { host: 1, nodes: &[0, 2] });
+    scenario.setup.insert(AFTER_LEARNER_COPY, Prepare { host: 1, nodes: &[0, 2] });
     scenario.goals = vec![NEW_MEMBERS_VOTE];
     scenario
 }
@@ -87,7 +137,7 @@ fn build_abort() -> Scenario {
         name: "the joining node has left",
         condition: |cluster, state| {
             let node = cluster.get_node(state, 3);
-            node.config_epoch == 3 && node.vote.is_none()
+            node.config_epoch == 4 && node.vote.is_none()
         },
     });
     scenario
@@ -96,7 +146,7 @@ fn build_abort() -> Scenario {
 /// A resolved commit is on nodes 0 and 2, and node 0 rolls back at any point of the replacement.
 fn build_rollback_during_copy() -> Scenario {
     let mut scenario = build_joint("rollback-during-copy", &[plan_stale_writer(&[])], ALL_NODES);
-    scenario.setup.insert(2, Commit { host: 0, nodes: &[0, 2] });
+    scenario.setup.insert(AFTER_LEARNER_COPY, Commit { host: 0, nodes: &[0, 2] });
     (scenario.budget.rollback_count, scenario.faulty_nodes) = (1, &[0]);
     scenario.goals = branch_goals!["model: damaged node votes again"];
     scenario.goals.push(NEW_MEMBERS_VOTE);
@@ -115,7 +165,7 @@ fn build_rollback_to_old_epoch() -> Scenario {
 fn build_rollback_after_copy() -> Scenario {
     let mut scenario =
         build_joint("rollback-after-copy", &[plan_writer(1, 2, &[0, 3])], FOUR_NODES);
-    scenario.setup.push(ChangeMap { change: Complete, nodes: &[3] });
+    scenario.setup.push(ChangeMap { change: Advance, nodes: &[3] });
     (scenario.budget.rollback_count, scenario.faulty_nodes) = (1, &[0]);
     scenario.goals.extend(branch_goals!["model: damaged node votes again"]);
     scenario
@@ -126,7 +176,7 @@ fn build_rollback_after_copy() -> Scenario {
 fn build_stale_host() -> Scenario {
     let mut scenario = build_joint("stale-host", &[plan_stale_writer(&[0, 2])], &[0, 1, 3]);
     (scenario.replacements, scenario.may_delete_retired_logs) = (&[[2, 3], [1, 2]], true);
-    scenario.setup.push(ChangeMap { change: Complete, nodes: &[0, 1, 3] });
+    scenario.setup.push(ChangeMap { change: Advance, nodes: &[0, 1, 3] });
     scenario.goals = branch_goals![
         "membership: rejoined with retired logs",
         "membership: retired shard deleted"

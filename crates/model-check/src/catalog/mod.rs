@@ -50,6 +50,8 @@ fn build_base(name: &'static str, hosts: &[HostPlan]) -> Scenario {
         faulty_nodes: ALL_NODES,
         replacements: &[],
         may_delete_retired_logs: false,
+        copied_node: None,
+        max_incarnation: u32::MAX,
         hosts: hosts.to_vec(),
         setup: vec![Open { host: 0, nodes: ALL_NODES }, Commit { host: 0, nodes: ALL_NODES }],
         goals: branch_goals!["model: ticket resolved"],

@@ -2,7 +2,7 @@
 
 use super::{ALL_NODES, branch_goals, build_base, plan_writer};
 use crate::scenario::{Budget, Goal, Scenario};
-use crate::setup::SetupStep::{Commit, Restart};
+use crate::setup::SetupStep::{Commit, Restart, StartCopy};
 
 pub fn list_small() -> Vec<Scenario> {
     vec![
@@ -11,6 +11,8 @@ pub fn list_small() -> Vec<Scenario> {
         build_two_rollbacks(),
         build_overlapping_restarts(),
         build_two_restarts(),
+        build_running_copy(),
+        build_simultaneous_copies(),
     ]
 }
 
@@ -27,7 +29,11 @@ pub fn list_large() -> Vec<Scenario> {
     let mut power_loss = Scenario { name: "power-loss", ..build_two_restarts() };
     power_loss.hosts[0].commit_count = 2;
     power_loss.setup.push(Restart { node: 0 });
-    vec![takeover, rollbacks, overlap, power_loss]
+    let mut copy = Scenario { name: "running-copy-large", ..build_running_copy() };
+    (copy.hosts[0].nodes, copy.max_incarnation) = (&[0, 1, 3], 3);
+    let mut copies = Scenario { name: "simultaneous-copies-large", ..build_simultaneous_copies() };
+    copies.max_incarnation = 3;
+    vec![takeover, rollbacks, overlap, power_loss, copy, copies]
 }
 
 const ALL_RECOVERED: Goal = Goal {
@@ -102,5 +108,24 @@ fn build_two_restarts() -> Scenario {
     scenario.setup.extend([1, 2].map(|node| Restart { node }));
     scenario.goals = branch_goals!["restart: log below its required rank"];
     scenario.goals.push(ALL_RECOVERED);
+    scenario
+}
+
+/// A copy of node 0 starts beside it, and the owner commits to node 1 and to the copy.
+fn build_running_copy() -> Scenario {
+    let mut scenario = build_base("running-copy", &[plan_writer(1, 2, &[1, 3])]);
+    (scenario.copied_node, scenario.max_incarnation) = (Some(0), 2);
+    (scenario.budget.node_timeout_count, scenario.faulty_nodes) = (1, &[0]);
+    scenario.setup.push(StartCopy);
+    scenario.goals.extend(branch_goals!["restart: repeated after another process's announcement"]);
+    scenario
+}
+
+/// Node 0 restarts while its copy starts, so both processes pick the same number.
+fn build_simultaneous_copies() -> Scenario {
+    let mut scenario = build_base("simultaneous-copies", &[plan_writer(1, 2, &[1, 3])]);
+    (scenario.copied_node, scenario.max_incarnation) = (Some(0), 2);
+    scenario.setup.extend([StartCopy, Restart { node: 0 }]);
+    scenario.goals.extend(branch_goals!["restart: repeated after another process's announcement"]);
     scenario
 }

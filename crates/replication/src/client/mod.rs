@@ -1,5 +1,6 @@
 //! The host's side of the fenced log, for any number of databases.
 
+mod earlier_epochs;
 mod flusher;
 mod interface;
 mod map_refresh;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use pagegate_protocol::{ClusterMap, NodeId, Position, Reply, SessionId, cpu_cache};
 
+use self::earlier_epochs::EarlierEpochs;
 use self::flusher::{Flusher, Window};
 pub use self::interface::*;
 use self::map_refresh::MapRefresh;
@@ -31,6 +33,7 @@ use crate::sorted_map::SortedMap;
 pub struct Client {
     map: Arc<ClusterMap>,
     map_refresh: MapRefresh,
+    earlier_epochs: EarlierEpochs,
     window: Window,
     sessions: SortedMap<SessionId, Box<Session>>,
     /// The sessions that need ticks, and those with records for the next flush.
@@ -43,7 +46,15 @@ impl Client {
     pub fn new(map: Arc<ClusterMap>, options: ClientOptions) -> Self {
         let window = Window { options, in_flight_bytes: 0 };
         let (map_refresh, sessions, active, dirty) = Default::default();
-        Self { map, map_refresh, window, sessions, active, dirty }
+        Self {
+            map,
+            map_refresh,
+            earlier_epochs: EarlierEpochs::default(),
+            window,
+            sessions,
+            active,
+            dirty,
+        }
     }
 
     /// Runs `step` on a session, then ends or schedules the session as the result requires.
@@ -211,9 +222,18 @@ impl Client {
                 _ => {}
             };
         };
-        self.update(SessionId::from_nonce(nonce), output, |session, window, output| {
+        let (id, mut other_epoch) = (SessionId::from_nonce(nonce), None);
+        self.update(id, output, |session, window, output| {
+            if let Some(epoch) = reply.get_vote_epoch()
+                && epoch != session.get_route().get_config_epoch()
+            {
+                other_epoch = Some((session.get_route(), epoch));
+            }
             session.handle_reply(node, nonce, reply, window, now, output)
         });
+        if let Some((route, epoch)) = other_epoch {
+            self.handle_vote_of_other_epoch((id, route), (node, epoch), now, output);
+        }
     }
 
     /// Reports that the connection to `node` came up or went down, which speeds up retries.
@@ -233,20 +253,22 @@ impl Client {
 
     /// Drives retries and timeouts; see [`TICK_INTERVAL`].
     pub fn tick(&mut self, now: Duration, output: &mut impl ClientOutput) {
-        let mut is_stalled = false;
+        let mut stalled_ids = Vec::new();
         for ids in std::mem::take(&mut self.active).chunks(PREFETCH_COUNT) {
             self.prefetch_session_fields(ids.iter().copied());
             for id in ids {
                 self.update(*id, output, |session, window, output| {
                     session.is_active = false;
-                    is_stalled |= session.detect_stall(now);
+                    stalled_ids.extend(session.detect_stall(now).then_some(*id));
                     session.tick(window, now, output)
                 });
             }
         }
-        if is_stalled {
+        if !stalled_ids.is_empty() {
             self.refresh_map(now, output);
         }
+        stalled_ids.into_iter().for_each(|id| self.select_epoch_after_stall(id, now, output));
+        self.earlier_epochs.remove_expired(now);
     }
 
     /// Returns whether no session needs a tick.

@@ -1,6 +1,6 @@
 //! Where a session's messages go.
 
-use pagegate_protocol::{ClusterMap, DatabaseId, NodeId, REPLICA_COUNT, Request, SLOT_COUNT};
+use pagegate_protocol::{ClusterMap, DatabaseId, NodeId, Request, SLOT_COUNT, ShardConfig};
 
 use super::ClientOutput;
 use crate::Votes;
@@ -12,14 +12,19 @@ pub(super) struct Route {
     pub database: DatabaseId,
     rule: QuorumRule,
     nodes: [NodeId; SLOT_COUNT],
+    node_count: u8,
 }
 
 impl Route {
     pub fn new(map: &ClusterMap, database: DatabaseId) -> Self {
-        let config = map.get_config(map.get_shard(database));
+        Self::from_config(map.get_config(map.get_shard(database)), database)
+    }
+
+    pub fn from_config(config: &ShardConfig, database: DatabaseId) -> Self {
         let mut nodes = [config.members[0]; SLOT_COUNT];
         nodes.iter_mut().zip(config.iter_nodes()).for_each(|(slot, node)| *slot = node);
-        Self { database, rule: QuorumRule::new(config), nodes }
+        let node_count = config.iter_nodes().count() as u8;
+        Self { database, rule: QuorumRule::new(config), nodes, node_count }
     }
 
     pub fn get_config_epoch(&self) -> u32 {
@@ -27,7 +32,7 @@ impl Route {
     }
 
     pub fn get_nodes(&self) -> &[NodeId] {
-        &self.nodes[..REPLICA_COUNT + usize::from(self.rule.leaving_slot.is_some())]
+        &self.nodes[..usize::from(self.node_count)]
     }
 
     pub fn create_votes<T>(&self) -> Votes<T> {

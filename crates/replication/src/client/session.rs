@@ -58,6 +58,10 @@ impl Session {
         self.get_flusher().is_some_and(Flusher::is_idle) && self.reads.is_empty()
     }
 
+    pub fn get_route(&self) -> Route {
+        self.route
+    }
+
     pub fn get_database(&self) -> DatabaseId {
         self.route.database
     }
@@ -70,7 +74,7 @@ impl Session {
             || self.get_flusher().is_some_and(|flusher| flusher.has_timed_out(STALL_INTERVAL, now))
     }
 
-    /// Continues in a later configuration epoch. The votes that have not formed a quorum are
+    /// Continues in another configuration epoch. The votes that have not formed a quorum are
     /// discarded and requested again; what a quorum has decided stays decided.
     pub fn change_route(
         &mut self,

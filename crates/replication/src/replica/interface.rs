@@ -4,30 +4,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pagegate_protocol::{
-    ClusterMap, DatabaseId, Generation, Incarnations, NodeId, PageSelection, Position, Record,
-    Reply, Request, ShardConfig, ShardId, Snapshot, Transfer,
+    ClusterMap, DatabaseId, Generation, NodeId, PageSelection, Position, Record, Reply, Request,
+    ShardId, Snapshot, Transfer,
 };
 use serde::{Deserialize, Serialize};
+
+use super::ShardRecord;
 
 /// Identifies an accepted connection. The caller never reuses a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
-
-/// The durable state of one member of a shard, apart from its logs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ShardRecord {
-    /// The configuration to whose slots `incarnations` refers.
-    pub config: ShardConfig,
-    pub incarnations: Incarnations,
-    /// Set when a rollback or damage is detected at a restart, until every log has caught up.
-    pub has_lost_state: bool,
-}
-
-impl ShardRecord {
-    pub(super) fn convert(self, config: ShardConfig) -> Self {
-        Self { config, incarnations: self.incarnations.convert(&self.config, &config), ..self }
-    }
-}
 
 /// A change to one log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

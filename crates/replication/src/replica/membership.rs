@@ -15,7 +15,7 @@ use pagegate_protocol::{ClusterMap, DatabaseId, MapError, NodeId, Reply, Request
 
 use super::shard::Shard;
 use super::{Change, LogChange, Replica, ReplicaOutput};
-use crate::instrumentation::{Bug, count_branch, has_bug};
+use crate::instrumentation::count_branch;
 
 /// The interval at which one peer, in turn, is asked for its map.
 const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
@@ -76,7 +76,7 @@ impl Replica {
             for (_, database) in self.databases.range(self.map.get_id_range(id)) {
                 database.acknowledge(shard.get_vote(), output);
             }
-            if shard.get_vote().is_none() {
+            if shard.is_waiting_for_summaries() {
                 shard.poll_peers(self.start_token, |p| self.last_heard.contains_key(p), output);
             }
         }
@@ -164,19 +164,6 @@ impl Replica {
 
     pub fn count_retired_shards(&self) -> usize {
         self.membership.retired.len()
-    }
-
-    /// Lists the shards that this node is joining and has copied, each with its joint epoch, given
-    /// that the changes below `durable_lsn` are fsynced.
-    pub fn list_copied_shards(&self, durable_lsn: u64) -> Vec<(ShardId, u32)> {
-        let is_copied = |shard: &&Shard| {
-            let is_durable = |lsn| lsn < durable_lsn || has_bug(Bug::ReportCopyBeforeFsync);
-            shard.is_joining()
-                && (shard.copied_lsn.is_some_and(is_durable) && self.is_complete(shard)
-                    || has_bug(Bug::CompleteBeforeCopy))
-        };
-        let copied = self.shards.values().filter(is_copied);
-        copied.map(|shard| (shard.id, shard.record.config.epoch)).collect()
     }
 
     /// Returns whether `shard` is recovered and none of its logs is known to be damaged.

@@ -3,11 +3,13 @@
 mod catch_up;
 mod database;
 mod interface;
+mod joining;
 mod log;
 mod membership;
 mod requests;
 mod restart;
 mod shard;
+mod shard_record;
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds};
@@ -25,6 +27,7 @@ pub use self::interface::*;
 pub use self::log::{BasePages, Log};
 use self::membership::Membership;
 use self::shard::Shard;
+pub use self::shard_record::ShardRecord;
 use crate::sorted_map::SortedMap;
 
 /// The interval at which the caller invokes [`Replica::tick`].
@@ -44,7 +47,8 @@ pub struct Replica {
     pulls: Pulls,
     /// The connected peers, with the time of their last reply.
     last_heard: BTreeMap<NodeId, Duration>,
-    /// Distinguishes the replies to this start's probes and announcements from those to earlier ones.
+    /// The nonce of this process. It is part of each incarnation that the process announces, and
+    /// distinguishes the replies to its probes and announcements from those to earlier processes.
     start_token: u64,
     last_token: u64,
 }
@@ -66,6 +70,11 @@ impl Replica {
             start_token: start_nonce,
             last_token: start_nonce >> 1,
         }
+    }
+
+    /// Returns the `start_nonce` of [`Self::new`].
+    pub fn get_process_nonce(&self) -> u64 {
+        self.start_token
     }
 
     fn get_or_insert(databases: &mut Databases, id: DatabaseId) -> &mut Database {
@@ -141,10 +150,10 @@ impl Replica {
     ) {
         self.last_heard.entry(node).and_modify(|last_heard| *last_heard = now);
         match reply {
-            Reply::Probed { shard, token, is_complete, incarnations }
+            Reply::Probed { shard, token, is_complete, incarnations, nonces }
                 if self.is_current(shard, token, incarnations) =>
             {
-                self.handle_probed(node, shard, incarnations, output);
+                self.handle_probed(node, shard, (incarnations, nonces), output);
                 if is_complete {
                     self.handle_complete_member(node, shard, output);
                 }

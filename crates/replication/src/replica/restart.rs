@@ -6,22 +6,26 @@
 //!    incarnation is thus either reflected in a summary or excluded by [`Votes`](crate::Votes).
 //! 3. Merge the incarnations and promises. Vote on a database once its log has the best rank.
 //!
+//! An incarnation is a number and the nonce of its process. A peer accepts one nonce for each number,
+//! and a process needs both peers, so no two processes vote with the same number. A process that
+//! finds a higher number stops voting and begins again. A second running process of a node is
+//! therefore no worse than a rollback of its disk.
+//!
 //! All replies must be of the member's configuration epoch; a peer with another one causes an
 //! exchange of maps instead. A node that joins takes the same steps, but accepts only the summaries
 //! of recovered members.
 //!
 //! The announcement repeats periodically, which finds the logs that lag behind a peer.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pagegate_protocol::{
-    Incarnations, LogSummary, NodeId, Reply, ShardConfig, ShardId, ShardSummary,
+    Incarnations, LogSummary, NodeId, ProcessNonces, Reply, ShardConfig, ShardId, ShardSummary,
 };
 
-use super::database::Database;
-use super::shard::{Phase, Shard};
-use super::{Change, ConnectionId, Replica, ReplicaOutput, ShardRecord};
+use super::joining::BestLogs;
+use super::shard::{CopyState, Phase, Shard};
+use super::{ConnectionId, Replica, ReplicaOutput, ShardRecord};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
 /// The interval between requests while a restart waits, and between comparisons afterwards.
@@ -45,10 +49,10 @@ impl Replica {
         if config != shard.record.config && !(is_early && has_bug(Bug::CopyBeforeJointEpoch)) {
             return false;
         }
-        let (is_complete, incarnations) =
-            (self.is_complete(shard), shard.record.convert(config).incarnations);
-        output
-            .send_reply(connection, &Reply::Probed { shard: id, token, is_complete, incarnations });
+        let ShardRecord { incarnations, nonces, .. } = shard.record.convert(config);
+        let is_complete = self.is_complete(shard);
+        let reply = Reply::Probed { shard: id, token, is_complete, incarnations, nonces };
+        output.send_reply(connection, &reply);
         true
     }
 
@@ -56,13 +60,14 @@ impl Replica {
         &mut self,
         node: NodeId,
         shard: ShardId,
-        incarnations: Incarnations,
+        known: (Incarnations, ProcessNonces),
         output: &mut impl ReplicaOutput,
     ) {
         if let Some(shard) = self.shards.get_mut(&shard)
             && let Phase::Probing(replies) = &mut shard.phase
         {
-            replies.entry(node).or_insert(incarnations).merge(incarnations);
+            // If the reply is outdated, the announcement is refused and the restart repeats.
+            replies.entry(node).or_insert(known);
             shard.finish_probe(self.start_token, output);
         }
     }
@@ -79,14 +84,18 @@ impl Replica {
     ) -> bool {
         let Some(shard) = self.shards.get_mut(&shard_id) else { return false };
         let mut record = shard.record;
-        let is_early = config_epoch > record.config.epoch && !record.config.contains(node);
-        match record.config.find_slot(node).filter(|_| config_epoch == record.config.epoch) {
-            Some(_) if matches!(shard.phase, Phase::Probing(_)) => return true,
-            Some(slot) => {
-                record.incarnations.slots[slot] = record.incarnations.slots[slot].max(incarnation);
-            }
-            None if is_early && has_bug(Bug::CopyBeforeJointEpoch) => {}
-            None => return false,
+        let is_current = config_epoch == record.config.epoch
+            || config_epoch > record.config.epoch && has_bug(Bug::CopyBeforeJointEpoch);
+        let Some(slot) = record.config.find_slot(node).filter(|_| is_current) else { return false };
+        if matches!(shard.phase, Phase::Probing(_)) {
+            return true;
+        }
+        let known = record.incarnations.slots[slot];
+        if incarnation > known
+            || incarnation == known
+                && (has_bug(Bug::AcceptSecondNonce) || has_bug(Bug::ReuseIncarnation))
+        {
+            record.set_incarnation(slot, incarnation, token);
         }
         if record != shard.record && shard.phase == Phase::Announcing {
             // That peer ignored this member's announcement while it was probing.
@@ -103,6 +112,8 @@ impl Replica {
         });
         let summary = ShardSummary {
             incarnations: Incarnations { config_epoch, ..record.incarnations },
+            nonces: record.nonces,
+            loss_marker: record.loss_marker,
             has_lost_state: record.has_lost_state,
             is_recovered: shard.is_recovered(),
             logs: logs.collect(),
@@ -120,14 +131,12 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) {
         let Some(shard) = self.shards.get_mut(&shard_id) else { return };
-        if shard.get_vote().is_some() {
-            // After two disk losses or a change of members, a late announcement of an earlier start
-            // can exceed this incarnation and exclude its votes. That start never voted, so its
-            // number is free.
-            let (mut record, slot) = (shard.record, shard.get_own_slot());
-            record.incarnations.slots[slot] =
-                record.incarnations.slots[slot].max(summary.incarnations.slots[slot]);
-            shard.write_record(record, output);
+        if !shard.check_own_incarnation(&summary, self.start_token, output) {
+            return;
+        }
+        let loss_marker = shard.record.loss_marker.max(summary.loss_marker);
+        shard.write_record(ShardRecord { loss_marker, ..shard.record }, output);
+        if shard.get_vote().is_some() && !shard.needs_final_merge() {
             for log in &summary.logs {
                 let own = self.databases.get(&log.database).map(|own| own.log.get_head());
                 if log.head.get_rank() > own.unwrap_or_default().get_rank() {
@@ -153,44 +162,51 @@ impl Replica {
         // The leaving member may hold the only other copy of what a recovering member lacks.
         if shard.is_joining() && !summary.is_recovered && !has_bug(Bug::CopyFromUnrecoveredMember) {
             count_branch("membership: summary of a recovering member ignored");
-        } else if matches!(shard.phase, Phase::Announcing | Phase::Recovering) {
+        } else if shard.needs_summaries() {
             shard.summaries.insert(node, summary);
             self.merge_summaries(shard_id, now, output);
         }
     }
 
-    /// Sets each log's required rank from the peers' summaries. Any pair of summaries taken after
-    /// the announcement gives a safe rank, so a later pair can only lower it. That matters when a
-    /// peer has since lost a record that was never durable.
+    /// Merges the peers' summaries, once there is one from each peer that the restart needs.
     fn merge_summaries(&mut self, id: ShardId, now: Duration, output: &mut impl ReplicaOutput) {
         let shard = self.shards.get_mut(&id).expect("the caller found the shard");
         if !shard.has_enough_peers() {
             return;
         }
         let summaries = std::mem::take(&mut shard.summaries);
-        if shard.is_joining() && !shard.are_crash_consistent(&summaries) {
+        if !shard.are_crash_consistent(&summaries) {
             count_branch("membership: summary of an old incarnation ignored");
             return;
         }
-        shard.lost_members = shard.list_lost_members(&summaries);
-        if !shard.lost_members.is_empty() && !shard.is_loss_accepted {
-            count_branch("restart: two members lost state");
-            return;
-        }
-        shard.lost_members.clear();
-        let is_first_merge = shard.phase == Phase::Announcing;
-        shard.phase = Phase::Recovering;
         let mut record = shard.record;
-        summaries.values().for_each(|summary| record.incarnations.merge(summary.incarnations));
+        shard.lost_members = shard.list_lost_members(&summaries);
+        if !shard.lost_members.is_empty() {
+            if !shard.is_loss_accepted {
+                count_branch("restart: two members lost state");
+                return;
+            } else if shard.phase == Phase::Announcing {
+                record.loss_marker = record.loss_marker.saturating_add(1);
+            }
+            shard.lost_members.clear();
+        }
+        for summary in summaries.values() {
+            record.merge_incarnations(shard.get_own_slot(), summary.incarnations, summary.nonces);
+        }
         shard.write_record(record, output);
 
-        let mut best_logs = BTreeMap::new();
+        let is_first_merge = shard.phase == Phase::Announcing;
+        let is_final_merge = shard.needs_final_merge() && shard.copy == CopyState::Started;
+        let takes_promises = (is_first_merge
+            || is_final_merge && !has_bug(Bug::FinalMergeWithoutPromises))
+            && !(shard.is_joining() && has_bug(Bug::CopyWithoutPromises));
+        let mut best_logs = BestLogs::new();
         // Of equal logs the later peer wins, and alternating the order spreads the copies.
         let mut peers: Vec<_> = summaries.iter().collect();
         peers.rotate_left(id.0 as usize % summaries.len());
         for (node, log) in peers.iter().flat_map(|(node, s)| s.logs.iter().map(|log| (**node, log)))
         {
-            if is_first_merge && !(shard.is_joining() && has_bug(Bug::CopyWithoutPromises)) {
+            if takes_promises {
                 Self::get_or_insert(&mut self.databases, log.database)
                     .promise(log.promised, output);
             }
@@ -199,6 +215,25 @@ impl Replica {
                 *best = (node, log);
             }
         }
+        if !shard.is_recovered() {
+            shard.phase = Phase::Recovering;
+            self.set_required_ranks(id, &best_logs, is_first_merge, now, output);
+        }
+        self.set_final_ranks(id, &best_logs, now);
+        self.finish_recovery(id, output);
+    }
+
+    /// Sets the rank below which each log does not vote. Any pair of summaries taken after the
+    /// announcement gives a safe rank, so a later pair can only lower it. That matters when a peer
+    /// has since lost a record that was never durable.
+    fn set_required_ranks(
+        &mut self,
+        id: ShardId,
+        best_logs: &BestLogs<'_>,
+        is_first_merge: bool,
+        now: Duration,
+        output: &mut impl ReplicaOutput,
+    ) {
         self.databases.update_range(self.map.get_id_range(id), |database| {
             let best = best_logs.get(&database.id);
             let rank = best.map(|(_, log)| log.head.get_rank()).unwrap_or_default();
@@ -217,36 +252,37 @@ impl Replica {
                 (catch_up.source, catch_up.file_size) = (Some(*node), log.file_size);
             }
         });
-        self.finish_recovery(id, output);
     }
 
     fn finish_recovery(&mut self, id: ShardId, output: &mut impl ReplicaOutput) {
         let shard = self.shards.get_mut(&id).expect("the caller found the shard");
-        let mut databases = self.databases.range(self.map.get_id_range(id)).map(|(_, state)| state);
-        if shard.phase == Phase::Recovering && databases.all(|state| Database::is_recovered(state))
+        if shard.phase == Phase::Recovering
+            && self
+                .databases
+                .range(self.map.get_id_range(id))
+                .all(|(_, state)| state.is_recovered())
         {
             count_branch("restart: shard recovered");
             shard.phase = Phase::Recovered;
-            shard.summaries.clear();
+            if !shard.needs_final_merge() {
+                shard.summaries.clear();
+            }
             shard.lost_members.clear();
             shard.write_record(ShardRecord { has_lost_state: false, ..shard.record }, output);
-            if shard.is_joining() {
-                count_branch("membership: copy complete");
-                shard.copied_lsn = Some(output.persist(&Change::Shard(id, shard.record)));
-            }
         }
+        self.finish_copy(id, output);
     }
 
     pub(super) fn tick_shards(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
         let mut recovering = Vec::new();
         for shard in self.shards.values_mut() {
-            if shard.phase == Phase::Recovering {
+            if shard.phase == Phase::Recovering || shard.is_copying() {
                 recovering.push(shard.id);
             }
             if now >= shard.next_poll {
                 // The offset keeps the shards' comparisons from coinciding.
                 let offset = COMPARE_INTERVAL / 64 * (shard.id.0 % 16);
-                let is_waiting = shard.get_wait().is_some();
+                let is_waiting = shard.is_waiting_for_summaries();
                 let interval =
                     if is_waiting { RESTART_INTERVAL } else { COMPARE_INTERVAL - offset };
                 shard.next_poll = now + interval;

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    Incarnations, JOINING_SLOT, NodeId, REPLICA_COUNT, Request, ShardConfig, ShardId, ShardSummary,
+    DatabaseId, Incarnations, JOINING_SLOT, NodeId, ProcessNonces, REPLICA_COUNT, Rank, Request,
+    ShardConfig, ShardId, ShardSummary,
 };
 
 use super::{Change, ReplicaOutput, ShardRecord};
@@ -14,11 +15,22 @@ use crate::instrumentation::{Bug, count_branch, has_bug};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Phase {
-    Probing(BTreeMap<NodeId, Incarnations>),
+    /// With what each peer knows of the incarnations.
+    Probing(BTreeMap<NodeId, (Incarnations, ProcessNonces)>),
     Announcing,
     /// The summaries are merged, but some logs may be below their required rank.
     Recovering,
     Recovered,
+}
+
+/// The progress of the joining node in one epoch of a replacement.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) enum CopyState {
+    Started,
+    /// The summaries of the joint epoch are merged. These logs have yet to reach these ranks.
+    Merged(BTreeMap<DatabaseId, Rank>),
+    /// With the LSN of a change that follows the whole copy.
+    Complete(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -27,12 +39,12 @@ pub(super) struct Shard {
     node: NodeId,
     pub record: ShardRecord,
     pub phase: Phase,
-    /// The peers' summaries since the last merge, while the shard is not recovered.
+    /// The peers' summaries since the last merge, while [`Self::needs_summaries`] holds.
     pub summaries: BTreeMap<NodeId, ShardSummary>,
     /// The members that lost state, if they are more than one.
     pub lost_members: Vec<NodeId>,
-    /// On the joining node, the LSN of a change that follows the whole copy.
-    pub copied_lsn: Option<u64>,
+    /// On the joining node, its progress in the current epoch.
+    pub copy: CopyState,
     pub is_declared_intact: bool,
     pub is_loss_accepted: bool,
     pub next_poll: Duration,
@@ -40,15 +52,14 @@ pub(super) struct Shard {
 
 impl Shard {
     pub fn new(id: ShardId, node: NodeId, config: ShardConfig) -> Self {
-        let incarnations = Incarnations { config_epoch: config.epoch, ..Incarnations::default() };
         Self {
             id,
             node,
-            record: ShardRecord { config, incarnations, has_lost_state: false },
+            record: ShardRecord::new(config),
             phase: Phase::Probing(BTreeMap::new()),
             summaries: BTreeMap::new(),
             lost_members: Vec::new(),
-            copied_lsn: None,
+            copy: CopyState::Started,
             is_declared_intact: false,
             is_loss_accepted: false,
             next_poll: Duration::ZERO,
@@ -72,10 +83,64 @@ impl Shard {
         self.record = self.record.convert(config);
         self.summaries.clear();
         self.lost_members.clear();
-        if self.get_vote().is_none() {
+        self.copy = CopyState::Started;
+        if self.get_vote().is_none() || self.is_joining() && has_bug(Bug::NoVoteBeforeFinalMerge) {
             count_branch("membership: restart repeated in a later epoch");
             self.phase = Phase::Probing(BTreeMap::new());
         }
+        if self.is_waiting_for_summaries() {
+            self.next_poll = Duration::ZERO;
+        }
+    }
+
+    /// Stops voting and begins the restart again, because a peer holds the incarnation `known` of
+    /// another process of this node. That process may have voted, so a higher `known` is evidence of
+    /// lost state, as after a rollback.
+    fn repeat_restart(&mut self, known: u32, token: u64, output: &mut impl ReplicaOutput) {
+        count_branch("restart: repeated after another process's announcement");
+        let mut record = self.record;
+        record.has_lost_state |= known > self.get_own_incarnation();
+        record.set_incarnation(self.get_own_slot(), known.saturating_add(1), token);
+        self.write_record(record, output);
+        *self = Self { record, ..Self::new(self.id, self.node, record.config) };
+        self.poll_peers(token, |_| true, output);
+    }
+
+    /// Returns whether `summary` follows the peer's fsync of this process's incarnation. If another
+    /// process of this node has taken that number or a higher one, the restart begins again.
+    pub fn check_own_incarnation(
+        &mut self,
+        summary: &ShardSummary,
+        token: u64,
+        output: &mut impl ReplicaOutput,
+    ) -> bool {
+        let (slot, own) = (self.get_own_slot(), self.get_own_incarnation());
+        let (known, nonce) = (summary.incarnations.slots[slot], summary.nonces[slot]);
+        if known < own || matches!(self.phase, Phase::Probing(_)) {
+            return false;
+        } else if known == own && (nonce == token || self.get_vote().is_some()) {
+            return true;
+        } else if self.get_vote().is_some() && has_bug(Bug::AdoptOtherIncarnation) {
+            self.record.set_incarnation(slot, known, token);
+            return true;
+        }
+        self.repeat_restart(known, token, output);
+        false
+    }
+
+    pub fn get_own_incarnation(&self) -> u32 {
+        self.record.incarnations.slots[self.get_own_slot()]
+    }
+
+    /// Returns whether the peers' summaries are merged: during a restart, and on the joining node
+    /// until its copy of the joint epoch is complete.
+    pub fn needs_summaries(&self) -> bool {
+        matches!(self.phase, Phase::Announcing | Phase::Recovering) || self.needs_final_merge()
+    }
+
+    /// Returns whether a vote or a replacement waits for the peers' replies.
+    pub fn is_waiting_for_summaries(&self) -> bool {
+        self.get_wait().is_some() || self.needs_final_merge() && self.copy == CopyState::Started
     }
 
     pub fn get_own_slot(&self) -> usize {
@@ -84,6 +149,15 @@ impl Shard {
 
     pub fn is_joining(&self) -> bool {
         self.get_own_slot() == JOINING_SLOT
+    }
+
+    /// Returns whether this is the joining node, and its copy of the current epoch is not complete.
+    pub fn is_copying(&self) -> bool {
+        self.is_joining() && !matches!(self.copy, CopyState::Complete(_))
+    }
+
+    pub fn needs_final_merge(&self) -> bool {
+        self.is_copying() && self.record.config.is_joint() && !has_bug(Bug::CompleteOnLearnerCopy)
     }
 
     pub fn is_recovered(&self) -> bool {
@@ -97,9 +171,16 @@ impl Shard {
     }
 
     /// Iterates over the sets of members that contain this node. A start needs the other two nodes
-    /// of each, so neither the leaving nor the joining node needs the other.
+    /// of each, so neither the leaving nor the joining node needs the other. A learner needs both
+    /// staying members, and no member needs a learner.
     fn iter_own_sets(&self) -> impl Iterator<Item = [NodeId; REPLICA_COUNT]> {
-        let sets = self.record.config.iter_member_sets().filter(|set| set.contains(&self.node));
+        let config = &self.record.config;
+        let has_final_set = config.is_joint()
+            || self.is_joining()
+            || config.replacement.is_some() && has_bug(Bug::RestartWaitsForLearner);
+        let sets = std::iter::once(config.members)
+            .chain(has_final_set.then(|| config.get_final_members()))
+            .filter(|set| set.contains(&self.node));
         sets.take(if has_bug(Bug::RestartCoversOneSet) { 1 } else { 2 })
     }
 
@@ -145,6 +226,7 @@ impl Shard {
 
     /// Returns whether neither sender of `summaries` is known to have restarted since it sent its
     /// own. After a rollback, such a sender may have voted in the epoch before the joint one again.
+    /// If it is one of two running processes of a node, it lacks the votes of the other.
     pub fn are_crash_consistent(&self, summaries: &BTreeMap<NodeId, ShardSummary>) -> bool {
         let mut votes = Votes::new(&self.record.config);
         let find_slot = |node: &NodeId| self.record.config.find_slot(*node).expect("it is a peer");
@@ -181,7 +263,7 @@ impl Shard {
         output: &mut impl ReplicaOutput,
     ) {
         let (shard, config) = (self.id, self.record.config);
-        let incarnation = self.record.incarnations.slots[self.get_own_slot()];
+        let incarnation = self.get_own_incarnation();
         let request = match self.phase {
             Phase::Probing(_) => Request::Probe { shard, config, token },
             _ => Request::Announce { shard, config_epoch: config.epoch, token, incarnation },
@@ -195,10 +277,12 @@ impl Shard {
     pub fn finish_probe(&mut self, token: u64, output: &mut impl ReplicaOutput) {
         let Phase::Probing(replies) = &self.phase else { return };
         let (mut record, own_slot) = (self.record, self.get_own_slot());
-        replies.values().for_each(|known| record.incarnations.merge(*known));
+        for (incarnations, nonces) in replies.values() {
+            record.merge_incarnations(own_slot, *incarnations, *nonces);
+        }
         // An incarnation is fsynced here before a peer learns it.
         let own = self.record.incarnations.slots[own_slot];
-        let known = replies.values().map(|known| known.slots[own_slot]).max().unwrap_or(0);
+        let known = replies.values().map(|(known, _)| known.slots[own_slot]).max().unwrap_or(0);
         if known > own && !record.has_lost_state {
             count_branch("restart: rollback detected");
             self.write_record(ShardRecord { has_lost_state: true, ..self.record }, output);
@@ -209,8 +293,9 @@ impl Shard {
         }
         // A number that no peer has learned is used again rather than exceeded. No announcement in
         // flight can then be above the number that this member picks after losing its disk.
-        let base = if has_bug(Bug::ReuseIncarnation) { own } else { known };
-        record.incarnations.slots[own_slot] = own.max(base.saturating_add(1));
+        let number =
+            if has_bug(Bug::ReuseIncarnation) { known.max(1) } else { known.saturating_add(1) };
+        record.set_incarnation(own_slot, own.max(number), token);
         self.write_record(record, output);
         self.phase = Phase::Announcing;
         self.poll_peers(token, |_| true, output);

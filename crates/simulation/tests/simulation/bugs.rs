@@ -7,9 +7,11 @@ use pagegate_simulation::{RunOptions, run_seed, set_bug};
 use rayon::prelude::*;
 
 use crate::membership_safety::*;
-use crate::{exports, restarts};
+use crate::{exports, fault_matrix, membership, restarts};
 
 const MAX_SEED_COUNT: u64 = 5000;
+/// They need two running processes of one node, which only the model check has.
+const MODEL_CHECKED_BUGS: [Bug; 2] = [Bug::AdoptOtherIncarnation, Bug::AcceptSecondNonce];
 
 /// Returns the start of the expected message, and the scenario if random seeds rarely get there.
 fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
@@ -52,7 +54,22 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::CopyFromOldIncarnation => {
             (LOST_WRITE, Some(a_summary_from_before_a_rollback_is_not_combined_with_a_later_one))
         }
-        Bug::CopyWithoutPromises => {
+        Bug::CompleteOnLearnerCopy => {
+            (LOST_WRITE, Some(a_commit_after_the_learners_copy_is_carried_over))
+        }
+        Bug::RestartWaitsForLearner => {
+            ("no progress", Some(membership::a_restart_does_not_wait_for_a_learner))
+        }
+        Bug::JointQuorumWithLearner
+        | Bug::JointBeforeLearnerCopy
+        | Bug::NoVoteBeforeFinalMerge
+        | Bug::QuorumOfNewestEpochOnly => {
+            ("long wait", Some(fault_matrix::check_loss_of_a_staying_member))
+        }
+        Bug::AdoptOtherIncarnation | Bug::AcceptSecondNonce => {
+            unreachable!("it is in MODEL_CHECKED_BUGS")
+        }
+        Bug::CopyWithoutPromises | Bug::FinalMergeWithoutPromises => {
             (LOST_WRITE, Some(a_promise_on_the_leaving_member_is_carried_over))
         }
         Bug::RestartCoversOneSet => {
@@ -86,6 +103,7 @@ fn is_detected(bug: Bug) -> bool {
 
 #[test]
 fn every_deliberate_bug_is_detected() {
-    let missed: Vec<_> = Bug::ALL.par_iter().filter(|bug| !is_detected(**bug)).collect();
+    let bugs = Bug::ALL.par_iter().filter(|bug| !MODEL_CHECKED_BUGS.contains(bug));
+    let missed: Vec<_> = bugs.filter(|bug| !is_detected(**bug)).collect();
     assert!(missed.is_empty(), "no check detected {missed:?}");
 }

@@ -8,6 +8,7 @@ mod coverage;
 mod disk_failures;
 mod disk_model;
 mod exports;
+mod fault_matrix;
 mod fencing;
 mod flushing;
 mod membership;

@@ -27,7 +27,7 @@ fn no_commit_waits_for_a_retry_during_a_replacement() {
         simulation.begin_replacement(SHARD, C, D);
         for _ in 0..50 {
             let sequence = simulation.send_write(session, Write::Small);
-            simulation.complete_replacements(D);
+            simulation.advance_replacements(D);
             simulation.publish_map(&[D]);
             simulation.run_for(SETTLE_TIME);
             assert_eq!(simulation.get_session(session).flushed, sequence);
@@ -75,11 +75,26 @@ fn a_former_member_deletes_its_logs_only_when_all_members_are_complete_and_can_r
 }
 
 #[test]
-fn an_abort_ends_the_wait_for_a_dead_joining_node() {
+pub fn a_restart_does_not_wait_for_a_learner() {
     let (mut simulation, session) = start_cluster_with_spares();
     simulation.begin_replacement(SHARD, C, D);
     simulation.publish_map(&[D]);
     hold_copies(&mut simulation, D);
+    simulation.stop_node(D, Termination::PowerLoss);
+    simulation.stop_node(A, Termination::PowerLoss);
+    simulation.start_node(A);
+    simulation
+        .wait_until("the node has recovered", |simulation| find_condition(simulation, A).is_none());
+    simulation.stop_node(B, Termination::PowerLoss);
+    simulation.write_durably(session, Write::Small);
+    simulation.check_recovery();
+}
+
+#[test]
+fn an_abort_ends_the_wait_for_a_dead_joining_node() {
+    let (mut simulation, session) = start_cluster_before_joint_epoch();
+    simulation.publish_map(&[D]);
+    simulation.run_for(SETTLE_TIME);
     simulation.stop_node(D, Termination::PowerLoss);
     simulation.write_durably(session, Write::Small);
 
@@ -118,9 +133,9 @@ fn every_node_is_replaced_in_turn_with_a_partition_during_one_swap() {
     simulation.set_all_link_modes(Node(C), LinkMode::Drop);
     simulation.send_write(session, Write::Small);
     simulation.run_for(Duration::from_secs(5));
-    assert!(!simulation.complete_replacements(E));
+    assert!(!simulation.advance_replacements(E));
     simulation.set_all_link_modes(Node(C), LinkMode::Deliver);
-    simulation.wait_until("the copy is complete", |simulation| simulation.complete_replacements(E));
+    (0..2).for_each(|_| simulation.finish_epoch(E));
     simulation.replace_member(SHARD, C, F);
     let sequence = simulation.write_durably(session, Write::Small);
     [A, B, C].into_iter().for_each(|node| wait_for_deletion(&mut simulation, node));
@@ -177,7 +192,7 @@ fn copies_are_paced_unless_a_staying_member_is_down() {
             simulation.stop_node(A, Termination::Crash);
         }
         simulation.run_for(Duration::from_millis(300));
-        assert_eq!(simulation.complete_replacements(D), stops_member);
+        assert_eq!(simulation.advance_replacements(D), stops_member);
         simulation.check_recovery();
     }
 }

@@ -31,7 +31,7 @@ fn commit_on_a_and_c(simulation: &mut Simulation, session: SessionId) {
 /// Completes the replacement if D allows it, and lets host 1 try to open without `cut_off`. The
 /// oracle fails if that open lacks a durable commit.
 fn open_without(simulation: &mut Simulation, cut_off: usize) {
-    simulation.complete_replacements(D);
+    simulation.advance_replacements(D);
     simulation.end_faults();
     simulation.set_all_link_modes(Node(cut_off), LinkMode::Drop);
     simulation.publish_map(&[A, B, D]);
@@ -41,10 +41,18 @@ fn open_without(simulation: &mut Simulation, cut_off: usize) {
 }
 
 #[test]
-pub fn a_copy_is_reported_only_after_its_fsync() {
-    let (mut simulation, session) = start_cluster_with_spares();
+pub fn a_commit_after_the_learners_copy_is_carried_over() {
+    let (mut simulation, session) = start_cluster_before_joint_epoch();
     commit_on_a_and_c(&mut simulation, session);
-    simulation.begin_replacement(SHARD, C, D);
+    simulation.publish_map(&[D]);
+    simulation.run_for(RETRY_TIME);
+    open_without(&mut simulation, A);
+}
+
+#[test]
+pub fn a_copy_is_reported_only_after_its_fsync() {
+    let (mut simulation, session) = start_cluster_before_joint_epoch();
+    commit_on_a_and_c(&mut simulation, session);
     simulation.publish_map(&[D]);
     hold_copies(&mut simulation, D);
     simulation.run_for(Duration::from_millis(100));
@@ -52,7 +60,7 @@ pub fn a_copy_is_reported_only_after_its_fsync() {
     release_frames(&mut simulation, Node(A), Node(D));
     simulation.run_for(Duration::from_millis(100));
     assert_eq!(find_condition(&simulation, D), None);
-    simulation.complete_replacements(D);
+    simulation.advance_replacements(D);
     simulation.publish_map(&[B]);
     simulation.run_for(SETTLE_TIME);
     simulation.stop_node(D, Termination::PowerLoss);
@@ -64,12 +72,11 @@ pub fn a_copy_is_reported_only_after_its_fsync() {
 
 #[test]
 pub fn a_copy_waits_for_a_member_that_is_recovering() {
-    let (mut simulation, session) = start_cluster_with_spares();
+    let (mut simulation, session) = start_cluster_before_joint_epoch();
     commit_on_a_and_c(&mut simulation, session);
     simulation.replace_disk(A, None);
     simulation.start_node(A);
     hold_copies(&mut simulation, A);
-    simulation.begin_replacement(SHARD, C, D);
     simulation.publish_map(&[D]);
     simulation.run_for(RETRY_TIME);
     open_without(&mut simulation, A);
@@ -77,11 +84,11 @@ pub fn a_copy_waits_for_a_member_that_is_recovering() {
 
 #[test]
 pub fn a_copy_waits_until_the_staying_members_have_adopted_the_joint_epoch() {
-    let (mut simulation, session) = start_cluster_with_spares();
+    let (mut simulation, session) = start_cluster_before_joint_epoch();
     [A, B, C]
         .into_iter()
         .for_each(|to| simulation.set_link_mode(Node(D), Node(to), LinkMode::Hold));
-    simulation.begin_replacement(SHARD, C, D);
+    simulation.set_link_mode(Node(D), Host(0), LinkMode::Drop);
     simulation.publish_map(&[D]);
     for node in [A, B].repeat(10) {
         let mut frames = simulation.take_held_frames(Node(D), Node(node));
@@ -98,10 +105,9 @@ pub fn a_copy_waits_until_the_staying_members_have_adopted_the_joint_epoch() {
 /// B and then A answer D, and each then forgets the joint epoch and recovers in the one before.
 #[test]
 pub fn a_summary_from_before_a_rollback_is_not_combined_with_a_later_one() {
-    let (mut simulation, session) = start_cluster_with_spares();
+    let (mut simulation, session) = start_cluster_before_joint_epoch();
     simulation.set_all_link_modes(Host(0), LinkMode::Drop);
     set_node_links(&mut simulation, &[D], &[A, B, C], LinkMode::Drop);
-    simulation.begin_replacement(SHARD, C, D);
     simulation.publish_map(&[D]);
     for node in [B, A] {
         let old_disk = simulation.get_disk(node).copy_synced_state();
@@ -127,14 +133,23 @@ pub fn a_summary_from_before_a_rollback_is_not_combined_with_a_later_one() {
 
 #[test]
 pub fn a_promise_on_the_leaving_member_is_carried_over() {
-    let (mut simulation, old) = start_cluster_with_spares();
+    let (mut simulation, old) = start_cluster_before_joint_epoch();
     [A, C, D]
         .into_iter()
         .for_each(|node| simulation.set_link_mode(Node(node), Host(0), LinkMode::Drop));
     set_host_links(&mut simulation, 1, &[A, B, C, D], LinkMode::Hold);
     let new = simulation.start_open(1, 0, OpenMode::Existing);
-    [A, C].into_iter().for_each(|node| release_frames(&mut simulation, Host(1), Node(node)));
-    simulation.replace_member(SHARD, C, D);
+    // The host needs the learner's map before its request is accepted.
+    let get_promised = |simulation: &Simulation| simulation.get_log(C, 0).unwrap().get_promised();
+    while get_promised(&simulation) == simulation.get_session(old).generation {
+        for node in [A, C] {
+            let frames = simulation.take_held_frames(Host(1), Node(node));
+            simulation.deliver_frames(frames);
+        }
+        simulation.run_for(SETTLE_TIME);
+    }
+    simulation.finish_epoch(D);
+    simulation.publish_map(&[D]);
     simulation.run_for(Duration::from_millis(100));
     simulation.set_link_mode(Node(D), Host(0), LinkMode::Deliver);
     simulation.send_write(old, Write::Small);
@@ -149,14 +164,13 @@ pub fn a_promise_on_the_leaving_member_is_carried_over() {
 /// A commits with D in the last epoch, then returns to the joint one, in which B and C still are.
 #[test]
 pub fn a_restart_in_the_joint_epoch_waits_for_the_joining_node() {
-    let (mut simulation, session) = start_cluster_with_spares();
-    simulation.begin_replacement(SHARD, C, D);
+    let (mut simulation, session) = start_cluster_before_joint_epoch();
     simulation.publish_map(&[D]);
     simulation.run_for(RETRY_TIME);
     let joint_disk = simulation.get_disk(A).copy_synced_state();
     set_node_links(&mut simulation, &[A, D], &[B, C], LinkMode::Drop);
     set_host_links(&mut simulation, 0, &[B, C], LinkMode::Drop);
-    assert!(simulation.complete_replacements(D));
+    assert!(simulation.advance_replacements(D));
     simulation.publish_map(&[D]);
     simulation.write_durably(session, Write::Small);
     simulation.crash_host(0);

@@ -138,9 +138,20 @@ fn deliver_announcement_after_two_disk_losses(simulation: &mut Simulation) {
 }
 
 #[test]
-fn a_member_adopts_the_incarnation_of_a_late_announcement_after_two_disk_losses() {
+pub fn a_member_exceeds_the_incarnation_of_a_late_announcement_after_two_disk_losses() {
     let (mut simulation, _) = start_cluster();
     deliver_announcement_after_two_disk_losses(&mut simulation);
+    let get_incarnation_of_a = |simulation: &Simulation, node| {
+        let (_, record) =
+            simulation.get_replica(node).unwrap().iter_shard_records().next().unwrap();
+        record.incarnations.slots
+            [record.config.find_slot(pagegate_protocol::NodeId(A as u32)).unwrap()]
+    };
+    let late = get_incarnation_of_a(&simulation, C);
+    assert!(get_incarnation_of_a(&simulation, A) < late);
+    simulation.wait_until("the member has repeated its restart", |simulation| {
+        get_incarnation_of_a(simulation, A) > late && find_condition(simulation, A).is_none()
+    });
     simulation.stop_node(B, Termination::Crash);
     assert_eq!(recover_sequence(&mut simulation, 1), 1);
     simulation.check_recovery();
@@ -150,7 +161,7 @@ fn a_member_adopts_the_incarnation_of_a_late_announcement_after_two_disk_losses(
 fn the_vote_of_a_stopped_member_does_not_block_the_quorum_of_the_other_two() {
     let (mut simulation, _) = start_cluster();
     deliver_announcement_after_two_disk_losses(&mut simulation);
-    // C's votes carry the higher incarnation of A, and C stops before A has adopted it.
+    // C's votes carry the higher incarnation of A, and C stops before A has learned of it.
     simulation.set_link_mode(Node(C), Node(A), LinkMode::Drop);
     let session = simulation.open_database(1, 0);
     simulation.write_durably(session, Write::Small);

@@ -96,3 +96,12 @@ pub fn hold_copies(simulation: &mut Simulation, node: usize) {
         false
     });
 }
+
+/// Returns a cluster in which D has copied the shard as a learner, to replace C. The joint map exists,
+/// but no node has it.
+pub fn start_cluster_before_joint_epoch() -> (Simulation, SessionId) {
+    let (mut simulation, session) = start_cluster_with_spares();
+    simulation.begin_replacement(SHARD, C, D);
+    simulation.finish_epoch(D);
+    (simulation, session)
+}

@@ -1,0 +1,116 @@
+//! Lets a session count a quorum of any one configuration epoch that its host knows.
+//!
+//! A node can give a map to a host and fail before its peers have it. The peers then vote in an
+//! earlier epoch until a controller reaches them. Their quorum is as safe as it is for a host that
+//! never received the map, so a session that is stalled moves to their epoch.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pagegate_protocol::{ClusterMap, DatabaseId, NodeId, SessionId, ShardConfig, ShardId};
+
+use super::map_refresh::STALL_INTERVAL;
+use super::route::Route;
+use super::{Client, ClientOutput};
+use crate::instrumentation::{Bug, count_branch, has_bug};
+
+/// The configurations that are kept for each shard: those of one replacement.
+const KEPT_CONFIG_COUNT: usize = 3;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct EarlierEpochs {
+    /// The configurations that preceded those of the map, oldest first.
+    configs: BTreeMap<ShardId, Vec<ShardConfig>>,
+    /// The recent votes in a known epoch other than their session's, with that epoch and their time.
+    votes: BTreeMap<(SessionId, NodeId), (u32, Duration)>,
+    /// The sessions that have changed their epoch here within `STALL_INTERVAL`.
+    move_times: BTreeMap<SessionId, Duration>,
+}
+
+impl EarlierEpochs {
+    pub fn record_configs(&mut self, previous: &ClusterMap, next: &ClusterMap) {
+        for (shard, config) in previous.iter_shards().zip(&previous.shards) {
+            if config.epoch > 0 && config != next.get_config(shard) {
+                let configs = self.configs.entry(shard).or_default();
+                configs.drain(..(configs.len() + 1).saturating_sub(KEPT_CONFIG_COUNT));
+                configs.push(*config);
+            }
+        }
+    }
+
+    pub fn remove_expired(&mut self, now: Duration) {
+        self.votes.retain(|_, (_, time)| now < *time + STALL_INTERVAL);
+        self.move_times.retain(|_, time| now < *time + STALL_INTERVAL);
+    }
+
+    /// Returns the highest epoch in which two nodes have recently sent `session` a vote.
+    fn find_shared_epoch(&self, session: SessionId) -> Option<u32> {
+        let votes = self.votes.range((session, NodeId(0))..=(session, NodeId(u32::MAX)));
+        let epochs = votes.map(|(_, (epoch, _))| *epoch);
+        epochs.clone().filter(|epoch| epochs.clone().filter(|it| it == epoch).count() >= 2).max()
+    }
+}
+
+impl Client {
+    fn find_config(&self, database: DatabaseId, epoch: u32) -> Option<ShardConfig> {
+        let shard = self.map.get_shard(database);
+        let earlier = self.earlier_epochs.configs.get(&shard).into_iter().flatten();
+        earlier.chain([self.map.get_config(shard)]).find(|config| config.epoch == epoch).copied()
+    }
+
+    /// Records that `node` voted in `epoch`, which is not that of the session's `route`. A session
+    /// follows two nodes to a later epoch at once.
+    pub(super) fn handle_vote_of_other_epoch(
+        &mut self,
+        (id, route): (SessionId, Route),
+        (node, epoch): (NodeId, u32),
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) {
+        let Some(config) = self.find_config(route.database, epoch) else { return };
+        self.earlier_epochs.votes.insert((id, node), (epoch, now));
+        if epoch > route.get_config_epoch()
+            && self.earlier_epochs.find_shared_epoch(id) == Some(epoch)
+        {
+            self.move_session(id, Route::from_config(&config, route.database), now, output);
+        }
+    }
+
+    /// Moves a stalled session to the earlier epoch of two of its nodes. If it is stalled in an
+    /// earlier epoch, it returns to that of the map.
+    pub(super) fn select_epoch_after_stall(
+        &mut self,
+        id: SessionId,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) {
+        let Some(route) = self.sessions.get(&id).map(|session| session.get_route()) else { return };
+        let newest = Route::new(&self.map, route.database);
+        let shared_epoch = self.earlier_epochs.find_shared_epoch(id);
+        let shared = shared_epoch.and_then(|epoch| self.find_config(route.database, epoch));
+        let next = shared.map_or(newest, |config| Route::from_config(&config, route.database));
+        if next != route
+            && !self.earlier_epochs.move_times.contains_key(&id)
+            && !has_bug(Bug::QuorumOfNewestEpochOnly)
+        {
+            count_branch("client: stalled session moved to another epoch");
+            self.move_session(id, next, now, output);
+        }
+    }
+
+    fn move_session(
+        &mut self,
+        id: SessionId,
+        route: Route,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) {
+        for node in route.get_nodes() {
+            self.earlier_epochs.votes.remove(&(id, *node));
+        }
+        self.earlier_epochs.move_times.insert(id, now);
+        self.update(id, output, |session, window, output| {
+            session.change_route(route, window, now, output)
+        });
+    }
+}
