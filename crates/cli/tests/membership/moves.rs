@@ -25,7 +25,7 @@ async fn commits_go_on_during_each_fault_of_a_staying_member_that_leads() {
         options.latency = "40ms".parse().unwrap();
         options.shard_count = 64;
         options.controller = Some(toml::toml! {
-            failure_timeout = "10m"
+            failure_timeout = "4s"
             max_changes_per_node = 1
         });
     })
