@@ -68,8 +68,7 @@ impl LastTransaction {
         if self.belongs_to(database) || self.sequence <= self.progress.get_flushed() {
             return self.earlier_loss;
         }
-        let ticket =
-            TicketId { generation: self.progress.get_generation(), sequence: self.sequence };
+        let ticket = self.progress.build_ticket_id(self.sequence);
         let has_survived = matches!(database.get_outcome(ticket), Ok(Outcome::Survived));
         let loss = (!has_survived).then_some(Loss { ticket, is_reported: self.is_reported });
         self.earlier_loss.into_iter().chain(loss).min_by_key(|loss| loss.is_reported)

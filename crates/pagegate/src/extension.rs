@@ -7,9 +7,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::progress::Progress;
-use crate::services::join_task;
-use crate::session::Session;
 pub use crate::sqlite_header::SqliteHeader;
 use crate::vfs::{DatabaseFile, Failure, block_on};
 pub use crate::vfs::{
@@ -19,6 +16,8 @@ use crate::{
     DatabaseName, Error, Generation, Host, HostConfig, OpenOptions, Outcome, StopReason, Ticket,
     TicketId,
 };
+use pagegate_host::LocalGeneration as Session;
+use pagegate_host::Progress;
 
 /// As [`HostConfig::from_file`], with defaults for a process that runs SQL on about one core. At
 /// its rates a frame holds few commits, and the flushers' wake-ups cost more than the SQL. See
@@ -40,25 +39,22 @@ pub fn drain_host(host: &Host, deadline: Duration) -> Vec<DatabaseName> {
 
 /// Returns a value that is equal for all configurations of one cluster.
 pub fn load_cluster_id(config: &HostConfig) -> Result<String, Error> {
-    let cluster = config.cluster.as_ref();
-    let cluster =
-        cluster.ok_or_else(|| Error::Config("the configuration has no cluster".into()))?;
-    cluster.load_cluster_id().map_err(|error| Error::Config(error.to_string()))
+    config.get_cluster()?.load_cluster_id().map_err(|error| Error::Config(error.to_string()))
 }
 
 /// One generation, which any number of connections share. Clones refer to the same generation.
 #[derive(Clone)]
-pub struct SharedDatabase(Arc<Session>);
+pub struct SharedDatabase(Arc<Session>, Arc<parking_lot::Mutex<crate::vfs::LockTable>>);
 
 impl SharedDatabase {
     /// As [`Host::open_with`].
     pub fn open(host: &Host, name: DatabaseName, options: OpenOptions) -> Result<Self, Error> {
-        block_on(Session::open(&host.services, name, options)).map(Self)
+        Ok(Self(block_on(host.inner.open(name, options.create, options.epoch))?, Arc::default()))
     }
 
     /// Returns the database's name.
     pub fn get_name(&self) -> &DatabaseName {
-        &self.0.name
+        self.0.get_name()
     }
 
     /// Returns the generation.
@@ -73,7 +69,7 @@ impl SharedDatabase {
 
     /// Returns a handle to the generation's durable sequence.
     pub fn get_flush_progress(&self) -> FlushProgress {
-        FlushProgress(self.0.writer.progress.clone())
+        FlushProgress(self.0.get_progress().clone())
     }
 
     /// Returns [`Error::Stopped`] if the generation has stopped or is being closed.
@@ -84,7 +80,7 @@ impl SharedDatabase {
     /// Returns a ticket for every commit so far. A [`TicketId`] cannot record that it was issued
     /// after a stop, so that is an error here.
     pub fn issue_ticket(&self) -> Result<TicketId, Error> {
-        let ticket = TicketId { generation: self.get_generation(), sequence: self.get_committed() };
+        let ticket = self.0.issue_ticket().id();
         self.check_running().map(|()| ticket)
     }
 
@@ -100,9 +96,11 @@ impl SharedDatabase {
         timeout: Option<Duration>,
     ) -> Result<Outcome, Error> {
         if self.get_outcome(ticket)? == Outcome::Pending {
-            let pending = Ticket::new(self.0.writer.progress.clone(), ticket.sequence);
+            let pending = Ticket::new(self.0.get_progress().clone(), ticket.sequence);
             match timeout {
-                Some(timeout) => drop(block_on(self.0.services.apply_timeout(timeout, pending))),
+                Some(timeout) => {
+                    drop(block_on(self.0.get_runtime().apply_timeout(timeout, pending)))
+                }
                 None => drop(block_on(pending)),
             }
         }
@@ -111,18 +109,19 @@ impl SharedDatabase {
 
     /// As [`Database::close`](crate::Database::close).
     pub fn close(&self) -> Result<(), Error> {
-        Ok(block_on(join_task(self.0.start_close()))?)
+        block_on(self.0.close())
     }
 
     /// Stops the generation without a flush.
     pub fn abort(&self) {
-        self.0.writer.progress.stop(StopReason::FlusherFailed);
+        self.0.get_progress().stop(StopReason::FlusherFailed);
     }
 
     /// Returns the file of a new connection.
     pub fn open_file(&self) -> SharedFile {
         let mut file = DatabaseFile::new(self.0.clone());
         (file.is_blocking, file.defers_backlog_wait) = (true, true);
+        file.locks = self.1.clone();
         SharedFile(file)
     }
 }
@@ -134,6 +133,11 @@ impl FlushProgress {
     /// Returns the generation.
     pub fn get_generation(&self) -> Generation {
         self.0.generation
+    }
+
+    /// Returns the identifier of the commits up to `sequence`.
+    pub fn build_ticket_id(&self, sequence: u64) -> TicketId {
+        self.0.build_ticket_id(sequence)
     }
 
     /// As [`Database::flushed`](crate::Database::flushed).
@@ -197,13 +201,15 @@ impl SharedFile {
                 result => return result.map_err(convert_failure),
             };
             let session = self.0.get_session();
-            while !session.writer.account.try_reserve(0, bytes) {
+            self.0.reservation = loop {
+                if let Some(reservation) = session.try_reserve_backlog(bytes)? {
+                    break Some(reservation);
+                }
                 session.check_running()?;
                 if !wait_for_retry() {
-                    return Err(Error::Refused);
+                    return Err(session.record_refusal());
                 }
-            }
-            self.0.reserved_bytes = bytes;
+            };
         }
     }
 

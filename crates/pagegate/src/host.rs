@@ -3,22 +3,13 @@
 use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use pagegate_protocol::{ClusterMap, DatabaseName, PAGE_SIZE, REPLICA_COUNT, Reply, Request, Role};
-use pagegate_replication::client::OpenMode;
-use pagegate_transport::{ConnectError, RpcClient};
-use tokio::task::JoinSet;
-
-use crate::flusher_thread::build_open_request;
-use crate::query::query_latest_state;
-use crate::services::Services;
-use crate::session::{Session, wait_for_pending_closes};
-use crate::{Database, DatabaseInfo, DatabaseStatus, Error, HostConfig, catalog, files, vfs};
-
-/// How long `Host::connect` waits for the first node to accept its credential and send its map.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+use crate::database::ConnectionPools;
+use crate::{
+    Database, DatabaseInfo, DatabaseName, DatabaseStatus, Error, HostConfig, HostStatistics, files,
+    vfs,
+};
 
 /// How to open a database.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,31 +21,12 @@ pub struct OpenOptions {
     pub epoch: Option<u64>,
 }
 
-/// A snapshot of a host's resource use.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[non_exhaustive]
-pub struct HostStatistics {
-    /// The bytes held by the unflushed commits of open databases, and by the send queues.
-    pub backlog_bytes: usize,
-    /// The highest backlog so far. It includes budget that was reserved but not used.
-    pub peak_backlog_bytes: usize,
-    /// The number of calls that failed with [`Error::Refused`].
-    pub refusal_count: u64,
-    /// The bytes of pages in memory, without SQLite's own caches.
-    pub cached_bytes: usize,
-    /// The bytes allocated in the local files, to open and to closed databases.
-    pub local_file_bytes: usize,
-    /// The number of pages received from the store.
-    pub fetched_page_count: u64,
-    /// The number of generations that have not been closed.
-    pub open_database_count: usize,
-}
-
 /// The flusher threads, connections, page cache and backlog budget that the databases of one
 /// process share. Clones are cheap and refer to the same host. Its futures run on any executor.
 #[derive(Clone)]
 pub struct Host {
-    pub(crate) services: Arc<Services>,
+    pub(crate) inner: Arc<pagegate_host::Host>,
+    pools: Arc<ConnectionPools>,
 }
 
 impl Host {
@@ -74,56 +46,9 @@ impl Host {
 
     /// As [`Self::connect`], without any use of the linked SQLite library.
     pub(crate) async fn connect_without_sqlite(config: HostConfig) -> Result<Self, Error> {
-        config.validate().map_err(Error::Config)?;
-        let cluster = config.cluster.as_ref().ok_or_else(|| {
-            Error::Config("the configuration names no cluster; use HostConfig::from_file".into())
-        })?;
-        let describe = |error: pagegate_transport::ConfigError| Error::Config(error.to_string());
-        let map = ClusterMap::from_seeds(cluster.nodes.clone(), cluster.shard_count)
-            .map_err(|error| Error::Config(error.to_string()))?;
-        let connector = cluster.load_connector(Role::Host).map_err(describe)?;
-        let host = Self { services: Arc::new(Services::start(config, map, connector)?) };
-        host.fetch_map().await?;
-        if let Some(address) = host.services.config.metrics_listen {
-            crate::metrics::start_listener(&host.services, address)?;
-        }
-        Ok(host)
-    }
-
-    async fn fetch_map(&self) -> Result<(), Error> {
-        let Services { cluster, connector, runtime, config, .. } = &*self.services;
-        let seed_map = cluster.get_map();
-        let mut probes = JoinSet::new();
-        for node in seed_map.nodes.iter().take(REPLICA_COUNT) {
-            let (node, connector) = (node.clone(), connector.clone());
-            let request_map = async move {
-                let mut client = RpcClient::connect(&connector, &node).await?;
-                let is_sent = client.send(&Request::GetMap { known_version: 0 }).await.is_ok();
-                Ok::<_, ConnectError>(if is_sent { client.receive().await.ok() } else { None })
-            };
-            let duration = PROBE_TIMEOUT.min(config.open_timeout);
-            probes.spawn_on(self.services.apply_timeout(duration, request_map), runtime);
-        }
-        let mut result = Ok(());
-        while let Some(probe) = probes.join_next().await {
-            match probe {
-                Ok(Ok(Ok(Some(Reply::Map(map))))) => {
-                    let describe = |error| {
-                        format!("the cluster map does not match the configuration: {error}")
-                    };
-                    seed_map
-                        .check_successor(&map)
-                        .map_err(|error| Error::Config(describe(error)))?;
-                    cluster.install_map(&map);
-                    return Ok(());
-                }
-                Ok(Ok(Err(error))) if error.is_permanent() => {
-                    result = Err(Error::Connect(error.to_string()));
-                }
-                _ => {}
-            }
-        }
-        result
+        let inner = Arc::new(pagegate_host::Host::connect(config).await?);
+        inner.start_metrics_listener()?;
+        Ok(Self { inner, pools: Arc::default() })
     }
 
     /// Opens an existing database; see [`Self::open_with`].
@@ -144,7 +69,8 @@ impl Host {
     /// [`Error::InvalidName`], [`Error::NotFound`], [`Error::StaleEpoch`], [`Error::Unavailable`]
     /// after `open_timeout`, and [`Error::Stopped`] if a rival open fences this one at once.
     pub async fn open_with(&self, name: &str, options: OpenOptions) -> Result<Database, Error> {
-        Database::open(Session::open(&self.services, name.parse()?, options).await?).await
+        let generation = self.inner.open(name.parse()?, options.create, options.epoch).await?;
+        Database::open(generation, self.pools.clone()).await
     }
 
     /// Lists the databases in the order of their names, without fencing any. The list reflects
@@ -153,7 +79,7 @@ impl Host {
     /// # Errors
     /// [`Error::Unavailable`] if any shard has no quorum within `open_timeout`.
     pub async fn list(&self) -> Result<Vec<DatabaseInfo>, Error> {
-        catalog::list_databases(&self.services).await
+        self.inner.list().await
     }
 
     /// Returns the state of one database in the store, without fencing its owner.
@@ -161,7 +87,7 @@ impl Host {
     /// # Errors
     /// [`Error::InvalidName`], [`Error::NotFound`], and [`Error::Unavailable`] after `open_timeout`.
     pub async fn get_database_status(&self, name: &str) -> Result<DatabaseStatus, Error> {
-        catalog::query_status(&self.services, name.parse()?).await
+        self.inner.get_database_status(name.parse()?).await
     }
 
     /// Fences the owner and deletes the database. The deletion is durable when the call returns.
@@ -170,17 +96,15 @@ impl Host {
     /// [`Error::InvalidName`], [`Error::NotFound`], and [`Error::Unavailable`] after
     /// `open_timeout`, in which case the outcome is unknown.
     pub async fn delete(&self, name: &str) -> Result<(), Error> {
-        let name: DatabaseName = name.parse()?;
-        wait_for_pending_closes(&self.services, &name).await;
-        self.services.local_files.take_retained(&name);
-        let request = build_open_request(name.clone(), OpenMode::Delete);
-        let flusher = self.services.select_flusher();
-        let (writer, _) = flusher.open(request, self.services.create_account()).await?;
-        drop(writer);
-        // The nodes free the space once the close has reached one of them. A reply on the same
-        // connection shows that it has, so the process may exit. The delete is durable regardless.
-        let _ = query_latest_state(&self.services, flusher, &name).await;
-        Ok(())
+        self.inner.delete(name.parse()?, None).await
+    }
+
+    /// As [`Self::delete`], for the owner that a scheduler assigned with `epoch`.
+    ///
+    /// # Errors
+    /// Also [`Error::StaleEpoch`], which leaves the database and its current owner alone.
+    pub async fn delete_with_epoch(&self, name: &str, epoch: u64) -> Result<(), Error> {
+        self.inner.delete(name.parse()?, Some(epoch)).await
     }
 
     /// Creates database `name` from the SQLite file at `path`, atomically. It is durable when the
@@ -196,7 +120,7 @@ impl Host {
     /// no space for `durability_timeout`. After [`Error::Stopped`] the database is either complete
     /// or absent.
     pub async fn import(&self, path: impl AsRef<Path>, name: &str) -> Result<(), Error> {
-        files::import_database(&self.services, path.as_ref().to_owned(), name.parse()?).await
+        files::import_database(&self.inner, path.as_ref().to_owned(), name.parse()?).await
     }
 
     /// Writes database `name` to the SQLite file at `path`, and replaces an existing file
@@ -207,15 +131,14 @@ impl Host {
     /// The file is unchanged after [`Error::NotFound`], [`Error::Unavailable`], [`Error::Io`], and
     /// [`Error::InvalidFile`] for a target with a `-wal` or `-journal` file beside it.
     pub async fn export(&self, name: &str, path: impl AsRef<Path>) -> Result<(), Error> {
-        let (name, path) = (name.parse()?, path.as_ref().to_owned());
-        files::export_database(&self.services, name, path).await
+        files::export_database(&self.inner, name.parse()?, path.as_ref().to_owned()).await
     }
 
     /// Drops the local pages of the closed database `name`, so that its next open reads from the
     /// store alone. An open database is not affected.
     pub fn discard_local_state(&self, name: &str) {
         if let Ok(name) = name.parse() {
-            self.services.local_files.take_retained(&name);
+            self.inner.discard_local_state(&name);
         }
     }
 
@@ -223,44 +146,23 @@ impl Host {
     /// the names, in order, of those with commits that were not durable after `deadline`; their
     /// flush continues in the background. Databases can be opened again afterwards.
     pub async fn drain(&self, deadline: Duration) -> Vec<DatabaseName> {
-        let sessions = self.services.list_sessions(None);
-        let closes: Vec<_> = sessions.iter().map(Session::start_close).collect();
-        let join_closes = async {
-            for close in closes {
-                drop(close.await);
-            }
-        };
-        let _ = self.services.apply_timeout(deadline, join_closes).await;
-        let mut names: Vec<_> = sessions
-            .iter()
-            .filter(|session| session.writer.progress.get_flushed() < session.get_committed())
-            .map(|session| session.name.clone())
-            .collect();
-        names.sort();
-        names.dedup();
-        names
+        self.inner.drain(deadline).await
     }
 
     /// Returns the current resource use. The cost is proportional to the number of open databases.
     pub fn get_statistics(&self) -> HostStatistics {
-        let Services { backlog, memory, local_files, fetched_page_count, .. } = &*self.services;
-        let sessions = self.services.list_sessions(None);
-        let unflushed_bytes =
-            sessions.iter().map(|session| session.writer.account.get_used_bytes());
-        HostStatistics {
-            backlog_bytes: unflushed_bytes.sum::<usize>() + backlog.get_queued_bytes(),
-            peak_backlog_bytes: backlog.get_peak_bytes(),
-            refusal_count: backlog.refusal_count.load(Relaxed),
-            cached_bytes: memory.get_page_count() * PAGE_SIZE,
-            local_file_bytes: local_files.get_used_bytes(),
-            fetched_page_count: fetched_page_count.load(Relaxed),
-            open_database_count: sessions.len(),
-        }
+        self.inner.get_statistics()
+    }
+
+    /// Returns the host's metrics in the OpenMetrics text format, for an application that has its
+    /// own HTTP server. The cost is proportional to the number of open databases.
+    pub fn render_metrics(&self) -> String {
+        self.inner.render_metrics()
     }
 }
 
 impl fmt::Debug for Host {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Host").field("config", &self.services.config).finish()
+        formatter.debug_struct("Host").field("config", self.inner.get_config()).finish()
     }
 }

@@ -21,44 +21,27 @@
 //! a `flusher_thread`, which replicates them and resolves each `ticket`.
 #![warn(missing_docs)]
 
-mod backlog;
-mod cache;
-mod catalog;
-mod config;
 mod database;
-mod error;
 #[doc(hidden)]
 pub mod extension;
-mod fetch;
 mod files;
-mod flusher_thread;
 mod gate;
 mod host;
-mod idle;
 mod math_functions;
-mod metrics;
-mod page_prefetch;
-mod progress;
-mod query;
-mod services;
-mod session;
 mod sqlite_header;
-mod ticket;
 #[cfg(test)]
 mod unit_tests;
 mod vfs;
 
-pub use catalog::{DatabaseInfo, DatabaseStatus};
-pub use config::{BacklogPolicy, HostConfig};
 pub use database::{Database, NonblockingDatabase, PooledTransaction};
-pub use error::Error;
 pub use gate::{Gated, OutputGate, OutputReceiver, PushError};
-pub use host::{Host, HostStatistics, OpenOptions};
-pub use pagegate_protocol::{DatabaseName, Generation, MAX_FILE_SIZE, NameError};
-pub use pagegate_replication::client::StopReason;
-pub use progress::ProgressObserver;
+pub use host::{Host, OpenOptions};
+pub use pagegate_host::{
+    BacklogPolicy, DatabaseInfo, DatabaseStatus, Error, HostConfig, HostStatistics, Outcome,
+    ProgressObserver, StopReason, Ticket, TicketId, TicketKind,
+};
+pub use pagegate_protocol::{DatabaseName, Generation, MAX_FILE_SIZE, NameError, Timeline};
 pub use rusqlite;
-pub use ticket::{Outcome, Ticket, TicketId};
 
 /// Makes doctests of the Rust snippets in the manual.
 #[cfg(doctest)]

@@ -259,7 +259,7 @@ impl Drop for Handle {
 fn convert_reply(reply: Reply, selection: [bool; TABLE_COUNT]) -> Result<Response, Failure> {
     Ok(match reply {
         Reply::Done => Response::Done,
-        Reply::Opened(TicketId { generation, sequence }) => {
+        Reply::Opened(TicketId { generation, sequence, .. }) => {
             Response::Opened { generation: generation.into(), sequence }
         }
         Reply::Gated { ticket, result } => {

@@ -16,8 +16,8 @@ use super::hooks::Hooks;
 use super::pool::disable_change_counts;
 use super::retry::Retry;
 use crate::Error;
-use crate::session::Session;
 use crate::vfs::{self, DatabaseFile, Failure};
+use pagegate_host::LocalGeneration as Session;
 
 const OWN_STATEMENT_CACHE_CAPACITY: usize = 64;
 const POOLED_STATEMENT_CACHE_CAPACITY: usize = 256;
@@ -57,7 +57,7 @@ impl SqlConnection {
         file.is_pooled = kind == ConnectionKind::Pooled;
         retry.configure_file(&mut file);
         let file = Arc::new(Mutex::new(file));
-        let result = Self::open_file(file.clone(), kind, session.services.config.sqlite_cache_kib);
+        let result = Self::open_file(file.clone(), kind, session.get_config().sqlite_cache_kib);
         let mut file = file.lock();
         file.release_reservation();
         let failure = file.failure.take();

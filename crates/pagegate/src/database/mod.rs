@@ -14,9 +14,9 @@ use std::sync::Arc;
 use arrayvec::ArrayVec;
 use connection::{ConnectionKind, SqlConnection};
 pub use nonblocking::NonblockingDatabase;
+use pagegate_host::StopReason;
 use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{DatabaseName, Generation};
-use pagegate_replication::client::StopReason;
 use parking_lot::Mutex;
 pub(crate) use pool::ConnectionPools;
 use pool::PoolMembership;
@@ -24,11 +24,9 @@ pub use pool::PooledTransaction;
 use retry::Retry;
 use rusqlite::{Connection, Transaction};
 
-use crate::services::join_task;
-use crate::session::Session;
-use crate::ticket::wait_until_stopped;
 use crate::vfs::Failure;
 use crate::{Error, Gated, Outcome, Ticket, TicketId};
+use pagegate_host::LocalGeneration as Session;
 
 /// One generation of a database: the only writer until it is fenced, closed or otherwise stopped.
 ///
@@ -42,27 +40,47 @@ pub struct Database {
     /// The memory that each call first loads into the CPU's cache.
     working_set: ArrayVec<AddressRange, 9>,
     membership: PoolMembership,
+    pools: Arc<ConnectionPools>,
+    _owner: Arc<dyn pagegate_host::GenerationOwner>,
+}
+
+struct Owner(Arc<Mutex<SqlConnection>>);
+
+impl pagegate_host::GenerationOwner for Owner {
+    fn release_memory(&self) {
+        if let Some(connection) = self.0.try_lock() {
+            let _ = connection.get_connection().release_memory();
+        }
+    }
+
+    fn close_queue(&self) -> Option<tokio::sync::oneshot::Receiver<()>> {
+        None
+    }
+
+    fn has_calls(&self) -> bool {
+        false
+    }
 }
 
 impl Database {
-    pub(crate) async fn open(session: Arc<Session>) -> Result<Self, Error> {
+    pub(crate) async fn open(
+        session: Arc<Session>,
+        pools: Arc<ConnectionPools>,
+    ) -> Result<Self, Error> {
         let open =
             |retry: &mut Retry<'_>| SqlConnection::open(&session, ConnectionKind::Own, retry);
         let connection = Arc::new(Mutex::new(Retry::new(&session).run(open).await?));
-        let weak_connection = Arc::downgrade(&connection);
-        let release_memory = move || {
-            if let Some(connection) = weak_connection.upgrade()
-                && let Some(connection) = connection.try_lock()
-            {
-                let _ = connection.get_connection().release_memory();
-            }
-        };
-        session.release_connection_memory.get_or_init(|| Box::new(release_memory));
-        let working_set = (session.list_working_set().into_iter())
-            .chain([AddressRange::from_value(&*connection)])
-            .chain(connection.lock().list_working_set())
-            .collect();
-        Ok(Self { connection, session, working_set, membership: PoolMembership::default() })
+        let owner: Arc<dyn pagegate_host::GenerationOwner> = Arc::new(Owner(connection.clone()));
+        session.set_owner(Arc::downgrade(&owner));
+        let working_set = connection.lock().list_working_set().into_iter().collect();
+        Ok(Self {
+            connection,
+            session,
+            working_set,
+            pools,
+            _owner: owner,
+            membership: PoolMembership::default(),
+        })
     }
 
     /// Runs `closure` in a transaction, and commits it locally if the closure returns `Ok`. The
@@ -161,7 +179,7 @@ impl Database {
         run: impl FnOnce(&mut SqlConnection) -> T,
     ) -> Result<Gated<T>, Failure> {
         self.session.check_running()?;
-        self.session.services.idle_tracker.mark_used(&self.session);
+        self.session.mark_used();
         let continues_transaction = !connection.get_connection().is_autocommit();
         if continues_transaction && !keeps_transaction {
             return Err(Error::TransactionOpen.into());
@@ -193,7 +211,7 @@ impl Database {
 
     /// Returns the database's name.
     pub fn name(&self) -> &DatabaseName {
-        &self.session.name
+        self.session.get_name()
     }
 
     /// Returns the generation that this open started.
@@ -209,7 +227,7 @@ impl Database {
 
     /// Returns how many of [`Self::committed`] are durable.
     pub fn flushed(&self) -> u64 {
-        self.session.writer.progress.get_flushed()
+        self.session.get_progress().get_flushed()
     }
 
     /// Returns a ticket for every commit so far. After a stop it fails, even if all were durable.
@@ -229,7 +247,7 @@ impl Database {
 
     /// Returns a future that resolves when the generation stops. It does not borrow the database.
     pub fn stopped(&self) -> impl Future<Output = StopReason> + Send + 'static + use<> {
-        wait_until_stopped(self.session.writer.progress.clone())
+        self.session.wait_until_stopped()
     }
 
     /// Returns why the generation has stopped, or `None` if it is running.
@@ -256,7 +274,7 @@ impl Database {
     pub async fn close(self) -> Result<(), Error> {
         let session = self.session.clone();
         drop(self);
-        Ok(join_task(session.start_close()).await?)
+        session.close().await
     }
 }
 

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use rusqlite::{Connection, Transaction};
 
 use super::Database;
-use crate::services::join_task;
 use crate::{Error, Gated, ProgressObserver, StopReason};
 
 /// A [`Database`] for the bindings of single-threaded runtimes.
@@ -23,7 +22,7 @@ pub struct NonblockingDatabase(Database);
 impl NonblockingDatabase {
     /// Wraps `database`, and reports each later flush and stop to `observer`, with `key`.
     pub fn new(database: Database, observer: Arc<dyn ProgressObserver>, key: u32) -> Self {
-        database.session.writer.progress.set_observer(observer, key);
+        database.session.get_progress().set_observer(observer, key);
         database.connection.lock().hooks.file.lock().forbids_blocking = true;
         Self(database)
     }
@@ -54,7 +53,7 @@ impl NonblockingDatabase {
     /// Returns the reason of the stop and the final [`Database::flushed`]. It is `None` while the
     /// generation runs, and while a close is still flushing it.
     pub fn get_final_state(&self) -> Option<(StopReason, u64)> {
-        let progress = &self.0.session.writer.progress;
+        let progress = self.0.session.get_progress();
         progress.check_running().err().map(|reason| (reason, progress.get_flushed()))
     }
 
@@ -66,13 +65,7 @@ impl NonblockingDatabase {
 
     /// As [`Database::close`]. Later calls fail at once, and the future does not borrow `self`.
     pub fn close(&self) -> impl Future<Output = Result<(), Error>> + Send + use<> {
-        let (session, task) = (self.0.session.clone(), self.0.session.start_close());
-        async move {
-            let result = join_task(task).await;
-            // The session keeps the task's runtime alive.
-            drop(session);
-            Ok(result?)
-        }
+        self.0.session.close()
     }
 }
 

@@ -1,8 +1,8 @@
 //! The waits between two runs of a closure, and what they have obtained for the next run.
 
 use crate::Error;
-use crate::session::Session;
 use crate::vfs::{DatabaseFile, Failure};
+use pagegate_host::LocalGeneration as Session;
 
 /// After this many fetches the call blocks instead. Read-ahead has covered the largest database by
 /// then, so the pages that the closure needs do not fit the memory and the local files together.
@@ -19,7 +19,7 @@ pub(super) struct Retry<'a> {
     /// The cache's `loss_count` at the previous miss. While it is `Some`, the cache is pinned.
     loss_count: Option<u64>,
     has_waited_for_backlog: bool,
-    reserved_bytes: usize,
+    reservation: Option<pagegate_host::Reservation>,
 }
 
 impl<'a> Retry<'a> {
@@ -31,7 +31,7 @@ impl<'a> Retry<'a> {
             lossy_run_count: 0,
             loss_count: None,
             has_waited_for_backlog: false,
-            reserved_bytes: 0,
+            reservation: None,
         }
     }
 
@@ -46,7 +46,7 @@ impl<'a> Retry<'a> {
         file.prefetch_pages();
         file.is_blocking = self.is_blocking;
         file.miss_count = self.miss_count;
-        file.reserved_bytes += std::mem::take(&mut self.reserved_bytes);
+        file.reservation = self.reservation.take();
     }
 
     /// Calls `run_once` until it succeeds or fails with an error. Cancel-safe.
@@ -72,14 +72,18 @@ impl<'a> Retry<'a> {
                 // A closure whose output varies has outgrown one reservation, so ask for more.
                 let padded_bytes = bytes + bytes / 2;
                 let is_padded = std::mem::replace(&mut self.has_waited_for_backlog, true)
-                    && self.session.writer.account.check_size(padded_bytes).is_ok();
+                    && self.session.try_reserve_backlog(padded_bytes).is_ok();
                 let bytes = if is_padded { padded_bytes } else { bytes };
-                self.session.reserve_backlog(bytes).await?;
-                self.reserved_bytes = bytes;
+                let reservation = self.session.reserve_backlog(bytes).await?;
+                self.reservation = Some(reservation.ok_or_else(|| self.session.record_refusal())?);
             }
             Failure::AbsentPage(page_index) => {
                 self.pin_cache();
-                self.session.fetch_missing_page(page_index, self.miss_count).await?;
+                self.session
+                    .fetch_missing_page(page_index, |cache| {
+                        crate::vfs::plan_read_ahead(cache, page_index, self.miss_count)
+                    })
+                    .await?;
                 self.miss_count += 1;
                 self.is_blocking = self.miss_count >= MAX_MISS_COUNT
                     || self.lossy_run_count >= MAX_LOSSY_RUN_COUNT;
@@ -99,9 +103,6 @@ impl<'a> Retry<'a> {
 
 impl Drop for Retry<'_> {
     fn drop(&mut self) {
-        if self.reserved_bytes > 0 {
-            self.session.writer.account.release(self.reserved_bytes);
-        }
         if self.loss_count.is_some() {
             self.session.cache.lock().pin_count -= 1;
             while self.session.cache.lock().shrink_to_budget() {}

@@ -1,7 +1,5 @@
 //! Import and export of ordinary SQLite files.
 
-mod export;
-mod import;
 mod integrity;
 mod source;
 mod source_file;
@@ -9,11 +7,39 @@ mod target;
 
 use std::path::{Path, PathBuf};
 
-pub(crate) use export::export_database;
-pub(crate) use import::import_database;
+use pagegate_protocol::DatabaseName;
+
+use crate::Error;
 
 /// The suffixes of the files that SQLite applies to a database when it opens it.
 const RECOVERY_SUFFIXES: [&str; 2] = ["-wal", "-journal"];
+
+pub(crate) async fn import_database(
+    host: &pagegate_host::Host,
+    path: PathBuf,
+    name: DatabaseName,
+) -> Result<(), Error> {
+    let get_length =
+        |suffix| append_suffix(&path, suffix).metadata().map_or(0, |status| status.len());
+    let estimated_size = RECOVERY_SUFFIXES.into_iter().chain([""]).map(get_length).sum();
+    let directory = host.get_cache_directory().to_owned();
+    host.import(name, estimated_size, move || source::read_database(&path, &directory)).await
+}
+
+/// The target does not change after the future has been dropped.
+pub(crate) async fn export_database(
+    host: &pagegate_host::Host,
+    name: DatabaseName,
+    path: PathBuf,
+) -> Result<(), Error> {
+    target::check_target(&path)?;
+    let permit = target::WritePermit::default();
+    let _guard = target::CancellationGuard(permit.clone());
+    host.export(name, move |pages, file_size, head_hash| {
+        target::write_database(&path, pages, file_size, head_hash as u32, &permit)
+    })
+    .await
+}
 
 fn append_suffix(path: &Path, suffix: &str) -> PathBuf {
     let mut path = path.as_os_str().to_owned();

@@ -1,7 +1,5 @@
 //! Tests of the parts that need no store. The rest are in `crates/cli/tests/host_api`.
 
-mod backlog;
-mod cache;
 mod tickets;
 
 use std::pin::Pin;

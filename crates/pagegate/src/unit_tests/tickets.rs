@@ -4,11 +4,15 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
 
 use super::poll_once;
-use crate::progress::Progress;
 use crate::{Error, Gated, Generation, OutputGate, PushError, StopReason, Ticket, TicketId};
+use pagegate_host::Progress;
 
 fn create_progress() -> Arc<Progress> {
-    Arc::new(Progress::new(Generation { epoch: 3, counter: 9, nonce: 0xabc }, 0))
+    Arc::new(Progress::new(
+        Generation { epoch: 3, counter: 9, nonce: 0xabc },
+        Some(crate::Timeline(0xde)),
+        0,
+    ))
 }
 
 fn advance_and_wake(progress: &Progress, flushed: u64) {
@@ -74,7 +78,10 @@ fn advance_wakes_the_latest_task_of_each_resolved_ticket_once() {
 #[test]
 fn ticket_text_round_trips() {
     let ticket = Ticket::new(create_progress(), 17);
-    assert_eq!(ticket.to_string(), "3.9.0000000000000abc:17");
+    assert_eq!(ticket.to_string(), "00000000000000de@3.9.0000000000000abc:17");
+    for id in [ticket.id().to_not_applied(), TicketId { timeline: None, ..ticket.id() }] {
+        assert_eq!(id.to_string().parse::<TicketId>().unwrap(), id);
+    }
     assert_eq!(ticket.to_string().parse::<TicketId>().unwrap(), ticket.id());
     for text in ["", "17", "3.9:17", "3.9.abc:", "3.9.abc:-1", "3.9.xyz:1"] {
         assert!(matches!(text.parse::<TicketId>(), Err(Error::InvalidTicket(_))), "{text}");

@@ -17,15 +17,15 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::Arc;
 
+use pagegate_host::compute_commit_charge;
 use pagegate_protocol::{MAX_FILE_SIZE, PAGE_SIZE, count_pages, patch};
-use pagegate_replication::client::compute_commit_charge;
 use rusqlite::ffi::SQLITE_LOCK_NONE;
 
 use super::page_predictor::PagePredictor;
 use super::staging::{AbsentPage, SECTOR_SIZE, Staging, split_range};
 use crate::Error;
-use crate::session::Session;
 use crate::sqlite_header::{FORMAT_VERSION_RANGE, is_equal_except_for_counter};
+use pagegate_host::LocalGeneration as Session;
 
 const MAX_REUSED_PATCH_BYTES: usize = 64 << 10;
 
@@ -63,6 +63,7 @@ enum Phase {
 pub(crate) struct DatabaseFile {
     session: Arc<Session>,
     lock_level: c_int,
+    pub locks: Arc<parking_lot::Mutex<super::LockTable>>,
     staging: Option<Box<Staging>>,
     phase: Phase,
     patches: Vec<u8>,
@@ -71,7 +72,7 @@ pub(crate) struct DatabaseFile {
     /// no lock, and has no use for the change counter.
     pub is_pooled: bool,
     /// The backlog reserved for the next commit.
-    pub reserved_bytes: usize,
+    pub reservation: Option<pagegate_host::Reservation>,
     /// Whether to wait for an absent page or for backlog space, instead of failing.
     pub is_blocking: bool,
     /// Whether a wait that would block the thread fails the call instead.
@@ -91,13 +92,14 @@ impl DatabaseFile {
     pub fn new(session: Arc<Session>) -> Self {
         Self {
             session,
+            locks: Arc::default(),
             lock_level: SQLITE_LOCK_NONE,
             staging: None,
             phase: Phase::Writing { is_size_queried: false },
             patches: Vec::new(),
             predictor: PagePredictor::default(),
             is_pooled: false,
-            reserved_bytes: 0,
+            reservation: None,
             is_blocking: false,
             forbids_blocking: false,
             defers_backlog_wait: false,
@@ -145,9 +147,7 @@ impl DatabaseFile {
     }
 
     pub fn release_reservation(&mut self) {
-        if self.reserved_bytes > 0 {
-            self.session.writer.account.release(std::mem::take(&mut self.reserved_bytes));
-        }
+        self.reservation = None;
     }
 
     pub fn lock(&mut self, level: c_int) -> bool {
@@ -155,11 +155,10 @@ impl DatabaseFile {
             return true;
         }
         if self.lock_level == SQLITE_LOCK_NONE {
-            self.session.prefetch_state();
             self.prefetch_pages();
         }
-        self.session.services.idle_tracker.mark_used(&self.session);
-        self.session.locks.lock().lock(&mut self.lock_level, level)
+        self.session.mark_used();
+        self.locks.lock().lock(&mut self.lock_level, level)
     }
 
     pub fn unlock(&mut self, level: c_int) {
@@ -167,7 +166,7 @@ impl DatabaseFile {
             self.discard_transaction();
         }
         if !self.is_pooled {
-            self.session.locks.lock().unlock(&mut self.lock_level, level);
+            self.locks.lock().unlock(&mut self.lock_level, level);
         }
     }
 
@@ -227,7 +226,9 @@ impl DatabaseFile {
                               local_file_limit_mib, or it has committed and cannot run again";
                 return Err(Error::Unavailable(reason.into()).into());
             }
-            block_on(self.session.fetch_missing_page(page_index, self.miss_count))?;
+            block_on(self.session.fetch_missing_page(page_index, |cache| {
+                super::plan_read_ahead(cache, page_index, self.miss_count)
+            }))?;
             self.miss_count += 1;
         }
     }
@@ -328,9 +329,12 @@ impl DatabaseFile {
     }
 
     fn reserve_backlog(&mut self, bytes: usize) -> Result<(), Failure> {
-        self.session.writer.account.check_size(bytes)?;
-        if !self.session.writer.account.try_reserve(self.reserved_bytes, bytes) {
-            self.release_reservation();
+        if self.reservation.take_if(|held| held.get_bytes() < bytes).is_some()
+            || self.reservation.is_none()
+        {
+            self.reservation = self.session.try_reserve_backlog(bytes)?;
+        }
+        if self.reservation.is_none() {
             self.session.check_running()?;
             if self.defers_backlog_wait || !self.is_blocking && !self.has_committed {
                 return Err(Failure::BacklogFull(bytes));
@@ -338,9 +342,9 @@ impl DatabaseFile {
             if self.forbids_blocking {
                 return Err(Error::Refused.into());
             }
-            block_on(self.session.reserve_backlog(bytes))?;
+            let reservation = block_on(self.session.reserve_backlog(bytes))?;
+            self.reservation = Some(reservation.ok_or_else(|| self.session.record_refusal())?);
         }
-        self.reserved_bytes = bytes;
         Ok(())
     }
 
@@ -363,13 +367,13 @@ impl DatabaseFile {
             return Ok(());
         }
         let charge = compute_commit_charge(self.patches.len());
-        if charge > self.reserved_bytes {
-            // The only change is a truncation after SYNC.
-            self.reserve_backlog(charge)?;
-        }
+        // If the only change is a truncation after SYNC, nothing is reserved yet.
+        self.reserve_backlog(charge)?;
+        let reservation = self.reservation.take().expect("reserve_backlog has set it");
         let Self { staging: Some(staging), session, patches, .. } = self else { return Ok(()) };
-        session.publish(patches, |cache, patches| staging.apply_patches(cache, patches))?;
-        self.reserved_bytes -= charge;
+        session.publish(patches, reservation, |cache, patches| {
+            staging.apply_patches(cache, patches)
+        })?;
         Ok(())
     }
 }

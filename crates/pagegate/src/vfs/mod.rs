@@ -13,6 +13,9 @@ mod io_methods;
 mod locks;
 mod owned_file;
 mod page_predictor;
+mod read_ahead;
+#[cfg(test)]
+mod read_ahead_tests;
 mod staging;
 #[cfg(test)]
 mod tests;
@@ -25,6 +28,7 @@ use io_methods::{Contents, Journal, OpenFile, open_file};
 pub use io_methods::{MainFile, finish_read};
 pub(crate) use locks::LockTable;
 pub(crate) use owned_file::{initialize_sqlite, open_with};
+pub(crate) use read_ahead::plan_read_ahead;
 use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_vfs};
 
 /// The start of the path of every remote database and of its journal.

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::sync::{Arc, LazyLock};
 
-use pagegate_replication::client::StopReason;
+use pagegate_host::StopReason;
 use parking_lot::Mutex;
 use rusqlite::ffi::{self, SQLITE_OK};
 
@@ -140,7 +140,7 @@ impl MainFile for OwnedFile {
 
     fn handle_panic(&mut self) {
         let mut file = self.0.lock();
-        file.get_session().writer.progress.stop(StopReason::FlusherFailed);
+        file.get_session().get_progress().stop(StopReason::FlusherFailed);
         file.failure.get_or_insert(StopReason::FlusherFailed.into());
     }
 }

@@ -4,7 +4,7 @@
 use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::patch::is_interior_page;
 
-use crate::cache::LookupPath;
+use pagegate_host::cache::LookupPath;
 
 const WRITTEN_PAGE_COUNT: usize = 4;
 /// A new database has the roots of its tables and indexes in its first pages.

@@ -13,7 +13,7 @@ use pagegate_protocol::patch::{self, ZERO_PAGE};
 use pagegate_protocol::{PAGE_SIZE, Page, count_pages};
 use rustc_hash::FxHashMap;
 
-use crate::cache::PageCache;
+use pagegate_host::cache::PageCache;
 
 /// SQLite's smallest page. Every write and truncation is aligned to it.
 pub(super) const SECTOR_SIZE: usize = 512;

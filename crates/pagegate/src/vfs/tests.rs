@@ -9,8 +9,8 @@ use rusqlite::ffi::{
 
 use super::LockTable;
 use super::staging::{AbsentPage, SECTOR_SIZE, Staging, split_range};
-use crate::cache::{LocalFiles, LocalPages, MemoryBudget, PageCache};
 use crate::unit_tests::build_seeded_config;
+use pagegate_host::cache::{LocalFiles, LocalPages, MemoryBudget, PageCache};
 
 #[derive(Clone, Debug)]
 enum Step {

@@ -110,6 +110,12 @@ pub enum StopReason {
     DurabilityTimeout,
     #[error("the flusher terminated unexpectedly")]
     FlusherFailed,
+    #[error("a required call was not applied")]
+    RequiredCallFailed,
+    #[error("an internal check of the library failed")]
+    InternalError,
+    #[error("the process has forked; the child must connect a host of its own")]
+    Forked,
     #[error("the database was closed")]
     Closed,
 }

@@ -9,8 +9,8 @@ use rusqlite::ffi;
 use super::schema_key::SchemaKey;
 use crate::Error;
 use crate::database::connection::SqlConnection;
-use crate::session::Session;
 use crate::sqlite_header::SqliteHeader;
+use pagegate_host::LocalGeneration as Session;
 
 impl SqlConnection {
     /// Makes the next call of a pooled connection use `session`.

@@ -4,8 +4,8 @@ use pagegate_protocol::{DatabaseName, Generation};
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 
-use crate::session::Session;
 use crate::sqlite_header::SqliteHeader;
+use pagegate_host::LocalGeneration as Session;
 
 /// Everything that SQLite derives from a database and keeps between two transactions.
 #[derive(PartialEq, Eq, Hash)]
@@ -55,7 +55,7 @@ impl SchemaKey {
             }
         }
         let owner = (has_statistics || has_virtual_table)
-            .then(|| (session.name.clone(), session.get_generation()));
+            .then(|| (session.get_name().clone(), session.get_generation()));
         Ok(Self { header_fields: header.copy_layout_fields(), values, has_virtual_table, owner })
     }
 

@@ -83,7 +83,7 @@ impl Database {
     async fn join_pool(&mut self) -> Result<(), Error> {
         let gated = self.run_with_retries(|own| own.release_file(&self.session)).await?;
         let key = gated.into_value_without_durability()?;
-        let pool = Some(self.session.services.connection_pools.get_or_create(key));
+        let pool = Some(self.pools.get_or_create(key));
         self.membership = PoolMembership { pool, is_current: true };
         Ok(())
     }
@@ -94,7 +94,6 @@ impl Database {
         retry: &mut Retry<'_>,
         run: impl FnOnce(&mut SqlConnection) -> T,
     ) -> Result<Gated<T>, Failure> {
-        self.session.prefetch_state();
         let mut connection = match pool.take_connection() {
             Some(connection) => connection,
             None => Box::new(SqlConnection::open(&self.session, ConnectionKind::Pooled, retry)?),

@@ -1,0 +1,263 @@
+//! The local copies of pages, in a few unnamed files that all databases share.
+//!
+//! The files are divided into extents of 1 MiB. Which page is where, and its checksum, is kept in
+//! memory only, so nothing on disk is ever trusted by another process and nothing needs an fsync.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use pagegate_protocol::{DatabaseName, PAGE_SIZE, Page, compute_checksum};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::error::Error;
+
+const EXTENT_PAGE_COUNT: usize = 256;
+const EXTENT_BYTES: usize = EXTENT_PAGE_COUNT * PAGE_SIZE;
+
+/// The kernel caches a write in folios of its size, and a later write of one page then costs time
+/// in proportion to the folio.
+const MAX_WRITE_PAGE_COUNT: usize = 8;
+
+/// Buffered writes to one file are serialized by its inode lock.
+const FILE_COUNT: usize = 16;
+
+const MAX_RETAINED_DATABASE_COUNT: usize = 1 << 16;
+
+/// The stored checksum of a page that has no local copy.
+const ABSENT: u32 = 0;
+
+pub struct LocalFiles {
+    pub directory: PathBuf,
+    files: Vec<File>,
+    extent_limit: usize,
+    state: Mutex<Allocation>,
+}
+
+#[derive(Default)]
+struct Allocation {
+    /// Extents with this identifier or a higher one have never been used.
+    next_extent_id: usize,
+    free_extent_ids: Vec<usize>,
+    /// The pages of closed databases.
+    retained: FxHashMap<DatabaseName, Retained>,
+    /// The keys of `retained` by their `close_number`.
+    close_order: BTreeMap<u64, DatabaseName>,
+    close_count: u64,
+}
+
+struct Retained {
+    head_hash: u64,
+    close_number: u64,
+    extents: Extents,
+}
+
+/// The extents of one database, by their position in its file.
+type Extents = Vec<Option<Box<Extent>>>;
+
+struct Extent {
+    id: usize,
+    checksums: [u32; EXTENT_PAGE_COUNT],
+}
+
+impl Allocation {
+    fn free_extents(&mut self, extents: Extents) {
+        self.free_extent_ids.extend(extents.into_iter().flatten().map(|extent| extent.id));
+    }
+
+    fn remove_retained(&mut self, name: &DatabaseName) -> Option<Retained> {
+        let retained = self.retained.remove(name)?;
+        self.close_order.remove(&retained.close_number);
+        Some(retained)
+    }
+
+    fn evict_oldest_retained(&mut self) -> Option<()> {
+        let (_, name) = self.close_order.pop_first()?;
+        let retained = self.retained.remove(&name)?;
+        self.free_extents(retained.extents);
+        Some(())
+    }
+}
+
+impl LocalFiles {
+    pub fn create(directory: Option<&Path>, limit_bytes: usize) -> Result<Arc<Self>, Error> {
+        let directory = directory.map_or_else(find_default_directory, Path::to_owned);
+        let create_files = || -> std::io::Result<_> {
+            if limit_bytes == 0 {
+                return Ok((Vec::new(), 0));
+            }
+            std::fs::create_dir_all(&directory)?;
+            let files = (0..FILE_COUNT).map(|_| tempfile::tempfile_in(&directory));
+            let space = rustix::fs::statvfs(&directory)?;
+            Ok((files.collect::<Result<_, _>>()?, (space.f_bavail * space.f_frsize) as usize))
+        };
+        let (files, free_bytes) =
+            create_files().map_err(Error::wrap_io("use cache_directory", &directory))?;
+        let extent_limit = limit_bytes.min(free_bytes / 2) / EXTENT_BYTES;
+        Ok(Arc::new(Self { directory, files, extent_limit, state: Mutex::default() }))
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        let state = self.state.lock();
+        (state.next_extent_id - state.free_extent_ids.len()) * EXTENT_BYTES
+    }
+
+    /// Removes and returns the pages of the closed database `name`, with the hash of their head.
+    pub fn take_retained(self: &Arc<Self>, name: &DatabaseName) -> Option<(u64, LocalPages)> {
+        let Retained { head_hash, extents, .. } = self.state.lock().remove_retained(name)?;
+        Some((head_hash, LocalPages { files: self.clone(), extents }))
+    }
+
+    fn allocate_extent(&self) -> Option<Box<Extent>> {
+        let mut state = self.state.lock();
+        let id = loop {
+            if let Some(id) = state.free_extent_ids.pop() {
+                break id;
+            } else if state.next_extent_id < self.extent_limit {
+                state.next_extent_id += 1;
+                break state.next_extent_id - 1;
+            }
+            state.evict_oldest_retained()?;
+        };
+        Some(Box::new(Extent { id, checksums: [ABSENT; EXTENT_PAGE_COUNT] }))
+    }
+
+    fn locate_page(&self, extent: &Extent, slot: usize) -> (&File, u64) {
+        let offset = extent.id / FILE_COUNT * EXTENT_BYTES + slot * PAGE_SIZE;
+        (&self.files[extent.id % FILE_COUNT], offset as u64)
+    }
+
+    #[cfg(test)]
+    pub fn corrupt_files(&self) {
+        for file in &self.files {
+            let length = file.metadata().unwrap().len() as usize;
+            file.write_all_at(&vec![0xa5; length], 0).unwrap();
+        }
+    }
+}
+
+fn find_default_directory() -> PathBuf {
+    const TMPFS_MAGIC: i128 = 0x0102_1994;
+    let is_usable = |directory: &PathBuf| {
+        rustix::fs::statfs(directory).is_ok_and(|status| i128::from(status.f_type) != TMPFS_MAGIC)
+            && tempfile::tempfile_in(directory).is_ok()
+    };
+    let candidates = [Some(PathBuf::from("/var/tmp")), std::env::home_dir()];
+    candidates.into_iter().flatten().find(is_usable).unwrap_or_else(std::env::temp_dir)
+}
+
+/// The local pages of one database. Dropping it frees their extents.
+pub struct LocalPages {
+    files: Arc<LocalFiles>,
+    extents: Extents,
+}
+
+impl LocalPages {
+    pub fn new(files: Arc<LocalFiles>) -> Self {
+        Self { files, extents: Vec::new() }
+    }
+
+    pub fn contains(&self, page_index: u32) -> bool {
+        let (position, slot) = split_index(page_index);
+        matches!(self.extents.get(position), Some(Some(extent)) if extent.checksums[slot] != ABSENT)
+    }
+
+    /// Fills `page` and returns true, unless the page is absent, unreadable or corrupt.
+    pub fn read(&self, page_index: u32, page: &mut Page) -> bool {
+        let (position, slot) = split_index(page_index);
+        let Some(Some(extent)) = self.extents.get(position) else { return false };
+        let (file, offset) = self.files.locate_page(extent, slot);
+        extent.checksums[slot] != ABSENT
+            && file.read_exact_at(page, offset).is_ok()
+            && compute_stored_checksum(page) == extent.checksums[slot]
+    }
+
+    /// Allocates the extent of `page_index` if needed. Returns false if the files are full.
+    pub fn allocate(&mut self, page_index: u32) -> bool {
+        let (position, _) = split_index(page_index);
+        if self.extents.len() <= position {
+            self.extents.resize_with(position + 1, || None);
+        }
+        if self.extents[position].is_none() {
+            self.extents[position] = self.files.allocate_extent();
+        }
+        self.extents[position].is_some()
+    }
+
+    /// Stores consecutive pages. Returns false at the first failure; the pages from there on must
+    /// have been absent before the call.
+    pub fn write(&mut self, mut page_index: u32, mut pages: &[Page]) -> bool {
+        while !pages.is_empty() {
+            let (position, slot) = split_index(page_index);
+            self.allocate(page_index);
+            let Some(extent) = &mut self.extents[position] else { return false };
+            let (run, remainder) =
+                pages.split_at(pages.len().min(MAX_WRITE_PAGE_COUNT - slot % MAX_WRITE_PAGE_COUNT));
+            let (file, offset) = self.files.locate_page(extent, slot);
+            if file.write_all_at(run.as_flattened(), offset).is_err() {
+                return false;
+            }
+            for (checksum, page) in extent.checksums[slot..].iter_mut().zip(run) {
+                *checksum = compute_stored_checksum(page);
+            }
+            (page_index, pages) = (page_index + run.len() as u32, remainder);
+        }
+        true
+    }
+
+    pub fn remove(&mut self, page_index: u32) {
+        let (position, slot) = split_index(page_index);
+        if let Some(Some(extent)) = self.extents.get_mut(position) {
+            extent.checksums[slot] = ABSENT;
+        }
+    }
+
+    /// Removes the pages from `page_count` on.
+    pub fn truncate(&mut self, page_count: u32) {
+        let (position, slot) = split_index(page_count);
+        if let Some(Some(extent)) = self.extents.get_mut(position) {
+            extent.checksums[slot..].fill(ABSENT);
+        }
+        let extent_count = (page_count as usize).div_ceil(EXTENT_PAGE_COUNT);
+        if extent_count < self.extents.len() {
+            self.files.state.lock().free_extents(self.extents.split_off(extent_count));
+        }
+    }
+
+    /// Moves the pages, which are those of `name` at the head with `head_hash`, to the host. They
+    /// are kept for the next open until their space is needed.
+    pub fn retain(&mut self, name: DatabaseName, head_hash: u64) {
+        let mut state = self.files.state.lock();
+        if let Some(previous) = state.remove_retained(&name) {
+            state.free_extents(previous.extents);
+        }
+        if self.extents.iter().all(Option::is_none) {
+            return;
+        }
+        if state.retained.len() >= MAX_RETAINED_DATABASE_COUNT {
+            state.evict_oldest_retained();
+        }
+        state.close_count += 1;
+        let (close_number, extents) = (state.close_count, std::mem::take(&mut self.extents));
+        state.close_order.insert(close_number, name.clone());
+        state.retained.insert(name, Retained { head_hash, close_number, extents });
+    }
+}
+
+impl Drop for LocalPages {
+    fn drop(&mut self) {
+        self.truncate(0);
+    }
+}
+
+/// Returns the position of a page's extent in the database, and the page's slot in that extent.
+fn split_index(page_index: u32) -> (usize, usize) {
+    (page_index as usize / EXTENT_PAGE_COUNT, page_index as usize % EXTENT_PAGE_COUNT)
+}
+
+fn compute_stored_checksum(page: &Page) -> u32 {
+    compute_checksum(page).max(ABSENT + 1)
+}

@@ -1,0 +1,327 @@
+//! The committed pages of one generation: in memory, in the local files, or *absent*, that is,
+//! only in the store and the backlog.
+//!
+//! Invariants:
+//!
+//! 1. Every copy of a page, in memory or in the local files, has the contents of commit `sequence`.
+//! 2. No absent page was written after commit `eviction_sequence`. It can therefore be fetched once
+//!    that commit is flushed.
+
+mod frequent_pages;
+mod local_files;
+mod memory;
+
+use std::ptr::from_ref;
+use std::sync::Arc;
+
+use frequent_pages::FrequentPages;
+pub use local_files::{LocalFiles, LocalPages};
+pub use memory::MemoryBudget;
+use pagegate_protocol::patch::{Patch, ZERO_PAGE};
+use pagegate_protocol::{DatabaseName, Page, count_pages, cpu_cache};
+use rustc_hash::FxHashMap;
+
+/// While the cache is pinned and the local files are full, it may grow to this many pages beyond
+/// the host's bound, so that a transaction that is run again finds the pages fetched for it.
+const MAX_PINNED_PAGE_COUNT: usize = 4096;
+
+/// The addresses that the lookup of a page reads one after the other. They are only hints.
+pub type LookupPath = [usize; 3];
+
+pub struct PageCache {
+    file_size: u64,
+    sequence: u64,
+    eviction_sequence: u64,
+    slot_indexes: FxHashMap<u32, u32>,
+    slots: Vec<Slot>,
+    frequent_pages: FrequentPages,
+    clock_hand: usize,
+    pub pin_count: usize,
+    /// The number of times that a page became absent.
+    pub loss_count: u64,
+    local: LocalPages,
+    budget: Arc<MemoryBudget>,
+}
+
+struct Slot {
+    page: Box<Page>,
+    page_index: u32,
+    is_referenced: bool,
+    /// Whether the local files hold this page.
+    is_saved: bool,
+}
+
+impl PageCache {
+    pub fn new(
+        file_size: u64,
+        sequence: u64,
+        local: LocalPages,
+        budget: Arc<MemoryBudget>,
+    ) -> Self {
+        Self {
+            file_size,
+            sequence,
+            eviction_sequence: sequence,
+            slot_indexes: FxHashMap::default(),
+            slots: Vec::new(),
+            frequent_pages: FrequentPages::default(),
+            clock_hand: 0,
+            pin_count: 0,
+            loss_count: 0,
+            local,
+            budget,
+        }
+    }
+
+    pub fn get_file_size(&self) -> u64 {
+        self.file_size
+    }
+
+    pub fn get_sequence(&self) -> u64 {
+        self.sequence
+    }
+
+    pub fn get_eviction_sequence(&self) -> u64 {
+        self.eviction_sequence
+    }
+
+    pub fn is_absent(&self, page_index: u32) -> bool {
+        page_index < count_pages(self.file_size)
+            && !self.local.contains(page_index)
+            && !self.slot_indexes.contains_key(&page_index)
+    }
+
+    /// Returns the page if it is in memory, without counting a use.
+    pub fn peek_page(&self, page_index: u32) -> Option<&Page> {
+        self.slot_indexes.get(&page_index).map(|index| &*self.slots[*index as usize].page)
+    }
+
+    /// Iterates over the pages in memory, the earliest installed ones first.
+    pub fn iter_resident_pages(&self) -> impl Iterator<Item = &Page> {
+        self.slots.iter().map(|slot| &*slot.page)
+    }
+
+    /// Returns the page, from the local files if needed, or `None` if it is absent.
+    pub fn get_page(&mut self, page_index: u32) -> Option<&Page> {
+        let slot_index = self.find_slot(page_index).or_else(|| self.load_page(page_index))?;
+        let slot = &mut self.slots[slot_index];
+        slot.is_referenced = true;
+        Some(&slot.page)
+    }
+
+    fn find_slot(&mut self, page_index: u32) -> Option<usize> {
+        self.frequent_pages.find_slot(page_index, &self.slots).or_else(|| {
+            let slot_index = *self.slot_indexes.get(&page_index)? as usize;
+            self.frequent_pages.insert(slot_index, &self.slots[slot_index]);
+            Some(slot_index)
+        })
+    }
+
+    /// Loads the start of the most often used pages into the CPU's cache.
+    pub fn prefetch_frequent_pages(&mut self) {
+        self.frequent_pages.begin_transaction(&self.slots);
+    }
+
+    /// Loads the page into the CPU's cache if it is in memory, and returns the path to it.
+    pub fn prefetch_page(&self, page_index: u32) -> Option<LookupPath> {
+        let slot_index = self.slot_indexes.get(&page_index)?;
+        let slot = &self.slots[*slot_index as usize];
+        cpu_cache::prefetch(&*slot.page);
+        Some([from_ref(slot_index).addr(), from_ref(slot).addr(), slot.page.as_ptr().addr()])
+    }
+
+    fn load_page(&mut self, page_index: u32) -> Option<usize> {
+        if !self.local.contains(page_index) {
+            return None;
+        }
+        let slot_index = self.claim_slot(page_index);
+        let slot = &mut self.slots[slot_index];
+        slot.is_saved = true;
+        if self.local.read(page_index, &mut slot.page) {
+            return Some(slot_index);
+        }
+        tracing::warn!(page_index, "the local copy of a page is damaged and will be fetched again");
+        self.local.remove(page_index);
+        self.remove_slot(slot_index);
+        self.record_loss();
+        None
+    }
+
+    /// Starts the next commit, which keeps `kept_page_count` pages and ends with `file_size`.
+    /// The caller then passes each of its patches to [`Self::write_page`].
+    pub fn begin_commit(&mut self, kept_page_count: u32, file_size: u64) {
+        if kept_page_count < count_pages(self.file_size) {
+            self.local.truncate(kept_page_count);
+            for slot_index in (0..self.slots.len()).rev() {
+                if self.slots[slot_index].page_index >= kept_page_count {
+                    self.remove_slot(slot_index);
+                }
+            }
+        }
+        self.sequence += 1;
+        self.file_size = file_size;
+    }
+
+    /// Stores `page`, the result of `patch`. Applying the patch dirties fewer cache lines than a copy.
+    pub fn write_page(&mut self, patch: &Patch<'_>, page: &Page) {
+        match self.find_slot(patch.page_index) {
+            Some(slot_index) => {
+                let slot = &mut self.slots[slot_index];
+                patch.apply(&mut slot.page);
+                debug_assert!(*slot.page == *page);
+                if std::mem::take(&mut slot.is_saved) {
+                    self.local.remove(patch.page_index);
+                }
+            }
+            None => {
+                self.local.remove(patch.page_index);
+                let slot_index = self.claim_slot(patch.page_index);
+                *self.slots[slot_index].page = *page;
+            }
+        }
+    }
+
+    /// Returns whether a page that was absent when it was requested, at commit `request_sequence`,
+    /// is still absent and unchanged. One that was written since and then evicted is absent again,
+    /// but has raised `eviction_sequence`.
+    fn accepts_fetched_page(&self, page_index: u32, request_sequence: u64) -> bool {
+        self.eviction_sequence <= request_sequence && self.is_absent(page_index)
+    }
+
+    /// Adds a fetched page to memory, unless it may be out of date.
+    pub fn install_page(&mut self, page_index: u32, page: &Page, request_sequence: u64) {
+        if self.accepts_fetched_page(page_index, request_sequence) {
+            let slot_index = self.claim_slot(page_index);
+            *self.slots[slot_index].page = *page;
+        }
+    }
+
+    /// Adds a fetched page to the local files, unless it may be out of date. Returns false if the
+    /// write fails.
+    pub fn save_page(&mut self, page_index: u32, page: &Page, request_sequence: u64) -> bool {
+        !self.accepts_fetched_page(page_index, request_sequence)
+            || self.local.write(page_index, std::slice::from_ref(page))
+    }
+
+    /// Returns how many fetched pages memory can keep if the local files have no space for them.
+    pub fn count_retainable_pages(&self) -> usize {
+        if self.pin_count > 0 && self.slots.len() < MAX_PINNED_PAGE_COUNT {
+            MAX_PINNED_PAGE_COUNT - self.slots.len()
+        } else {
+            (self.slots.len() / 2).max(self.budget.count_spare_pages())
+        }
+    }
+
+    /// Returns whether the local files have space for `page_index`, and reserves it.
+    pub fn allocate_local_page(&mut self, page_index: u32) -> bool {
+        self.local.allocate(page_index)
+    }
+
+    /// Returns a slot for `page_index`, which has none. The caller overwrites the slot's page.
+    fn claim_slot(&mut self, page_index: u32) -> usize {
+        self.shrink_to_budget();
+        let victim_index =
+            if self.budget.can_grow(self.slots.len()) { None } else { self.evict_page() };
+        let slot_index = match victim_index {
+            Some(slot_index) => {
+                self.slot_indexes.remove(&self.slots[slot_index].page_index);
+                slot_index
+            }
+            None => {
+                let page = Box::new(ZERO_PAGE);
+                self.slots.push(Slot { page, page_index, is_referenced: true, is_saved: false });
+                self.budget.update_count(self.slots.len() - 1, self.slots.len());
+                self.slots.len() - 1
+            }
+        };
+        let slot = &mut self.slots[slot_index];
+        (slot.page_index, slot.is_referenced, slot.is_saved) = (page_index, true, false);
+        self.slot_indexes.insert(page_index, slot_index as u32);
+        slot_index
+    }
+
+    /// Frees one page if this cache holds more than its share. Returns whether it did.
+    pub fn shrink_to_budget(&mut self) -> bool {
+        self.budget.must_shrink(self.slots.len()) && self.free_page()
+    }
+
+    /// Frees one page if the host uses half of its memory limit or more. Returns whether it did.
+    pub fn shrink_while_idle(&mut self) -> bool {
+        !self.slots.is_empty() && !self.budget.is_below_half_limit() && self.free_page()
+    }
+
+    fn free_page(&mut self) -> bool {
+        self.evict_page().map(|slot_index| self.remove_slot(slot_index)).is_some()
+    }
+
+    /// Moves one page from memory to the local files. Returns whether it did.
+    pub fn spill_page(&mut self) -> bool {
+        let Some(slot_index) = self.slots.len().checked_sub(1) else { return false };
+        self.save_slot(slot_index) && {
+            self.remove_slot(slot_index);
+            true
+        }
+    }
+
+    /// Chooses a slot by CLOCK and saves its page or gives it up. The caller reuses or removes it.
+    fn evict_page(&mut self) -> Option<usize> {
+        loop {
+            self.clock_hand = (self.clock_hand + 1) % self.slots.len();
+            if !std::mem::take(&mut self.slots[self.clock_hand].is_referenced) {
+                break;
+            }
+        }
+        if !self.save_slot(self.clock_hand) {
+            if self.pin_count > 0 && self.slots.len() < MAX_PINNED_PAGE_COUNT {
+                return None;
+            }
+            self.record_loss();
+        }
+        Some(self.clock_hand)
+    }
+
+    fn save_slot(&mut self, slot_index: usize) -> bool {
+        let Slot { page, page_index, is_saved, .. } = &mut self.slots[slot_index];
+        *is_saved = *is_saved || self.local.write(*page_index, std::slice::from_ref(page));
+        *is_saved
+    }
+
+    fn record_loss(&mut self) {
+        self.eviction_sequence = self.sequence;
+        self.loss_count += 1;
+    }
+
+    fn remove_slot(&mut self, slot_index: usize) {
+        let removed = self.slots.swap_remove(slot_index);
+        self.slot_indexes.remove(&removed.page_index);
+        if let Some(moved) = self.slots.get(slot_index) {
+            self.slot_indexes.insert(moved.page_index, slot_index as u32);
+        } else if self.slots.is_empty() {
+            (self.slots, self.slot_indexes) = Default::default();
+        }
+        self.budget.update_count(self.slots.len() + 1, self.slots.len());
+    }
+
+    /// Hands the pages to the host, as those of `name` at the head with `head_hash`.
+    pub fn retain(&mut self, name: DatabaseName, head_hash: u64) {
+        for slot_index in 0..self.slots.len() {
+            self.save_slot(slot_index);
+        }
+        self.local.retain(name, head_hash);
+        self.clear();
+    }
+
+    /// Makes every page absent.
+    pub fn clear(&mut self) {
+        self.budget.update_count(self.slots.len(), 0);
+        (self.slots, self.slot_indexes) = Default::default();
+        self.local.truncate(0);
+        self.record_loss();
+    }
+}
+
+impl Drop for PageCache {
+    fn drop(&mut self) {
+        self.clear();
+    }
+}

@@ -1,0 +1,102 @@
+//! The list of databases and the status of one. A quorum answers, and the log of the highest rank
+//! wins.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pagegate_protocol::{DatabaseName, Generation, ListedDatabase, Reply, Request, ShardId};
+use pagegate_replication::Votes;
+use tokio::task::JoinSet;
+
+use crate::error::Error;
+use crate::query::{query_latest_state, query_shard};
+use crate::runtime::join_task;
+use crate::store_client::StoreClient;
+
+const MAX_CONCURRENT_LISTING_COUNT: usize = 256;
+
+/// One entry of [`Host::list`](crate::Host::list).
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct DatabaseInfo {
+    /// The database's name.
+    pub name: DatabaseName,
+    /// The size of its SQLite file in bytes.
+    pub file_size: u64,
+}
+
+/// The state of one database in the store. It includes every durable commit, and may include later ones.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct DatabaseStatus {
+    /// The database's name.
+    pub name: DatabaseName,
+    /// The size of its SQLite file in bytes.
+    pub file_size: u64,
+    /// The generation that opened it last.
+    pub generation: Generation,
+    /// The number of its commits.
+    pub commit_sequence: u64,
+    /// The index of its shard.
+    pub shard: u32,
+    /// The identifiers of the shard's nodes, including one that is joining.
+    pub nodes: Vec<u32>,
+}
+
+pub(crate) async fn query_status(
+    store: &StoreClient,
+    name: DatabaseName,
+) -> Result<DatabaseStatus, Error> {
+    let state = query_latest_state(store, store.select_flusher(), &name).await?;
+    if !state.exists {
+        return Err(Error::NotFound(name));
+    }
+    let map = store.cluster.get_map();
+    let shard = map.get_shard(name.to_id());
+    Ok(DatabaseStatus {
+        name,
+        file_size: state.file_size,
+        generation: state.head.generation,
+        commit_sequence: state.commit_sequence,
+        shard: shard.0,
+        nodes: map.get_config(shard).iter_nodes().map(|node| node.0).collect(),
+    })
+}
+
+pub(crate) async fn list_databases(store: &Arc<StoreClient>) -> Result<Vec<DatabaseInfo>, Error> {
+    let mut shards = store.cluster.get_map().iter_shards();
+    let mut listings = JoinSet::new();
+    let mut databases = Vec::new();
+    loop {
+        for shard in shards.by_ref().take(MAX_CONCURRENT_LISTING_COUNT - listings.len()) {
+            listings.spawn_on(list_shard(store.clone(), shard), &store.runtime.handle);
+        }
+        let Some(listing) = listings.join_next().await else { break };
+        databases.extend(join_task(std::future::ready(listing)).await?);
+    }
+    databases.sort_by(|left, right| left.name.cmp(&right.name));
+    Ok(databases)
+}
+
+async fn list_shard(store: Arc<StoreClient>, shard: ShardId) -> Result<Vec<DatabaseInfo>, Error> {
+    let parse_reply = |reply| match reply {
+        Reply::Listing { databases, incarnations, .. } => Some((databases, incarnations)),
+        _ => None,
+    };
+    let build_request = |config_epoch, token| Request::List { shard, config_epoch, token };
+    let join_listings = |votes: &Votes<Vec<ListedDatabase>>, _: &[_]| {
+        let mut quorum = votes.iter_quorums().next()?.to_vec();
+        quorum.dedup_by_key(|(slot, _)| *slot);
+        Some(quorum.into_iter().flat_map(|(_, listing)| listing).cloned().collect::<Vec<_>>())
+    };
+    let flusher = store.select_flusher();
+    let mut entries =
+        query_shard(&store, flusher, shard, build_request, parse_reply, join_listings).await?;
+    entries.sort_by_key(|entry| entry.head.get_rank());
+    let mut file_sizes = BTreeMap::new();
+    for entry in entries {
+        file_sizes.insert(entry.name, entry.exists.then_some(entry.file_size));
+    }
+    let existing = file_sizes.into_iter().filter_map(|(name, size)| Some((name, size?)));
+    Ok(existing.map(|(name, file_size)| DatabaseInfo { name, file_size }).collect())
+}

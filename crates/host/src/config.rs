@@ -1,0 +1,173 @@
+//! The configuration of a host.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use pagegate_replication::client::ClientOptions;
+use pagegate_transport::ClusterConfig;
+use serde::Deserialize;
+
+use crate::error::Error;
+
+/// Keeps every size in bytes far below overflow.
+const MAX_SIZE: usize = 1 << 30;
+const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// What a commit does when the backlog is full.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum BacklogPolicy {
+    /// Waits for space, and fails with [`Error::Refused`] after `durability_timeout`.
+    #[default]
+    Wait,
+    /// Fails with [`Error::Refused`] at once.
+    Refuse,
+}
+
+/// The cluster to use and the limits of a [`Host`](crate::Host). Each public field is also a key
+/// of the optional `[host]` table of `cluster.toml`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HostConfig {
+    #[serde(skip)]
+    cluster: Option<ClusterConfig>,
+    /// The bytes of unflushed commits that one database may hold. A larger transaction is admitted
+    /// when the database has no other backlog. Default: 16.
+    pub database_backlog_mib: usize,
+    /// The bytes of unflushed commits and send queues of all databases. One eighth is reserved for
+    /// databases with little backlog and for short queues. Default: 1024.
+    pub host_backlog_mib: usize,
+    /// What a commit does at either limit. Default: `"wait"`.
+    pub backlog_policy: BacklogPolicy,
+    /// The memory for cached pages of all databases. Default: 1024.
+    pub page_cache_mib: usize,
+    /// SQLite's own page cache, for each database that is in use. Default: 256.
+    pub sqlite_cache_kib: usize,
+    /// Where the local copies of pages are kept, in files without a name. Default: the first of
+    /// `/var/tmp`, the home directory and the temporary directory that is writable and on a disk.
+    pub cache_directory: Option<PathBuf>,
+    /// The size of those files, further limited to half of the free space at startup. With 0, a
+    /// page that leaves memory is fetched again from the store. Default: 131072.
+    pub local_file_limit_mib: usize,
+    /// The rate at which the pages of opened databases are copied to the local files in the
+    /// background. With 0, pages are fetched only on demand. Default: 128.
+    pub prefetch_mib_per_s: usize,
+    /// How long a database is unused before its pages move from memory to the local files. Its next
+    /// transaction reads them back. Default: `"30s"`.
+    #[serde(with = "humantime_serde")]
+    pub idle_timeout: Duration,
+    /// How long pending commits may make no progress before the generation stops. Default: `"30s"`.
+    #[serde(with = "humantime_serde")]
+    pub durability_timeout: Duration,
+    /// How long an open, a listing or a status query retries. Default: `"30s"`.
+    #[serde(with = "humantime_serde")]
+    pub open_timeout: Duration,
+    /// The threads that replicate commits. Each has two connections to every node that it uses.
+    /// Default: one for every eight cores.
+    pub flusher_thread_count: usize,
+    /// Under load, the interval at which a flusher thread sends the commits that it has collected.
+    /// Default: `"500us"`.
+    #[serde(with = "humantime_serde")]
+    pub frame_delay: Duration,
+    /// The records that one database may have in flight. Default: 96.
+    pub max_records_in_flight: usize,
+    /// The `IP:PORT` on which to serve [`Host::render_metrics`](crate::Host::render_metrics) at
+    /// `/metrics`, without authentication. Default: none.
+    pub metrics_listen: Option<std::net::SocketAddr>,
+}
+
+/// The default limits, without a cluster. Use [`HostConfig::from_file`] to connect.
+impl Default for HostConfig {
+    fn default() -> Self {
+        let client = ClientOptions::default();
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            cluster: None,
+            database_backlog_mib: 16,
+            host_backlog_mib: 1024,
+            backlog_policy: BacklogPolicy::Wait,
+            page_cache_mib: 1024,
+            sqlite_cache_kib: 256,
+            cache_directory: None,
+            local_file_limit_mib: 128 << 10,
+            prefetch_mib_per_s: 128,
+            idle_timeout: Duration::from_secs(30),
+            durability_timeout: client.durability_timeout,
+            open_timeout: client.open_timeout,
+            flusher_thread_count: core_count.div_ceil(8),
+            frame_delay: Duration::from_micros(500),
+            max_records_in_flight: client.max_records_in_flight,
+            metrics_listen: None,
+        }
+    }
+}
+
+impl HostConfig {
+    /// Reads `cluster.toml`. A relative `cache_directory` is relative to that file.
+    ///
+    /// # Errors
+    /// [`Error::Config`] for an unreadable file, an unknown key or a value out of range.
+    pub fn from_file(path: impl AsRef<Path>) -> Result<Self, Error> {
+        Self::from_file_with_defaults(path.as_ref(), &[])
+    }
+
+    /// As [`Self::from_file`]. `defaults` are keys and TOML values for the `[host]` table, and apply
+    /// where the file does not set the key.
+    #[doc(hidden)]
+    pub fn from_file_with_defaults(path: &Path, defaults: &[(&str, &str)]) -> Result<Self, Error> {
+        let mut cluster =
+            ClusterConfig::from_file(path).map_err(|error| Error::Config(error.to_string()))?;
+        let describe =
+            |reason| Error::Config(format!("invalid [host] table in {path:?}: {reason}"));
+        let mut table = cluster.host.take().unwrap_or_default();
+        for (key, value) in defaults {
+            let value = value.parse().map_err(|_| describe(format!("{value} is not TOML")))?;
+            table.entry(*key).or_insert(value);
+        }
+        let mut config = Self::deserialize(table).map_err(|error| describe(error.to_string()))?;
+        config.validate().map_err(describe)?;
+        config.cluster = Some(cluster);
+        if let (Some(directory), Some(parent)) = (&mut config.cache_directory, path.parent()) {
+            *directory = parent.join(&*directory);
+        }
+        Ok(config)
+    }
+
+    /// Returns the nodes and credentials of `cluster.toml`.
+    #[doc(hidden)]
+    pub fn get_cluster(&self) -> Result<&ClusterConfig, Error> {
+        self.cluster.as_ref().ok_or_else(|| {
+            Error::Config("the configuration names no cluster; use HostConfig::from_file".into())
+        })
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        let counts = [
+            ("database_backlog_mib", self.database_backlog_mib, 1..=MAX_SIZE),
+            ("host_backlog_mib", self.host_backlog_mib, 1..=MAX_SIZE),
+            ("page_cache_mib", self.page_cache_mib, 0..=MAX_SIZE),
+            ("sqlite_cache_kib", self.sqlite_cache_kib, 0..=MAX_SIZE),
+            ("local_file_limit_mib", self.local_file_limit_mib, 0..=MAX_SIZE),
+            ("prefetch_mib_per_s", self.prefetch_mib_per_s, 0..=MAX_SIZE),
+            ("flusher_thread_count", self.flusher_thread_count, 1..=256),
+            ("max_records_in_flight", self.max_records_in_flight, 1..=MAX_SIZE),
+        ];
+        for (key, value, range) in counts {
+            if !range.contains(&value) {
+                return Err(format!("{key} is {value}; it must be in {range:?}"));
+            }
+        }
+        let durations = [
+            ("durability_timeout", self.durability_timeout, Duration::from_millis(1)..=MAX_TIMEOUT),
+            ("idle_timeout", self.idle_timeout, Duration::from_secs(1)..=MAX_TIMEOUT),
+            ("open_timeout", self.open_timeout, Duration::from_millis(1)..=MAX_TIMEOUT),
+            ("frame_delay", self.frame_delay, Duration::ZERO..=Duration::from_millis(50)),
+        ];
+        for (key, value, range) in durations {
+            if !range.contains(&value) {
+                return Err(format!("{key} is {value:?}; it must be in {range:?}"));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,134 @@
+//! The library's error type.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use pagegate_protocol::{DatabaseName, MAX_FILE_SIZE, NameError};
+use pagegate_replication::client::{OpenError, StopReason};
+
+use crate::ticket::Ticket;
+
+/// Why a call failed. SQL and application errors of a transaction are not here: they may reveal
+/// data that is not durable yet, so they are inside the [`Gated`](crate::Gated) result.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The backlog is full. Nothing was applied, and the call can be retried.
+    #[error("the commit was refused because the backlog is full; nothing was applied")]
+    Refused,
+    /// The transaction can never fit the host's backlog. Nothing was applied.
+    #[error(
+        "the commit needs {required_bytes} bytes of backlog, but host_backlog_mib allows one \
+         commit at most {limit_bytes}; nothing was applied"
+    )]
+    TooLarge {
+        /// The backlog that the commit needs.
+        required_bytes: usize,
+        /// Seven eighths of `host_backlog_mib`.
+        limit_bytes: usize,
+    },
+    /// The database would exceed [`MAX_FILE_SIZE`]. Nothing was applied.
+    #[error("the database would exceed the limit of {MAX_FILE_SIZE} bytes; nothing was applied")]
+    FileTooLarge,
+    /// The transaction uses a feature that cannot be made durable. Nothing was applied.
+    #[error("{0} is not supported; nothing was applied")]
+    Unsupported(&'static str),
+    /// The generation has stopped permanently. The outcome of its pending commits is unknown; see
+    /// [`Database::get_outcome`](crate::Database::get_outcome).
+    #[error("the generation stopped: {0}")]
+    Stopped(StopReason),
+    /// The store did not answer in time. A transaction was not applied and can be retried. The
+    /// outcome of a delete is unknown.
+    #[error("the store is unavailable: {0}")]
+    Unavailable(String),
+    /// A closure that ran several transactions failed after some of them had committed.
+    #[error("the closure committed at least one transaction before it failed: {cause}")]
+    PartiallyApplied {
+        /// Why the next transaction failed. That one was not applied.
+        cause: Box<Error>,
+        /// Covers the transactions that committed.
+        ticket: Ticket,
+    },
+    /// `execute_blocking` left a transaction open. Only it can continue that transaction, and no
+    /// ticket covers its writes yet.
+    #[error("a transaction that execute_blocking began is still open")]
+    TransactionOpen,
+    /// One of the library's own statements failed, for example on a corrupt database.
+    #[error("SQLite error: {0}")]
+    #[cfg(feature = "sql-error")]
+    Sql(#[from] rusqlite::Error),
+    /// No database has this name.
+    #[error("database {:?} does not exist", .0.as_str())]
+    NotFound(DatabaseName),
+    /// An import found a database with this name.
+    #[error("database {:?} already exists", .0.as_str())]
+    AlreadyExists(DatabaseName),
+    /// The open came from a previous owner. The current owner was not fenced.
+    #[error("scheduler epoch {requested} is below the database's epoch {current}")]
+    StaleEpoch {
+        /// `OpenOptions::epoch`.
+        requested: u64,
+        /// The epoch of the database's latest open.
+        current: u64,
+    },
+    /// The text is not a database name.
+    #[error(transparent)]
+    InvalidName(#[from] NameError),
+    /// The text is not a ticket, or this generation cannot answer for the ticket.
+    #[error("invalid ticket: {0}")]
+    InvalidTicket(String),
+    /// The configuration is unreadable or invalid.
+    #[error("{0}")]
+    Config(String),
+    /// The storage nodes rejected the credential, or presented the wrong one.
+    #[error("{0}")]
+    Connect(String),
+    /// A file cannot be imported, or an export cannot replace it.
+    #[error("cannot use file {path:?}: {reason}")]
+    InvalidFile {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// A call to the operating system failed.
+    #[error("cannot {operation}: {cause}")]
+    Io {
+        /// What was attempted.
+        operation: String,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+}
+
+impl Error {
+    /// Returns whether the same call may succeed later on the same `Database` or `Host`.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Refused | Self::Unavailable(_))
+    }
+
+    pub(crate) fn from_open_error(error: OpenError, name: &DatabaseName) -> Self {
+        match error {
+            OpenError::NotFound => Self::NotFound(name.clone()),
+            OpenError::AlreadyExists => Self::AlreadyExists(name.clone()),
+            OpenError::StaleEpoch { requested, current } => Self::StaleEpoch { requested, current },
+            OpenError::Timeout(_) => Self::Unavailable(error.to_string()),
+        }
+    }
+
+    /// Returns a function that converts the error of `operation` on `path`.
+    pub fn wrap_io(operation: &str, path: &Path) -> impl Fn(io::Error) -> Self {
+        move |cause| Self::Io { operation: format!("{operation} {path:?}"), cause }
+    }
+
+    /// Returns [`Error::InvalidFile`].
+    pub fn from_file_reason(path: &Path, reason: impl ToString) -> Self {
+        Self::InvalidFile { path: path.to_owned(), reason: reason.to_string() }
+    }
+}
+
+impl From<StopReason> for Error {
+    fn from(reason: StopReason) -> Self {
+        Self::Stopped(reason)
+    }
+}

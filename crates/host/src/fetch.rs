@@ -1,0 +1,64 @@
+//! Fetches absent pages from the store. The task that asked for the pages installs them, so the
+//! flusher thread never waits for a database's lock or for the local disk.
+
+use pagegate_protocol::{FetchedPage, Page};
+
+use crate::cache::PageCache;
+use crate::error::Error;
+use crate::generation::LocalGeneration;
+
+/// The pages of one request: 512 KiB.
+pub(crate) const REQUEST_PAGE_COUNT: usize = 128;
+
+impl LocalGeneration {
+    /// Fetches `page_index` and the pages that are likely to be needed next. `plan_read_ahead`
+    /// returns absent pages, the most likely first, starting with `page_index` if it is absent.
+    pub async fn fetch_missing_page(
+        &self,
+        page_index: u32,
+        plan_read_ahead: impl FnOnce(&PageCache) -> Vec<u32>,
+    ) -> Result<(), Error> {
+        let (pages, min_flushed, request_sequence) = {
+            let mut cache = self.cache.lock();
+            let mut pages = plan_read_ahead(&cache);
+            // A page that neither memory nor the local files can keep is not worth fetching.
+            let retainable_count = cache.count_retainable_pages().max(1);
+            let remainder = pages.iter().skip(retainable_count);
+            let local_count =
+                remainder.take_while(|index| cache.allocate_local_page(**index)).count();
+            pages.truncate(retainable_count + local_count);
+            (pages, cache.get_eviction_sequence(), cache.get_sequence())
+        };
+        if pages.first() != Some(&page_index) {
+            return Ok(());
+        }
+        // The missed page is installed last, so that the others cannot evict it.
+        let requests = pages.chunks(REQUEST_PAGE_COUNT);
+        let responses: Vec<_> =
+            requests.map(|pages| self.writer.fetch_pages(pages.to_vec(), min_flushed)).collect();
+        let mut missed_page = None;
+        for response in responses {
+            let mut pages = response.await?;
+            let position = pages.iter().position(|page| page.page_index == page_index);
+            missed_page = position.map(|position| pages.remove(position)).or(missed_page);
+            self.install_pages(&pages, request_sequence);
+        }
+        let missed_page = missed_page.ok_or_else(|| {
+            Error::Unavailable(format!("a replica's reply lacks page {page_index}"))
+        })?;
+        self.install_pages(&[missed_page], request_sequence);
+        Ok(())
+    }
+
+    /// Adds `pages`, which were requested at commit `request_sequence`, to memory.
+    pub(crate) fn install_pages(&self, pages: &[FetchedPage], request_sequence: u64) {
+        self.context.store.metrics.fetched_page_count.inc_by(pages.len() as u64);
+        for (page_index, page) in iter_pages(pages) {
+            self.cache.lock().install_page(page_index, page, request_sequence);
+        }
+    }
+}
+
+pub(crate) fn iter_pages(pages: &[FetchedPage]) -> impl Iterator<Item = (u32, &Page)> {
+    pages.iter().filter_map(|page| Some((page.page_index, page.bytes.as_array()?)))
+}

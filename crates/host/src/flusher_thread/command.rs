@@ -1,0 +1,69 @@
+//! What other threads ask of a flusher thread.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use pagegate_protocol::{FetchedPage, NodeId, Position, Reply, Request, SessionId};
+use pagegate_replication::client::{OpenRequest, Opened};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::backlog::Account;
+use crate::error::Error;
+use crate::progress::Progress;
+
+pub(super) type Responder<T> = oneshot::Sender<Result<T, Error>>;
+
+pub(super) enum Command {
+    Open {
+        session: SessionId,
+        request: Box<OpenRequest>,
+        account: Arc<Account>,
+        responder: Responder<(Box<Opened>, Arc<Progress>)>,
+    },
+    /// `patches` is a range of `Batch::patch_bytes`.
+    Commit {
+        session: SessionId,
+        file_size: u64,
+        patches: Range<usize>,
+    },
+    LargeCommit {
+        session: SessionId,
+        file_size: u64,
+        patches: Vec<u8>,
+    },
+    Fetch {
+        session: SessionId,
+        pages: Vec<u32>,
+        min_flushed: u64,
+        responder: Responder<Vec<FetchedPage>>,
+    },
+    /// Answered with no pages.
+    Confirm {
+        session: SessionId,
+        responder: Responder<Vec<FetchedPage>>,
+    },
+    /// With a responder, a clean close, answered with the position of the log's last record.
+    /// Without one, it stops the generation at once.
+    Close {
+        session: SessionId,
+        responder: Option<oneshot::Sender<Position>>,
+    },
+    /// Sends a request that belongs to no generation.
+    Send {
+        node: NodeId,
+        request: Box<Request>,
+    },
+    /// Routes the replies with `token` to `sender`, or ends that route.
+    Route {
+        token: u64,
+        sender: Option<mpsc::UnboundedSender<(NodeId, Reply)>>,
+    },
+    RefreshMap,
+    Shutdown,
+}
+
+#[derive(Default)]
+pub(super) struct Batch {
+    pub commands: Vec<Command>,
+    pub patch_bytes: Vec<u8>,
+}

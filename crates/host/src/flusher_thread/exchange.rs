@@ -1,0 +1,45 @@
+//! Requests that belong to no generation.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use pagegate_protocol::{NodeId, Reply, Request};
+use pagegate_replication::client::StopReason;
+use tokio::sync::mpsc;
+
+use super::{Command, FlusherThread};
+use crate::error::Error;
+
+impl FlusherThread {
+    /// Starts an exchange of requests and replies that belong to no generation.
+    pub fn start_exchange(self: &Arc<Self>) -> Exchange {
+        let token = self.last_token.fetch_add(1, Relaxed) + 1;
+        let (sender, replies) = mpsc::unbounded_channel();
+        self.submit(Command::Route { token, sender: Some(sender) });
+        Exchange { flusher: self.clone(), token, replies }
+    }
+}
+
+/// Requests that share one token, and their replies.
+pub(crate) struct Exchange {
+    flusher: Arc<FlusherThread>,
+    pub token: u64,
+    replies: mpsc::UnboundedReceiver<(NodeId, Reply)>,
+}
+
+impl Exchange {
+    /// Sends `request`, which may be lost.
+    pub fn send(&self, node: NodeId, request: Request) {
+        self.flusher.submit(Command::Send { node, request: Box::new(request) });
+    }
+
+    pub async fn receive(&mut self) -> Result<(NodeId, Reply), Error> {
+        self.replies.recv().await.ok_or(Error::Stopped(StopReason::FlusherFailed))
+    }
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        self.flusher.submit(Command::Route { token: self.token, sender: None });
+    }
+}

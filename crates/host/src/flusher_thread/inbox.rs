@@ -1,0 +1,63 @@
+//! The inbox through which other threads reach a flusher thread.
+
+use std::sync::atomic::AtomicU64;
+
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
+
+use super::command::{Batch, Command};
+use crate::error::Error;
+
+#[derive(Default)]
+pub(super) struct Inbox {
+    pub(super) batch: Batch,
+    /// Whether the thread waits for `wakeup`. Otherwise it will look at the inbox by itself.
+    pub(super) is_parked: bool,
+    pub(super) has_terminated: bool,
+}
+
+#[derive(Default)]
+#[repr(align(128))]
+pub(crate) struct FlusherThread {
+    pub(super) inbox: Mutex<Inbox>,
+    pub(super) wakeup: Notify,
+    pub(super) last_token: AtomicU64,
+    pub(super) last_link_error: Mutex<Option<String>>,
+}
+
+impl FlusherThread {
+    pub(super) fn submit(&self, command: Command) {
+        self.push_command(self.inbox.lock(), command);
+    }
+
+    pub(super) fn push_command(&self, mut inbox: MutexGuard<'_, Inbox>, command: Command) {
+        if inbox.has_terminated {
+            inbox.batch.patch_bytes.clear();
+            return;
+        }
+        inbox.batch.commands.push(command);
+        let is_parked = std::mem::take(&mut inbox.is_parked);
+        drop(inbox);
+        if is_parked {
+            self.wakeup.notify_one();
+        }
+    }
+
+    /// Stops every generation of this flusher thread and ends its thread.
+    pub fn shut_down(&self) {
+        self.submit(Command::Shutdown);
+    }
+
+    /// Asks some of the known nodes for a newer map.
+    pub fn refresh_map(&self) {
+        self.submit(Command::RefreshMap);
+    }
+
+    /// Appends the most recent connection error, if any, to the `reason` of a timeout.
+    pub fn explain_timeout(&self, reason: String) -> Error {
+        Error::Unavailable(match &*self.last_link_error.lock() {
+            Some(link_error) => format!("{reason} (last connection error: {link_error})"),
+            None => reason,
+        })
+    }
+}

@@ -1,0 +1,274 @@
+//! The event loop of a flusher thread.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pagegate_protocol::{ClusterMap, NodeId, Reply, SessionId, codec};
+use pagegate_replication::client::{Client, PREFETCH_COUNT, StopReason, TICK_INTERVAL};
+use pagegate_transport::LinkEvent;
+use rustc_hash::FxHashMap;
+use tokio::sync::{mpsc, watch};
+
+use super::links::{Links, NodeEvent};
+use super::output::{Output, PendingOpen};
+use super::{Batch, Command, FlusherConfig, FlusherThread};
+use crate::metrics::CommitSampler;
+
+/// The capacity that an inbox keeps after a burst.
+const RETAINED_PATCH_BYTES: usize = 1 << 20;
+const RETAINED_COMMAND_COUNT: usize = 4096;
+
+/// Starts a flusher thread, which runs until [`FlusherThread::shut_down`].
+pub(crate) fn spawn_flusher_thread(config: FlusherConfig) -> std::io::Result<Arc<FlusherThread>> {
+    let flusher = Arc::new(FlusherThread::default());
+    let worker = Worker::new(flusher.clone(), config);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::Builder::new().name("pagegate-flush".into()).spawn(move || {
+        match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+            Ok(runtime) => {
+                drop(sender);
+                // Waking the future of `block_on` takes a system call, and waking a task does not.
+                // A panic has been printed, and has failed every waiter.
+                drop(runtime.block_on(runtime.spawn(worker.run())));
+                runtime.shutdown_background();
+            }
+            Err(error) => drop(sender.send(error)),
+        }
+    })?;
+    receiver.recv().map_or(Ok(flusher), Err)
+}
+
+struct Worker {
+    flusher: Arc<FlusherThread>,
+    client: Client,
+    /// The maps that any flusher thread has received.
+    maps: watch::Receiver<Arc<ClusterMap>>,
+    output: Output,
+    events: mpsc::UnboundedReceiver<NodeEvent>,
+    routes: FxHashMap<u64, mpsc::UnboundedSender<(NodeId, Reply)>>,
+    reply_group: Vec<Reply>,
+    frame_delay: Duration,
+    start_time: Instant,
+    is_shut_down: bool,
+}
+
+impl Worker {
+    fn new(flusher: Arc<FlusherThread>, config: FlusherConfig) -> Self {
+        let (sender, events) = mpsc::unbounded_channel();
+        let links = Links::new(config.clone(), sender);
+        Self {
+            maps: config.cluster.subscribe(),
+            client: Client::new(config.cluster.get_map(), config.client_options),
+            output: Output::new(flusher.clone(), links, CommitSampler::new(config.metrics)),
+            flusher,
+            events,
+            routes: FxHashMap::default(),
+            reply_group: Vec::new(),
+            frame_delay: config.frame_delay,
+            start_time: Instant::now(),
+            is_shut_down: false,
+        }
+    }
+
+    /// While commits keep arriving, the thread polls the inbox and the sockets once in each
+    /// `frame_delay`, so that no commit has to wake it. Otherwise it parks.
+    async fn run(mut self) {
+        let mut batch = Batch::default();
+        let mut next_tick_time = Instant::now();
+        while !self.is_shut_down {
+            let iteration_time = Instant::now();
+            {
+                let mut inbox = self.flusher.inbox.lock();
+                inbox.is_parked = false;
+                std::mem::swap(&mut inbox.batch, &mut batch);
+            }
+            let has_commits = !batch.patch_bytes.is_empty();
+            self.handle_batch(&mut batch);
+            self.output.links.flush();
+            // The links write, the runtime polls the sockets, and the links read.
+            tokio::task::yield_now().await;
+            while let Ok(event) = self.events.try_recv() {
+                self.handle_event(event);
+            }
+            if iteration_time >= next_tick_time {
+                self.client.tick(self.start_time.elapsed(), &mut self.output);
+                self.output.sample_pending_commits(&self.client, iteration_time);
+                next_tick_time = iteration_time + TICK_INTERVAL;
+            }
+            self.output.deliver_progress();
+            self.output.links.flush();
+            if has_commits || self.client.needs_flush() {
+                std::thread::sleep(self.frame_delay.saturating_sub(iteration_time.elapsed()));
+            } else if !self.is_shut_down {
+                let needs_tick = self.output.links.has_charged_bytes() || !self.client.is_idle();
+                self.park(needs_tick.then_some(next_tick_time)).await;
+            }
+        }
+    }
+
+    async fn park(&mut self, deadline: Option<Instant>) {
+        {
+            let mut inbox = self.flusher.inbox.lock();
+            if !inbox.batch.commands.is_empty() {
+                return;
+            }
+            inbox.is_parked = true;
+        }
+        let wait_for_deadline = async {
+            match deadline {
+                Some(deadline) => tokio::time::sleep_until(deadline.into()).await,
+                None => std::future::pending().await,
+            }
+        };
+        let event = tokio::select! {
+            () = self.flusher.wakeup.notified() => None,
+            () = wait_for_deadline => None,
+            event = self.events.recv() => event,
+        };
+        if let Some(event) = event {
+            self.handle_event(event);
+        }
+    }
+
+    fn handle_batch(&mut self, batch: &mut Batch) {
+        let now = self.start_time.elapsed();
+        if self.maps.has_changed().unwrap_or(false) {
+            let map = self.maps.borrow_and_update().clone();
+            self.client.install_map(map, now, &mut self.output);
+        }
+        let mut commands = batch.commands.drain(..);
+        while commands.len() > 0 {
+            let next_commands = commands.as_slice().iter().take(PREFETCH_COUNT);
+            self.client.prefetch_sessions(next_commands.filter_map(|command| match command {
+                Command::Commit { session, .. } => Some(*session),
+                _ => None,
+            }));
+            for command in commands.by_ref().take(PREFETCH_COUNT) {
+                self.handle_command(command, &batch.patch_bytes, now);
+            }
+        }
+        drop(commands);
+        self.client.flush(now, &mut self.output);
+        batch.patch_bytes.clear();
+        batch.patch_bytes.shrink_to(RETAINED_PATCH_BYTES);
+        batch.commands.shrink_to(RETAINED_COMMAND_COUNT);
+    }
+
+    fn handle_command(&mut self, command: Command, patch_bytes: &[u8], now: Duration) {
+        let Self { client, output, .. } = self;
+        match command {
+            Command::Commit { session, file_size, patches } => {
+                client.commit(session, &patch_bytes[patches], file_size, now);
+                output.sample_commit(client, session);
+            }
+            Command::LargeCommit { session, file_size, patches } => {
+                client.commit(session, patches, file_size, now);
+                output.sample_commit(client, session);
+            }
+            Command::Open { session, request, account, responder } => {
+                let name = request.name.clone();
+                output.opens.insert(session, PendingOpen { name, account, responder });
+                client.open(session, *request, now, output);
+            }
+            Command::Fetch { session, pages, min_flushed, responder } => {
+                let Some(running) = output.sessions.get_mut(&session) else { return };
+                let token = running.add_responder(responder);
+                client.fetch_pages(session, token, pages, min_flushed, now, output);
+            }
+            Command::Confirm { session, responder } => {
+                let Some(running) = output.sessions.get_mut(&session) else { return };
+                let token = running.add_responder(responder);
+                client.confirm_ownership(session, token, now, output);
+            }
+            Command::Close { session, responder: Some(responder) } => {
+                let Some(running) = output.sessions.get_mut(&session) else { return };
+                running.close_responder = Some(responder);
+                client.close_cleanly(session, now, output);
+            }
+            Command::Close { session, responder: None } => {
+                client.close(session, output);
+                output.stop_session(session, StopReason::Closed);
+            }
+            Command::Send { node, request } => output.links.send(&[node], &request),
+            Command::Route { token, sender: Some(sender) } => {
+                drop(self.routes.insert(token, sender))
+            }
+            Command::Route { token, sender: None } => drop(self.routes.remove(&token)),
+            Command::RefreshMap => client.refresh_map(now, output),
+            Command::Shutdown => self.is_shut_down = true,
+        }
+    }
+
+    fn handle_event(&mut self, event: NodeEvent) {
+        let now = self.start_time.elapsed();
+        let (node, is_bulk, event) = match event {
+            NodeEvent::Link { node, is_bulk, event } => (node, is_bulk, event),
+            NodeEvent::BulkReplies { node, replies } => {
+                return self.handle_replies(node, replies, now);
+            }
+        };
+        self.output.links.record_event(node, is_bulk, &event);
+        let is_up = match event {
+            LinkEvent::Frame(frame) => {
+                return self.handle_replies(node, codec::decode_all(&frame), now);
+            }
+            LinkEvent::Up => true,
+            LinkEvent::Down(error) => {
+                self.output.sampler.metrics.connection_error_count.inc();
+                *self.flusher.last_link_error.lock() = Some(error.to_string());
+                false
+            }
+        };
+        // The reads of a bulk connection that ended move to another replica at once.
+        if !is_bulk || !is_up {
+            self.client.handle_link(node, is_up, now, &mut self.output);
+        }
+    }
+
+    fn handle_replies(
+        &mut self,
+        node: NodeId,
+        replies: impl IntoIterator<Item = Result<Reply, codec::DecodeError>>,
+        now: Duration,
+    ) {
+        let mut replies = replies.into_iter().filter_map(|reply| {
+            reply.inspect_err(|error| tracing::warn!(%node, %error, "a malformed reply")).ok()
+        });
+        let mut group = std::mem::take(&mut self.reply_group);
+        loop {
+            group.extend(replies.by_ref().take(PREFETCH_COUNT));
+            if group.is_empty() {
+                break self.reply_group = group;
+            }
+            let nonces = group.iter().filter_map(Reply::get_nonce);
+            self.client.prefetch_sessions(nonces.map(SessionId::from_nonce));
+            group.drain(..).for_each(|reply| self.handle_reply(node, reply, now));
+            self.output.deliver_progress();
+        }
+    }
+
+    fn handle_reply(&mut self, node: NodeId, reply: Reply, now: Duration) {
+        match reply {
+            Reply::State { token, .. }
+            | Reply::Listing { token, .. }
+            | Reply::Unavailable { nonce: 0, token, .. } => {
+                if let Some(sender) = self.routes.get(&token) {
+                    drop(sender.send((node, reply)));
+                }
+            }
+            reply => self.client.handle_reply(node, reply, now, &mut self.output),
+        }
+    }
+}
+
+/// Runs after a panic too. Dropping the commands and `output` fails everyone who waits for them.
+impl Drop for Worker {
+    fn drop(&mut self) {
+        self.output.sessions.clear();
+        let mut inbox = self.flusher.inbox.lock();
+        inbox.has_terminated = true;
+        let batch = std::mem::take(&mut inbox.batch);
+        drop(inbox);
+        drop(batch);
+    }
+}

@@ -1,0 +1,110 @@
+//! A generation's handle on its flusher thread: opens, commits, page reads and the close.
+
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use pagegate_protocol::{DatabaseName, FetchedPage, Position, SessionId};
+use pagegate_replication::client::{OpenMode, OpenRequest, Opened, StopReason};
+use tokio::sync::oneshot;
+
+use super::{Command, FlusherThread};
+use crate::backlog::Account;
+use crate::error::Error;
+use crate::progress::Progress;
+
+/// A longer patch list is moved to the flusher thread, not copied under the inbox's lock.
+const MAX_COPIED_PATCH_BYTES: usize = 64 << 10;
+
+impl FlusherThread {
+    /// Starts a generation. Dropping the future abandons the open.
+    pub async fn open(
+        self: &Arc<Self>,
+        request: OpenRequest,
+        account: Arc<Account>,
+    ) -> Result<(Writer, Box<Opened>), Error> {
+        let session = SessionId::from_nonce(rand::random());
+        let guard = SessionGuard { flusher: self.clone(), session };
+        let (responder, response) = oneshot::channel();
+        let request = Box::new(request);
+        self.submit(Command::Open { session, request, account: account.clone(), responder });
+        let (opened, progress) = response.await.map_err(|_| StopReason::FlusherFailed)??;
+        Ok((Writer { guard, progress, account }, opened))
+    }
+}
+
+/// Returns a request without a scheduler epoch or cached pages.
+pub(crate) fn build_open_request(name: DatabaseName, mode: OpenMode) -> OpenRequest {
+    let wall_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let counter_hint = wall_time.as_millis() as u64;
+    OpenRequest { name, mode, epoch: None, counter_hint, cached_head_hash: None }
+}
+
+/// Ends a session when it is dropped.
+struct SessionGuard {
+    flusher: Arc<FlusherThread>,
+    session: SessionId,
+}
+
+impl Drop for SessionGuard {
+    fn drop(&mut self) {
+        self.flusher.submit(Command::Close { session: self.session, responder: None });
+    }
+}
+
+/// The log of one generation. Dropping it stops the generation without a flush.
+pub(crate) struct Writer {
+    guard: SessionGuard,
+    pub progress: Arc<Progress>,
+    pub account: Arc<Account>,
+}
+
+impl Writer {
+    /// Appends a commit whose charge the caller has reserved. May take the contents of `patches`.
+    pub fn commit(&self, patches: &mut Vec<u8>, file_size: u64) {
+        let SessionGuard { ref flusher, session } = self.guard;
+        if patches.len() > MAX_COPIED_PATCH_BYTES {
+            let patches = std::mem::take(patches);
+            return flusher.submit(Command::LargeCommit { session, file_size, patches });
+        }
+        let mut inbox = flusher.inbox.lock();
+        let start = inbox.batch.patch_bytes.len();
+        inbox.batch.patch_bytes.extend_from_slice(patches);
+        let patches = start..start + patches.len();
+        flusher.push_command(inbox, Command::Commit { session, file_size, patches });
+    }
+
+    /// Requests `pages` at once, as of commit `min_flushed` or a later one.
+    pub fn fetch_pages(
+        &self,
+        pages: Vec<u32>,
+        min_flushed: u64,
+    ) -> impl Future<Output = Result<Vec<FetchedPage>, Error>> {
+        let (session, (responder, response)) = (self.guard.session, oneshot::channel());
+        self.guard.flusher.submit(Command::Fetch { session, pages, min_flushed, responder });
+        self.receive_response(response)
+    }
+
+    pub async fn confirm_ownership(&self) -> Result<(), Error> {
+        let (session, (responder, response)) = (self.guard.session, oneshot::channel());
+        self.guard.flusher.submit(Command::Confirm { session, responder });
+        self.receive_response(response).await.map(drop)
+    }
+
+    /// The thread drops a responder only after it has stopped the generation, or as it terminates.
+    async fn receive_response<T>(
+        &self,
+        response: oneshot::Receiver<Result<T, Error>>,
+    ) -> Result<T, Error> {
+        response.await.unwrap_or_else(|_| {
+            Err(self.progress.check_running().err().unwrap_or(StopReason::FlusherFailed).into())
+        })
+    }
+
+    /// Flushes the generation and records its clean end. No commit may follow the first poll.
+    /// Returns the position of its last record, or `None` if it stopped before that.
+    pub async fn close(&self) -> Option<Position> {
+        let (session, (responder, response)) = (self.guard.session, oneshot::channel());
+        self.guard.flusher.submit(Command::Close { session, responder: Some(responder) });
+        response.await.ok()
+    }
+}

@@ -1,0 +1,354 @@
+//! The owner of one generation of one database on this host: its log, its pages and its lifecycle.
+//!
+//! ```text
+//! running --start_close--> closing --its owner's calls have ended--> flushing --> stopped
+//! ```
+//!
+//! Any state also ends in `stopped` when the flusher reports a stop. Invariants:
+//!
+//! 1. `committed` equals the cache's sequence, and both change only under the cache's lock.
+//! 2. `flush_reason` is set under that lock, and no commit follows it.
+
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+
+use pagegate_protocol::{DatabaseName, Generation, LogState, Timeline};
+use pagegate_replication::client::{StopReason, compute_commit_charge};
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, mpsc, oneshot};
+
+use crate::backlog::Reservation;
+use crate::cache::PageCache;
+use crate::config::{BacklogPolicy, HostConfig};
+use crate::error::Error;
+use crate::flusher_thread::Writer;
+use crate::progress::Progress;
+use crate::registry::Registry;
+use crate::runtime::{BackgroundRuntime, join_task};
+use crate::store_client::StoreClient;
+use crate::ticket::{Ticket, wait_until_stopped};
+use crate::ticket_id::{Outcome, TicketId, TicketKind};
+
+/// The value of `idle_interval_count` exactly while the idle tracker does not list the generation.
+pub(crate) const IDLE_MARKER: u32 = u32::MAX;
+
+/// The layer that runs calls on a generation.
+pub trait GenerationOwner: Send + Sync {
+    /// Frees what an idle database does not need.
+    fn release_memory(&self);
+    /// Refuses later calls. If admitted ones remain, the result resolves when they have ended.
+    fn close_queue(&self) -> Option<oneshot::Receiver<()>>;
+    /// Returns whether an admitted call has not ended.
+    fn has_calls(&self) -> bool;
+}
+
+/// The parts of the host that a generation reports to.
+pub(crate) struct GenerationContext {
+    pub store: Arc<StoreClient>,
+    pub registry: Registry<LocalGeneration>,
+    /// Receives each generation that is used after it was idle.
+    pub activations: mpsc::UnboundedSender<Weak<LocalGeneration>>,
+    /// Receives a generation and the page at which its background copy continues.
+    pub prefetch_jobs: mpsc::UnboundedSender<(Weak<LocalGeneration>, u32)>,
+}
+
+pub struct LocalGeneration {
+    pub cache: Mutex<PageCache>,
+    pub(crate) writer: Writer,
+    committed: AtomicU64,
+    /// The number of trim intervals since the last use, or `IDLE_MARKER`.
+    pub(crate) idle_interval_count: AtomicU32,
+    flush_reason: OnceLock<StopReason>,
+    pub(crate) is_closing: AtomicBool,
+    has_abandoned_call: AtomicBool,
+    close_result: OnceCell<Result<(), StopReason>>,
+    name: DatabaseName,
+    /// The log after this generation's start record.
+    opened_state: LogState,
+    owner: OnceLock<Weak<dyn GenerationOwner>>,
+    pub(crate) context: Arc<GenerationContext>,
+}
+
+impl LocalGeneration {
+    pub(crate) fn new(
+        name: DatabaseName,
+        writer: Writer,
+        opened_state: LogState,
+        cache: PageCache,
+        context: Arc<GenerationContext>,
+    ) -> Self {
+        Self {
+            cache: Mutex::new(cache),
+            writer,
+            committed: AtomicU64::new(opened_state.commit_sequence),
+            idle_interval_count: AtomicU32::new(IDLE_MARKER),
+            flush_reason: OnceLock::new(),
+            is_closing: AtomicBool::new(false),
+            has_abandoned_call: AtomicBool::new(false),
+            close_result: OnceCell::new(),
+            name,
+            opened_state,
+            owner: OnceLock::new(),
+            context,
+        }
+    }
+
+    pub fn set_owner(&self, owner: Weak<dyn GenerationOwner>) {
+        assert!(self.owner.set(owner).is_ok(), "the generation has an owner already");
+    }
+
+    pub(crate) fn get_owner(&self) -> Option<Arc<dyn GenerationOwner>> {
+        self.owner.get()?.upgrade()
+    }
+
+    pub fn get_name(&self) -> &DatabaseName {
+        &self.name
+    }
+
+    pub fn get_config(&self) -> &HostConfig {
+        &self.context.store.config
+    }
+
+    pub fn get_runtime(&self) -> &BackgroundRuntime {
+        &self.context.store.runtime
+    }
+
+    pub fn get_generation(&self) -> Generation {
+        self.writer.progress.generation
+    }
+
+    pub fn get_timeline(&self) -> Timeline {
+        self.opened_state.get_timeline().expect("an opened database exists")
+    }
+
+    pub fn get_progress(&self) -> &Arc<Progress> {
+        &self.writer.progress
+    }
+
+    pub fn get_committed(&self) -> u64 {
+        self.committed.load(Ordering::Acquire)
+    }
+
+    /// Returns a ticket for every commit so far.
+    pub fn issue_ticket(&self) -> Ticket {
+        Ticket::new(self.writer.progress.clone(), self.get_committed())
+    }
+
+    /// Returns the reason if the generation accepts no further commit.
+    pub fn check_running(&self) -> Result<(), StopReason> {
+        self.writer.progress.check_running()?;
+        self.flush_reason.get().map_or(Ok(()), |reason| Err(reason.clone()))
+    }
+
+    pub fn wait_until_stopped(&self) -> impl Future<Output = StopReason> + Send + use<> {
+        wait_until_stopped(self.writer.progress.clone())
+    }
+
+    /// Keeps the idle tracker from freeing the generation's memory.
+    pub fn mark_used(self: &Arc<Self>) {
+        let count = &self.idle_interval_count;
+        if count.load(Ordering::Relaxed) > 0 && count.swap(0, Ordering::Relaxed) == IDLE_MARKER {
+            drop(self.context.activations.send(Arc::downgrade(self)));
+        }
+    }
+
+    /// Reserves `bytes` of backlog, or returns `None` if it is full.
+    ///
+    /// # Errors
+    /// [`Error::TooLarge`] if `bytes` can never be reserved.
+    pub fn try_reserve_backlog(&self, bytes: usize) -> Result<Option<Reservation>, Error> {
+        self.writer.account.check_size(bytes)?;
+        Ok(Reservation::try_new(&self.writer.account, bytes))
+    }
+
+    /// Waits for `bytes` of backlog, as far as `backlog_policy` and `durability_timeout` allow.
+    /// Returns `None` if they end the wait. Cancel-safe.
+    pub async fn reserve_backlog(&self, bytes: usize) -> Result<Option<Reservation>, Error> {
+        let StoreClient { config, runtime, .. } = &*self.context.store;
+        self.writer.account.check_size(bytes)?;
+        if config.backlog_policy == BacklogPolicy::Refuse {
+            return Ok(None);
+        }
+        let reservation = Reservation::wait(&self.writer.account, bytes);
+        tokio::select! {
+            biased;
+            reason = self.wait_until_stopped() => Err(reason.into()),
+            result = runtime.apply_timeout(config.durability_timeout, reservation) => Ok(result.ok()),
+        }
+    }
+
+    /// Counts a refusal, and returns its error.
+    pub fn record_refusal(&self) -> Error {
+        self.context.store.backlog.refusal_count.fetch_add(1, Ordering::Relaxed);
+        Error::Refused
+    }
+
+    /// Records that a call was not applied because the generation stopped.
+    pub fn record_abandoned_call(&self) {
+        self.has_abandoned_call.store(true, Ordering::Release);
+    }
+
+    pub fn has_abandoned_call(&self) -> bool {
+        self.has_abandoned_call.load(Ordering::Acquire)
+    }
+
+    /// Makes a commit visible, hands it to the flusher and returns its sequence. `update_cache`
+    /// applies `patches` to the cache. `reservation` covers the commit's charge.
+    pub fn publish(
+        &self,
+        patches: &mut Vec<u8>,
+        reservation: Reservation,
+        update_cache: impl FnOnce(&mut PageCache, &[u8]),
+    ) -> Result<u64, StopReason> {
+        let mut cache = self.cache.lock();
+        self.check_running()?;
+        let sequence = cache.get_sequence() + 1;
+        update_cache(&mut cache, patches);
+        assert_eq!(cache.get_sequence(), sequence, "a commit must advance the cache by one");
+        reservation.transfer_to_flusher(compute_commit_charge(patches.len()));
+        self.committed.store(sequence, Ordering::Release);
+        self.writer.commit(patches, cache.get_file_size());
+        Ok(sequence)
+    }
+
+    pub async fn confirm_ownership(&self) -> Result<(), Error> {
+        self.check_running()?;
+        self.writer.confirm_ownership().await
+    }
+
+    pub fn get_outcome(&self, ticket: TicketId) -> Result<Outcome, Error> {
+        let TicketId { generation, sequence, timeline, kind } = ticket;
+        let newest = self.writer.progress.build_ticket_id(self.get_committed());
+        match kind {
+            TicketKind::Commits => {}
+            TicketKind::NotApplied => return Ok(Outcome::Lost),
+            TicketKind::Undetermined => {
+                let reason = format!("{ticket} was taken before the calls that it covers had run");
+                return Err(Error::InvalidTicket(reason));
+            }
+        }
+        if timeline.is_some() && timeline != newest.timeline {
+            return Ok(Outcome::Expired);
+        }
+        if generation < newest.generation {
+            return Ok(match self.opened_state.get_outcome(timeline, generation, sequence) {
+                pagegate_protocol::Outcome::Survived => Outcome::Survived,
+                pagegate_protocol::Outcome::Lost => Outcome::Lost,
+                pagegate_protocol::Outcome::Expired => Outcome::Expired,
+            });
+        }
+        if generation > newest.generation || sequence > newest.sequence {
+            let reason = format!("{ticket} is later than this generation's newest ticket {newest}");
+            return Err(Error::InvalidTicket(reason));
+        }
+        let running = self.writer.progress.check_running();
+        if sequence <= self.writer.progress.get_flushed() {
+            return Ok(Outcome::Survived);
+        }
+        running?;
+        Ok(Outcome::Pending)
+    }
+
+    /// Returns whether an admitted call is not durable: it is queued, unflushed or lost.
+    pub(crate) fn has_unflushed_calls(&self) -> bool {
+        self.get_owner().is_some_and(|owner| owner.has_calls())
+            || self.has_abandoned_call()
+            || self.writer.progress.get_flushed() < self.get_committed()
+    }
+
+    /// Refuses further commits at once, flushes the earlier ones, and stops with `reason`.
+    pub fn stop_after_flush(self: &Arc<Self>, reason: StopReason) {
+        self.refuse_commits(reason);
+        drop(self.start_close());
+    }
+
+    fn refuse_commits(&self, reason: StopReason) {
+        if self.writer.progress.process.check_not_forked().is_ok() {
+            let _cache = self.cache.lock();
+            self.flush_reason.get_or_init(|| reason);
+        }
+    }
+
+    /// Refuses further calls. Then, in the background, lets the admitted ones end, flushes their
+    /// commits and stops the generation. Every call of this method yields the same result.
+    pub fn start_close(
+        self: &Arc<Self>,
+    ) -> impl Future<Output = Result<(), StopReason>> + Send + use<> {
+        let task = self.writer.progress.process.check_not_forked().map(|()| {
+            self.is_closing.store(true, Ordering::Release);
+            let calls = self.get_owner().and_then(|owner| owner.close_queue());
+            if calls.is_none() {
+                self.refuse_commits(StopReason::Closed);
+            }
+            let generation = self.clone();
+            self.get_runtime().handle.spawn(async move {
+                let close = || generation.flush_and_close(calls);
+                generation.close_result.get_or_init(close).await.clone()
+            })
+        });
+        // The generation keeps the task's runtime alive.
+        let generation = self.clone();
+        async move {
+            let result = join_task(task?).await;
+            drop(generation);
+            result
+        }
+    }
+
+    /// As [`Self::start_close`], for a caller who reports the error, so that no drain repeats it.
+    pub fn close(self: &Arc<Self>) -> impl Future<Output = Result<(), Error>> + Send + use<> {
+        let (generation, close) = (self.clone(), self.start_close());
+        async move {
+            Ok(close.await.inspect_err(|reason| {
+                if *reason != StopReason::Forked {
+                    let registry = &generation.context.registry;
+                    registry.mark_loss_reported(&generation.name, generation.get_generation());
+                }
+            })?)
+        }
+    }
+
+    async fn flush_and_close(
+        self: &Arc<Self>,
+        calls: Option<oneshot::Receiver<()>>,
+    ) -> Result<(), StopReason> {
+        if let Some(calls) = calls {
+            tokio::select! {
+                _ = calls => {}
+                _ = self.wait_until_stopped() => {}
+            }
+        }
+        self.refuse_commits(StopReason::Closed);
+        let mut result = match self.issue_ticket().await {
+            Err(Error::Stopped(reason)) => Err(reason),
+            _ => Ok(()),
+        };
+        let is_flushed = result.is_ok();
+        if let Some(reason) = self.flush_reason.get().filter(|it| **it != StopReason::Closed) {
+            self.writer.progress.stop(reason.clone());
+            result = result.and(Err(reason.clone()));
+        }
+        let position = self.writer.close().await.filter(|_| is_flushed);
+        let generation = self.clone();
+        let release_pages = move || match position {
+            Some(position) => {
+                generation.cache.lock().retain(generation.name.clone(), position.hash)
+            }
+            None => generation.cache.lock().clear(),
+        };
+        self.get_runtime().run_blocking(release_pages).await;
+        self.unregister();
+        result
+    }
+
+    fn unregister(&self) {
+        let has_lost_calls = self.has_unflushed_calls();
+        self.context.registry.unregister(&self.name, self.get_generation(), has_lost_calls);
+    }
+}
+
+impl Drop for LocalGeneration {
+    fn drop(&mut self) {
+        self.unregister();
+    }
+}

@@ -1,0 +1,197 @@
+//! One process's connection to a cluster: it opens, deletes and drains generations.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagegate_protocol::{DatabaseName, LogState, PAGE_SIZE};
+use pagegate_replication::client::{OpenMode, OpenRequest, StopReason};
+
+use crate::cache::{LocalFiles, LocalPages, MemoryBudget, PageCache};
+use crate::catalog::{self, DatabaseInfo, DatabaseStatus};
+use crate::config::HostConfig;
+use crate::download::{self, PageIterator};
+use crate::error::Error;
+use crate::flusher_thread::build_open_request;
+use crate::generation::{GenerationContext, LocalGeneration};
+use crate::query::query_latest_state;
+use crate::registry::Registry;
+use crate::runtime::BackgroundRuntime;
+use crate::store_client::StoreClient;
+use crate::{idle, page_prefetch, upload};
+
+/// Its threads end once it is dropped and its last generation has been flushed.
+pub struct Host {
+    pub(crate) context: Arc<GenerationContext>,
+    pub(crate) memory: Arc<MemoryBudget>,
+    pub(crate) local_files: Arc<LocalFiles>,
+}
+
+impl Host {
+    /// Starts the host's threads, and fetches the cluster map from the first node that answers.
+    pub async fn connect(config: HostConfig) -> Result<Self, Error> {
+        config.validate().map_err(Error::Config)?;
+        let store = Arc::new(StoreClient::start(config)?);
+        let StoreClient { config, runtime, .. } = &*store;
+        let local_files = LocalFiles::create(
+            config.cache_directory.as_deref(),
+            config.local_file_limit_mib << 20,
+        )?;
+        let memory = Arc::new(MemoryBudget::new((config.page_cache_mib << 20) / PAGE_SIZE));
+        store.fetch_map().await?;
+        let context = GenerationContext {
+            registry: Registry::new(),
+            activations: idle::start_idle_tracker(&runtime.handle),
+            prefetch_jobs: page_prefetch::start_prefetcher(
+                &runtime.handle,
+                config.prefetch_mib_per_s,
+            ),
+            store,
+        };
+        Ok(Self { context: Arc::new(context), memory, local_files })
+    }
+
+    pub fn get_config(&self) -> &HostConfig {
+        &self.context.store.config
+    }
+
+    pub fn get_runtime(&self) -> &BackgroundRuntime {
+        &self.context.store.runtime
+    }
+
+    /// Returns the directory of the local page files.
+    pub fn get_cache_directory(&self) -> &Path {
+        &self.local_files.directory
+    }
+
+    fn get_store(&self) -> Result<&Arc<StoreClient>, StopReason> {
+        self.context.store.process.check_not_forked().map(|()| &self.context.store)
+    }
+
+    /// Starts a generation, which fences every earlier one. A drain fails the open.
+    pub async fn open(
+        &self,
+        name: DatabaseName,
+        creates: bool,
+        epoch: Option<u64>,
+    ) -> Result<Arc<LocalGeneration>, Error> {
+        self.get_store()?;
+        let (permit, revocation) = self.context.registry.begin_open()?;
+        let mode = if creates { OpenMode::ExistingOrCreate } else { OpenMode::Existing };
+        let request = OpenRequest { epoch, ..build_open_request(name.clone(), mode) };
+        let generation = tokio::select! {
+            biased;
+            () = revocation => return Err(StopReason::Closed.into()),
+            result = self.start_generation(request) => result?,
+        };
+        self.context.registry.register(permit, &name, generation.get_generation(), &generation)?;
+        generation.mark_used();
+        generation.start_prefetch();
+        Ok(generation)
+    }
+
+    async fn start_generation(
+        &self,
+        mut request: OpenRequest,
+    ) -> Result<Arc<LocalGeneration>, Error> {
+        let (store, name) = (&self.context.store, request.name.clone());
+        self.wait_for_pending_closes(&name).await;
+        let retained = self.local_files.take_retained(&name);
+        request.cached_head_hash = retained.as_ref().map(|(head_hash, _)| *head_hash);
+        let (writer, opened) = store.select_flusher().open(request, store.create_account()).await?;
+
+        let local = match retained {
+            Some((_, local)) if opened.is_cache_valid => local,
+            _ => LocalPages::new(self.local_files.clone()),
+        };
+        let LogState { file_size, commit_sequence, .. } = opened.state;
+        let cache = PageCache::new(file_size, commit_sequence, local, self.memory.clone());
+        let generation =
+            LocalGeneration::new(name, writer, opened.state, cache, self.context.clone());
+        generation.install_pages(&opened.hot_pages, commit_sequence);
+        Ok(Arc::new(generation))
+    }
+
+    /// Waits for the generations of `name` that are being closed in the background, because an open
+    /// or a delete would fence them.
+    async fn wait_for_pending_closes(&self, name: &DatabaseName) {
+        for generation in self.context.registry.list_generations(Some(name)) {
+            if generation.is_closing.load(std::sync::atomic::Ordering::Acquire) {
+                let timeout = self.get_config().open_timeout;
+                let _ = self.get_runtime().apply_timeout(timeout, generation.start_close()).await;
+            }
+        }
+    }
+
+    pub async fn list(&self) -> Result<Vec<DatabaseInfo>, Error> {
+        catalog::list_databases(self.get_store()?).await
+    }
+
+    pub async fn get_database_status(&self, name: DatabaseName) -> Result<DatabaseStatus, Error> {
+        catalog::query_status(self.get_store()?, name).await
+    }
+
+    /// Fences the owner and deletes the database, unless its scheduler epoch is above `epoch`.
+    pub async fn delete(&self, name: DatabaseName, epoch: Option<u64>) -> Result<(), Error> {
+        let store = self.get_store()?;
+        self.wait_for_pending_closes(&name).await;
+        self.discard_local_state(&name);
+        let request = OpenRequest { epoch, ..build_open_request(name.clone(), OpenMode::Delete) };
+        let flusher = store.select_flusher();
+        let (writer, _) = flusher.open(request, store.create_account()).await?;
+        drop(writer);
+        // The nodes free the space once the close has reached one of them. A reply on the same
+        // connection shows that it has, so the process may exit. The delete is durable regardless.
+        let _ = query_latest_state(store, flusher, &name).await;
+        Ok(())
+    }
+
+    /// Creates database `name`, in one commit, from the image that `read_image` returns. That runs
+    /// on a blocking thread once `estimated_size` bytes of memory are free.
+    pub async fn import(
+        &self,
+        name: DatabaseName,
+        estimated_size: u64,
+        read_image: impl FnOnce() -> Result<Vec<u8>, Error> + Send + 'static,
+    ) -> Result<(), Error> {
+        let local = LocalPages::new(self.local_files.clone());
+        upload::upload_database(self.get_store()?, name, estimated_size, read_image, local).await
+    }
+
+    /// Passes the pages, the file size and the head's hash of a durable state of `name` to `write_image`, on a
+    /// blocking thread. It is called again, with another copy, if it returns the error of a page.
+    pub async fn export<T: Send + 'static>(
+        &self,
+        name: DatabaseName,
+        write_image: impl Fn(PageIterator<'_>, u64, u64) -> Result<T, Error> + Send + Sync + 'static,
+    ) -> Result<T, Error> {
+        let store = self.get_store()?;
+        store.runtime.run_task(download::download_database(store.clone(), name, write_image)).await
+    }
+
+    pub fn discard_local_state(&self, name: &DatabaseName) {
+        self.local_files.take_retained(name);
+    }
+
+    /// Fails the opens in flight, and closes every generation. Returns the names of those with a
+    /// call that was not durable after `deadline`, and of those that lost one unnoticed before.
+    pub async fn drain(&self, deadline: Duration) -> Vec<DatabaseName> {
+        // A child process has admitted no call.
+        let Ok(store) = self.get_store() else { return Vec::new() };
+        let drain = self.context.registry.begin_drain();
+        let generations = self.context.registry.list_generations(None);
+        let closes: Vec<_> = generations.iter().map(LocalGeneration::start_close).collect();
+        let join_closes = async {
+            for close in closes {
+                drop(close.await);
+            }
+        };
+        let _ = store.runtime.apply_timeout(deadline, join_closes).await;
+        let mut names = drain.take_unreported_losses();
+        let unflushed = generations.iter().filter(|generation| generation.has_unflushed_calls());
+        names.extend(unflushed.map(|generation| generation.get_name().clone()));
+        names.sort();
+        names.dedup();
+        names
+    }
+}

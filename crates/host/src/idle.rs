@@ -1,0 +1,83 @@
+//! Frees the memory of databases that are not in use. It costs no CPU while all are idle.
+
+use std::sync::Weak;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+
+use crate::generation::{IDLE_MARKER, LocalGeneration};
+
+const TRIM_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The heap is trimmed only after this many databases have become idle or were closed.
+const MIN_HEAP_TRIM_DATABASE_COUNT: usize = 64;
+
+/// Returns the channel on which a generation reports its first use after it was idle.
+pub(crate) fn start_idle_tracker(runtime: &Handle) -> mpsc::UnboundedSender<Weak<LocalGeneration>> {
+    let (activations, receiver) = mpsc::unbounded_channel();
+    runtime.spawn(trim_generations(receiver));
+    activations
+}
+
+async fn trim_generations(mut activations: mpsc::UnboundedReceiver<Weak<LocalGeneration>>) {
+    let (mut generations, mut idled_count) = (Vec::new(), 0);
+    while !generations.is_empty() || activations.recv_many(&mut generations, 1).await > 0 {
+        tokio::time::sleep(TRIM_INTERVAL).await;
+        generations.extend(std::iter::from_fn(|| activations.try_recv().ok()));
+        let previous_count = generations.len();
+        let trim_task = tokio::task::spawn_blocking(move || {
+            generations.retain(|generation| {
+                generation.upgrade().is_some_and(|generation| trim_generation(&generation))
+            });
+            generations
+        });
+        generations = trim_task.await.unwrap_or_default();
+        idled_count += previous_count - generations.len();
+        if generations.is_empty() && idled_count >= MIN_HEAP_TRIM_DATABASE_COUNT {
+            idled_count = 0;
+            drop(tokio::task::spawn_blocking(trim_heap));
+        }
+    }
+}
+
+/// Returns the C heap's free pages to the kernel. glibc otherwise keeps those that lie between live
+/// allocations. It locks each arena meanwhile, so this runs only while no database is in use.
+fn trim_heap() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    {
+        // SAFETY: this is the signature of glibc's function, which has no preconditions.
+        unsafe extern "C" {
+            safe fn malloc_trim(pad_bytes: usize) -> std::ffi::c_int;
+        }
+        malloc_trim(0);
+    }
+}
+
+/// Frees what `generation` holds beyond its needs. Returns whether it is still in use.
+fn trim_generation(generation: &LocalGeneration) -> bool {
+    let idle_timeout = generation.get_config().idle_timeout;
+    let increment = |count: u32| {
+        if TRIM_INTERVAL * (count + 1) < idle_timeout { count + 1 } else { IDLE_MARKER }
+    };
+    let interval_count =
+        increment(generation.idle_interval_count.update(Relaxed, Relaxed, increment));
+    if interval_count > 1 {
+        generation.writer.account.trim();
+    }
+    while generation.cache.lock().shrink_to_budget() {}
+    if interval_count < IDLE_MARKER {
+        return true;
+    }
+    if let Some(owner) = generation.get_owner() {
+        owner.release_memory();
+    }
+    while generation.idle_interval_count.load(Relaxed) > 0 && generation.cache.lock().spill_page() {
+    }
+    // Without local space, an idle database keeps its pages only below half of the memory limit.
+    while generation.idle_interval_count.load(Relaxed) > 0
+        && generation.cache.lock().shrink_while_idle()
+    {}
+    false
+}

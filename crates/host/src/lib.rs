@@ -1,0 +1,45 @@
+//! The host's side of pagegate below SQLite. Applications use the `pagegate` crate.
+//!
+//! A [`Host`] opens a [`LocalGeneration`], which owns one database's log and its page `cache`. A
+//! commit is charged to the `backlog` and handed to a `flusher_thread`, which replicates it and
+//! advances the generation's [`Progress`].
+
+mod backlog;
+pub mod cache;
+mod catalog;
+mod config;
+mod download;
+mod error;
+mod fetch;
+mod flusher_thread;
+mod fork;
+mod generation;
+mod host;
+mod idle;
+mod metrics;
+mod page_prefetch;
+mod progress;
+mod query;
+mod registry;
+mod runtime;
+mod statistics;
+mod store_client;
+mod ticket;
+mod ticket_id;
+#[cfg(test)]
+mod unit_tests;
+mod upload;
+
+pub use backlog::Reservation;
+pub use catalog::{DatabaseInfo, DatabaseStatus};
+pub use config::{BacklogPolicy, HostConfig};
+pub use download::PageIterator;
+pub use error::Error;
+pub use generation::{GenerationOwner, LocalGeneration};
+pub use host::Host;
+pub use pagegate_replication::client::{StopReason, compute_commit_charge};
+pub use progress::{Progress, ProgressObserver};
+pub use runtime::BackgroundRuntime;
+pub use statistics::HostStatistics;
+pub use ticket::Ticket;
+pub use ticket_id::{Outcome, TicketId, TicketKind};

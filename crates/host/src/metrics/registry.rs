@@ -1,0 +1,96 @@
+//! The counters that a host's threads share.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pagegate_metrics::{Counter, Family, Histogram, create_latency_histogram};
+use pagegate_replication::client::StopReason;
+use parking_lot::Mutex;
+
+use crate::progress::Progress;
+
+const STOP_REASONS: [&str; 7] = [
+    "closed",
+    "fenced",
+    "durability_timeout",
+    "contradiction",
+    "flusher_failed",
+    "required_call_failed",
+    "internal_error",
+];
+
+/// What the flusher threads of a host record.
+pub(crate) struct HostMetrics {
+    pub ticket_latency: Histogram,
+    pub commit_count: Counter,
+    pub stop_counts: Family<[(&'static str, &'static str); 1], Counter>,
+    pub connection_error_count: Counter,
+    pub fetched_page_count: Counter,
+    /// One entry for each flusher thread.
+    pub pending_commits: Mutex<Vec<Arc<Mutex<PendingCommits>>>>,
+}
+
+impl HostMetrics {
+    pub fn new() -> Self {
+        let (commit_count, stop_counts, connection_error_count, pending_commits) =
+            Default::default();
+        let ticket_latency = create_latency_histogram();
+        let metrics = Self {
+            ticket_latency,
+            commit_count,
+            stop_counts,
+            connection_error_count,
+            fetched_page_count: Counter::default(),
+            pending_commits,
+        };
+        // `increase()` misses the first event of a series that did not start at 0.
+        for reason in STOP_REASONS {
+            drop(metrics.stop_counts.get_or_create(&[("reason", reason)]));
+        }
+        metrics
+    }
+
+    pub fn count_stop(&self, reason: &StopReason) {
+        let label = match reason {
+            StopReason::Closed => "closed",
+            StopReason::Fenced(_) => "fenced",
+            StopReason::DurabilityTimeout => "durability_timeout",
+            StopReason::Contradiction { .. } => "contradiction",
+            StopReason::FlusherFailed => "flusher_failed",
+            StopReason::RequiredCallFailed => "required_call_failed",
+            StopReason::InternalError | StopReason::Forked => "internal_error",
+        };
+        self.stop_counts.get_or_create(&[("reason", label)]).inc();
+    }
+}
+
+/// A generation, and its latest commit at the time of a snapshot.
+pub(super) type PendingCommit = (Arc<Progress>, u64);
+
+/// One flusher thread's snapshots, oldest first.
+#[derive(Default)]
+pub(crate) struct PendingCommits(VecDeque<(Instant, Vec<PendingCommit>)>);
+
+impl PendingCommits {
+    /// Returns the age of the oldest snapshot with a commit that has neither resolved nor failed.
+    pub fn compute_oldest_age(&mut self) -> Duration {
+        self.remove_settled();
+        self.0.front().map_or(Duration::ZERO, |(time, _)| time.elapsed())
+    }
+
+    pub fn add_snapshot(&mut self, commits: Vec<PendingCommit>, now: Instant) {
+        self.0.push_back((now, commits));
+        self.remove_settled();
+    }
+
+    fn remove_settled(&mut self) {
+        self.0.retain_mut(|(_, commits)| {
+            let is_settled = |(progress, sequence): &mut PendingCommit| {
+                progress.get_flushed() >= *sequence || progress.check_running().is_err()
+            };
+            while commits.pop_if(is_settled).is_some() {}
+            !commits.is_empty()
+        });
+    }
+}

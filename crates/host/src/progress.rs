@@ -1,0 +1,175 @@
+//! The `flushed` counter of one generation, and the tasks that wait for it.
+//!
+//! Invariant: `flushed` and `stop_reason` change only under the `waiters` lock, and neither changes
+//! after a stop. A ticket therefore has one result for ever.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::task::{Poll, Waker};
+
+use pagegate_protocol::cpu_cache::AddressRange;
+use pagegate_protocol::{Generation, Timeline};
+use pagegate_replication::client::StopReason;
+use parking_lot::Mutex;
+
+use crate::fork::ProcessMarker;
+use crate::ticket_id::{TicketId, TicketKind};
+
+/// An empty list with a larger capacity than this is freed.
+const RETAINED_WAITER_COUNT: usize = 64;
+
+/// Follows any number of generations without a waiter for each commit. Its methods are called under
+/// a generation's lock, so they must not block or use a ticket.
+pub trait ProgressObserver: Send + Sync {
+    /// The commits up to `flushed` of the generation with `key` are durable.
+    fn handle_flushed(&self, key: u32, flushed: u64);
+    /// The generation with `key` has stopped. No call for it follows.
+    fn handle_stop(&self, key: u32);
+}
+
+/// The durable sequence of one generation, and why it stopped.
+pub struct Progress {
+    pub generation: Generation,
+    /// `None` until an import has created the database.
+    timeline: Option<Timeline>,
+    pub(crate) process: ProcessMarker,
+    flushed: AtomicU64,
+    stop_reason: OnceLock<StopReason>,
+    waiters: Mutex<Waiters>,
+}
+
+#[derive(Default)]
+struct Waiters {
+    /// Ordered by key.
+    list: VecDeque<(WaiterKey, Waker)>,
+    last_id: u64,
+    observer: Option<(Arc<dyn ProgressObserver>, u32)>,
+}
+
+/// The awaited sequence, and an identifier that is unique within the generation.
+pub(crate) type WaiterKey = (u64, u64);
+
+impl Waiters {
+    fn find_index(&self, key: WaiterKey) -> Result<usize, usize> {
+        match self.list.back() {
+            Some((last_key, _)) if *last_key < key => Err(self.list.len()),
+            _ => self.list.binary_search_by_key(&key, |(key, _)| *key),
+        }
+    }
+}
+
+impl Progress {
+    pub fn new(generation: Generation, timeline: Option<Timeline>, flushed: u64) -> Self {
+        let (stop_reason, waiters) = Default::default();
+        let process = ProcessMarker::from_current_process();
+        Self {
+            generation,
+            timeline,
+            process,
+            flushed: AtomicU64::new(flushed),
+            stop_reason,
+            waiters,
+        }
+    }
+
+    /// Returns the identifier of the commits up to `sequence`.
+    pub fn build_ticket_id(&self, sequence: u64) -> TicketId {
+        let Self { generation, timeline, .. } = *self;
+        TicketId { generation, sequence, timeline, kind: TicketKind::Commits }
+    }
+
+    pub fn get_flushed(&self) -> u64 {
+        self.flushed.load(Ordering::Acquire)
+    }
+
+    /// Returns the reason if the generation has stopped.
+    pub fn check_running(&self) -> Result<(), StopReason> {
+        self.process.check_not_forked()?;
+        self.stop_reason.get().map_or(Ok(()), |reason| Err(reason.clone()))
+    }
+
+    /// Reports every later change to `observer`, with `key`.
+    pub fn set_observer(&self, observer: Arc<dyn ProgressObserver>, key: u32) {
+        self.waiters.lock().observer = Some((observer, key));
+    }
+
+    /// Raises `flushed` and appends the tasks to wake to `wakers`. Does nothing after a stop.
+    pub fn advance(&self, flushed: u64, wakers: &mut Vec<Waker>) {
+        let mut waiters = self.waiters.lock();
+        if self.stop_reason.get().is_some() || flushed <= self.get_flushed() {
+            return;
+        }
+        self.flushed.store(flushed, Ordering::Release);
+        if let Some((observer, key)) = &waiters.observer {
+            observer.handle_flushed(*key, flushed);
+        }
+        while let Some((_, waker)) = waiters.list.pop_front_if(|(key, _)| key.0 <= flushed) {
+            if !wakers.last().is_some_and(|last| last.will_wake(&waker)) {
+                AddressRange { start: waker.data().addr(), length: 1 }.prefetch_for_write();
+                wakers.push(waker);
+            }
+        }
+        if waiters.list.is_empty() {
+            waiters.list.shrink_to(RETAINED_WAITER_COUNT);
+        }
+    }
+
+    /// Stops the generation and fails every waiter. The first reason is kept.
+    pub fn stop(&self, reason: StopReason) {
+        let mut waiters = self.waiters.lock();
+        self.stop_reason.get_or_init(|| reason);
+        if let Some((observer, key)) = waiters.observer.take() {
+            observer.handle_stop(key);
+        }
+        let list = std::mem::take(&mut waiters.list);
+        drop(waiters);
+        list.into_iter().for_each(|(_, waker)| waker.wake());
+    }
+
+    /// Polls for `flushed >= sequence`. `key` names the caller's entry in the list of waiters.
+    pub(crate) fn poll_sequence(
+        &self,
+        sequence: u64,
+        key: &mut Option<WaiterKey>,
+        waker: &Waker,
+    ) -> Poll<Result<(), StopReason>> {
+        if sequence <= self.get_flushed() {
+            return Poll::Ready(Ok(()));
+        }
+        self.process.check_not_forked()?;
+        let mut waiters = self.waiters.lock();
+        if sequence <= self.get_flushed() {
+            return Poll::Ready(Ok(()));
+        }
+        self.check_running()?;
+        let key = *key.get_or_insert_with(|| {
+            waiters.last_id += 1;
+            (sequence, waiters.last_id)
+        });
+        match waiters.find_index(key) {
+            Ok(index) if waiters.list[index].1.will_wake(waker) => {}
+            Ok(index) => {
+                let previous = std::mem::replace(&mut waiters.list[index].1, waker.clone());
+                // Dropping a waker can drop a task and its tickets, which take this lock.
+                drop(waiters);
+                drop(previous);
+            }
+            Err(index) => waiters.list.insert(index, (key, waker.clone())),
+        }
+        Poll::Pending
+    }
+
+    pub(crate) fn remove_waiter(&self, key: WaiterKey) {
+        if key.0 > self.get_flushed() && self.process.check_not_forked().is_ok() {
+            let mut waiters = self.waiters.lock();
+            let removed = waiters.find_index(key).map(|index| waiters.list.remove(index));
+            drop(waiters);
+            drop(removed);
+        }
+    }
+
+    pub fn count_waiters(&self) -> usize {
+        self.waiters.lock().list.len()
+    }
+}

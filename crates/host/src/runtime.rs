@@ -1,0 +1,64 @@
+//! The runtime for a host's timers and background work, so that callers need no particular one.
+
+use std::time::Duration;
+
+use tokio::runtime::{Handle, Runtime};
+use tokio::task::JoinError;
+use tokio::time::Timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+/// Bounds the threads that read, encode and write files.
+const MAX_BLOCKING_THREAD_COUNT: usize = 16;
+
+pub struct BackgroundRuntime {
+    pub handle: Handle,
+    /// `None` only while it is dropped.
+    runtime: Option<Runtime>,
+}
+
+impl BackgroundRuntime {
+    pub(crate) fn start(thread_count: usize) -> std::io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .thread_name("pagegate-work")
+            .worker_threads(thread_count)
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .enable_all()
+            .build()?;
+        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
+    }
+
+    /// Limits `future` to `duration`. The result can be awaited on any executor.
+    pub fn apply_timeout<F: Future>(&self, duration: Duration, future: F) -> Timeout<F> {
+        let _context = self.handle.enter();
+        tokio::time::timeout(duration, future)
+    }
+
+    /// Runs `future` on this runtime until it ends or the caller is cancelled.
+    pub async fn run_task<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        join_task(AbortOnDropHandle::new(self.handle.spawn(future))).await
+    }
+
+    /// Runs `function` on a thread that may block.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        join_task(AbortOnDropHandle::new(self.handle.spawn_blocking(function))).await
+    }
+}
+
+impl Drop for BackgroundRuntime {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Returns a task's result, and propagates its panic. The caller keeps the runtime alive.
+pub(crate) async fn join_task<T>(task: impl Future<Output = Result<T, JoinError>>) -> T {
+    task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}

@@ -1,0 +1,169 @@
+//! A host's connections to the storage nodes, and the flusher threads that use them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use pagegate_protocol::{ClusterMap, PAGE_SIZE, REPLICA_COUNT, Reply, Request, Role};
+use pagegate_replication::client::ClientOptions;
+use pagegate_transport::{ConnectError, Connector, RpcClient};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use crate::backlog::{Account, HostBacklog};
+use crate::config::HostConfig;
+use crate::error::Error;
+use crate::flusher_thread::{ClusterView, FlusherConfig, FlusherThread, spawn_flusher_thread};
+use crate::fork::ProcessMarker;
+use crate::metrics::HostMetrics;
+use crate::runtime::BackgroundRuntime;
+
+/// How long `Host::connect` waits for the first node to accept its credential and send its map.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The interval at which a host asks for the map, so that an idle one learns of new nodes before
+/// all those that it knows are gone.
+const MAP_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+
+pub(crate) struct StoreClient {
+    pub config: HostConfig,
+    pub cluster: Arc<ClusterView>,
+    pub connector: Connector,
+    pub backlog: Arc<HostBacklog>,
+    pub metrics: Arc<HostMetrics>,
+    pub process: ProcessMarker,
+    pub runtime: BackgroundRuntime,
+    /// One permit for each MiB of files that imports and exports may hold in memory.
+    file_memory: Arc<Semaphore>,
+    flushers: Vec<Arc<FlusherThread>>,
+    next_flusher_index: AtomicUsize,
+}
+
+impl StoreClient {
+    pub fn start(config: HostConfig) -> Result<Self, Error> {
+        let cluster = config.get_cluster()?;
+        let map = ClusterMap::from_seeds(cluster.nodes.clone(), cluster.shard_count)
+            .map_err(|error| Error::Config(error.to_string()))?;
+        let connector =
+            cluster.load_connector(Role::Host).map_err(|error| Error::Config(error.to_string()))?;
+        let describe = |cause| Error::Io { operation: "start a thread".into(), cause };
+        let mut client = Self {
+            cluster: Arc::new(ClusterView::new(map)),
+            connector,
+            backlog: HostBacklog::new(
+                config.host_backlog_mib << 20,
+                config.database_backlog_mib << 20,
+            ),
+            metrics: Arc::new(HostMetrics::new()),
+            process: ProcessMarker::from_current_process(),
+            runtime: BackgroundRuntime::start(config.flusher_thread_count.max(2))
+                .map_err(describe)?,
+            file_memory: Arc::new(Semaphore::new(get_file_memory_mib(&config))),
+            flushers: Vec::new(),
+            next_flusher_index: AtomicUsize::new(0),
+            config,
+        };
+        for _ in 0..client.config.flusher_thread_count {
+            let flusher = spawn_flusher_thread(client.build_flusher_config()).map_err(describe)?;
+            client.flushers.push(flusher);
+        }
+        client.runtime.handle.spawn(refresh_map_periodically(client.flushers[0].clone()));
+        client.runtime.handle.spawn(client.connector.clone().monitor_expiry());
+        Ok(client)
+    }
+
+    pub async fn fetch_map(&self) -> Result<(), Error> {
+        let Self { cluster, connector, runtime, config, .. } = self;
+        let seed_map = cluster.get_map();
+        let mut probes = JoinSet::new();
+        for node in seed_map.nodes.iter().take(REPLICA_COUNT) {
+            let (node, connector) = (node.clone(), connector.clone());
+            let request_map = async move {
+                let mut client = RpcClient::connect(&connector, &node).await?;
+                let is_sent = client.send(&Request::GetMap { known_version: 0 }).await.is_ok();
+                Ok::<_, ConnectError>(if is_sent { client.receive().await.ok() } else { None })
+            };
+            let duration = PROBE_TIMEOUT.min(config.open_timeout);
+            probes.spawn_on(runtime.apply_timeout(duration, request_map), &runtime.handle);
+        }
+        let mut result = Ok(());
+        while let Some(probe) = probes.join_next().await {
+            match probe {
+                Ok(Ok(Ok(Some(Reply::Map(map))))) => {
+                    let describe = |error| {
+                        format!("the cluster map does not match the configuration: {error}")
+                    };
+                    seed_map
+                        .check_successor(&map)
+                        .map_err(|error| Error::Config(describe(error)))?;
+                    cluster.install_map(&map);
+                    return Ok(());
+                }
+                Ok(Ok(Err(error))) if error.is_permanent() => {
+                    result = Err(Error::Connect(error.to_string()));
+                }
+                _ => {}
+            }
+        }
+        result
+    }
+
+    fn build_flusher_config(&self) -> FlusherConfig {
+        let config = &self.config;
+        let thread_count = config.flusher_thread_count;
+        let queue_share_bytes = (config.host_backlog_mib << 20) / 8 / thread_count;
+        let short_queue_bytes = self.backlog.get_reserve_bytes() / thread_count / REPLICA_COUNT;
+        let defaults = ClientOptions::default();
+        FlusherConfig {
+            cluster: self.cluster.clone(),
+            connector: self.connector.clone(),
+            bulk_runtime: self.runtime.handle.clone(),
+            backlog: self.backlog.clone(),
+            metrics: self.metrics.clone(),
+            client_options: ClientOptions {
+                open_timeout: config.open_timeout,
+                durability_timeout: config.durability_timeout,
+                max_records_in_flight: config.max_records_in_flight,
+                bulk_window_bytes: queue_share_bytes / 4,
+                chunk_bytes: (short_queue_bytes / 2).clamp(PAGE_SIZE, defaults.chunk_bytes),
+            },
+            queue_limit_bytes: queue_share_bytes.max(1 << 20),
+            short_queue_bytes,
+            frame_delay: config.frame_delay,
+        }
+    }
+
+    /// Returns the flusher threads in turn.
+    pub fn select_flusher(&self) -> &Arc<FlusherThread> {
+        &self.flushers[self.next_flusher_index.fetch_add(1, Relaxed) % self.flushers.len()]
+    }
+
+    pub fn create_account(&self) -> Arc<Account> {
+        Arc::new(Account::new(self.backlog.clone()))
+    }
+
+    /// Waits until a file of `file_size` bytes may be held in memory. A file above the bound waits
+    /// until it is the only one.
+    pub async fn reserve_file_memory(&self, file_size: u64) -> impl Send + 'static + use<> {
+        let size_mib = (file_size.div_ceil(1 << 20) as usize).max(1);
+        let permit_count = size_mib.min(get_file_memory_mib(&self.config)) as u32;
+        self.file_memory.clone().acquire_many_owned(permit_count).await
+    }
+}
+
+impl Drop for StoreClient {
+    fn drop(&mut self) {
+        self.flushers.iter().for_each(|flusher| flusher.shut_down());
+    }
+}
+
+async fn refresh_map_periodically(flusher: Arc<FlusherThread>) {
+    loop {
+        tokio::time::sleep(MAP_REFRESH_INTERVAL).await;
+        flusher.refresh_map();
+    }
+}
+
+fn get_file_memory_mib(config: &HostConfig) -> usize {
+    config.host_backlog_mib.div_ceil(2)
+}

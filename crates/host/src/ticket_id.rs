@@ -1,0 +1,102 @@
+//! The identifier of a ticket, and what became of it.
+
+use std::fmt;
+use std::str::FromStr;
+
+use pagegate_protocol::{Generation, Timeline};
+
+use crate::error::Error;
+
+/// The name of a ticket, which outlives its generation and its process. Its text is
+/// `TIMELINE@GENERATION:SEQUENCE`, with a suffix for any kind but [`TicketKind::Commits`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TicketId {
+    /// The generation that issued the ticket.
+    pub generation: Generation,
+    /// The number of commits that the ticket covers, counted over all generations.
+    pub sequence: u64,
+    /// Names the database and its creation. The identifiers of format 1 have none.
+    pub timeline: Option<Timeline>,
+    /// What the ticket says about its call.
+    pub kind: TicketKind,
+}
+
+/// What a [`TicketId`] says about its call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum TicketKind {
+    /// The call has taken effect if the commits up to `sequence` survive.
+    Commits,
+    /// The call was rolled back or never ran, so its outcome is always [`Outcome::Lost`].
+    NotApplied,
+    /// The ticket covers calls that had not run yet, so it has no outcome.
+    Undetermined,
+}
+
+impl TicketKind {
+    fn get_suffix(self) -> &'static str {
+        match self {
+            Self::Commits => "",
+            Self::NotApplied => ":not-applied",
+            Self::Undetermined => ":undetermined",
+        }
+    }
+}
+
+impl TicketId {
+    /// Returns the identifier of the same generation's commits up to `sequence`.
+    pub fn with_sequence(self, sequence: u64) -> Self {
+        Self { sequence, kind: TicketKind::Commits, ..self }
+    }
+
+    /// Returns the identifier of a call that ended at this point without being applied.
+    pub fn to_not_applied(self) -> Self {
+        Self { kind: TicketKind::NotApplied, ..self }
+    }
+}
+
+impl fmt::Display for TicketId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(timeline) = self.timeline {
+            write!(formatter, "{timeline}@")?;
+        }
+        write!(formatter, "{}:{}{}", self.generation, self.sequence, self.kind.get_suffix())
+    }
+}
+
+impl FromStr for TicketId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let parse = || {
+            let (timeline, text) = match text.split_once('@') {
+                Some((timeline, text)) => (Some(timeline.parse().ok()?), text),
+                None => (None, text),
+            };
+            let (kind, text) =
+                [TicketKind::NotApplied, TicketKind::Undetermined, TicketKind::Commits]
+                    .into_iter()
+                    .find_map(|kind| Some((kind, text.strip_suffix(kind.get_suffix())?)))?;
+            let (generation, sequence) = text.split_once(':')?;
+            let (generation, sequence) = (generation.parse().ok()?, sequence.parse().ok()?);
+            Some(Self { generation, sequence, timeline, kind })
+        };
+        parse().ok_or_else(|| {
+            Error::InvalidTicket(format!("{text:?} is not TIMELINE@EPOCH.COUNTER.NONCE:SEQUENCE"))
+        })
+    }
+}
+
+/// What became of a ticket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Outcome {
+    /// The call's commit is durable. For a read, so is everything that it saw.
+    Survived,
+    /// The call is not part of the database and never will be: it was rolled back, it never ran, or
+    /// its commit was lost.
+    Lost,
+    /// The database has no record of that generation: it is too old, it precedes a deletion, or it
+    /// belongs to another database.
+    Expired,
+    /// The ticket belongs to the current generation and has not resolved yet.
+    Pending,
+}

@@ -1,0 +1,112 @@
+//! Creates a database from an image, in one commit.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use pagegate_protocol::{DatabaseName, PAGE_SIZE, Request, patch};
+use pagegate_replication::client::{OpenMode, compute_commit_charge};
+
+use crate::cache::LocalPages;
+use crate::error::Error;
+use crate::flusher_thread::{FlusherThread, build_open_request};
+use crate::query::query_latest_state;
+use crate::store_client::StoreClient;
+use crate::ticket::Ticket;
+
+/// The longest wait of an import for a member that is connected but does not answer.
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct EncodedFile {
+    file_size: u64,
+    patches: Vec<u8>,
+    local: LocalPages,
+}
+
+/// Leaves the pages in `local`, so that the first open on this host fetches nothing.
+pub(crate) async fn upload_database(
+    store: &StoreClient,
+    name: DatabaseName,
+    estimated_size: u64,
+    read_image: impl FnOnce() -> Result<Vec<u8>, Error> + Send + 'static,
+    local: LocalPages,
+) -> Result<(), Error> {
+    let _memory = store.reserve_file_memory(estimated_size).await;
+    let encode = move || read_image().map(|image| encode_image(image, local));
+    let EncodedFile { file_size, mut patches, mut local } =
+        store.runtime.run_blocking(encode).await?;
+    let (account, charge) = (store.create_account(), compute_commit_charge(patches.len()));
+    account.check_size(charge)?;
+
+    let flusher = store.select_flusher();
+    // The open would fence the owner of an existing database.
+    let (state, ()) = tokio::join!(
+        query_latest_state(store, flusher, &name),
+        wait_for_members(store, flusher, &name)
+    );
+    if state?.exists {
+        return Err(Error::AlreadyExists(name));
+    }
+    let request = build_open_request(name.clone(), OpenMode::Import);
+    let (writer, opened) = flusher.open(request, account).await?;
+    let reservation = writer.account.reserve(charge);
+    if store.runtime.apply_timeout(store.config.durability_timeout, reservation).await.is_err() {
+        store.backlog.refusal_count.fetch_add(1, Relaxed);
+        return Err(Error::Refused);
+    }
+    writer.commit(&mut patches, file_size);
+    Ticket::new(writer.progress.clone(), opened.state.commit_sequence + 1).await?;
+    if let Some(position) = writer.close().await {
+        local.retain(name, position.hash);
+    }
+    Ok(())
+}
+
+/// Waits until each connected member of the shard of `name` has read what `flusher` sent it earlier.
+///
+/// An import completes at two acknowledgements. Without this wait, a series of imports would build a
+/// queue in front of the slowest member, and every open that needs that node would wait behind it.
+async fn wait_for_members(store: &StoreClient, flusher: &Arc<FlusherThread>, name: &DatabaseName) {
+    let (mut maps, database) = (store.cluster.subscribe(), name.to_id());
+    let map = maps.borrow().clone();
+    let shard = map.get_shard(database);
+    let config = map.get_config(shard);
+    let (mut exchange, mut pending_ids) =
+        (flusher.start_exchange(), BTreeSet::from(config.members));
+    for id in config.members {
+        exchange.send(
+            id,
+            Request::Query { database, config_epoch: config.epoch, token: exchange.token },
+        );
+    }
+    let receive_replies = async {
+        loop {
+            let id = tokio::select! {
+                Ok((id, _)) = exchange.receive() => id,
+                () = store.cluster.wait_until_down(&pending_ids) => return,
+                // A node does not answer a request of an earlier epoch.
+                _ = maps.wait_for(|map| map.get_config(shard) != config) => return,
+            };
+            pending_ids.remove(&id);
+        }
+    };
+    drop(
+        store
+            .runtime
+            .apply_timeout(MEMBER_TIMEOUT.min(store.config.open_timeout), receive_replies)
+            .await,
+    );
+}
+
+fn encode_image(mut image: Vec<u8>, mut local: LocalPages) -> EncodedFile {
+    let file_size = image.len() as u64;
+    image.resize(image.len().next_multiple_of(PAGE_SIZE), 0);
+    let pages = image.as_chunks().0;
+    let mut patches = Vec::with_capacity(image.len() + image.len() / 128);
+    for (page, page_index) in pages.iter().zip(0..) {
+        patch::encode_difference(page_index, None, page, &mut patches);
+    }
+    local.write(0, pages);
+    EncodedFile { file_size, patches, local }
+}
