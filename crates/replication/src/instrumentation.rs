@@ -7,6 +7,7 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Bug {
     AcknowledgeBeforeFsync,
+    SendBeforeWrite,
     SkipFence,
     ResendDifferentBytes,
     ResolveAfterStop,
@@ -52,6 +53,7 @@ impl Bug {
     /// Every defect.
     pub const ALL: &[Self] = &[
         Self::AcknowledgeBeforeFsync,
+        Self::SendBeforeWrite,
         Self::SkipFence,
         Self::ResendDifferentBytes,
         Self::ResolveAfterStop,

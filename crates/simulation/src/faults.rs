@@ -30,6 +30,7 @@ pub enum Fault {
     EvictCache,
     LimitSpace,
     LimitSpaceOnAll,
+    LimitInodes,
     DeclareIntact,
     RollBack,
     Wipe,
@@ -38,11 +39,29 @@ pub enum Fault {
     LoseImage,
     CorruptManifest,
     CorruptBothManifests,
+    /// A block of any file overwrites a block of a file of this kind.
+    MisdirectWrite(FileKind),
+    LoseWrite(FileKind),
+    /// A block cannot be read until it is written again.
+    FailReads(FileKind),
+    /// Files cannot be opened during one start, and are intact afterwards.
+    FailOpens(FileKind),
+    LoseFile(FileKind),
+    /// Every file is removed, also while the node runs.
+    RemoveAllFiles,
+}
+
+/// The files that a fault damages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileKind {
+    /// The WAL's segments and its root.
+    Wal,
+    Any,
 }
 
 impl Fault {
     /// Every fault, with its typical weight.
-    pub(crate) const WEIGHTS: [(Self, u32); 27] = [
+    pub(crate) const WEIGHTS: [(Self, u32); 34] = [
         (Self::PartitionLink, 12),
         (Self::PartitionNode, 8),
         (Self::PartitionHost, 8),
@@ -62,6 +81,7 @@ impl Fault {
         (Self::EvictCache, 2),
         (Self::LimitSpace, 2),
         (Self::LimitSpaceOnAll, 1),
+        (Self::LimitInodes, 1),
         (Self::DeclareIntact, 4),
         (Self::RollBack, 6),
         (Self::Wipe, 4),
@@ -70,19 +90,32 @@ impl Fault {
         (Self::LoseImage, 1),
         (Self::CorruptManifest, 1),
         (Self::CorruptBothManifests, 1),
+        (Self::MisdirectWrite(FileKind::Wal), 3),
+        (Self::LoseWrite(FileKind::Wal), 3),
+        (Self::FailReads(FileKind::Wal), 2),
+        (Self::FailOpens(FileKind::Wal), 2),
+        (Self::LoseFile(FileKind::Wal), 1),
+        (Self::RemoveAllFiles, 1),
     ];
 
     /// Returns whether a node or its peers can always notice this fault. Only such faults may
     /// exceed the failure model. A declaration of an intact disk can hide an incarnation.
     pub(crate) fn is_detectable(self) -> bool {
-        !matches!(self, Self::RollBack | Self::CorruptWal | Self::DeclareIntact)
+        !matches!(
+            self,
+            Self::RollBack
+                | Self::CorruptWal
+                | Self::DeclareIntact
+                | Self::MisdirectWrite(_)
+                | Self::LoseWrite(_)
+        )
     }
 }
 
 impl Simulation {
     /// Records that the disk of `node` has injected damage, which the node may then report.
     pub fn mark_damaged(&mut self, node: usize) {
-        self.nodes[node].is_damaged = true;
+        self.nodes[node].mark_damaged();
     }
 
     /// Cuts the power of `node` and gives it `disk`, or an empty one. The node stays down.
@@ -194,6 +227,13 @@ impl Simulation {
                 count_branch("fault: space limited on all nodes");
                 (0..self.nodes.len()).for_each(|node| self.limit_space(node, duration));
             }
+            Fault::LimitInodes => {
+                count_branch("fault: inodes limited");
+                disk.limit_free_inodes(Some(self.random.u64(..4)));
+                let state = &mut self.nodes[node];
+                (state.space_limit_end, state.has_had_space_limit) =
+                    (Some(self.now + duration), true);
+            }
             Fault::DeclareIntact => {
                 for node in 0..self.nodes.len() {
                     if !self.nodes[node].is_damaged
@@ -238,11 +278,21 @@ impl Simulation {
         let prefix = match fault {
             Fault::CorruptWal => "wal-",
             Fault::CorruptImage | Fault::LoseImage => "image-",
-            _ => "manifest-",
+            Fault::CorruptManifest | Fault::CorruptBothManifests => "manifest-",
+            Fault::MisdirectWrite(kind)
+            | Fault::LoseWrite(kind)
+            | Fault::FailReads(kind)
+            | Fault::FailOpens(kind)
+            | Fault::LoseFile(kind)
+                if kind == FileKind::Wal =>
+            {
+                "wal-"
+            }
+            _ => "",
         };
         let disk = self.nodes[node].disk.clone();
         let mut files = disk.list_files(prefix);
-        files.retain(|(_, length)| *length > 0);
+        files.retain(|(name, length)| *length > 0 && !name.starts_with("reserve-"));
         let Some((name, length)) = self.random.choice(&files) else { return };
         let offset = self.random.u64(..length);
         match fault {
@@ -262,7 +312,7 @@ impl Simulation {
             Fault::CorruptWal => {
                 count_branch("fault: bit flipped in the WAL");
                 // Most of a small frame is padding.
-                disk.flip_bit(name, offset / 4096 * 4096 + offset % 48);
+                disk.flip_bit(name, offset / 4096 * 4096 + offset % 64);
             }
             Fault::CorruptImage => {
                 count_branch("fault: bit flipped in an image");
@@ -279,6 +329,41 @@ impl Simulation {
             Fault::CorruptBothManifests => {
                 count_branch("fault: bit flipped in both manifests");
                 files.iter().for_each(|(name, length)| disk.flip_bit(name, offset % length));
+            }
+            Fault::MisdirectWrite(_) => {
+                count_branch("fault: write misdirected");
+                // A block of the same kind at the same offset is the most likely to pass a check.
+                let sources = if self.random.bool() { files.clone() } else { disk.list_files("") };
+                let (source, length) = self.random.choice(&sources).expect("it has the target");
+                let is_same_offset = source != name && self.random.bool();
+                let source_offset =
+                    if is_same_offset { offset } else { self.random.u64(..=*length) };
+                disk.misdirect_block((source, source_offset), (name, offset));
+            }
+            Fault::LoseWrite(_) => {
+                count_branch("fault: write lost");
+                disk.lose_last_write(name);
+            }
+            Fault::FailReads(_) => {
+                count_branch("fault: block unreadable");
+                disk.fail_reads(name, offset);
+            }
+            Fault::FailOpens(_) => {
+                count_branch("fault: files unreadable during one start");
+                let has_all_failed = self.random.bool();
+                self.stop_node(node, Termination::Crash);
+                for (other, _) in files.iter().filter(|(other, _)| has_all_failed || other == name)
+                {
+                    disk.fail_opens(other);
+                }
+            }
+            Fault::LoseFile(_) => {
+                count_branch("fault: file lost");
+                disk.lose_file(name);
+            }
+            Fault::RemoveAllFiles => {
+                count_branch("fault: all files removed");
+                disk.list_files("").iter().for_each(|(name, _)| disk.lose_file(name));
             }
             _ => unreachable!("{fault:?} damages no disk"),
         }

@@ -42,7 +42,7 @@ mod workload;
 
 pub use controller::ControllerAction;
 pub use disk::{SimulatedDisk, Termination};
-pub use faults::Fault;
+pub use faults::{Fault, FileKind};
 pub use host::{Session, SessionState};
 pub use instrumentation::{IS_INSTRUMENTED, set_bug, take_branch_counts};
 pub use network::{Endpoint, Envelope, LinkMode};

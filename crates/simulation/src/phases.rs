@@ -13,7 +13,7 @@ use crate::{Endpoint, LinkMode, SessionState, Simulation, Termination, Write};
 
 /// The simulated time within which each step must succeed once faults have ended.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long the operator waits for the repair of an image before replacing the damaged disks.
+/// How long a node must report that no intact copy exists before the operator replaces its disk.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 /// A scheduler epoch above those of every workload.
 const FINAL_EPOCH: u64 = 1 << 32;
@@ -163,13 +163,22 @@ impl Simulation {
         sequence
     }
 
-    /// Accepts the loss of each shard that waits for it. Images that stay damaged on two members
-    /// need new disks first.
+    /// Acts only on what nodes report: accepts the loss of each shard that waits for it, and replaces
+    /// the disk of a node that has no intact copy to repair from.
     fn recover_with_operator(&mut self) {
-        let mut replacement_time = Some(self.now + REPAIR_TIMEOUT);
+        let mut report_start = None;
         self.wait_until("the operator has recovered every shard", |simulation| {
-            if replacement_time.take_if(|time| *time <= simulation.now).is_some() {
+            let lacks_copy = |node: usize| {
+                let conditions = simulation.get_status(node).map(|status| status.incomplete_shards);
+                let mut conditions = conditions.into_iter().flatten();
+                conditions
+                    .any(|(_, condition)| matches!(condition, ShardCondition::NoIntactCopy(_)))
+            };
+            if UNRELIABLE_NODES.into_iter().any(lacks_copy)
+                && simulation.now >= *report_start.get_or_insert(simulation.now) + REPAIR_TIMEOUT
+            {
                 count_branch("operator: damaged disks replaced");
+                report_start = None;
                 for node in UNRELIABLE_NODES {
                     simulation.replace_disk(node, None);
                     simulation.start_node(node);
@@ -270,7 +279,7 @@ impl Simulation {
     /// Returns whether an idle node's files are within bounds that no history can raise.
     fn is_disk_use_bounded(&self, node: usize) -> bool {
         let (disk, options) = (self.get_disk(node), &self.profile.storage);
-        let (images, segments) = (disk.list_files("image-"), disk.list_files("wal-"));
+        let (images, segments) = (disk.list_files("image-"), disk.list_wal_segments());
         let max_file_bytes = u64::from(self.profile.max_page_count) * 4096;
         let max_segment_bytes = options.checkpoint_wal_bytes / 8 + disk.get_largest_write_bytes();
         let max_image_bytes =

@@ -17,10 +17,11 @@ use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{ImageLocation, ShardRecord};
 use serde::{Deserialize, Serialize};
 
+use crate::wal::WalAnchor;
 use crate::{Directory, NodeError, StorageError};
 
 /// The version of the manifest, and of the WAL and the images that it refers to.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const MAGIC: &[u8; 8] = b"pagegate";
 pub(crate) const FILE_NAMES: [&str; 2] = ["manifest-a", "manifest-b"];
 /// No node counts this far, so a larger LSN or number is damage, and a smaller one cannot overflow.
@@ -57,6 +58,9 @@ pub(crate) struct Manifest {
     /// Increases with each checkpoint.
     pub sequence: u64,
     pub wal_salt: u64,
+    pub wal: WalAnchor,
+    /// Whether damage was found that the shards' records may not state yet.
+    pub has_lost_state: bool,
     /// Replay starts at `wal_start_lsn`. The WAL was durable up to `wal_end_lsn` at least.
     pub wal_start_lsn: u64,
     pub wal_end_lsn: u64,
@@ -66,12 +70,14 @@ pub(crate) struct Manifest {
 }
 
 impl Manifest {
-    pub fn new(identity: Identity, map: Arc<ClusterMap>, wal_salt: u64) -> Self {
+    pub fn new(identity: Identity, map: Arc<ClusterMap>, wal_salt: u64, wal: WalAnchor) -> Self {
         let (shards, logs) = Default::default();
         Self {
             identity,
             sequence: 0,
             wal_salt,
+            wal,
+            has_lost_state: false,
             wal_start_lsn: 0,
             wal_end_lsn: 0,
             map,

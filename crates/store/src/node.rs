@@ -10,14 +10,14 @@ use pagegate_replication::replica::{ConnectionId, ImageLocation, Replica, Replic
 
 use crate::checkpoint::Checkpointer;
 use crate::job::{Outcome, Task};
-use crate::outbox::Outbox;
+use crate::outbox::{Group, Outbox};
 use crate::scrub::Scrubber;
-use crate::{Completion, Group, Job, StorageOptions};
+use crate::{Completion, Job, StorageOptions};
 
 const DISK_LOW: &str = "its disk is nearly full; delete databases or add space";
 
-/// A storage node without I/O. After any call, the driver takes the jobs and, if no group is being
-/// written, the next group.
+/// A storage node without I/O. After any call, the driver takes the jobs and wakes the
+/// [`CommitLoop`](crate::CommitLoop).
 pub struct Node {
     replica: Replica,
     outbox: Outbox,
@@ -92,7 +92,7 @@ impl Node {
     }
 
     /// Returns whether the disk has too little space for the next checkpoint and the reserve.
-    fn is_disk_low(&self) -> bool {
+    pub(crate) fn is_disk_low(&self) -> bool {
         let wal_bytes = self.checkpointer.count_wal_bytes(&self.outbox);
         self.free_disk_bytes < self.options.reserved_disk_bytes + wal_bytes
     }
@@ -176,27 +176,32 @@ impl Node {
         self.outbox.has_output()
     }
 
-    /// Returns the next group. The driver writes it, sends its messages and completes it before it
-    /// takes another.
-    pub fn take_group(&mut self) -> Option<Group> {
-        let mut group = self.has_group().then(|| self.outbox.take_group())?;
+    /// Returns the LSN below which a durable checkpoint covers every change.
+    pub(crate) fn get_checkpoint_lsn(&self) -> u64 {
+        self.checkpointer.get_durable_lsn()
+    }
+
+    /// Returns the next group, which may be empty. The commit loop completes it before it takes
+    /// another.
+    pub(crate) fn take_group(&mut self) -> Group {
+        let mut group = self.outbox.take_group();
         self.update_storage_state();
-        group.checkpoint_lsn = self.checkpointer.get_durable_lsn();
+        group.checkpoint_lsn = self.get_checkpoint_lsn();
         group.is_disk_low = self.is_disk_low();
         group.map_version = self.get_map().version;
-        Some(group)
+        group
     }
 
     /// Reports that `group` could not be written. The driver tries it again later.
-    pub fn fail_group(&mut self, group: &mut Group, error: &str) {
+    pub(crate) fn fail_group(&mut self, group: &mut Group, error: &str) {
         count_branch("node: WAL write failed");
-        group.checkpoint_lsn = self.checkpointer.get_durable_lsn();
+        (group.checkpoint_lsn, group.is_disk_low) = (self.get_checkpoint_lsn(), true);
         if self.wal_error.replace(error.to_owned()).is_none() {
             tracing::error!(%error, "cannot write the WAL; retrying");
         }
     }
 
-    pub fn complete_group(&mut self, group: Group) {
+    pub(crate) fn complete_group(&mut self, group: Group) {
         self.wal_error = None;
         self.durable_map_version = group.map_version;
         self.outbox.complete_group(group);

@@ -6,8 +6,7 @@ use pagegate_protocol::{DatabaseId, NodeId, Record, Reply, Request, codec};
 use pagegate_replication::replica::{Change, ConnectionId, ReadTask, ReplicaOutput};
 use serde::Serialize;
 
-use crate::wal::{HEADER_BYTES, compute_frame_charge};
-use crate::wal_entry::encode_extension;
+use crate::wal::{HEADER_BYTES, compute_frame_charge, encode_batch, encode_change};
 
 /// The size after which a destination's next message starts another frame.
 const FRAME_BYTES: usize = 256 << 10;
@@ -26,7 +25,7 @@ pub enum Destination {
 
 /// One group commit: a WAL frame, and the messages to send once it is durable.
 #[derive(Debug, Default)]
-pub struct Group {
+pub(crate) struct Group {
     pub(crate) first_lsn: u64,
     pub(crate) entry_count: u32,
     /// Space for the header, then the changes.
@@ -127,7 +126,7 @@ impl Outbox {
 
 impl ReplicaOutput for Outbox {
     fn persist(&mut self, change: &Change) -> u64 {
-        self.add_entry(|frame| codec::encode_into(change, frame))
+        self.add_entry(|frame| encode_change(change, frame))
     }
 
     fn persist_extension(
@@ -136,7 +135,7 @@ impl ReplicaOutput for Outbox {
         record: &Record,
         durable_index: u64,
     ) -> u64 {
-        self.add_entry(|frame| encode_extension(database, record, durable_index, frame))
+        self.add_entry(|frame| encode_batch(database, record, durable_index, frame))
     }
 
     fn send_reply(&mut self, connection: ConnectionId, reply: &Reply) {

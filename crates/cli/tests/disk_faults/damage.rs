@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use pagegate::Error;
+use pagegate_protocol::compute_checksum;
 
 use crate::support::TestCluster;
 use crate::support::ledger::Ledger;
@@ -16,7 +17,7 @@ use crate::{
 
 /// The layout of a WAL frame; see `pagegate_store::wal`.
 const FRAME_ALIGNMENT: usize = 4096;
-const FRAME_HEADER_BYTES: u64 = 32;
+const FRAME_HEADER_BYTES: u64 = 40;
 
 type Files = BTreeMap<PathBuf, Vec<u8>>;
 
@@ -56,7 +57,9 @@ fn list_frames(directory: &Path) -> Vec<(PathBuf, u64)> {
     let mut frames = BTreeMap::new();
     for (path, bytes) in read_files(directory, "wal-") {
         let blocks = bytes.chunks_exact(FRAME_ALIGNMENT).enumerate();
-        for (index, block) in blocks.filter(|(_, block)| block[..8] == bytes[..8]) {
+        let is_header =
+            |block: &[u8]| block[36..40] == compute_checksum(&block[..36]).to_le_bytes();
+        for (index, block) in blocks.filter(|(_, block)| is_header(block)) {
             let lsn = u64::from_le_bytes(block[8..16].try_into().unwrap());
             frames.insert(lsn, (path.clone(), (index * FRAME_ALIGNMENT) as u64));
         }

@@ -98,12 +98,22 @@ impl Simulation {
         }
         let Some(process) = &self.nodes[node].process else { return false };
         let status = process.node.get_status();
-        let is_idle = !process.is_writing_group && process.job_count == 0;
-        if !is_idle
-            || status.map_version < self.map.version
-            || !status.incomplete_shards.is_empty()
-            || !run_without_counting(|| self.verify_disk_copy(node))
+        let is_idle = !process.is_committing && process.job_count == 0;
+        if !is_idle || status.map_version < self.map.version || !status.incomplete_shards.is_empty()
         {
+            return false;
+        }
+        // Only a start reads the WAL, and an unreadable block after its last frame may be a lost one.
+        // An idle node would keep such a block for ever.
+        self.nodes[node].disk.end_wal_read_errors();
+        if let Err(reason) = run_without_counting(|| self.verify_disk_copy(node)) {
+            self.write_trace(format_args!("node {node} is not repaired: {reason}"));
+            return false;
+        }
+        // A scrub that started earlier can still report data that has been replaced since.
+        let process = self.get_process(node);
+        let scrub_count = *process.audited_scrub_count.get_or_insert(process.started_scrub_count);
+        if process.completed_scrub_count < scrub_count {
             return false;
         }
         self.write_trace(format_args!("node {node} is repaired"));
@@ -115,12 +125,19 @@ impl Simulation {
         true
     }
 
-    fn verify_disk_copy(&mut self, node: usize) -> bool {
-        let disk = self.nodes[node].disk.copy_synced_state();
+    fn verify_disk_copy(&mut self, node: usize) -> Result<(), &'static str> {
+        // The node rewrites both copies of a root. Until then, one torn write could lose it.
+        if ["wal-root-", "manifest-"]
+            .iter()
+            .any(|name| self.nodes[node].disk.has_damaged_file(name))
+        {
+            return Err("a copy of a root is damaged");
+        }
+        let disk = Directory::new(Arc::new(self.nodes[node].disk.copy_synced_state()));
         let (mut copy, _) = self.recover_disk(node, &disk).expect("the copy has no planned fault");
         // A damaged last frame may change no log, but becomes a gap once another frame follows it.
         if copy.get_durable_lsn() != self.get_process(node).node.get_durable_lsn() {
-            return false;
+            return Err("its WAL ends at another LSN");
         }
         let (live, recovered) = (self.get_process(node).node.get_replica(), copy.get_replica());
         let has_same_images = live.iter_logs(None).all(|(id, log)| {
@@ -132,9 +149,9 @@ impl Simulation {
             || !live.iter_shard_records().eq(recovered.iter_shard_records())
             || live.iter_shard_records().any(|(_, record)| record.has_lost_state)
         {
-            return false;
+            return Err("it recovers to other logs");
         }
-        let context = JobContext::new(Directory::new(Arc::new(disk)), self.profile.storage.clone());
+        let context = JobContext::new(disk, self.profile.storage.clone());
         for step in 0..=copy.get_replica().count_logs() as u32 {
             let now = Duration::from_secs(3600) * step;
             if let Some(job) = std::iter::from_fn(|| copy.take_job(now)).find(|job| job.is_scrub())
@@ -142,6 +159,10 @@ impl Simulation {
                 copy.complete_job(job.run(&context, |_, _| ()).expect("a scrub has no fsync"), now);
             }
         }
-        copy.get_status().damage_count == 0
+        if copy.get_status().damage_count == 0 {
+            Ok(())
+        } else {
+            Err("a start or a scrub finds damage")
+        }
     }
 }

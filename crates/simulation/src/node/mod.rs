@@ -11,9 +11,8 @@ use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::{NodeId, Role, codec};
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{Log, Replica};
-use pagegate_store::wal::WalWriter;
 use pagegate_store::{
-    Completion, Destination, Directory, Group, Identity, Job, JobClass, JobContext, Node,
+    CommitLoop, Completion, Destination, Directory, Identity, Job, JobClass, JobContext, Node,
     NodeError, StorageError, recover_node,
 };
 
@@ -23,32 +22,43 @@ use crate::random::Distributions;
 use crate::simulation::Event;
 use crate::{Endpoint, Envelope, SimulatedDisk, Simulation, Termination};
 
-const WAL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-
 pub(crate) enum DiskWork {
-    /// A group, with the state of the logs that it makes durable.
-    WriteGroup(Box<Group>, LogMarks),
+    /// The commit loop's group, with the state of the logs that it makes durable.
+    CommitGroup(LogMarks),
+    /// The end of the commit loop's sleep.
+    ResumeCommitLoop,
     RunJob(Box<Job>),
-    CompleteJob(Box<Completion>),
+    /// A completion, and whether its job is one of the scrub.
+    CompleteJob(Box<Completion>, bool),
 }
 
 impl std::fmt::Debug for DiskWork {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
-            Self::WriteGroup(_, marks) => write!(formatter, "WriteGroup({marks:?})"),
+            Self::CommitGroup(marks) => write!(formatter, "CommitGroup({marks:?})"),
+            Self::ResumeCommitLoop => formatter.write_str("ResumeCommitLoop"),
             Self::RunJob(job) => job.fmt(formatter),
-            Self::CompleteJob(completion) => completion.fmt(formatter),
+            Self::CompleteJob(completion, _) => completion.fmt(formatter),
         }
     }
 }
 
 struct Process {
     node: Node,
-    wal: WalWriter,
+    commit_loop: CommitLoop,
+    directory: Directory,
     context: JobContext,
     start_time: Duration,
-    is_writing_group: bool,
+    /// Whether the commit loop writes a group or sleeps, and does not wait for the next.
+    is_committing: bool,
+    /// The state of the logs at the group that failed, while the commit loop retries it.
+    retried_marks: Option<LogMarks>,
+    /// The running jobs, except those of the scrub, which may never pause.
     job_count: usize,
+    started_scrub_count: u64,
+    completed_scrub_count: u64,
+    /// `started_scrub_count` when the audit first found the damage gone.
+    audited_scrub_count: Option<u64>,
     /// The frames of requests that wait because the node is overloaded.
     unread_frames: VecDeque<Envelope>,
     /// The node's `damage_count` that injected damage explains.
@@ -101,6 +111,11 @@ impl StorageNode {
         start_count == self.start_count && (self.is_running() || self.has_lost_power)
     }
 
+    pub fn mark_damaged(&mut self) {
+        self.is_damaged = true;
+        self.process.iter_mut().for_each(|process| process.audited_scrub_count = None);
+    }
+
     pub fn discard_unread_frames(&mut self) {
         self.process.iter_mut().for_each(|process| process.unread_frames.clear());
     }
@@ -137,8 +152,8 @@ impl Simulation {
     fn recover_disk(
         &mut self,
         node: usize,
-        disk: &SimulatedDisk,
-    ) -> Result<(Node, WalWriter), NodeError> {
+        directory: &Directory,
+    ) -> Result<(Node, CommitLoop), NodeError> {
         let identity = Identity {
             cluster_id: "simulation".to_owned(),
             node: NodeId(node as u32),
@@ -147,13 +162,7 @@ impl Simulation {
         let options = self.profile.storage.clone();
         let is_initial = node < self.profile.node_count;
         let map = if is_initial { self.initial_map.clone() } else { self.build_seed_map() };
-        recover_node(
-            &Directory::new(Arc::new(disk.clone())),
-            identity,
-            map,
-            options,
-            self.random.u64(..),
-        )
+        recover_node(directory, identity, map, options, self.random.u64(..))
     }
 
     /// Starts `node` unless it is running. If a disk fault ends the start, another follows later.
@@ -162,12 +171,15 @@ impl Simulation {
             return;
         }
         let disk = self.nodes[node].disk.clone();
+        disk.set_tears_sectors(self.profile.tears_sectors);
         self.nodes[node].start_count += 1;
-        let result = self.recover_disk(node, &disk);
+        let directory = Directory::new(Arc::new(disk.clone()));
+        let result = self.recover_disk(node, &directory);
+        disk.end_transient_errors();
         if self.handle_termination(node) {
             return count_branch("process: ended during recovery");
         }
-        let (core, wal) = match result {
+        let (core, commit_loop) = match result {
             Ok(recovered) => recovered,
             Err(NodeError::Storage(StorageError::Retryable(_) | StorageError::Fatal(_))) => {
                 count_branch("process: recovery failed");
@@ -177,11 +189,16 @@ impl Simulation {
         };
         self.nodes[node].process = Some(Process {
             node: core,
-            wal,
-            context: JobContext::new(Directory::new(Arc::new(disk)), self.profile.storage.clone()),
+            commit_loop,
+            context: JobContext::new(directory.clone(), self.profile.storage.clone()),
             start_time: self.now,
-            is_writing_group: false,
+            is_committing: false,
+            retried_marks: None,
+            directory,
             job_count: 0,
+            started_scrub_count: 0,
+            completed_scrub_count: 0,
+            audited_scrub_count: None,
             unread_frames: VecDeque::new(),
             explained_damage_count: 0,
         });
@@ -242,15 +259,16 @@ impl Simulation {
         }
         let mut scheduled = Vec::new();
         while let Some(job) = process.node.take_job(now) {
-            process.job_count += 1;
+            process.job_count += usize::from(!job.is_scrub());
+            process.started_scrub_count += u64::from(job.is_scrub());
             scheduled.push((self.profile.max_job_delay, DiskWork::RunJob(Box::new(job))));
         }
-        if !process.is_writing_group
-            && let Some(group) = process.node.take_group()
-        {
-            process.is_writing_group = true;
-            let marks = LogMarks::capture(node, process.node.get_replica());
-            scheduled.push((self.profile.max_wal_delay, DiskWork::WriteGroup(group.into(), marks)));
+        if !process.is_committing && process.commit_loop.exchange_group(&mut process.node, now) {
+            process.is_committing = true;
+            let marks = process.retried_marks.take();
+            let marks =
+                marks.unwrap_or_else(|| LogMarks::capture(node, process.node.get_replica()));
+            scheduled.push((self.profile.max_wal_delay, DiskWork::CommitGroup(marks)));
         }
         for (max_delay, work) in scheduled {
             let delay = self.random.draw_duration(max_delay);
@@ -263,12 +281,20 @@ impl Simulation {
         let state = &mut self.nodes[node];
         if state.space_limit_end.take_if(|end| *end <= self.now).is_some() {
             state.disk.limit_free_bytes(None);
+            state.disk.limit_free_inodes(None);
         }
-        if !state.is_running() {
+        let Some(process) = &state.process else { return };
+        let reserve_bytes = self.profile.storage.get_held_disk_bytes();
+        let result = process.commit_loop.get_path_check().verify_paths();
+        let result = result.and_then(|()| process.directory.refill_reserve(reserve_bytes));
+        if self.handle_termination(node) {
             return;
         }
-        let free_bytes = state.disk.get_free_bytes();
-        state.has_had_space_limit |= free_bytes < 1 << 30;
+        let Ok(free_bytes) = result else {
+            count_branch("process: exited because a file is gone");
+            return self.restart_node_later(node, Termination::Crash);
+        };
+        self.nodes[node].has_had_space_limit |= free_bytes < 1 << 30;
         let map = self.get_process(node).node.get_map().clone();
         for peer in map.nodes.iter().map(|peer| peer.id.0 as usize).filter(|peer| *peer != node) {
             if let Some(is_up) = self.update_connection(Endpoint::Node(node), peer) {
@@ -303,7 +329,7 @@ impl Simulation {
             return;
         }
         let stall_end = match &work {
-            DiskWork::WriteGroup(..) => state.wal_stall_end,
+            DiskWork::CommitGroup(_) => state.wal_stall_end,
             DiskWork::RunJob(job) if job.get_class() == JobClass::Maintenance => {
                 state.maintenance_stall_end
             }
@@ -311,10 +337,17 @@ impl Simulation {
         };
         let next = match work {
             _ if stall_end > self.now => Some((stall_end - self.now, work)),
-            DiskWork::WriteGroup(group, marks) => self.write_group(node, group, marks),
+            DiskWork::CommitGroup(marks) => self.commit_group(node, marks),
+            DiskWork::ResumeCommitLoop => {
+                self.get_process(node).is_committing = false;
+                self.update_node(node, |_, _| ());
+                None
+            }
             DiskWork::RunJob(job) => self.run_job(node, *job),
-            DiskWork::CompleteJob(completion) => {
-                self.get_process(node).job_count -= 1;
+            DiskWork::CompleteJob(completion, is_scrub) => {
+                let process = self.get_process(node);
+                process.job_count -= usize::from(!is_scrub);
+                process.completed_scrub_count += u64::from(is_scrub);
                 self.update_node(node, |core, now| core.complete_job(*completion, now));
                 self.check_node_status(node);
                 None
@@ -329,45 +362,38 @@ impl Simulation {
         self.nodes[node].process.as_mut().expect("the caller found the node running")
     }
 
-    fn write_group(
-        &mut self,
-        node: usize,
-        mut group: Box<Group>,
-        marks: LogMarks,
-    ) -> Option<(Duration, DiskWork)> {
-        let disk = self.nodes[node].disk.clone();
-        let result =
-            self.get_process(node).wal.write_group(&Directory::new(Arc::new(disk)), &mut group);
+    fn commit_group(&mut self, node: usize, marks: LogMarks) -> Option<(Duration, DiskWork)> {
+        let (mut frames, commit_loop) = (Vec::new(), &mut self.get_process(node).commit_loop);
+        let result = commit_loop.commit_group(|to, frame| frames.push((to, frame)));
+        let is_committed = result.is_ok() && !commit_loop.has_failed_group();
+        // A message may promise everything in `marks`, whatever happens to the process afterwards.
+        if is_committed || !frames.is_empty() {
+            self.nodes[node].synced_marks = marks;
+        } else {
+            self.get_process(node).retried_marks = Some(marks);
+        }
+        for (destination, frame) in frames {
+            match destination {
+                Destination::Connection(id) => self.send_replies(node, id, frame),
+                Destination::Peer(id) => self.send_requests(Endpoint::Node(node), id, frame),
+            }
+        }
         if self.handle_termination(node) {
             count_branch("process: ended during a WAL write");
             return None;
         }
-        match result {
-            Ok(()) => {
-                self.nodes[node].synced_marks = marks;
-                self.check_wal_size(node);
-                for (destination, frame) in group.take_messages() {
-                    match destination {
-                        Destination::Connection(id) => self.send_replies(node, id, frame),
-                        Destination::Peer(id) => {
-                            self.send_requests(Endpoint::Node(node), id, frame)
-                        }
-                    }
-                }
-                self.get_process(node).is_writing_group = false;
-                self.update_node(node, |core, _| core.complete_group(*group));
-            }
-            Err(StorageError::Retryable(error)) => {
-                self.update_node(node, |core, _| core.fail_group(&mut group, &error));
-                return Some((WAL_RETRY_INTERVAL, DiskWork::WriteGroup(group, marks)));
-            }
-            Err(_) => self.restart_node_later(node, Termination::Crash),
+        let Ok(interval) = result else {
+            self.restart_node_later(node, Termination::Crash);
+            return None;
+        };
+        if is_committed {
+            self.check_wal_size(node);
         }
-        None
+        Some((interval, DiskWork::ResumeCommitLoop))
     }
 
     fn run_job(&mut self, node: usize, job: Job) -> Option<(Duration, DiskWork)> {
-        let mut frames = Vec::new();
+        let (mut frames, is_scrub) = (Vec::new(), job.is_scrub());
         let send = |connection, reply| frames.push((connection, codec::encode(&reply)));
         let result = job.run(&self.get_process(node).context, send);
         if self.handle_termination(node) {
@@ -382,6 +408,6 @@ impl Simulation {
             .into_iter()
             .for_each(|(connection, frame)| self.send_replies(node, connection, frame));
         let delay = self.random.draw_duration(self.profile.max_job_delay);
-        Some((delay, DiskWork::CompleteJob(completion.into())))
+        Some((delay, DiskWork::CompleteJob(completion.into(), is_scrub)))
     }
 }

@@ -22,7 +22,9 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         | Bug::AdoptLongestLog
         | Bug::ExportUnconfirmedTail
         | Bug::SkipStartRecordQuorum => (LOST_WRITE, None),
-        Bug::AcknowledgeBeforeFsync | Bug::DropTailAtCheckpoint => ("synced state lost", None),
+        Bug::AcknowledgeBeforeFsync | Bug::SendBeforeWrite | Bug::DropTailAtCheckpoint => {
+            ("synced state lost", None)
+        }
         Bug::ResendDifferentBytes => ("resend differs", None),
         Bug::AssumeCleanClose => ("wrong outcome", None),
         Bug::ResolveAfterStop => ("event in state Stopped", None),
@@ -80,8 +82,8 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
             Some(a_vote_of_a_replaced_member_is_not_combined_with_one_of_a_later_epoch),
         ),
         Bug::SkipFsyncOnRecovery => (
-            "synced state lost",
-            Some(restarts::a_record_that_was_written_but_not_synced_survives_its_acknowledgement),
+            "unexplained damage",
+            Some(restarts::a_frame_that_a_start_replayed_survives_a_power_loss),
         ),
     }
 }

@@ -42,8 +42,8 @@ fn repair_damage(corrupt: impl Fn(&Simulation)) -> (u64, usize) {
 
 /// Flips a bit in the body of a frame, counted from the end of B's WAL.
 fn corrupt_frame(simulation: &Simulation, distance: u64) {
-    let (name, length) = simulation.get_disk(B).list_files("wal-").pop().unwrap();
-    simulation.get_disk(B).flip_bit(&name, length - distance * 4096 + 40);
+    let (name, length) = simulation.get_disk(B).list_wal_segments().pop().unwrap();
+    simulation.get_disk(B).flip_bit(&name, length - distance * 4096 + 42);
 }
 
 #[test]

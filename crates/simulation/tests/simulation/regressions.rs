@@ -167,6 +167,12 @@ fn the_vote_of_a_stopped_member_does_not_block_the_quorum_of_the_other_two() {
     simulation.write_durably(session, Write::Small);
     simulation.stop_node(C, Termination::Crash);
     simulation.write_durably(session, Write::Small);
+    // Once C returns, A learns of that incarnation and repeats its restart, which needs both peers.
+    simulation.end_faults();
+    simulation.wait_until("A has exceeded the incarnation", |simulation| {
+        let (_, record) = simulation.get_replica(A).unwrap().iter_shard_records().next().unwrap();
+        record.incarnations.slots[0] > 3
+    });
     simulation.check_recovery();
 }
 

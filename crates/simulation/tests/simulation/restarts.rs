@@ -11,7 +11,7 @@ use pagegate_simulation::{LinkMode, Profile, SessionState, Termination, Write};
 use crate::support::*;
 
 #[test]
-pub fn a_record_that_was_written_but_not_synced_survives_its_acknowledgement() {
+fn a_record_that_was_written_but_not_synced_survives_its_acknowledgement() {
     for (seed, fails_fsync) in [(0, false), (0, true), (1, true), (2, true)] {
         // With one WAL segment, the next two operations are the record's write and its fsync.
         let mut profile = Profile::default();
@@ -28,7 +28,9 @@ pub fn a_record_that_was_written_but_not_synced_survives_its_acknowledgement() {
         simulation.run_for(SETTLE_TIME);
         assert!(simulation.get_status(B).is_none());
         simulation.start_node(B);
-        assert_eq!(simulation.get_log(B, 0).unwrap().compute_state().commit_sequence, sequence);
+        // After a failed fsync the record may be in the page cache alone, which a start ignores.
+        let recovered = simulation.get_log(B, 0).unwrap().compute_state().commit_sequence;
+        assert!(recovered == sequence || fails_fsync);
         simulation.wait_for_session(session);
 
         simulation.crash_host(0);
@@ -38,6 +40,23 @@ pub fn a_record_that_was_written_but_not_synced_survives_its_acknowledgement() {
         assert_eq!(recover_sequence(&mut simulation, 1), sequence);
         simulation.check_recovery();
     }
+}
+
+#[test]
+pub fn a_frame_that_a_start_replayed_survives_a_power_loss() {
+    let mut profile = Profile::default();
+    profile.storage.checkpoint_wal_bytes = 8 << 20;
+    let (mut simulation, session) = start_cluster_with(profile, 0);
+    simulation.get_disk(B).plan_termination(1, Termination::Crash);
+    let sequence = simulation.send_write(session, Write::Small);
+    simulation.run_for(SETTLE_TIME);
+    for _ in 0..2 {
+        simulation.start_node(B);
+        assert_eq!(simulation.get_log(B, 0).unwrap().compute_state().commit_sequence, sequence);
+        simulation.stop_node(B, Termination::Crash);
+        simulation.get_disk(B).lose_power_with(0.0);
+    }
+    simulation.check_recovery();
 }
 
 #[test]

@@ -39,6 +39,6 @@ pub(super) fn get_status(server: &Server) -> NodeStatus {
         disk_written_bytes: server.disk.get_written_bytes(),
         wire_bytes: pagegate_transport::get_wire_bytes(),
         cpu_time_us: cpu_time.tv_sec as u64 * 1_000_000 + cpu_time.tv_nsec as u64 / 1_000,
-        ..server.node.lock().get_status()
+        ..server.get_node_status()
     }
 }

@@ -74,7 +74,7 @@ impl LocalNode for Adapter {
     }
 
     fn get_status(&self) -> NodeStatus {
-        self.get_server().node.lock().get_status()
+        self.get_server().get_node_status()
     }
 
     fn is_partitioned(&self, peer: NodeId) -> bool {

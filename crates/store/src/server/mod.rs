@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use pagegate_controller::{Controller, ControllerOptions};
 use pagegate_protocol::NodeId;
+use pagegate_protocol::admin::NodeStatus;
 use pagegate_replication::replica::{ConnectionId, TICK_INTERVAL};
 use pagegate_transport::{Link, NodeConfig, SendQueue};
 use parking_lot::{Condvar, Mutex, RwLock};
@@ -27,7 +28,8 @@ use tokio::task::JoinSet;
 use self::faults::Faults;
 use self::workers::JobQueues;
 use crate::{
-    Directory, DirectoryDisk, Identity, JobContext, Node, NodeError, StorageOptions, recover_node,
+    Directory, DirectoryDisk, Identity, JobContext, Node, NodeError, PathCheck, StorageOptions,
+    recover_node,
 };
 
 /// What the tasks and threads of a node share.
@@ -42,6 +44,7 @@ struct Server {
     peers: RwLock<HashMap<NodeId, Link>>,
     disk: Arc<DirectoryDisk>,
     directory: Directory,
+    path_check: PathCheck,
     controller: OnceLock<Controller>,
     faults: Faults,
     monitor: monitor::Monitor,
@@ -68,6 +71,16 @@ impl Server {
             self.group_ready.notify_one();
         }
         result
+    }
+
+    /// Returns the core's status. A node whose files are gone stops, and does not report ready.
+    fn get_node_status(&self) -> NodeStatus {
+        let mut status = self.node.lock().get_status();
+        if let Err(error) = self.path_check.verify_paths() {
+            status.disk_error = Some(error.to_string());
+            self.fail(error.into());
+        }
+        status
     }
 
     fn is_stopped(&self) -> bool {
@@ -112,7 +125,7 @@ pub async fn run_node(
     };
     let disk = Arc::new(DirectoryDisk::lock(&config.data_directory)?);
     let directory = Directory::new(disk.clone());
-    let (node, wal) = tokio::task::block_in_place(|| {
+    let (node, commit_loop) = tokio::task::block_in_place(|| {
         recover_node(&directory, identity, map.clone(), options.clone(), rand::random())
     })?;
     let listener = TcpListener::bind(&config.listen)
@@ -133,6 +146,7 @@ pub async fn run_node(
         peers: RwLock::default(),
         disk,
         directory: directory.clone(),
+        path_check: commit_loop.get_path_check(),
         controller: OnceLock::new(),
         faults: Faults::new(config.fault_injection, config.latency),
         monitor: monitor::Monitor::new(&config, connector.clone()),
@@ -150,8 +164,12 @@ pub async fn run_node(
         }
     });
     let reserve_bytes = options.get_held_disk_bytes();
-    let threads =
-        workers::spawn_threads(&server, batch_receiver, wal, JobContext::new(directory, options));
+    let threads = workers::spawn_threads(
+        &server,
+        batch_receiver,
+        commit_loop,
+        JobContext::new(directory, options),
+    );
     let mut tasks = JoinSet::new();
     tasks.spawn(peers::maintain_peer_links(
         server.clone(),
@@ -182,10 +200,12 @@ async fn run_ticks(server: Arc<Server>, reserve_bytes: u64) {
     interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         interval.tick().await;
-        let free_disk_bytes = match server.directory.refill_reserve(reserve_bytes) {
-            Ok(free_disk_bytes) => free_disk_bytes,
-            Err(error) => return server.fail(error.into()),
-        };
+        let result = server.path_check.verify_paths();
+        let free_disk_bytes =
+            match result.and_then(|()| server.directory.refill_reserve(reserve_bytes)) {
+                Ok(free_disk_bytes) => free_disk_bytes,
+                Err(error) => return server.fail(error.into()),
+            };
         server.update_node(|node, now| {
             node.set_drops_acks(server.faults.drops_acks());
             node.tick(free_disk_bytes, now);

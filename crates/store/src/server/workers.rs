@@ -12,8 +12,7 @@ use super::connections::MAX_QUEUED_REPLY_BYTES;
 use super::dispatch::{Batch, run_dispatch};
 use super::group_commit::write_groups;
 use super::{PanicGuard, Server};
-use crate::wal::WalWriter;
-use crate::{Destination, Job, JobClass, JobContext, StorageError};
+use crate::{CommitLoop, Destination, Job, JobClass, JobContext, StorageError};
 
 /// Each class of jobs, with its thread name and thread count.
 const POOLS: [(JobClass, &str, usize); 3] = [
@@ -53,7 +52,7 @@ impl JobQueues {
 pub(super) fn spawn_threads(
     server: &Arc<Server>,
     batches: mpsc::Receiver<Option<Batch>>,
-    wal: WalWriter,
+    commit_loop: CommitLoop,
     context: JobContext,
 ) -> Vec<JoinHandle<()>> {
     let spawn = |name: &str, run: ThreadBody| {
@@ -64,7 +63,8 @@ pub(super) fn spawn_threads(
         };
         thread::Builder::new().name(name.to_owned()).spawn(body).expect("cannot start a thread")
     };
-    let mut threads = vec![spawn("store-wal", Box::new(|server| write_groups(server, wal)))];
+    let mut threads =
+        vec![spawn("store-wal", Box::new(|server| write_groups(server, commit_loop)))];
     let dispatch = |server: &Server| {
         run_dispatch(server, batches);
         Ok(())

@@ -8,9 +8,8 @@ use pagegate_protocol::{
     RecordKind, Reply, Request, Role, codec, patch,
 };
 use pagegate_replication::replica::ConnectionId;
-use pagegate_store::wal::WalWriter;
 use pagegate_store::{
-    Destination, Directory, Files, Identity, JobContext, MemoryDisk, Node, NodeError,
+    CommitLoop, Destination, Directory, Files, Identity, JobContext, MemoryDisk, Node, NodeError,
     StorageOptions, recover_node,
 };
 use pagegate_transport::MAX_FRAME_BYTES;
@@ -24,7 +23,7 @@ pub const PAGE_COUNT: u32 = 6;
 
 struct Member {
     node: Node,
-    wal: WalWriter,
+    commit_loop: CommitLoop,
     disk: MemoryDisk,
     context: JobContext,
 }
@@ -49,13 +48,13 @@ impl Cluster {
             let identity = Identity { cluster_id: "test".into(), node: NodeId(id), shard_count: 2 };
             let disk = MemoryDisk::new(files);
             let directory = Directory::new(Arc::new(disk.clone()));
-            let (mut node, wal) =
+            let (mut node, commit_loop) =
                 recover_node(&directory, identity, map.clone(), options.clone(), nonce)?;
             for peer in (0..3).filter(|peer| *peer != id) {
                 node.handle_link(NodeId(peer), true, cluster.now);
             }
             let context = JobContext::new(directory, options.clone());
-            cluster.members.push(Member { node, wal, disk, context });
+            cluster.members.push(Member { node, commit_loop, disk, context });
         }
         cluster.advance_time(Duration::from_millis(300), 4);
         Ok(cluster)
@@ -98,22 +97,21 @@ impl Cluster {
 
     /// Runs one job and one group of node `index`. Returns whether it had either.
     fn run_member(&mut self, index: usize) -> bool {
-        let (Member { node, wal, disk, context }, mut frames) =
+        let (Member { node, commit_loop, context, .. }, mut frames) =
             (&mut self.members[index], Vec::new());
         let send = |id, reply| frames.push((Destination::Connection(id), codec::encode(&reply)));
         let completion = node.take_job(self.now).map(|job| job.run(context, send).unwrap());
-        let has_worked = completion.is_some() || node.has_group();
+        let has_job = completion.is_some();
         completion.into_iter().for_each(|completion| node.complete_job(completion, self.now));
-        if let Some(mut group) = node.take_group() {
-            wal.write_group(&Directory::new(Arc::new(disk.clone())), &mut group).unwrap();
-            frames.extend(group.take_messages());
-            node.complete_group(group);
+        let has_group = commit_loop.exchange_group(node, self.now);
+        if has_group {
+            commit_loop.commit_group(|to, frame| frames.push((to, frame))).unwrap();
         }
         for (destination, frame) in frames {
             assert!(frame.len() <= MAX_FRAME_BYTES, "a frame has {} bytes", frame.len());
             self.deliver_frame(NodeId(index as u32), destination, &frame);
         }
-        has_worked
+        has_job || has_group
     }
 
     fn deliver_frame(&mut self, sender: NodeId, destination: Destination, frame: &[u8]) {

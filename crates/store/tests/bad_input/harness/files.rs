@@ -22,11 +22,16 @@ static DIRECTORIES: LazyLock<[Files; 3]> = LazyLock::new(|| {
 pub fn check_wal(input: &[u8]) {
     let _ = check_files(&mut Unstructured::new(input), "wal-", |bytes| {
         for frame in bytes.as_chunks_mut::<4096>().0 {
-            if let Some(body) = frame[32..].get(..read_length(&frame[20..])) {
-                let checksum = compute_checksum(body);
-                frame[24..28].copy_from_slice(&checksum.to_le_bytes());
+            if frame[4..].starts_with(b"pgwalrt") {
+                let length = read_length(frame).min(4092);
+                write_trailing_checksum(&mut frame[4..4 + length]);
+                continue;
             }
-            write_trailing_checksum(&mut frame[..32]);
+            if let Some(body) = frame[40..].get(..read_length(&frame[16..])) {
+                let checksum = compute_checksum(body);
+                frame[32..36].copy_from_slice(&checksum.to_le_bytes());
+            }
+            write_trailing_checksum(&mut frame[..40]);
         }
     });
 }

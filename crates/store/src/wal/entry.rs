@@ -1,0 +1,89 @@
+//! The entries of a frame. Each holds a whole [`Change`], so it decodes without the node's state.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagegate_protocol::codec::{self, DecodeError};
+use pagegate_protocol::compact::BatchFields;
+use pagegate_protocol::{ClusterMap, DatabaseId, Generation, Position, Record, ShardId, Snapshot};
+use pagegate_replication::replica::{Change, LogChange, ShardRecord};
+use serde::{Deserialize, Serialize};
+
+/// The disk format of a [`Change`]. The order of the variants and fields is a part of the format.
+#[derive(Serialize, Deserialize)]
+enum Entry<'a> {
+    /// An `Append` of a batch without its kind and hash, which nearly every entry is.
+    Batch(DatabaseId, Generation, Position, BatchFields, Cow<'a, Bytes>),
+    Append(DatabaseId, Cow<'a, Record>, u64),
+    Promise(DatabaseId, Generation),
+    DeclareDurable(DatabaseId, Position),
+    InstallSnapshot(DatabaseId, Position, Cow<'a, Snapshot>),
+    Remove(DatabaseId),
+    Shard(ShardId, Cow<'a, ShardRecord>),
+    Map(Cow<'a, ClusterMap>),
+}
+
+/// Appends to `frame` the entry of `record`, which is a `RecordKind::Batch` of `database`.
+pub(crate) fn encode_batch(
+    database: DatabaseId,
+    record: &Record,
+    durable_index: u64,
+    frame: &mut Vec<u8>,
+) {
+    let (fields, patches) =
+        (BatchFields::new(record, durable_index), Cow::Borrowed(&record.patches));
+    let entry = Entry::Batch(database, record.generation, record.previous, fields, patches);
+    codec::encode_into(&entry, frame);
+}
+
+/// Appends the entry of `change` to `frame`.
+pub(crate) fn encode_change(change: &Change, frame: &mut Vec<u8>) {
+    let entry = match change {
+        Change::Log(id, LogChange::Append { record, durable_index }) => {
+            Entry::Append(*id, Cow::Borrowed(record), *durable_index)
+        }
+        Change::Log(id, LogChange::Promise(generation)) => Entry::Promise(*id, *generation),
+        Change::Log(id, LogChange::DeclareDurable(position)) => {
+            Entry::DeclareDurable(*id, *position)
+        }
+        Change::Log(id, LogChange::InstallSnapshot { base, snapshot }) => {
+            Entry::InstallSnapshot(*id, *base, Cow::Borrowed(snapshot))
+        }
+        Change::Log(id, LogChange::Remove) => Entry::Remove(*id),
+        Change::Shard(id, record) => Entry::Shard(*id, Cow::Borrowed(record)),
+        Change::Map(map) => Entry::Map(Cow::Borrowed(map)),
+    };
+    codec::encode_into(&entry, frame);
+}
+
+/// Decodes the entries of a frame's `body`.
+pub(super) fn decode_changes(body: &[u8]) -> Result<Vec<Change>, DecodeError> {
+    codec::decode_all(body).map(|entry| entry.map(Entry::into_change)).collect()
+}
+
+impl Entry<'_> {
+    fn into_change(self) -> Change {
+        match self {
+            Self::Batch(id, generation, previous, fields, patches) => {
+                let record = fields.seal_record(generation, previous, patches.into_owned());
+                let durable_index = fields.get_durable_index(previous);
+                Change::Log(id, LogChange::Append { record, durable_index })
+            }
+            Self::Append(id, record, durable_index) => {
+                Change::Log(id, LogChange::Append { record: record.into_owned(), durable_index })
+            }
+            Self::Promise(id, generation) => Change::Log(id, LogChange::Promise(generation)),
+            Self::DeclareDurable(id, position) => {
+                Change::Log(id, LogChange::DeclareDurable(position))
+            }
+            Self::InstallSnapshot(id, base, snapshot) => {
+                let snapshot = Box::new(snapshot.into_owned());
+                Change::Log(id, LogChange::InstallSnapshot { base, snapshot })
+            }
+            Self::Remove(id) => Change::Log(id, LogChange::Remove),
+            Self::Shard(id, record) => Change::Shard(id, record.into_owned()),
+            Self::Map(map) => Change::Map(Arc::new(map.into_owned())),
+        }
+    }
+}

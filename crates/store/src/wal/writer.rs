@@ -1,0 +1,205 @@
+//! Appends frames, and reuses the segments that checkpoints have covered.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use pagegate_protocol::compute_checksum;
+use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
+
+use super::frame::{Cursor, FrameHeader, HEADER_BYTES};
+use super::root::{Extent, RootFiles, WalRoot, remove_or_log};
+use super::{MAX_COUNTER, SEGMENT_PREFIX, format_segment_name};
+use crate::disk::parse_file_number;
+use crate::{BLOCK_BYTES, DataFile, Directory, StorageError, StorageOptions};
+
+/// The most segments that one checkpoint interval fills.
+const SEGMENTS_PER_CHECKPOINT: u64 = 8;
+/// The unused segments that are kept, so that steady load creates none.
+const MAX_FREE_SEGMENT_COUNT: usize = 2 * SEGMENTS_PER_CHECKPOINT as usize;
+
+/// Appends to the WAL. After `StorageError::Retryable`, any call may be repeated.
+pub struct WalWriter {
+    directory: Directory,
+    segment_bytes: u64,
+    start_nonce: u64,
+    root: WalRoot,
+    root_files: RootFiles,
+    /// Whether `root` lists other extents than one of its stored copies does.
+    is_root_dirty: bool,
+    /// The end of the WAL that the stored root states.
+    recorded_lsn: u64,
+    /// The file of `root.open_extent`.
+    segment: Option<Arc<DataFile>>,
+    /// The segments that `root` does not list.
+    free_numbers: VecDeque<u64>,
+    next_number: u64,
+}
+
+impl WalWriter {
+    /// Durably replaces the stored root with `root`, whose extents are closed. The WAL continues at
+    /// `next_lsn`: in `tail`, a segment and the offset after its last frame, or in another segment.
+    pub(super) fn open(
+        directory: Directory,
+        options: &StorageOptions,
+        start_nonce: u64,
+        (root_files, mut root): (RootFiles, WalRoot),
+        tail: Option<(u64, Cursor, DataFile)>,
+    ) -> Result<Self, StorageError> {
+        let segment = tail.map(|(segment_number, start, file)| {
+            root.open_extent = Some(Extent { segment_number, start_nonce, start, end: start });
+            Arc::new(file)
+        });
+        let names = directory.list()?;
+        let numbers = names.iter().filter_map(|name| parse_file_number(name, SEGMENT_PREFIX));
+        let numbers: BTreeSet<_> = numbers.filter(|number| *number <= MAX_COUNTER).collect();
+        let used: BTreeSet<_> = root.iter_extents().map(|extent| extent.segment_number).collect();
+        let mut writer = Self {
+            directory,
+            segment_bytes: options.checkpoint_wal_bytes / SEGMENTS_PER_CHECKPOINT,
+            start_nonce,
+            root,
+            root_files,
+            is_root_dirty: true,
+            recorded_lsn: 0,
+            segment,
+            free_numbers: numbers.difference(&used).copied().collect(),
+            next_number: numbers.union(&used).last().map_or(0, |number| number + 1),
+        };
+        writer.write_root()?;
+        Ok(writer)
+    }
+
+    /// Iterates over the open files whose removal would lose later frames.
+    pub(crate) fn iter_files(&self) -> impl Iterator<Item = &Arc<DataFile>> {
+        self.root_files.iter_copies().chain(&self.segment)
+    }
+
+    fn get_end(&self) -> Cursor {
+        self.root.iter_extents().last().map(|extent| extent.end).unwrap_or_default()
+    }
+
+    /// Returns whether the stored root does not state that the last frame was synced.
+    pub(crate) fn has_unrecorded_frames(&self) -> bool {
+        self.get_end().lsn > self.recorded_lsn
+    }
+
+    /// Writes both copies of the root, with the current end of the WAL.
+    pub(crate) fn write_root(&mut self) -> Result<(), StorageError> {
+        self.root_files.write(&self.root)?;
+        (self.is_root_dirty, self.recorded_lsn) = (false, self.get_end().lsn);
+        Ok(())
+    }
+
+    /// Makes a frame of `entry_count` entries from `first_lsn` on durable. `frame` has space for the
+    /// header, and then the entries.
+    pub(crate) fn append_frame(
+        &mut self,
+        first_lsn: u64,
+        entry_count: u32,
+        frame: &mut Vec<u8>,
+    ) -> Result<(), StorageError> {
+        let has_space = |extent: Extent| extent.end.offset < self.segment_bytes.max(1);
+        if !self.root.open_extent.is_some_and(has_space) {
+            self.open_next_segment(first_lsn)?;
+        }
+        if self.is_root_dirty {
+            self.write_root()?;
+        }
+        let (Some(extent), Some(segment)) = (&mut self.root.open_extent, &self.segment) else {
+            unreachable!("a segment was opened above");
+        };
+        assert_eq!(first_lsn, extent.end.lsn, "a frame continues the LSNs of its extent");
+        let length = frame.len();
+        let header = FrameHeader {
+            start_nonce: self.start_nonce,
+            first_lsn,
+            body_length: (length - HEADER_BYTES) as u64,
+            entry_count,
+            previous_checksum: extent.end.checksum,
+            body_checksum: compute_checksum(&frame[HEADER_BYTES..]),
+        };
+        frame[..HEADER_BYTES].copy_from_slice(&header.encode());
+        frame.resize(length.next_multiple_of(BLOCK_BYTES), 0);
+        let result = segment.write_all_at(frame, extent.end.offset);
+        frame.truncate(length);
+        result?;
+        if !has_bug(Bug::AcknowledgeBeforeFsync) {
+            segment.sync()?;
+        }
+        extent.end = header.compute_end(extent.end.offset);
+        Ok(())
+    }
+
+    fn open_next_segment(&mut self, first_lsn: u64) -> Result<(), StorageError> {
+        let (segment_number, file) = loop {
+            let Some(&number) = self.free_numbers.front() else {
+                let file = self.directory.create_direct(&format_segment_name(self.next_number))?;
+                self.directory.sync()?;
+                self.next_number += 1;
+                break (self.next_number - 1, file);
+            };
+            match self.directory.open_direct(&format_segment_name(number)) {
+                Ok(file) => {
+                    count_branch("wal: segment recycled");
+                    self.free_numbers.pop_front();
+                    break (number, file);
+                }
+                Err(StorageError::Damaged(error)) => {
+                    tracing::warn!(error, "an unused WAL segment is skipped");
+                    self.free_numbers.pop_front();
+                }
+                Err(error) => return Err(error),
+            }
+        };
+        let start = Cursor { offset: 0, lsn: first_lsn, checksum: self.get_end().checksum };
+        let extent = Extent { segment_number, start_nonce: self.start_nonce, start, end: start };
+        self.root.closed_extents.extend(self.root.open_extent.replace(extent));
+        (self.segment, self.is_root_dirty) = (Some(Arc::new(file)), true);
+        Ok(())
+    }
+
+    fn has_surplus_segment(&self, is_disk_low: bool) -> bool {
+        self.free_numbers.len() > if is_disk_low { 0 } else { MAX_FREE_SEGMENT_COUNT }
+    }
+
+    /// Returns whether [`Self::trim`] with the same arguments has anything to do.
+    pub(crate) fn needs_trim(&self, checkpoint_lsn: u64, is_disk_low: bool) -> bool {
+        checkpoint_lsn > self.root.trimmed_lsn || self.has_surplus_segment(is_disk_low)
+    }
+
+    /// Drops the extents below `checkpoint_lsn`, the start of a durable checkpoint's anchor, and
+    /// removes a surplus segment. A removal takes milliseconds, so only a low disk gets several.
+    pub(crate) fn trim(
+        &mut self,
+        checkpoint_lsn: u64,
+        is_disk_low: bool,
+    ) -> Result<(), StorageError> {
+        if checkpoint_lsn > self.root.trimmed_lsn {
+            (self.root.trimmed_lsn, self.is_root_dirty) = (checkpoint_lsn, true);
+            let is_covered = |extent: &mut Extent| extent.end.lsn <= checkpoint_lsn;
+            while let Some(Extent { segment_number, .. }) =
+                self.root.closed_extents.pop_front_if(is_covered)
+            {
+                if self.root.iter_extents().all(|other| other.segment_number != segment_number) {
+                    self.free_numbers.push_back(segment_number);
+                }
+            }
+            if let Some(extent) =
+                self.root.open_extent.as_mut().filter(|e| e.end.lsn <= checkpoint_lsn)
+            {
+                extent.start = extent.end;
+            }
+        }
+        if self.is_root_dirty {
+            self.write_root()?;
+        }
+        while self.has_surplus_segment(is_disk_low) {
+            let number = self.free_numbers.pop_front().expect("a surplus is not empty");
+            remove_or_log(&self.directory, &format_segment_name(number))?;
+            if !is_disk_low {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
