@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Runs experiments of docs/performance.md, and prints one table row for each run.
 
-The groups `load` and `faults` also replace their part of docs/plots/measurements.json, from which
-plot-performance.py draws. Arguments after `--` are passed to `pagegate-bench run`, and replace the
-experiment's own.
+The groups `load`, `faults` and `ten-minutes` also replace their part of
+docs/plots/measurements.json, from which plot-performance.py draws. A run that lost over 2% of the
+machine's time to steal is printed, repeated, and not plotted. Arguments after `--` are passed to
+`pagegate-bench run`, and replace the experiment's own.
 """
 
 import argparse
@@ -11,22 +12,24 @@ import json
 import subprocess
 import sys
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 ROOT = Path(__file__).resolve().parent.parent
 PEAK_RATE = 600_000
 RATES = (60_000, 150_000, 300_000, 450_000, PEAK_RATE)
 FAULT_START_S = 2
-DEFAULT_FLAGS = "--latency 25ms --max-size-mib 1 --host-cores 16 --duration 20s"
-TMPFS = "--data-dir /dev/shm"
+MAX_STEAL_PERCENT = 2
+MAX_ATTEMPT_COUNT = 3
+DEFAULT_FLAGS = "--latency 25ms --max-size-mib 5 --host-cores 16 --duration 20s"
 SERIES_FLAGS = {
-    "pagegate, three replicas on one disk": "--pin-threads",
-    "SlateDB, in memory": f"{TMPFS} --engine slatedb --warmup 4s --duration 10s --drain-timeout 3s",
+    "pagegate, three replicas on one disk": "",
+    "SlateDB, in memory": "--engine slatedb --warmup 4s --duration 10s --drain-timeout 3s",
 }
 # Each has a kind, a length in seconds and further flags.
 FAULTS = {
-    "A node is killed": ("kill-node", 5, ""),
-    "A node is paused": ("pause-node", 5, ""),
+    "A node is killed for 5 s": ("kill-node", 5, ""),
+    "A node is killed for 30 s": ("kill-node", 30, "--duration 60s"),
+    "A node is paused for 5 s": ("pause-node", 5, ""),
     "All nodes stall for 5 s": ("stall", 5, ""),
     "All nodes stall for 25 s": (
         "stall",
@@ -34,31 +37,49 @@ FAULTS = {
         "--duration 40s --actors 2100 --quiet-actors 100 --host-option backlog_policy=refuse",
     ),
 }
-# Each experiment is a label and flags.
+
+
+class Experiment(NamedTuple):
+    label: str
+    flags: str
+    workload: str = "peak"
+
+
 GROUPS = {
+    "peak": [
+        Experiment("600,000/s", ""),
+        Experiment("600,000/s, 15-40 ms", "--latency 15ms..40ms"),
+        Experiment("1,000,000/s", "--actors 3334"),
+    ],
     "load": [
-        (label, f"{flags} --rate-scale {rate / PEAK_RATE}")
+        Experiment(label, f"{flags} --rate-scale {rate / PEAK_RATE}")
         for label, flags in SERIES_FLAGS.items()
         for rate in RATES
     ],
     "faults": [
-        (label, f"--pin-threads --fault {kind}@{FAULT_START_S}s+{length_s}s {flags}")
+        Experiment(label, f"--fault {kind}@{FAULT_START_S}s+{length_s}s {flags}")
         for label, (kind, length_s, flags) in FAULTS.items()
     ],
+    "calls": [Experiment(call, f"--call {call}") for call in ("queued", "awaited", "repeatable")],
     "peers": [
-        (engine, f"{TMPFS} --engine {engine} --rate-scale {rate / PEAK_RATE} --drain-timeout 3s")
+        Experiment(engine, f"--engine {engine} --rate-scale {rate / PEAK_RATE} --drain-timeout 3s")
         for rate in (150_000, PEAK_RATE)
         for engine in ("pagegate", "sqlite-memory", "sqlite-wal", "slatedb")
     ],
-    "ten-minutes": [
-        ("Ten minutes", "--pin-threads --duration 600s --period-s 60 --fault kill-node@599s+1s"),
+    "applications": [
+        Experiment(f"{workload}, {engine}", f"--engine {engine} --drain-timeout 3s", workload)
+        for workload in ("fleet", "orm", "text-search", "synchronized-ticks")
+        for engine in ("pagegate", "sqlite-memory")
     ],
+    "many-databases": [
+        Experiment("25,000 databases", "--max-size-mib 1 --duration 120s", "many-databases"),
+    ],
+    "ten-minutes": [Experiment("Ten minutes", "--duration 600s --period-s 60")],
 }
 HEADER = (
-    "| Experiment | Durable/s | Ticket p50 / p99 / p99.9 / max ms | Commit p50 / p99 us "
-    "| Host / replica CPU us | Wire / disk bytes | RSS MiB | Refused / failed |\n"
-    + "|---" * 8
-    + "|"
+    "| Experiment | Durable/s | Ticket p50 / p99 / p99.9 / max ms | Worst second's p99 ms "
+    "| Commit p50 / p99 us | Host / replica CPU us | Wire / disk bytes | Host / node RSS MiB "
+    "| Device operations/s | Refused / failed | Steal s |\n" + "|---" * 11 + "|"
 )
 
 # The output of `pagegate-bench run --json`.
@@ -77,9 +98,9 @@ def merge_flags(*layers: list[str]) -> list[str]:
     return [argument for group in groups for argument in group]
 
 
-def run_experiment(executable: Path, flags: list[str]) -> Report:
+def run_experiment(executable: Path, workload: str, flags: list[str]) -> Report:
     """Exits if the run or its verification fails."""
-    command = [str(executable), "run", str(ROOT / "workloads/peak.toml"), "--json", *flags]
+    command = [str(executable), "run", str(ROOT / f"workloads/{workload}.toml"), "--json", *flags]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     if result.returncode != 0:
         sys.exit(f"{' '.join(command)} exited with status {result.returncode}:\n{result.stderr}")
@@ -91,15 +112,19 @@ def format_row(label: str, report: Report) -> str:
     def join_figures(figures: Report, keys: str, digit_count: int = 0) -> str:
         return " / ".join(f"{figures[key]:,.{digit_count}f}" for key in keys.split())
 
+    device_operations = report["device_operations_per_s"]
     cells = [
         label,
         join_figures(report, "durable_per_s"),
         join_figures(report["ticket_ms"], "p50 p99 p999 max", 1),
+        join_figures(report, "worst_window_ticket_p99_ms", 1),
         join_figures(report["commit_us"], "p50 p99"),
         join_figures(report, "host_cpu_us_per_commit store_cpu_us_per_commit", 1),
         join_figures(report, "wire_bytes_per_commit disk_bytes_per_commit"),
-        join_figures(report, "host_peak_rss_mib"),
+        join_figures(report, "host_peak_rss_mib store_peak_rss_mib"),
+        join_figures(device_operations, "total") if device_operations else "",
         join_figures(report, "refused_count failed_count"),
+        join_figures(report, "steal_s", 1),
     ]
     return f"| {' | '.join(cells)} |"
 
@@ -125,9 +150,20 @@ def build_fault_timeline(label: str, reports: list[Report]) -> dict[str, object]
     }
 
 
+def build_resource_timeline(label: str, reports: list[Report]) -> dict[str, object]:
+    """Uses the last run."""
+    timeline = reports[-1]["timeline"]
+    keys = ("ticket_p99_ms", "host_rss_mib", "store_rss_mib", "store_disk_mib")
+    return {"label": label} | {key: [round(entry[key]) for entry in timeline] for key in keys}
+
+
 def update_measurements(path: Path, group: str, reports: dict[str, list[Report]]) -> None:
-    build_entry = {"load": build_load_series, "faults": build_fault_timeline}.get(group)
-    if build_entry is None:
+    build_entry = {
+        "load": build_load_series,
+        "faults": build_fault_timeline,
+        "ten-minutes": build_resource_timeline,
+    }.get(group)
+    if build_entry is None or not reports:
         return
     measurements = json.loads(path.read_text()) if path.exists() else {}
     measurements[group] = [build_entry(label, runs) for label, runs in reports.items()]
@@ -150,14 +186,18 @@ def main() -> None:
     print(HEADER, flush=True)
     for group in options.groups:
         reports: dict[str, list[Report]] = {}
-        for label, flags in GROUPS[group] * options.repeats:
+        for label, flags, workload in GROUPS[group] * options.repeats:
             merged_flags = merge_flags(DEFAULT_FLAGS.split(), flags.split(), extra_flags)
-            report = run_experiment(options.executable, merged_flags)
-            reports.setdefault(label, []).append(report)
-            print(format_row(label, report), flush=True)
-            if options.reports:
-                with options.reports.open("a") as file:
-                    print(json.dumps(report), file=file)
+            for _ in range(MAX_ATTEMPT_COUNT):
+                report = run_experiment(options.executable, workload, merged_flags)
+                is_valid = report["steal_percent"] <= MAX_STEAL_PERCENT
+                print(format_row(label if is_valid else f"{label} (steal)", report), flush=True)
+                if options.reports:
+                    with options.reports.open("a") as file:
+                        print(json.dumps(report), file=file)
+                if is_valid:
+                    reports.setdefault(label, []).append(report)
+                    break
         update_measurements(options.measurements, group, reports)
 
 

@@ -32,6 +32,16 @@ class FaultTimeline(TypedDict):
     durable_thousands: list[int]
 
 
+class ResourceTimeline(TypedDict):
+    """One point for each second of a run. The figures of the store are its largest node's."""
+
+    label: str
+    ticket_p99_ms: list[int]
+    host_rss_mib: list[int]
+    store_rss_mib: list[int]
+    store_disk_mib: list[int]
+
+
 def format_latency_axis(axes: Axes, label: str) -> None:
     axes.axhline(TARGET_P99_MS, color="black", linestyle=":", label="p99 target without faults")
     axes.set(yscale="log", ylabel=label)
@@ -75,10 +85,28 @@ def plot_fault_timelines(timelines: list[FaultTimeline]) -> Figure:
     return figure
 
 
+def plot_resource_timeline(timeline: ResourceTimeline) -> Figure:
+    figure = Figure(figsize=(12, 3.5), layout="constrained")
+    latency_axes, memory_axes, disk_axes = (figure.add_subplot(1, 3, i) for i in (1, 2, 3))
+    latency_axes.plot(timeline["ticket_p99_ms"])
+    format_latency_axis(latency_axes, "Ticket p99 by arrival, ms")
+    memory_axes.plot(timeline["host_rss_mib"], label="Host")
+    memory_axes.plot(timeline["store_rss_mib"], label="Node")
+    memory_axes.legend(loc="lower right")
+    disk_axes.plot(timeline["store_disk_mib"])
+    for axes, label in ((memory_axes, "RSS, MiB"), (disk_axes, "Disk use of a node, MiB")):
+        axes.set(ylabel=label, ylim=(0, 1.1 * axes.get_ylim()[1]))
+        axes.grid(alpha=0.3)
+    figure.supxlabel("Seconds")
+    return figure
+
+
 def main() -> None:
     measurements = json.loads((PLOT_DIRECTORY / "measurements.json").read_text())
     plot_latency_by_load(measurements["load"]).savefig(PLOT_DIRECTORY / "latency-by-load.png")
     plot_fault_timelines(measurements["faults"]).savefig(PLOT_DIRECTORY / "fault-timelines.png")
+    for timeline in measurements.get("ten-minutes", []):
+        plot_resource_timeline(timeline).savefig(PLOT_DIRECTORY / "ten-minutes.png")
 
 
 if __name__ == "__main__":
