@@ -277,7 +277,7 @@ impl Simulation {
         }
         let prefix = match fault {
             Fault::CorruptWal => "wal-",
-            Fault::CorruptImage | Fault::LoseImage => "image-",
+            Fault::CorruptImage | Fault::LoseImage => "segment-",
             Fault::CorruptManifest | Fault::CorruptBothManifests => "manifest-",
             Fault::MisdirectWrite(kind)
             | Fault::LoseWrite(kind)

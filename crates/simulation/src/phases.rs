@@ -279,15 +279,18 @@ impl Simulation {
     /// Returns whether an idle node's files are within bounds that no history can raise.
     fn is_disk_use_bounded(&self, node: usize) -> bool {
         let (disk, options) = (self.get_disk(node), &self.profile.storage);
-        let (images, segments) = (disk.list_files("image-"), disk.list_wal_segments());
+        let page_files = [disk.list_files("segment-"), disk.list_files("tail-")].concat();
+        let segments = disk.list_wal_segments();
         let max_file_bytes = u64::from(self.profile.max_page_count) * 4096;
         let max_segment_bytes = options.checkpoint_wal_bytes / 8 + disk.get_largest_write_bytes();
-        let max_image_bytes =
-            4 * (2 * max_file_bytes + options.image_slack_bytes) + 2 * max_file_bytes;
+        let max_database_bytes =
+            4 * (2 * max_file_bytes + options.layer_slack_bytes) + 2 * max_file_bytes;
         let own_count =
             (0..self.names.len()).filter(|index| self.get_members(*index).contains(&node)).count();
-        images.len() <= own_count
-            && images.iter().all(|(_, length)| *length <= max_image_bytes)
+        let page_file_bytes: u64 = page_files.iter().map(|(_, length)| length).sum();
+        page_files.len() <= own_count * 8 * options.merge_fan_in
+            && page_file_bytes <= own_count as u64 * max_database_bytes
+            && disk.list_files("catalog-").len() == 2
             && segments.len() <= 40
             && segments.iter().all(|(_, length)| *length <= max_segment_bytes)
             && self.get_status(node).is_some_and(|status| {

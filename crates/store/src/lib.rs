@@ -5,18 +5,18 @@
 //! seeded scheduler.
 #![forbid(unsafe_code)]
 
-mod checkpoint;
+mod catalog;
 mod commit_loop;
 mod disk;
+mod engine;
 mod error;
-mod image;
-mod job;
-mod manifest;
+mod format1;
 mod node;
 mod options;
 mod outbox;
+mod pages;
 mod recovery;
-mod scrub;
+mod root;
 mod server;
 pub mod wal;
 
@@ -25,11 +25,11 @@ pub use disk::{
     BLOCK_BYTES, CacheMode, DataFile, Directory, DirectoryDisk, Disk, DiskFile, Files, FreeSpace,
     MemoryDisk,
 };
+pub use engine::{Completion, Job, JobClass, JobContext};
 pub use error::{NodeError, StorageError};
-pub use job::{Completion, Job, JobClass, JobContext};
-pub use manifest::Identity;
 pub use node::Node;
 pub use options::StorageOptions;
 pub use outbox::Destination;
 pub use recovery::recover_node;
+pub use root::Identity;
 pub use server::run_node;

@@ -4,14 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::admin::NodeStatus;
-use pagegate_protocol::{ClusterMap, DatabaseId, MapError, NodeId, Reply, Request, Role};
+use pagegate_protocol::{ClusterMap, MapError, NodeId, Record, RecordKind, Reply, Request, Role};
 use pagegate_replication::instrumentation::count_branch;
-use pagegate_replication::replica::{ConnectionId, ImageLocation, Replica, ReplicaOutput};
+use pagegate_replication::replica::{ConnectionId, Replica, ReplicaOutput};
 
-use crate::checkpoint::Checkpointer;
-use crate::job::{Outcome, Task};
+use crate::engine::Engine;
 use crate::outbox::{Group, Outbox};
-use crate::scrub::Scrubber;
 use crate::{Completion, Job, StorageOptions};
 
 const DISK_LOW: &str = "its disk is nearly full; delete databases or add space";
@@ -21,37 +19,30 @@ const DISK_LOW: &str = "its disk is nearly full; delete databases or add space";
 pub struct Node {
     replica: Replica,
     outbox: Outbox,
-    checkpointer: Checkpointer,
-    scrubber: Scrubber,
+    engine: Engine,
     options: StorageOptions,
     durable_map_version: u64,
     deferred_map: Option<Arc<ClusterMap>>,
     free_disk_bytes: u64,
-    damage_count: u64,
     wal_error: Option<String>,
-    checkpoint_error: Option<String>,
 }
 
 impl Node {
     pub(crate) fn new(
         replica: Replica,
         outbox: Outbox,
-        checkpointer: Checkpointer,
+        engine: Engine,
         options: StorageOptions,
-        has_lost_state: bool,
     ) -> Self {
         Self {
             durable_map_version: replica.get_map().version,
             deferred_map: None,
             replica,
             outbox,
-            checkpointer,
-            scrubber: Scrubber::default(),
+            engine,
             options,
             free_disk_bytes: u64::MAX,
-            damage_count: has_lost_state.into(),
             wal_error: None,
-            checkpoint_error: None,
         }
     }
 
@@ -93,21 +84,36 @@ impl Node {
 
     /// Returns whether the disk has too little space for the next checkpoint and the reserve.
     pub(crate) fn is_disk_low(&self) -> bool {
-        let wal_bytes = self.checkpointer.count_wal_bytes(&self.outbox);
-        self.free_disk_bytes < self.options.reserved_disk_bytes + wal_bytes
+        self.count_spare_bytes() < self.options.reserved_disk_bytes
+    }
+
+    /// Returns the disk space that remains once all records are folded.
+    fn count_spare_bytes(&self) -> u64 {
+        self.free_disk_bytes.saturating_sub(self.engine.count_unfolded_bytes(&self.outbox))
+    }
+
+    /// Returns whether the disk has too little space for `record`. Only a delete or another open
+    /// frees the chunks of a batch that never completes, so they leave space for other commits.
+    fn lacks_space_for(&self, record: &Record) -> bool {
+        let reserved_bytes = self.options.reserved_disk_bytes;
+        match record.kind {
+            RecordKind::Batch => self.is_disk_low(),
+            RecordKind::Chunk => self.count_spare_bytes() < reserved_bytes + reserved_bytes / 4,
+            // A database can still be opened, read, closed and deleted.
+            RecordKind::Start { .. } | RecordKind::Close => false,
+        }
     }
 
     fn is_wal_full(&self) -> bool {
-        self.checkpointer.count_wal_bytes(&self.outbox) >= self.options.get_wal_limit_bytes()
+        self.engine.checkpointer.count_wal_bytes(&self.outbox) >= self.options.get_wal_limit_bytes()
     }
 
     fn update_storage_state(&mut self) {
         self.outbox.is_storage_full = self.is_wal_full() || self.is_disk_low();
         self.outbox.is_disk_low = self.is_disk_low();
-        // The other half of the reserve is for start records, manifests and estimation errors.
-        let wal_bytes = self.checkpointer.count_wal_bytes(&self.outbox);
+        // The other half of the reserve is for start records, the catalog and estimation errors.
         self.outbox.spare_disk_bytes =
-            self.free_disk_bytes.saturating_sub(self.options.reserved_disk_bytes / 2 + wal_bytes);
+            self.count_spare_bytes().saturating_sub(self.options.reserved_disk_bytes / 2);
     }
 
     /// Returns whether the driver must stop reading requests until the disk has caught up.
@@ -131,10 +137,8 @@ impl Node {
         if let Request::InstallMap(map) = request {
             return self.install_map_or_log(map, now);
         }
-        // Start and close records still pass, so that databases can be opened, read and deleted.
         if let Request::Append { record, .. } = &request
-            && !record.kind.is_boundary()
-            && self.is_disk_low()
+            && self.lacks_space_for(record)
         {
             count_branch("node: record refused for disk space");
             let (nonce, reason) = (record.generation.nonce, DISK_LOW.to_owned());
@@ -178,7 +182,7 @@ impl Node {
 
     /// Returns the LSN below which a durable checkpoint covers every change.
     pub(crate) fn get_checkpoint_lsn(&self) -> u64 {
-        self.checkpointer.get_durable_lsn()
+        self.engine.checkpointer.get_durable_lsn()
     }
 
     /// Returns the next group, which may be empty. The commit loop completes it before it takes
@@ -208,54 +212,17 @@ impl Node {
     }
 
     pub fn take_job(&mut self, now: Duration) -> Option<Job> {
-        let Self { replica, outbox, checkpointer, scrubber, options, .. } = self;
-        let task = (outbox.reads.pop_front().map(Task::Read))
-            .or_else(|| checkpointer.take_task(replica, outbox, options, now))
-            .or_else(|| scrubber.take_task(replica, options, now));
-        task.map(Job)
+        self.engine.take_job(&mut self.replica, &mut self.outbox, self.free_disk_bytes, now)
     }
 
     pub fn complete_job(&mut self, completion: Completion, now: Duration) {
-        let Completion { outcome, problems } = completion;
-        for (id, image, reason) in problems.damage {
-            self.handle_damage(id, image, &reason);
-        }
-        if let Some(error) = problems.disk_error {
-            tracing::error!(error, "a disk operation failed");
-            if matches!(outcome, Outcome::Images(_) | Outcome::Manifest { .. }) {
-                self.checkpoint_error = Some(error);
-            }
-        }
-        match outcome {
-            Outcome::Read => {}
-            Outcome::Scrub => self.scrubber.is_running = false,
-            Outcome::Images(results) => {
-                self.checkpointer.complete_images(results, &mut self.replica)
-            }
-            Outcome::Manifest { is_written } => {
-                if self.checkpointer.complete_manifest(is_written, now) {
-                    self.checkpoint_error = None;
-                }
-                self.update_storage_state();
-            }
-        }
+        self.engine.complete_job(completion, &mut self.replica, &mut self.outbox, now);
+        self.update_storage_state();
     }
 
-    /// Starts the repair of `id`, unless its image file has been replaced since `image` was read.
-    pub(crate) fn handle_damage(
-        &mut self,
-        id: DatabaseId,
-        image: Option<ImageLocation>,
-        reason: &str,
-    ) {
-        let get_number = |image: Option<ImageLocation>| image.map(|image| image.file_number);
-        let Some(pages) = self.replica.get_log(id).map(|log| &log.pages) else { return };
-        if !pages.is_damaged && get_number(pages.image) == get_number(image) {
-            count_branch("node: damaged image detected");
-            tracing::error!(database = %id, reason, "a page image is damaged; repairing it from a peer");
-            self.damage_count += 1;
-            self.replica.report_damage(id);
-        }
+    /// Returns whether a restart would find the same layers and tails that the node uses now.
+    pub fn has_committed_pages(&self) -> bool {
+        self.engine.is_committed()
     }
 
     /// See `AdminRequest::DeclareIntact`. Returns the number of shards that it affects.
@@ -286,10 +253,10 @@ impl Node {
             copied_shards: self.replica.list_copied_shards(self.outbox.durable_lsn),
             retired_shard_count: self.replica.count_retired_shards() as u32,
             database_count: self.replica.count_logs() as u64,
-            wal_bytes: self.checkpointer.count_wal_bytes(&self.outbox),
-            checkpoint_count: self.checkpointer.completed_count,
-            damage_count: self.damage_count,
-            disk_error: self.wal_error.clone().or(self.checkpoint_error.clone()).or(disk_low),
+            wal_bytes: self.engine.checkpointer.count_wal_bytes(&self.outbox),
+            checkpoint_count: self.engine.checkpointer.completed_count,
+            damage_count: self.engine.damage_count,
+            disk_error: self.wal_error.clone().or(self.engine.get_disk_error()).or(disk_low),
             free_disk_bytes: self.free_disk_bytes,
             ..NodeStatus::default()
         }

@@ -20,10 +20,17 @@ pub struct StorageOptions {
     pub repair_bytes_per_s: NonZeroU64,
     /// The free disk space, beyond what the next checkpoint needs, below which commits are refused.
     pub reserved_disk_bytes: u64,
-    /// The patches that a page image stacks on a page before it merges them into one.
-    pub max_patch_depth: u8,
-    /// The bytes of superseded data that a page image of any size may hold.
-    pub image_slack_bytes: u64,
+    /// The records that one job of a checkpoint takes, and so about the size of a shared segment.
+    pub segment_bytes: u64,
+    /// The size from which a layer or a tail has a file of its own. With `u64::MAX` all share
+    /// segments, which takes fewer inodes and copies more; see `journal/page-store-layout.md`.
+    pub dedicated_file_bytes: u64,
+    /// The number of layers of one level that are merged into one of the next.
+    pub merge_fan_in: usize,
+    /// The bytes of superseded data that the layers of a database of any size may hold.
+    pub layer_slack_bytes: u64,
+    /// A log with fewer bytes of records is folded only once in each `checkpoint_interval`.
+    pub min_fold_bytes: u64,
 }
 
 impl Default for StorageOptions {
@@ -35,8 +42,11 @@ impl Default for StorageOptions {
             scrub_interval: Duration::from_secs(600),
             repair_bytes_per_s: NonZeroU64::new(64 << 20).expect("it is not zero"),
             reserved_disk_bytes: 128 << 20,
-            max_patch_depth: 8,
-            image_slack_bytes: 256 << 10,
+            segment_bytes: 4 << 20,
+            dedicated_file_bytes: 1 << 20,
+            merge_fan_in: 8,
+            layer_slack_bytes: 64 << 10,
+            min_fold_bytes: 4 << 10,
         }
     }
 }

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
 /// The prefixes of the kinds of file in a data directory. The kinds are equally likely targets.
-const FILE_PREFIXES: [&str; 3] = ["wal-", "image-", "manifest-"];
+const FILE_PREFIXES: [&str; 5] = ["wal-", "segment-", "tail-", "catalog-", "manifest-"];
 
 fn list_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
     // A node that was just added may not have created its directory yet.

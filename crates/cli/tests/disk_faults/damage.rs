@@ -28,9 +28,11 @@ enum Damage {
     MiddleFrameHeader,
     MiddleFrameBody,
     LastFrame,
-    ImagePages,
-    ImageDirectories,
-    MissingImages,
+    LayerBlocks,
+    LayerIndexes,
+    MissingSegments,
+    /// The copies whose names have this prefix.
+    Catalogs(&'static str),
     Manifests(&'static [&'static str]),
 }
 
@@ -72,21 +74,26 @@ fn apply_damage(directory: &Path, damage: Damage, old_files: &Files) {
         let (path, start) = list_frames(directory).into_iter().nth_back(distance_from_end).unwrap();
         flip_bit(&path, start + offset);
     };
-    let images = read_files(directory, "image-");
-    assert!(!images.is_empty());
-    let mut images = images.iter().filter(|(_, bytes)| !bytes.is_empty());
+    let segments = read_files(directory, "segment-");
+    assert!(!segments.is_empty());
+    let mut segments = segments.iter().filter(|(_, bytes)| !bytes.is_empty());
     match damage {
         Damage::OldCopy => replace_files(directory, old_files),
         Damage::Empty => replace_files(directory, &Files::new()),
         Damage::MiddleFrameHeader => flip_in_frame(5, 20),
         Damage::MiddleFrameBody => flip_in_frame(5, FRAME_HEADER_BYTES + 2),
         Damage::LastFrame => flip_in_frame(0, FRAME_HEADER_BYTES + 2),
-        // The first piece is the schema's page, which no later layer replaces.
-        Damage::ImagePages => images.for_each(|(path, _)| flip_bit(path, 30)),
-        Damage::ImageDirectories => {
-            images.for_each(|(path, bytes)| flip_bit(path, bytes.len() as u64 - 20));
+        // A segment starts with a block of its first layer, and ends with the index of its last.
+        Damage::LayerBlocks => segments.for_each(|(path, _)| flip_bit(path, 30)),
+        Damage::LayerIndexes => {
+            segments.for_each(|(path, bytes)| flip_bit(path, bytes.len() as u64 - 5));
         }
-        Damage::MissingImages => images.try_for_each(|(path, _)| fs::remove_file(path)).unwrap(),
+        Damage::MissingSegments => {
+            segments.try_for_each(|(path, _)| fs::remove_file(path)).unwrap()
+        }
+        Damage::Catalogs(prefix) => {
+            read_files(directory, prefix).keys().for_each(|path| flip_bit(path, 100))
+        }
         Damage::Manifests(names) => names.iter().for_each(|n| flip_bit(&directory.join(n), 100)),
     }
 }
@@ -127,13 +134,15 @@ async fn assert_repair(damage: Damage) {
     commit_to_all(&mut closed, 10).await;
     let mut counts = close_ledgers(closed).await;
     cluster.kill_node(0).unwrap();
+    let segments = read_files(&directory, "segment-");
     apply_damage(&directory, damage, &old_files);
     cluster.start_node(0).unwrap();
     cluster.start_node(2).unwrap();
     run_under_load(&mut busy, async {
         let expected_damage_count = match damage {
             Damage::OldCopy | Damage::Empty | Damage::LastFrame | Damage::Manifests([_]) => 0,
-            Damage::ImagePages | Damage::ImageDirectories | Damage::MissingImages => 6,
+            Damage::Catalogs("catalog-a" | "catalog-b") => 0,
+            Damage::MissingSegments => 6,
             _ => 1,
         };
         wait_for_status(&cluster, 0, "node 0 has detected and repaired the damage", |status| {
@@ -143,8 +152,12 @@ async fn assert_repair(damage: Damage) {
         cluster.wait_until_ready().await.unwrap();
     })
     .await;
-    if damage == Damage::Manifests(&["manifest-a", "manifest-b"]) {
-        assert!(read_files(&directory, "orphan-").len() > 6, "the old files must be kept");
+    if matches!(damage, Damage::Manifests([_, _]) | Damage::Catalogs("catalog-")) {
+        let orphans = read_files(&directory, "orphan-");
+        assert!(
+            segments.values().all(|old| orphans.values().any(|bytes| bytes == old)),
+            "the old files must be kept"
+        );
     }
 
     cluster.kill_node(1).unwrap();
@@ -180,9 +193,12 @@ define_repair_tests! {
     bit_flip_in_a_middle_frame_header_is_repaired: Damage::MiddleFrameHeader,
     bit_flip_in_a_middle_frame_body_is_repaired: Damage::MiddleFrameBody,
     bit_flip_in_the_last_frame_is_repaired: Damage::LastFrame,
-    bit_flip_in_image_pages_is_repaired: Damage::ImagePages,
-    bit_flip_in_image_directories_is_repaired: Damage::ImageDirectories,
-    missing_images_are_repaired: Damage::MissingImages,
+    bit_flip_in_a_block_is_repaired: Damage::LayerBlocks,
+    bit_flip_in_an_index_is_repaired: Damage::LayerIndexes,
+    missing_segments_are_repaired: Damage::MissingSegments,
+    bit_flip_in_catalog_a_is_repaired: Damage::Catalogs("catalog-a"),
+    bit_flip_in_catalog_b_is_repaired: Damage::Catalogs("catalog-b"),
+    bit_flip_in_both_catalogs_is_repaired: Damage::Catalogs("catalog-"),
     bit_flip_in_manifest_a_is_repaired: Damage::Manifests(&["manifest-a"]),
     bit_flip_in_manifest_b_is_repaired: Damage::Manifests(&["manifest-b"]),
     bit_flip_in_both_manifests_is_repaired: Damage::Manifests(&["manifest-a", "manifest-b"]),
@@ -197,12 +213,16 @@ async fn scrub_repairs_closed_databases_on_each_running_node_in_turn() {
     let counts = close_ledgers(ledgers).await;
     for index in 0..3 {
         let directory = cluster.get_node_directory(index);
-        wait_for_status(&cluster, index, "every database has an image", |status| {
-            status.wal_bytes == 0 && read_files(&directory, "image-").len() == 3
+        wait_for_status(&cluster, index, "every database is folded", |status| {
+            status.wal_bytes == 0 && !read_files(&directory, "segment-").is_empty()
         })
         .await;
-        apply_damage(&directory, Damage::ImageDirectories, &Files::new());
-        wait_for_status(&cluster, index, "the scrub has repaired each image", |status| {
+        for (path, bytes) in read_files(&directory, "segment-") {
+            let file = fs::File::options().write(true).open(path);
+            // A merge may have replaced the file.
+            file.iter().for_each(|file| file.write_all_at(&vec![0; bytes.len()], 0).unwrap());
+        }
+        wait_for_status(&cluster, index, "the scrub has repaired each database", |status| {
             status.damage_count == 3 && status.incomplete_shards.is_empty()
         })
         .await;

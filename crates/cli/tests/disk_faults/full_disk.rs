@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use pagegate::rusqlite::Connection;
 use pagegate::{Database, Ticket};
+use pagegate_protocol::admin::NodeStatus;
 
 use crate::support::ledger::{Ledger, expect_durable};
 use crate::support::{TestCluster, await_with_timeout, wait_until};
@@ -203,23 +204,28 @@ async fn checkpoint_on_a_disk_that_another_program_filled_is_retried() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn delete_frees_the_images_of_a_node_that_missed_it() {
+async fn delete_frees_the_pages_of_a_node_that_missed_it() {
     let storage = toml::toml! { checkpoint_interval = "100ms" };
     let mut cluster = TestCluster::start_with(|options| options.storage = Some(storage)).await;
     let ledgers = create_ledgers(&cluster.connect_host().await, "room", 16).await;
     let directories = [0, 1, 2].map(|index| cluster.get_node_directory(index));
-    let count_images = |index: usize| {
-        let names = list_file_names(&directories[index]).into_iter();
-        names.filter(|name| name.to_string_lossy().starts_with("image-")).count()
+    let has_page_files = |index: usize| {
+        let mut names = list_file_names(&directories[index]).into_iter();
+        names.any(|name| {
+            ["segment-", "tail-"].iter().any(|kind| name.to_string_lossy().starts_with(kind))
+        })
     };
     let counts = close_ledgers(ledgers).await;
-    wait_until("each node has every image", async || (0..3).all(|i| count_images(i) == 16)).await;
+    for index in 0..3 {
+        let is_folded = |status: &NodeStatus| status.wal_bytes == 0 && has_page_files(index);
+        wait_for_status(&cluster, index, "every database is folded", is_folded).await;
+    }
     cluster.kill_node(2).unwrap();
     for (name, _) in counts {
         cluster.build_command(&["delete", &name]).expect_success().await;
     }
     cluster.start_node(2).unwrap();
-    wait_until("no node has an image", async || (0..3).all(|i| count_images(i) == 0)).await;
+    wait_until("no node has a page file", async || !(0..3).any(has_page_files)).await;
 }
 
 fn list_file_names(directory: &Path) -> Vec<std::ffi::OsString> {

@@ -131,7 +131,6 @@ async fn wait_for_idle_controller(cluster: &TestCluster) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "format 1 directories do not migrate yet"]
 async fn the_stored_cluster_opens_whole() {
     let mut cluster = restore_cluster().await;
     (0..NODE_COUNT).for_each(|index| cluster.start_node(index).unwrap());

@@ -28,14 +28,13 @@ fn raise_config_format(path: &Path) {
 }
 
 #[tokio::test]
-#[ignore = "format 1 directories do not migrate yet"]
 async fn one_newer_manifest_stops_the_node_before_it_changes_a_file() {
     let cluster = restore_cluster().await;
     let directory = cluster.get_node_directory(0);
     for name in MANIFEST_NAMES {
-        edit_file(&directory.join(name), VERSION_OFFSET, &[2]);
+        edit_file(&directory.join(name), VERSION_OFFSET, &[3]);
         let files = read_files(&directory);
-        let message = "the data directory has format version 2; this binary reads version 1";
+        let message = "the data directory has format version 3; this binary reads up to version 2";
         build_store_command(&cluster).expect_failure(message).await;
         assert!(read_files(&directory) == files);
         edit_file(&directory.join(name), VERSION_OFFSET, &[1]);
@@ -43,7 +42,6 @@ async fn one_newer_manifest_stops_the_node_before_it_changes_a_file() {
 }
 
 #[tokio::test]
-#[ignore = "format 1 directories do not migrate yet"]
 async fn a_newer_controller_state_stops_the_node_and_is_kept() {
     let cluster = restore_cluster().await;
     let path = cluster.get_node_directory(0).join("controller");

@@ -193,7 +193,8 @@ impl Pulls {
         }
         let rank = database.log.get_head().get_rank();
         catch_up.required.take_if(|required| rank >= *required);
-        if catch_up.required.is_some() || rank < catch_up.target || database.log.pages.is_damaged {
+        if catch_up.required.is_some() || rank < catch_up.target || database.log.pages.is_damaged()
+        {
             database.catch_up = Some(catch_up);
         } else {
             self.end_pull(&mut catch_up);
@@ -268,7 +269,7 @@ impl Replica {
         let has_no_source = |id: &&DatabaseId| {
             let database = &self.databases[*id];
             database.catch_up.as_ref().is_some_and(|catch_up| {
-                (database.log.pages.is_damaged || catch_up.required.is_some())
+                (database.log.pages.is_damaged() || catch_up.required.is_some())
                     && catch_up.failure_count >= MAX_TARGET_FAILURES
                     && !catch_up.needs_disk_space
             })
@@ -315,13 +316,13 @@ impl Replica {
             let log = &database.log;
             let mut request = PullRequest::default();
             // A damaged log alternates, because a peer may be able to send records but no pages.
-            if !log.pages.is_damaged || catch_up.failure_count % 4 >= 2 {
+            if !log.pages.is_damaged() || catch_up.failure_count % 4 >= 2 {
                 request.head = log.get_head();
                 request.durable_index = log.get_durable_index();
                 request.base_index = log.get_base().head.position.index;
             }
             let file_size = catch_up.file_size.max(log.get_base().file_size);
-            let is_repair = log.pages.is_damaged || !shard.is_recovered();
+            let is_repair = log.pages.is_damaged() || !shard.is_recovered();
             if let Some(rate) = self.pulls.repair_bytes_per_s
                 && is_repair
                 && request.head.position.index == 0

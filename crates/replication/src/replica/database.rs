@@ -2,11 +2,11 @@
 
 use pagegate_protocol::{
     DatabaseId, Generation, Incarnations, Position, PullRequest, Record, RecordKind, Reply,
-    Snapshot, Transfer,
+    Snapshot, Transfer, count_pages, patch,
 };
 
 use super::catch_up::CatchUp;
-use super::{Change, ConnectionId, Log, LogChange, PageView, ReplicaOutput};
+use super::{Change, ConnectionId, Log, LogChange, PageCondition, PageView, ReplicaOutput};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
 /// The result of offering a record to a log.
@@ -28,6 +28,17 @@ pub(super) struct Database {
     /// The connection of the promised generation, for late acknowledgements and the fence notice.
     owner: Option<(ConnectionId, Generation)>,
     pub catch_up: Option<Box<CatchUp>>,
+}
+
+/// Returns whether a full `snapshot` gives each page, with the checksum that the host wrote.
+fn has_every_page(snapshot: &Snapshot) -> bool {
+    let mut is_built = vec![false; count_pages(snapshot.state.file_size) as usize];
+    for patch in snapshot.patch_lists.iter().flat_map(|list| patch::iter_patches(list)) {
+        if let Some(is_built) = is_built.get_mut(patch.page_index as usize) {
+            *is_built = patch::build_page([patch]).is_some();
+        }
+    }
+    !is_built.contains(&false)
 }
 
 impl Database {
@@ -93,12 +104,21 @@ impl Database {
         self.owner.map(|(connection, _)| connection)
     }
 
+    /// Returns whether the host's patches do not fit this replica's pages. A start record is still
+    /// acknowledged, so that the database can be deleted, or opened through the other replicas.
+    fn withholds_acknowledgements(&self) -> bool {
+        let is_start = |record: &Record| matches!(record.kind, RecordKind::Start { .. });
+        self.log.pages.condition == PageCondition::Mismatched
+            && !self.log.iter_records_after(0).next_back().is_some_and(is_start)
+    }
+
     /// Acknowledges the head to its generation, if that is the owner and the replica may vote.
     pub fn acknowledge(&self, vote: Option<Incarnations>, output: &mut impl ReplicaOutput) {
         let head = self.log.get_head();
         if let (Some((connection, generation)), Some(incarnations)) = (self.owner, vote)
             && generation == head.generation
             && self.is_recovered()
+            && !self.withholds_acknowledgements()
         {
             let reply = Reply::Ack { nonce: generation.nonce, head: head.position, incarnations };
             output.send_reply(connection, &reply);
@@ -225,7 +245,10 @@ impl Database {
             Some(snapshot) => snapshot.since_index == 0,
             None => records[0].previous.index == 0,
         };
-        if self.log.pages.is_damaged && is_full_copy {
+        if self.log.pages.is_damaged() && is_full_copy {
+            if snapshot.as_ref().is_some_and(|snapshot| !has_every_page(snapshot)) {
+                return false;
+            }
             if !is_higher {
                 // The peer's log may end in an abandoned tail, so only the shared prefix is used.
                 let last = records.iter().rposition(|peer| self.log.contains(peer.get_position()));

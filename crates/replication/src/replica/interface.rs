@@ -42,22 +42,16 @@ pub enum Change {
     Map(Arc<ClusterMap>),
 }
 
-/// Where the storage engine keeps a log's folded pages. The replica does not interpret it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ImageLocation {
-    pub file_number: u64,
-    pub length: u64,
-}
-
 /// Consecutive patch lists, each with the highest log index whose changes it holds. A group is
 /// shared as a whole, so that no reference count of a list changes under the node's lock.
 pub type PatchGroup = Arc<Vec<(u64, Bytes)>>;
 
-/// The pages of a database at one head: `patch_groups` applied in order on `image`.
+/// The pages of a database at one head: `patch_groups` applied in order on the pages that the
+/// store holds for the copy `copy_number`, if it holds any.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct PageView {
     pub database: DatabaseId,
-    pub image: Option<ImageLocation>,
+    pub copy_number: u64,
     pub patch_groups: Vec<PatchGroup>,
     pub file_size: u64,
 }

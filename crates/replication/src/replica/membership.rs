@@ -113,7 +113,7 @@ impl Replica {
             count_branch("membership: rejoined with retired logs");
         }
         let databases = self.databases.range(self.map.get_id_range(id));
-        let damaged = databases.filter(|(_, database)| database.log.pages.is_damaged);
+        let damaged = databases.filter(|(_, database)| database.log.pages.is_damaged());
         for id in damaged.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.report_damage(id);
         }
@@ -169,7 +169,7 @@ impl Replica {
     /// Returns whether `shard` is recovered and none of its logs is known to be damaged.
     pub(super) fn is_complete(&self, shard: &Shard) -> bool {
         let mut lagging = self.pulls.lagging.range(self.map.get_id_range(shard.id));
-        shard.is_recovered() && lagging.all(|id| !self.databases[id].log.pages.is_damaged)
+        shard.is_recovered() && lagging.all(|id| !self.databases[id].log.pages.is_damaged())
     }
 
     /// Fetches or offers the map, given that `peer` has `version`.

@@ -6,6 +6,7 @@ mod interface;
 mod joining;
 mod log;
 mod membership;
+mod pages;
 mod requests;
 mod restart;
 mod shard;
@@ -18,13 +19,13 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    ClusterMap, DatabaseId, Incarnations, NodeId, Rank, Reply, Request, ShardId, cpu_cache,
+    ClusterMap, DatabaseId, Incarnations, NodeId, Reply, Request, ShardId, cpu_cache,
 };
 
 use self::catch_up::Pulls;
 use self::database::Database;
 pub use self::interface::*;
-pub use self::log::{BasePages, Log};
+pub use self::log::{BasePages, Log, PageCondition};
 use self::membership::Membership;
 use self::shard::Shard;
 pub use self::shard_record::ShardRecord;
@@ -93,7 +94,7 @@ impl Replica {
 
     /// Restores a log from a checkpoint.
     pub fn restore_log(&mut self, id: DatabaseId, log: Log) {
-        let is_damaged = log.pages.is_damaged;
+        let is_damaged = log.pages.is_damaged();
         Self::get_or_insert(&mut self.databases, id).log = log;
         self.retire_if_foreign(id);
         if is_damaged {
@@ -127,15 +128,6 @@ impl Replica {
     pub fn report_lost_state(&mut self, output: &mut impl ReplicaOutput) {
         for shard in self.shards.values_mut() {
             shard.write_record(ShardRecord { has_lost_state: true, ..shard.record }, output);
-        }
-    }
-
-    /// Reports that the pages of `id` failed a check. A full copy from a peer replaces them.
-    pub fn report_damage(&mut self, id: DatabaseId) {
-        let database = Self::get_or_insert(&mut self.databases, id);
-        database.log.pages.is_damaged = true;
-        if self.shards.contains_key(&self.map.get_shard(id)) {
-            self.pulls.add_target(database, Rank::default(), Duration::ZERO);
         }
     }
 
@@ -215,40 +207,5 @@ impl Replica {
             Some((*id, shard.get_wait().or_else(|| self.find_catch_up_condition(*id))?))
         });
         conditions.collect()
-    }
-
-    /// Lists the logs that have changed since [`Self::capture_log`], each with the LSN of its
-    /// first such change.
-    pub fn list_dirty_logs(&self) -> Vec<(DatabaseId, u64)> {
-        self.databases.values().filter_map(|log| Some((log.id, log.dirty_since?))).collect()
-    }
-
-    /// Folds a log's durable records, and returns its whole state for a checkpoint.
-    pub fn capture_log(&mut self, id: DatabaseId) -> Log {
-        let database = Self::get_or_insert(&mut self.databases, id);
-        database.dirty_since = None;
-        database.log.fold();
-        database.log.capture()
-    }
-
-    /// Records that `image` now holds the first `group_count` unwritten patch groups of the copy
-    /// `copy_number`.
-    pub fn replace_image(
-        &mut self,
-        id: DatabaseId,
-        copy_number: u64,
-        group_count: usize,
-        image: Option<ImageLocation>,
-    ) {
-        let pages = &mut Self::get_or_insert(&mut self.databases, id).log.pages;
-        if pages.copy_number == copy_number {
-            pages.image = image;
-            pages.unwritten = pages.unwritten.split_off(group_count);
-        }
-    }
-
-    /// Undoes the capture of a log that was dirty since `lsn`.
-    pub fn mark_dirty(&mut self, id: DatabaseId, lsn: u64) {
-        Self::get_or_insert(&mut self.databases, id).dirty_since = Some(lsn);
     }
 }

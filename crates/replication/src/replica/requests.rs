@@ -13,7 +13,7 @@ use crate::instrumentation::{Bug, count_branch, has_bug};
 
 const NOT_A_MEMBER: &str = "it is not a member of the shard";
 const CATCHING_UP: &str = "it is catching up after a restart";
-const DAMAGED: &str = "its page image is damaged and awaits repair from a peer";
+const DAMAGED: &str = "its pages are damaged and await repair from a peer";
 
 /// The reason for `Reply::Unavailable`.
 type Refusal = String;
@@ -339,7 +339,7 @@ impl Replica {
     ) -> Result<(), Refusal> {
         let database = self.databases.get(&id).ok_or("it does not hold the database")?;
         let (transfer, view) = database.plan_transfer(request);
-        if transfer.snapshot.is_some() && database.log.pages.is_damaged {
+        if transfer.snapshot.is_some() && database.log.pages.is_damaged() {
             return Err(DAMAGED.into());
         }
         let kind = ReadKind::Transfer(Box::new(transfer));

@@ -139,19 +139,20 @@ impl Simulation {
         if copy.get_durable_lsn() != self.get_process(node).node.get_durable_lsn() {
             return Err("its WAL ends at another LSN");
         }
+        let has_committed_pages = self.get_process(node).node.has_committed_pages();
         let (live, recovered) = (self.get_process(node).node.get_replica(), copy.get_replica());
-        let has_same_images = live.iter_logs(None).all(|(id, log)| {
-            let pages = recovered.get_log(id).map(|log| (log.pages.image, log.pages.is_damaged));
-            pages.unwrap_or_default() == (log.pages.image, false)
-        });
-        if !has_same_images
+        if !has_committed_pages
+            || live
+                .iter_logs(None)
+                .chain(recovered.iter_logs(None))
+                .any(|(_, log)| log.pages.is_damaged())
             || LogMarks::capture(node, live) != LogMarks::capture(node, recovered)
             || !live.iter_shard_records().eq(recovered.iter_shard_records())
             || live.iter_shard_records().any(|(_, record)| record.has_lost_state)
         {
             return Err("it recovers to other logs");
         }
-        let context = JobContext::new(disk, self.profile.storage.clone());
+        let context = JobContext::new(disk);
         for step in 0..=copy.get_replica().count_logs() as u32 {
             let now = Duration::from_secs(3600) * step;
             if let Some(job) = std::iter::from_fn(|| copy.take_job(now)).find(|job| job.is_scrub())

@@ -190,7 +190,7 @@ impl Simulation {
         self.nodes[node].process = Some(Process {
             node: core,
             commit_loop,
-            context: JobContext::new(directory.clone(), self.profile.storage.clone()),
+            context: JobContext::new(directory.clone()),
             start_time: self.now,
             is_committing: false,
             retried_marks: None,

@@ -73,12 +73,14 @@ fn a_delete_cancels_the_chunks_of_an_interrupted_import() {
     simulation.flush_commits(0);
     simulation.run_for(SETTLE_TIME);
     simulation.crash_host(0);
-    let count_bytes =
-        |simulation: &Simulation| simulation.get_log(A, 0).unwrap().count_unfoldable_bytes();
-    assert!(count_bytes(&simulation) > 0);
+    let ends_with_chunk = |simulation: &Simulation| {
+        let last = simulation.get_log(A, 0).unwrap().iter_records_after(0).next_back();
+        last.is_some_and(|record| record.kind == pagegate_protocol::RecordKind::Chunk)
+    };
+    assert!(ends_with_chunk(&simulation));
     let delete = simulation.start_open(1, 0, OpenMode::Delete);
     simulation.run_for(SETTLE_TIME);
     assert_eq!(simulation.get_session(delete).state, SessionState::Closed);
-    assert_eq!(count_bytes(&simulation), 0);
+    assert!(!ends_with_chunk(&simulation));
     simulation.check_recovery();
 }

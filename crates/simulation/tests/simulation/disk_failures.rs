@@ -57,8 +57,8 @@ fn a_flipped_bit_in_the_last_wal_frame_is_repaired_as_a_rollback() {
 }
 
 #[test]
-fn a_flipped_bit_in_an_image_is_reported_and_repaired() {
-    assert_eq!(repair_damage(|simulation| corrupt_files(simulation, B, "image-")), (1, 0));
+fn a_flipped_bit_in_a_segment_is_reported_and_repaired() {
+    assert_eq!(repair_damage(|simulation| corrupt_files(simulation, B, "segment-")), (1, 0));
 }
 
 #[test]
@@ -68,8 +68,8 @@ fn a_flipped_bit_in_one_manifest_loses_nothing() {
 
 #[test]
 fn a_directory_without_a_valid_manifest_is_repaired_and_keeps_its_files() {
-    // Two manifests, one WAL segment and one image.
-    assert_eq!(repair_damage(|simulation| corrupt_files(simulation, B, "manifest-")), (1, 4));
+    // Two roots, two catalogs, one WAL segment and one segment of pages.
+    assert_eq!(repair_damage(|simulation| corrupt_files(simulation, B, "manifest-")), (1, 6));
 }
 
 #[test]
@@ -82,7 +82,7 @@ pub fn two_corrupted_images_beside_a_lagging_replica_serve_no_page() {
     simulation.run_for(Duration::from_secs(5));
     for node in [A, B] {
         simulation.mark_damaged(node);
-        let (name, length) = simulation.get_disk(node).list_files("image-").pop().unwrap();
+        let (name, length) = simulation.get_disk(node).list_files("segment-").pop().unwrap();
         simulation.get_disk(node).flip_bit(&name, length - 1000);
     }
     simulation.end_faults();
@@ -119,7 +119,7 @@ fn a_checkpoint_without_space_loses_nothing() {
         simulation.run_for(SETTLE_TIME);
         full_nodes.iter().for_each(|node| simulation.get_disk(*node).limit_free_bytes(Some(5000)));
         simulation.run_for(Duration::from_secs(10));
-        assert_eq!(simulation.get_log(A, 0).unwrap().pages.image, None);
+        assert_eq!(simulation.get_disk(A).list_files("segment-"), []);
         full_nodes.iter().for_each(|node| simulation.stop_node(*node, Termination::PowerLoss));
         simulation.end_faults();
         assert_eq!(recover_sequence(&mut simulation, 1), 1);

@@ -127,7 +127,7 @@ pub fn a_large_batch_is_atomic_across_checkpoints_and_power_loss() {
 }
 
 #[test]
-fn a_long_wal_that_a_deferred_log_holds_is_checkpointed_again_at_once() {
+fn a_large_batch_that_is_not_durable_does_not_hold_the_wal_back() {
     let mut profile = Profile { max_page_count: 400, ..Profile::default() };
     profile.storage.checkpoint_wal_bytes = 1 << 20;
     profile.storage.checkpoint_interval = Duration::from_secs(3600);
@@ -137,7 +137,7 @@ fn a_long_wal_that_a_deferred_log_holds_is_checkpointed_again_at_once() {
     release_frames(&mut simulation, Host(0), Node(A));
     simulation.run_for(Duration::from_millis(200));
     let status = simulation.get_status(A).unwrap();
-    assert!(status.checkpoint_count >= 3 && status.wal_bytes < 1 << 20, "{status:?}");
+    assert!(status.checkpoint_count >= 2 && status.wal_bytes < 1 << 20, "{status:?}");
     simulation.end_faults();
     simulation.check_recovery();
 }

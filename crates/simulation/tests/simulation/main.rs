@@ -2,8 +2,8 @@
 
 #[cfg(debug_assertions)]
 mod bugs;
-#[cfg(debug_assertions)]
 mod closes;
+#[cfg(debug_assertions)]
 mod coverage;
 mod disk_failures;
 mod disk_model;
@@ -13,6 +13,7 @@ mod fencing;
 mod flushing;
 mod membership;
 mod membership_safety;
+mod page_store;
 mod regressions;
 mod restarts;
 mod seeds;

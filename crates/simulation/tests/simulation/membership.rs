@@ -13,7 +13,7 @@ use crate::support::*;
 fn wait_for_deletion(simulation: &mut Simulation, node: usize) {
     simulation.wait_until("the former member has deleted its files", |simulation| {
         simulation.get_status(node).unwrap().database_count == 0
-            && simulation.get_disk(node).list_files("image-").is_empty()
+            && simulation.get_disk(node).list_files("segment-").is_empty()
     });
 }
 

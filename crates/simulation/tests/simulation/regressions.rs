@@ -200,7 +200,7 @@ fn a_damaged_image_is_repaired_from_a_peer_with_an_abandoned_tail() {
     // C would otherwise append the start record that it has buffered.
     simulation.stop_node(C, Termination::Crash);
     simulation.mark_damaged(A);
-    simulation.get_disk(A).lose_file(&simulation.get_disk(A).list_files("image-")[0].0);
+    simulation.get_disk(A).lose_file(&simulation.get_disk(A).list_files("segment-")[0].0);
     simulation.end_faults();
     simulation.wait_until_complete();
     assert_eq!(recover_sequence(&mut simulation, 1), sequence);

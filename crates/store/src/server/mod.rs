@@ -164,12 +164,8 @@ pub async fn run_node(
         }
     });
     let reserve_bytes = options.get_held_disk_bytes();
-    let threads = workers::spawn_threads(
-        &server,
-        batch_receiver,
-        commit_loop,
-        JobContext::new(directory, options),
-    );
+    let threads =
+        workers::spawn_threads(&server, batch_receiver, commit_loop, JobContext::new(directory));
     let mut tasks = JoinSet::new();
     tasks.spawn(peers::maintain_peer_links(
         server.clone(),

@@ -88,8 +88,8 @@ fn changed_manifests_are_repaired_or_refused() {
 }
 
 #[test]
-fn changed_image_is_repaired_or_refused() {
-    run_seeds(1500, 40, 0.0, harness::check_image);
+fn changed_segments_tails_and_catalogs_are_repaired() {
+    run_seeds(1500, 40, 0.0, harness::check_page_store);
 }
 
 #[test]
@@ -98,7 +98,7 @@ fn hostile_requests_disturb_no_other_database() {
 }
 
 #[test]
-fn delete_frees_the_image_of_a_node_that_missed_the_declaration_of_durability() {
+fn delete_frees_the_pages_of_a_node_that_missed_the_declaration_of_durability() {
     let (mut cluster, name) =
         (Cluster::start(Default::default(), 1).unwrap(), "room".parse().unwrap());
     cluster.write_reference_database(&name);
@@ -114,11 +114,11 @@ fn delete_frees_the_image_of_a_node_that_missed_the_declaration_of_durability() 
     (0..3).for_each(|_| cluster.run_checkpoints());
     let directories = cluster.copy_directories();
     assert!(
-        !directories.iter().flat_map(|files| files.keys()).any(|name| name.starts_with("image-"))
+        !directories.iter().flat_map(|files| files.keys()).any(|name| name.starts_with("segment-"))
     );
 }
 
-/// Inputs from the fuzzer, which set an image's file number and a frame's LSN to `u64::MAX`.
+/// Inputs from the fuzzer, which set a number of the root and a frame's LSN to `u64::MAX`.
 #[test]
 fn counter_at_its_limit_is_damage() {
     harness::check_manifest(&[255, 105, 53, 53, 53, 53]);

@@ -53,7 +53,7 @@ impl Cluster {
             for peer in (0..3).filter(|peer| *peer != id) {
                 node.handle_link(NodeId(peer), true, cluster.now);
             }
-            let context = JobContext::new(directory, options.clone());
+            let context = JobContext::new(directory);
             cluster.members.push(Member { node, commit_loop, disk, context });
         }
         cluster.advance_time(Duration::from_millis(300), 4);

@@ -20,33 +20,35 @@ static DIRECTORIES: LazyLock<[Files; 3]> = LazyLock::new(|| {
 });
 
 pub fn check_wal(input: &[u8]) {
-    let _ = check_files(&mut Unstructured::new(input), "wal-", |bytes| {
-        for frame in bytes.as_chunks_mut::<4096>().0 {
-            if frame[4..].starts_with(b"pgwalrt") {
-                let length = read_length(frame).min(4092);
-                write_trailing_checksum(&mut frame[4..4 + length]);
-                continue;
+    let _ = check_files(
+        &mut Unstructured::new(input),
+        "wal-",
+        Some(|bytes| {
+            for frame in bytes.as_chunks_mut::<4096>().0 {
+                if frame[4..].starts_with(b"pgwalrt") {
+                    let length = read_length(frame).min(4092);
+                    write_trailing_checksum(&mut frame[4..4 + length]);
+                    continue;
+                }
+                if let Some(body) = frame[40..].get(..read_length(&frame[16..])) {
+                    let checksum = compute_checksum(body);
+                    frame[32..36].copy_from_slice(&checksum.to_le_bytes());
+                }
+                write_trailing_checksum(&mut frame[..40]);
             }
-            if let Some(body) = frame[40..].get(..read_length(&frame[16..])) {
-                let checksum = compute_checksum(body);
-                frame[32..36].copy_from_slice(&checksum.to_le_bytes());
-            }
-            write_trailing_checksum(&mut frame[..40]);
-        }
-    });
+        }),
+    );
 }
 
 pub fn check_manifest(input: &[u8]) {
-    let _ = check_files(&mut Unstructured::new(input), "manifest-", write_trailing_checksum);
+    let _ = check_files(&mut Unstructured::new(input), "manifest-", Some(write_trailing_checksum));
 }
 
-pub fn check_image(input: &[u8]) {
-    let _ = check_files(&mut Unstructured::new(input), "image-", |bytes| {
-        if let Some((layers, footer)) = bytes.split_last_chunk_mut::<8>() {
-            let directory = &layers[layers.len().saturating_sub(read_length(footer))..];
-            footer[4..].copy_from_slice(&compute_checksum(directory).to_le_bytes());
-        }
-    });
+/// The checksums of these files are in the files that refer to them, so every change is damage.
+pub fn check_page_store(input: &[u8]) {
+    let input = &mut Unstructured::new(input);
+    let prefixes = ["segment-", "tail-", "catalog-a-", "catalog-"];
+    let _ = input.choose(&prefixes).and_then(|prefix| check_files(input, prefix, None));
 }
 
 fn read_length(bytes: &[u8]) -> usize {
@@ -78,11 +80,16 @@ fn mutate_bytes(input: &mut Unstructured<'_>, bytes: &mut Vec<u8>) -> Result<()>
     Ok(())
 }
 
-fn check_files(input: &mut Unstructured<'_>, prefix: &str, seal: fn(&mut [u8])) -> Result<()> {
-    let (mut directories, is_sealed) = (DIRECTORIES.clone(), input.arbitrary()?);
+fn check_files(
+    input: &mut Unstructured<'_>,
+    prefix: &str,
+    seal: Option<fn(&mut [u8])>,
+) -> Result<()> {
+    let (mut directories, is_sealed) =
+        (DIRECTORIES.clone(), input.arbitrary::<bool>()? && seal.is_some());
     for (_, bytes) in directories[0].iter_mut().filter(|(name, _)| name.starts_with(prefix)) {
         let _ = mutate_bytes(input, bytes);
-        if is_sealed {
+        if let Some(seal) = seal.filter(|_| is_sealed) {
             seal(bytes);
         }
     }

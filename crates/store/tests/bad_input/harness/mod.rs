@@ -7,5 +7,5 @@ mod files;
 mod requests;
 
 pub use decoders::{check_patches, check_wire};
-pub use files::{check_image, check_manifest, check_wal};
+pub use files::{check_manifest, check_page_store, check_wal};
 pub use requests::check_requests;

@@ -1,0 +1,138 @@
+//! Makes the inventory durable: appends the changed entries to the catalog, then replaces the root.
+//!
+//! Each entry is consistent by itself and states the LSN up to which it is complete, so a commit
+//! may happen at any time. Only the one that ends a checkpoint moves the start of the WAL.
+
+use std::sync::Arc;
+
+use pagegate_protocol::{ClusterMap, ShardId};
+use pagegate_replication::instrumentation::count_branch;
+use pagegate_replication::replica::ShardRecord;
+
+use super::inventory::Inventory;
+use crate::catalog::{CatalogReference, Part, parse_catalog_name};
+use crate::pages::WrittenFile;
+use crate::root::{Root, RootFiles};
+use crate::{Directory, StorageError};
+
+/// The disk work of one commit.
+#[derive(Debug)]
+pub(crate) struct Commit {
+    root: Root,
+    root_files: RootFiles,
+    part: Part,
+    freed_files: Vec<WrittenFile>,
+}
+
+impl Commit {
+    /// Writes the catalog's part, and everything else that the new root refers to.
+    fn write_catalog(&mut self, directory: &Directory) -> Result<(), StorageError> {
+        let catalog = &mut self.root.catalog;
+        let is_rewrite = catalog.is_empty();
+        count_branch(if is_rewrite { "catalog: rewritten" } else { "catalog: part appended" });
+        let result = catalog.append_part(directory, &self.part);
+        // The entries are freed here, outside the node's lock.
+        self.part.entries = Vec::new();
+        if is_rewrite && let Err(StorageError::Retryable(_) | StorageError::Damaged(_)) = result {
+            catalog.list_file_names().iter().try_for_each(|name| directory.remove(name))?;
+        }
+        // The names of new files must be durable before a root that leads to them can be.
+        result.and_then(|()| directory.sync())
+    }
+
+    fn run_with(
+        &mut self,
+        directory: &Directory,
+        write_root: fn(&mut RootFiles, &Directory, &mut Root) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        let (directory, is_rewrite) = (&directory.with_reserve(), self.root.catalog.is_empty());
+        self.write_catalog(directory)?;
+        write_root(&mut self.root_files, directory, &mut self.root)?;
+        let is_old = |name: &String| {
+            parse_catalog_name(name).is_some_and(|number| number != self.root.catalog.get_number())
+        };
+        let names = if is_rewrite { directory.list()? } else { Vec::new() };
+        names.into_iter().filter(is_old).try_for_each(|name| remove_unused_file(directory, &name))
+    }
+
+    pub fn run(&mut self, directory: &Directory) -> Result<(), StorageError> {
+        self.run_with(directory, RootFiles::write)
+    }
+}
+
+/// Removes a file that nothing refers to. One that cannot be removed only takes space.
+pub(crate) fn remove_unused_file(directory: &Directory, name: &str) -> Result<(), StorageError> {
+    match directory.remove(name) {
+        Err(StorageError::Retryable(reason) | StorageError::Damaged(reason)) => {
+            tracing::warn!(reason, "cannot remove an unused file; the next start tries again");
+            Ok(())
+        }
+        result => result,
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Committer {
+    /// The root, the map and the shard records of the next commit.
+    pub root: Root,
+    pub map: Arc<ClusterMap>,
+    pub shards: Vec<(ShardId, ShardRecord)>,
+    pub needs_rewrite: bool,
+    /// `None` while a commit runs.
+    root_files: Option<RootFiles>,
+}
+
+impl Committer {
+    pub fn new(root: Root, root_files: RootFiles, map: Arc<ClusterMap>) -> Self {
+        Self { root, map, shards: Vec::new(), needs_rewrite: false, root_files: Some(root_files) }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.root_files.is_none()
+    }
+
+    pub fn get_root_files(&self) -> &RootFiles {
+        self.root_files.as_ref().expect("no commit is running")
+    }
+
+    pub fn begin_commit(&mut self, inventory: &mut Inventory) -> Commit {
+        let root_files = self.root_files.take().expect("one commit runs at a time");
+        let mut root = self.root.clone();
+        if std::mem::take(&mut self.needs_rewrite) || root.catalog.is_full() {
+            root.catalog = CatalogReference::new(inventory.allocate_number());
+        }
+        let (entries, freed_files) = inventory.take_changes(root.catalog.is_empty());
+        let part = Part { map: self.map.clone(), shards: self.shards.clone(), entries };
+        Commit { root, root_files, part, freed_files }
+    }
+
+    pub fn complete_commit(&mut self, commit: Commit, is_written: bool, inventory: &mut Inventory) {
+        (self.root.sequence, self.root_files) = (commit.root.sequence, Some(commit.root_files));
+        if is_written {
+            self.root.catalog = commit.root.catalog;
+            inventory.retire_files(commit.freed_files);
+        } else {
+            // One copy of the root may refer to the new part, which is therefore not overwritten.
+            self.needs_rewrite = true;
+            inventory.restore_unused_files(commit.freed_files);
+        }
+    }
+
+    /// Runs a commit during recovery, when the root's files may be missing or of format 1.
+    pub fn commit_at_start(
+        &mut self,
+        directory: &Directory,
+        inventory: &mut Inventory,
+    ) -> Result<(), StorageError> {
+        let mut commit = self.begin_commit(inventory);
+        commit.run_with(directory, RootFiles::write_first)?;
+        self.complete_commit(commit, true, inventory);
+        Ok(())
+    }
+
+    /// Writes only the root during recovery, which needs no free space.
+    pub fn write_root_at_start(&mut self, directory: &Directory) -> Result<(), StorageError> {
+        let root_files = self.root_files.as_mut().expect("no commit is running");
+        root_files.write_first(directory, &mut self.root)
+    }
+}

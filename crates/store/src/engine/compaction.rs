@@ -1,0 +1,290 @@
+//! Schedules the merges that bound the number of layers and the disk space.
+//!
+//! A *sweep* visits all databases in the order of their identifiers, which is also the order of
+//! their layers in each segment. Its jobs therefore read few, large ranges.
+//!
+//! - The sweep of a level starts once any database has `merge_fan_in` layers of that level. It
+//!   merges that level of every database into the next, and so frees all segments of the level.
+//! - The cleanup follows each commit. It merges all layers of a database that has outgrown its
+//!   size into a new base, and moves the live extents out of sparse files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagegate_protocol::{DatabaseId, count_pages};
+use pagegate_replication::instrumentation::count_branch;
+use pagegate_replication::replica::Replica;
+
+use super::inventory::Inventory;
+use crate::StorageOptions;
+use crate::pages::{BASE_LEVEL, Entry, FileId, FileKind, Layer, Merge, MergeGroup};
+
+/// The jobs that run at once. Each sweep runs at most one.
+const MAX_JOB_COUNT: usize = 2;
+/// The input of a job, in segments.
+const SEGMENTS_PER_JOB: u64 = 4;
+/// The entries that one call examines under the node's lock.
+const MAX_EXAMINED_COUNT: usize = 1024;
+/// A sweep spreads its jobs over this share of the time since the previous one of its kind started,
+/// but reads at least `MIN_BYTES_PER_S`.
+const PACED_SHARE: f64 = 0.5;
+const MIN_BYTES_PER_S: f64 = (16 << 20) as f64;
+/// A file is sparse below this share of live bytes, or below the second on a nearly full disk.
+const MIN_LIVE_PERCENT: u64 = 50;
+const LOW_DISK_MIN_LIVE_PERCENT: u64 = 90;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum SweepKind {
+    Level(u8),
+    Cleanup,
+}
+
+#[derive(Debug, Default)]
+struct Sweep {
+    /// The last database that the sweep has examined.
+    cursor: Option<DatabaseId>,
+    duration: Duration,
+    next_start: Duration,
+    is_running: bool,
+    sparse_files: BTreeSet<FileId>,
+}
+
+/// The disk space that the output of one job may take.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SpaceLimits {
+    pub level_bytes: u64,
+    pub cleanup_bytes: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Compactor {
+    sweeps: BTreeMap<SweepKind, Sweep>,
+    last_start_times: BTreeMap<SweepKind, Duration>,
+    due_sweeps: BTreeSet<SweepKind>,
+    /// Whether a commit has ended since the due sweeps were last started.
+    may_start_sweeps: bool,
+    /// The databases that a job is merging.
+    merging: BTreeSet<DatabaseId>,
+    /// The databases with a tail in a sparse file, which only a checkpoint can move.
+    pub sparse_tails: Vec<DatabaseId>,
+}
+
+/// Returns whether the layers of `entry` hold so much superseded data that a new base is due.
+fn is_outgrown(entry: &Entry, options: &StorageOptions) -> bool {
+    let Some(base) = entry.layers.first() else { return false };
+    // Between 1.375 and 1.625 times the size, so that similar databases are not due together.
+    let sixty_fourths = 88 + (base.extent.checksum ^ base.extent.file.number) % 17;
+    let limit = entry.base.file_size * sixty_fourths / 64 + options.layer_slack_bytes;
+    let can_shrink =
+        entry.layers.len() > 1 || base.last_page_index >= count_pages(entry.base.file_size);
+    can_shrink && entry.count_layer_bytes() > limit
+}
+
+impl Sweep {
+    /// Returns the ranges of the layers of `entry` to merge, each with the level of its result.
+    fn select_layers(
+        &self,
+        kind: SweepKind,
+        entry: &Entry,
+        options: &StorageOptions,
+    ) -> Vec<(Range<usize>, u8)> {
+        let layers = &entry.layers;
+        match kind {
+            SweepKind::Level(level) => {
+                let start = layers.partition_point(|layer| layer.level > level);
+                let end = layers.partition_point(|layer| layer.level >= level);
+                match &layers[start..end] {
+                    [] => Vec::new(),
+                    [single] if single.extent.length >= options.dedicated_file_bytes => Vec::new(),
+                    _ => vec![(start..end, (level + 1).min(BASE_LEVEL - 1))],
+                }
+            }
+            SweepKind::Cleanup if is_outgrown(entry, options) => {
+                vec![(0..layers.len(), BASE_LEVEL)]
+            }
+            SweepKind::Cleanup => (layers.iter().enumerate())
+                .filter(|(_, layer)| self.sparse_files.contains(&layer.extent.file))
+                .map(|(index, layer)| (index..index + 1, layer.level))
+                .collect(),
+        }
+    }
+}
+
+impl Compactor {
+    pub fn is_idle(&self) -> bool {
+        self.sweeps.is_empty() && (self.due_sweeps.is_empty() || !self.may_start_sweeps)
+    }
+
+    /// Notes the levels of which `entry` has too many layers. A sweep in progress will reach it.
+    pub fn check_levels(&mut self, entry: &Entry, options: &StorageOptions) {
+        for layers in entry.layers.chunk_by(|older, newer| older.level == newer.level) {
+            let kind = SweepKind::Level(layers[0].level);
+            if layers.len() >= options.merge_fan_in.max(2) && !self.sweeps.contains_key(&kind) {
+                self.due_sweeps.insert(kind);
+            }
+        }
+    }
+
+    pub fn handle_commit(&mut self) {
+        self.due_sweeps.insert(SweepKind::Cleanup);
+        self.may_start_sweeps = true;
+    }
+
+    fn start_sweeps(&mut self, inventory: &Inventory, is_disk_low: bool, now: Duration) {
+        for kind in self.due_sweeps.clone().into_iter().rev() {
+            // A sweep that overtook the one below it would leave that one's segments half used.
+            let is_blocked = match kind {
+                SweepKind::Level(level @ 1..) => {
+                    self.sweeps.contains_key(&SweepKind::Level(level - 1))
+                }
+                _ => false,
+            };
+            if is_blocked || self.sweeps.contains_key(&kind) {
+                continue;
+            }
+            self.due_sweeps.remove(&kind);
+            let previous_start = self.last_start_times.insert(kind, now).unwrap_or_default();
+            let duration = now.saturating_sub(previous_start).mul_f64(PACED_SHARE);
+            let mut sweep = Sweep { duration, next_start: now, ..Sweep::default() };
+            if kind == SweepKind::Cleanup {
+                let percent =
+                    if is_disk_low { LOW_DISK_MIN_LIVE_PERCENT } else { MIN_LIVE_PERCENT };
+                sweep.sparse_files = inventory.list_sparse_files(percent);
+            }
+            self.sweeps.insert(kind, sweep);
+        }
+    }
+
+    /// Returns the next job, and the sweep that it belongs to.
+    pub fn take_merges(
+        &mut self,
+        replica: &Replica,
+        inventory: &mut Inventory,
+        (limits, is_disk_low): (SpaceLimits, bool),
+        options: &StorageOptions,
+        now: Duration,
+    ) -> Option<(SweepKind, Vec<Merge>)> {
+        if std::mem::take(&mut self.may_start_sweeps) {
+            self.start_sweeps(inventory, is_disk_low, now);
+        }
+        let running_count = self.sweeps.values().filter(|sweep| sweep.is_running).count();
+        if running_count >= if is_disk_low { 1 } else { MAX_JOB_COUNT } {
+            return None;
+        }
+        let ready = self
+            .sweeps
+            .iter_mut()
+            .filter(|(_, sweep)| !sweep.is_running && now >= sweep.next_start);
+        let (&kind, sweep) = ready.min_by_key(|(_, sweep)| sweep.next_start)?;
+        let mut space_bytes =
+            if kind == SweepKind::Cleanup { limits.cleanup_bytes } else { limits.level_bytes };
+        let (mut selected, mut job_bytes, mut examined_count) = (Vec::new(), 0, 0);
+        for (id, entry) in inventory.iter_entries(sweep.cursor).take(MAX_EXAMINED_COUNT) {
+            let is_sparse = |file| sweep.sparse_files.contains(file);
+            if entry.tail.iter().any(|tail| is_sparse(&tail.extent.file)) {
+                self.sparse_tails.push(id);
+            }
+            // The layers of a replaced copy are dropped at the next checkpoint.
+            let is_usable = replica.get_log(id).is_some_and(|log| {
+                !log.pages.is_damaged() && log.pages.copy_number == entry.copy_number
+            });
+            let ranges = sweep.select_layers(kind, entry, options);
+            let inputs = ranges.iter().flat_map(|(range, _)| &entry.layers[range.clone()]);
+            let input_bytes: u64 = inputs.map(|layer| layer.extent.length).sum();
+            let output_bytes = input_bytes.min(2 * entry.base.file_size);
+            if output_bytes > space_bytes && !selected.is_empty() {
+                break;
+            }
+            (sweep.cursor, examined_count) = (Some(id), examined_count + 1);
+            if output_bytes > space_bytes {
+                count_branch("compaction: skipped for disk space");
+            } else if !ranges.is_empty() && is_usable && self.merging.insert(id) {
+                (job_bytes, space_bytes) = (job_bytes + input_bytes, space_bytes - output_bytes);
+                selected.push((id, entry.clone(), ranges));
+                if job_bytes >= SEGMENTS_PER_JOB * options.segment_bytes {
+                    break;
+                }
+            }
+        }
+        let share = examined_count as f64 / inventory.count_entries().max(1) as f64;
+        let max_delay = Duration::from_secs_f64(job_bytes as f64 / MIN_BYTES_PER_S);
+        sweep.next_start = now + sweep.duration.mul_f64(share).min(max_delay);
+        sweep.is_running = !selected.is_empty();
+        if !sweep.is_running {
+            if inventory.iter_entries(sweep.cursor).next().is_none() {
+                self.sweeps.remove(&kind);
+                // A sweep that was due meanwhile may have waited for this one.
+                self.may_start_sweeps = self.due_sweeps.iter().any(|due| match (kind, *due) {
+                    (SweepKind::Level(ended), SweepKind::Level(level)) => level == ended + 1,
+                    (ended, due) => ended == due,
+                });
+            }
+            return None;
+        }
+        Some((kind, build_merges(selected, inventory, options)))
+    }
+
+    /// Ends the job of sweep `kind`.
+    pub fn complete_job(&mut self, kind: SweepKind, merges: &[Merge]) {
+        self.sweeps.get_mut(&kind).expect("a sweep outlasts its job").is_running = false;
+        for merge in merges {
+            assert!(self.merging.remove(&merge.database), "a database has one merge at a time");
+        }
+    }
+}
+
+type Selection = (DatabaseId, Arc<Entry>, Vec<(Range<usize>, u8)>);
+
+fn build_merges(
+    selected: Vec<Selection>,
+    inventory: &mut Inventory,
+    options: &StorageOptions,
+) -> Vec<Merge> {
+    // Bases outlive other layers, so they share no segment with them.
+    let [base_segment, other_segment] =
+        [(); 2].map(|()| inventory.allocate_file(FileKind::Segment));
+    let build_merge = |(database, entry, ranges): Selection| {
+        let build_group = |(range, level): (Range<usize>, u8)| {
+            let inputs = entry.layers[range].to_vec();
+            let largest_bytes = inputs.iter().map(|layer| layer.extent.length).max().unwrap_or(0);
+            let input_bytes: u64 = inputs.iter().map(|layer| layer.extent.length).sum();
+            let expected_bytes = if level == BASE_LEVEL { input_bytes } else { largest_bytes };
+            let segment =
+                if expected_bytes.min(entry.base.file_size) >= options.dedicated_file_bytes {
+                    inventory.allocate_file(FileKind::Segment)
+                } else if level == BASE_LEVEL {
+                    base_segment
+                } else {
+                    other_segment
+                };
+            MergeGroup { inputs, level, segment }
+        };
+        let groups = ranges.into_iter().map(build_group).collect();
+        let (copy_number, page_count) = (entry.copy_number, count_pages(entry.base.file_size));
+        Merge { database, copy_number, page_count, groups }
+    };
+    selected.into_iter().map(build_merge).collect()
+}
+
+/// Returns the entry in which `outputs` replace the inputs of `merge`, unless a checkpoint has
+/// dropped those from `entry` meanwhile.
+pub(super) fn apply_merge(
+    entry: &Entry,
+    merge: &Merge,
+    outputs: &[Option<Layer>],
+) -> Option<Entry> {
+    let mut entry = entry.clone();
+    for (group, output) in merge.groups.iter().zip(outputs) {
+        let start = entry.layers.iter().position(|layer| layer.extent == group.inputs[0].extent)?;
+        let range = start..start + group.inputs.len();
+        let extents = entry.layers[range.clone()].iter().map(|layer| layer.extent);
+        assert!(
+            extents.eq(group.inputs.iter().map(|layer| layer.extent)),
+            "a merge's inputs stay together"
+        );
+        entry.replace_layers(range, *output);
+    }
+    Some(entry)
+}

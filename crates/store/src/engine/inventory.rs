@@ -1,0 +1,202 @@
+//! The one owner of every database's entry and of every file's lifetime.
+//!
+//! ```text
+//! job writes it -> Used -> Unused ----------> Retired ---------> removed
+//!                       no entry refers    the durable root    the jobs that began
+//!                       to it              does not either     before have ended
+//! ```
+//!
+//! Invariants, asserted at each change:
+//! 1. Every entry is well formed, and refers only to synced files that are used.
+//! 2. A used file's live bytes are the sum of the extents that entries have in it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use pagegate_protocol::DatabaseId;
+
+use crate::pages::{Entry, Extent, FileId, FileKind, WrittenFile};
+
+/// While a job holds this, no file is removed that an entry referred to when it was taken.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct FileGuard(Arc<()>);
+
+#[derive(Clone, Copy, Debug)]
+struct UsedFile {
+    length: u64,
+    live_bytes: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Inventory {
+    entries: BTreeMap<DatabaseId, Arc<Entry>>,
+    /// The databases whose entry differs from the one in the last commit that began.
+    changed: BTreeSet<DatabaseId>,
+    used_files: BTreeMap<FileId, UsedFile>,
+    unused_files: Vec<WrittenFile>,
+    /// Oldest first, each group with the guard of the jobs that may still read it.
+    retired_files: VecDeque<(FileGuard, Vec<FileId>)>,
+    guard: FileGuard,
+    last_file_number: u64,
+    tail_bytes: u64,
+    /// The highest `end_lsn` of any entry so far.
+    end_lsn: u64,
+}
+
+impl Inventory {
+    /// Takes the `entries` of the durable catalog, and the lengths of the files that they refer to.
+    pub fn new(
+        entries: BTreeMap<DatabaseId, Arc<Entry>>,
+        files: &[WrittenFile],
+        last_file_number: u64,
+    ) -> Self {
+        let mut inventory = Self { last_file_number, ..Self::default() };
+        inventory.add_files(files, |inventory| {
+            entries.into_iter().for_each(|(id, entry)| inventory.replace_entry(id, Some(entry)));
+        });
+        inventory.changed.clear();
+        inventory
+    }
+
+    pub fn get_entry(&self, id: DatabaseId) -> Option<&Arc<Entry>> {
+        self.entries.get(&id)
+    }
+
+    /// Iterates over the entries with an identifier above `after`, or over all of them.
+    pub fn iter_entries(
+        &self,
+        after: Option<DatabaseId>,
+    ) -> impl Iterator<Item = (DatabaseId, &Arc<Entry>)> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.entries.range((start, Bound::Unbounded)).map(|(id, entry)| (*id, entry))
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn get_end_lsn(&self) -> u64 {
+        self.end_lsn
+    }
+
+    /// Returns the size of the stored records that are not folded yet.
+    pub fn count_tail_bytes(&self) -> u64 {
+        self.tail_bytes
+    }
+
+    pub fn take_guard(&self) -> FileGuard {
+        self.guard.clone()
+    }
+
+    pub fn allocate_number(&mut self) -> u64 {
+        self.last_file_number += 1;
+        self.last_file_number
+    }
+
+    pub fn allocate_file(&mut self, kind: FileKind) -> FileId {
+        FileId { kind, number: self.allocate_number() }
+    }
+
+    /// Adds the `files` of a job, to which `update_entries` may make entries refer.
+    pub fn add_files(&mut self, files: &[WrittenFile], update_entries: impl FnOnce(&mut Self)) {
+        for &WrittenFile { id, length } in files {
+            let previous = self.used_files.insert(id, UsedFile { length, live_bytes: 0 });
+            assert!(previous.is_none(), "{id} was written twice");
+        }
+        update_entries(self);
+        files.iter().for_each(|file| self.release_if_unused(file.id));
+    }
+
+    fn release_if_unused(&mut self, id: FileId) {
+        if let Some(&UsedFile { length, live_bytes: 0 }) = self.used_files.get(&id) {
+            self.used_files.remove(&id);
+            self.unused_files.push(WrittenFile { id, length });
+        }
+    }
+
+    /// Replaces the entry of `id`, or with `None` removes it.
+    pub fn replace_entry(&mut self, id: DatabaseId, entry: Option<Arc<Entry>>) {
+        let old = match &entry {
+            Some(entry) => {
+                assert!(entry.is_well_formed(), "the entry of {id} is malformed: {entry:?}");
+                self.end_lsn = self.end_lsn.max(entry.end_lsn);
+                self.entries.insert(id, entry.clone())
+            }
+            None => self.entries.remove(&id),
+        };
+        self.changed.insert(id);
+        let [old_extents, new_extents] =
+            [&old, &entry].map(|entry| entry.iter().flat_map(|entry| entry.iter_extents()));
+        let pairs = old_extents.clone().zip(new_extents.clone());
+        let common_count = pairs.take_while(|(old, new)| old == new).count();
+        for extent in new_extents.skip(common_count) {
+            self.update_live_bytes(extent, u64::checked_add);
+        }
+        for extent in old_extents.skip(common_count) {
+            self.update_live_bytes(extent, u64::checked_sub);
+            self.release_if_unused(extent.file);
+        }
+    }
+
+    fn update_live_bytes(&mut self, extent: &Extent, update: fn(u64, u64) -> Option<u64>) {
+        let id = extent.file;
+        let file = self.used_files.get_mut(&id).unwrap_or_else(|| panic!("{id} is not in use"));
+        file.live_bytes = update(file.live_bytes, extent.length).expect("live bytes are a sum");
+        if id.kind == FileKind::Tail {
+            self.tail_bytes = update(self.tail_bytes, extent.length).expect("live bytes are a sum");
+        }
+    }
+
+    pub fn is_used(&self, file: FileId) -> bool {
+        self.used_files.contains_key(&file)
+    }
+
+    /// Lists the files of which less than `min_live_percent` is live.
+    pub fn list_sparse_files(&self, min_live_percent: u64) -> BTreeSet<FileId> {
+        let is_sparse = |file: &UsedFile| file.live_bytes * 100 < file.length * min_live_percent;
+        self.used_files.iter().filter(|(_, file)| is_sparse(file)).map(|(id, _)| *id).collect()
+    }
+
+    /// Returns whether a commit would change the catalog or free a file.
+    pub fn has_changes(&self) -> bool {
+        !self.changed.is_empty() || !self.unused_files.is_empty()
+    }
+
+    /// Returns the space that a commit would free.
+    pub fn count_unused_bytes(&self) -> u64 {
+        self.unused_files.iter().map(|file| file.length).sum()
+    }
+
+    /// Returns the entries of a commit, all of them if `is_rewrite`, and the files that it frees.
+    pub fn take_changes(&mut self, is_rewrite: bool) -> (EntryChanges, Vec<WrittenFile>) {
+        let changed = std::mem::take(&mut self.changed).into_iter();
+        let entries = if is_rewrite {
+            self.iter_entries(None).map(|(id, entry)| (id, Some(entry.clone()))).collect()
+        } else {
+            changed.map(|id| (id, self.entries.get(&id).cloned())).collect()
+        };
+        (entries, std::mem::take(&mut self.unused_files))
+    }
+
+    /// Takes back the files of a commit that failed.
+    pub fn restore_unused_files(&mut self, files: Vec<WrittenFile>) {
+        self.unused_files.extend(files);
+    }
+
+    /// Takes back the files of a commit that is durable.
+    pub fn retire_files(&mut self, files: Vec<WrittenFile>) {
+        if !files.is_empty() {
+            let ids = files.into_iter().map(|file| file.id).collect();
+            self.retired_files.push_back((std::mem::take(&mut self.guard), ids));
+        }
+    }
+
+    /// Returns retired files that no job can read any more.
+    pub fn take_removable_files(&mut self) -> Option<Vec<FileId>> {
+        let is_released = |(guard, _): &mut (FileGuard, _)| Arc::strong_count(&guard.0) == 1;
+        self.retired_files.pop_front_if(is_released).map(|(_, files)| files)
+    }
+}
+
+pub(crate) type EntryChanges = Vec<(DatabaseId, Option<Arc<Entry>>)>;

@@ -1,0 +1,229 @@
+//! The disk work that a node hands out, apart from WAL writes.
+
+use std::sync::Arc;
+
+use pagegate_protocol::{DatabaseId, PageSelection, Reply};
+use pagegate_replication::replica::{ConnectionId, PatchGroup, ReadKind, ReadTask};
+
+use super::commit::{Commit, remove_unused_file};
+use super::compaction::SweepKind;
+use super::inventory::FileGuard;
+use super::scrub::ScrubbedEntry;
+use crate::pages::{
+    self, Entry, FileId, Fold, FoldResult, IndexCache, Merge, MergeResult, PageError, Source,
+    StoredView, WrittenFile,
+};
+use crate::{Directory, StorageError};
+
+/// A read of more pages than this is a background download, not a page miss.
+const MAX_INTERACTIVE_PAGE_COUNT: usize = 64;
+
+#[derive(Debug)]
+pub(super) enum Task {
+    /// With the entry whose layers are beneath the view's patches.
+    Read(ReadTask, Option<Arc<Entry>>),
+    Fold(Vec<Fold>),
+    Merge {
+        sweep: SweepKind,
+        merges: Vec<Merge>,
+        may_use_reserve: bool,
+    },
+    Commit(Box<Commit>),
+    Remove(Vec<FileId>),
+    Scrub(Vec<ScrubbedEntry>),
+}
+
+/// Jobs of one class share threads, so that slow classes do not delay the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobClass {
+    /// A read that a transaction is waiting for.
+    Interactive,
+    /// A large read or a copy for a peer.
+    Bulk,
+    /// A checkpoint, compaction or the scrub.
+    Maintenance,
+}
+
+/// Disk work. Jobs may run concurrently and finish in any order.
+#[derive(Debug)]
+pub struct Job {
+    pub(super) task: Task,
+    /// Keeps the files that the task reads.
+    pub(super) _guard: Option<FileGuard>,
+}
+
+/// The results and the files of a job, or the error that a retry may overcome.
+type Written<T> = Result<(Vec<T>, Vec<WrittenFile>), String>;
+
+#[derive(Debug)]
+pub(super) struct ScrubResult {
+    pub scrubbed: ScrubbedEntry,
+    pub layers: Result<(), PageError>,
+    pub tail: Result<(), StorageError>,
+}
+
+#[derive(Debug)]
+pub(super) enum Outcome {
+    Read { database: DatabaseId, copy_number: u64, result: Result<(), PageError> },
+    Fold(Vec<Fold>, Written<FoldResult>),
+    Merge(SweepKind, Vec<Merge>, Written<MergeResult>),
+    Commit(Box<Commit>, Result<(), String>),
+    Remove,
+    Scrub(Vec<ScrubResult>),
+}
+
+/// The result of a job, for `Node::complete_job`.
+#[derive(Debug)]
+pub struct Completion(pub(super) Outcome);
+
+/// What the jobs of one node share.
+pub struct JobContext {
+    directory: Directory,
+    cache: IndexCache,
+}
+
+impl JobContext {
+    pub fn new(directory: Directory) -> Self {
+        Self { directory, cache: IndexCache::default() }
+    }
+}
+
+/// Passes on a fatal error, and turns any other into its text.
+fn split_fatal<T>(result: Result<T, StorageError>) -> Result<Result<T, String>, StorageError> {
+    match result {
+        Err(error @ StorageError::Fatal(_)) => Err(error),
+        result => Ok(result.map_err(|error| error.to_string())),
+    }
+}
+
+fn pass_on_fatal(result: Result<(), PageError>) -> Result<Result<(), PageError>, StorageError> {
+    match result {
+        Err(PageError::Storage(error @ StorageError::Fatal(_))) => Err(error),
+        result => Ok(result),
+    }
+}
+
+impl Job {
+    pub fn get_class(&self) -> JobClass {
+        let Task::Read(task, _) = &self.task else { return JobClass::Maintenance };
+        match &task.kind {
+            ReadKind::Pages { selection: PageSelection::Listed(pages), .. }
+                if pages.len() > MAX_INTERACTIVE_PAGE_COUNT =>
+            {
+                JobClass::Bulk
+            }
+            ReadKind::Pages { .. } => JobClass::Interactive,
+            _ => JobClass::Bulk,
+        }
+    }
+
+    /// Returns whether the job's replies are sent at the repair rate.
+    pub fn is_paced(&self) -> bool {
+        matches!(self.task, Task::Read(ReadTask { is_paced: true, .. }, _))
+    }
+
+    pub fn is_scrub(&self) -> bool {
+        matches!(self.task, Task::Scrub(_))
+    }
+
+    /// Returns the connection that the job answers, with its refusal for `reason`.
+    pub fn build_refusal(&self, reason: &str) -> Option<(ConnectionId, Reply)> {
+        let Task::Read(task, _) = &self.task else { return None };
+        Some((task.connection, build_refusal(task, reason)))
+    }
+
+    /// Returns references to the patches that the job writes. A driver that holds them until after
+    /// `Node::complete_job` frees them outside the node's lock.
+    pub fn share_patches(&self) -> Vec<PatchGroup> {
+        let Task::Fold(folds) = &self.task else { return Vec::new() };
+        folds.iter().flat_map(|fold| fold.log.pages.unwritten.iter().cloned()).collect()
+    }
+
+    /// Runs the job, and passes its replies to `send`. After an error the node must exit.
+    pub fn run(
+        self,
+        context: &JobContext,
+        mut send: impl FnMut(ConnectionId, Reply),
+    ) -> Result<Completion, StorageError> {
+        let directory = &context.directory;
+        Ok(Completion(match self.task {
+            Task::Read(task, entry) => {
+                let layers = entry.as_ref().map_or(&[][..], |entry| &entry.layers);
+                let (source, cache) = (Source::new(directory), &context.cache);
+                let stored = StoredView { view: &task.view, layers, source, cache };
+                let result = build_replies(stored, &task)
+                    .map(|replies| {
+                        replies.into_iter().for_each(|reply| send(task.connection, reply))
+                    })
+                    .inspect_err(|error| {
+                        send(task.connection, build_refusal(&task, &error.to_string()))
+                    });
+                let (database, copy_number) = (task.view.database, task.view.copy_number);
+                Outcome::Read { database, copy_number, result: pass_on_fatal(result)? }
+            }
+            Task::Fold(folds) => {
+                let written = split_fatal(pages::run_folds(directory, &folds))?;
+                Outcome::Fold(folds, written)
+            }
+            Task::Merge { sweep, merges, may_use_reserve } => {
+                let directory = if may_use_reserve { &directory.with_reserve() } else { directory };
+                let written = split_fatal(pages::run_merges(directory, &merges))?;
+                Outcome::Merge(sweep, merges, written)
+            }
+            Task::Commit(mut commit) => {
+                let result = split_fatal(commit.run(directory))?;
+                Outcome::Commit(commit, result)
+            }
+            Task::Remove(files) => {
+                files
+                    .iter()
+                    .try_for_each(|file| remove_unused_file(directory, &file.to_string()))?;
+                Outcome::Remove
+            }
+            Task::Scrub(entries) => Outcome::Scrub(scrub_entries(directory, entries)?),
+        }))
+    }
+}
+
+fn build_refusal(task: &ReadTask, reason: &str) -> Reply {
+    let nonce = match task.kind {
+        ReadKind::Pages { nonce, .. } => nonce,
+        _ => 0,
+    };
+    Reply::Unavailable { nonce, token: task.token, reason: reason.to_owned() }
+}
+
+fn build_replies(mut stored: StoredView<'_>, task: &ReadTask) -> Result<Vec<Reply>, PageError> {
+    let token = task.token;
+    match &task.kind {
+        ReadKind::Pages { nonce, selection } => {
+            Ok(vec![Reply::Pages { nonce: *nonce, token, pages: stored.read_pages(selection)? }])
+        }
+        ReadKind::Transfer(transfer) => {
+            let mut transfer = (**transfer).clone();
+            if let Some(snapshot) = &mut transfer.snapshot {
+                snapshot.patch_lists = stored.read_changes(snapshot.since_index)?;
+            }
+            let parts = transfer.into_parts().into_iter();
+            Ok(parts.map(|part| Reply::Transfer { token, part }).collect())
+        }
+    }
+}
+
+fn scrub_entries(
+    directory: &Directory,
+    entries: Vec<ScrubbedEntry>,
+) -> Result<Vec<ScrubResult>, StorageError> {
+    let mut source = Source::new_direct(directory);
+    source.preload(entries.iter().flat_map(|scrubbed| scrubbed.entry.iter_extents()));
+    let scrub = |scrubbed: ScrubbedEntry| {
+        let (database, entry) = (scrubbed.database, &scrubbed.entry);
+        let layers = pass_on_fatal(pages::verify_layers(&mut source, database, entry))?;
+        let mut tails = entry.tail.iter();
+        match tails.try_for_each(|tail| pages::read_tail(&mut source, database, tail).map(drop)) {
+            Err(error @ StorageError::Fatal(_)) => Err(error),
+            tail => Ok(ScrubResult { scrubbed, layers, tail }),
+        }
+    };
+    entries.into_iter().map(scrub).collect()
+}

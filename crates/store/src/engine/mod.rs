@@ -1,0 +1,364 @@
+//! The page store's state, and the schedules of its background work. Nothing here performs I/O but
+//! a [`Job`] and a commit.
+//!
+//! ```text
+//! records --checkpoint--> layer of level 0 --sweep--> level 1 ... --cleanup--> base
+//! ```
+//!
+//! Each job writes new files and ends by replacing entries in the [`Inventory`]. A commit then
+//! makes those entries durable, after which the files that they replaced are removed.
+
+mod checkpoint;
+mod commit;
+mod compaction;
+mod inventory;
+mod job;
+mod open;
+mod scrub;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use pagegate_protocol::DatabaseId;
+use pagegate_replication::instrumentation::count_branch;
+use pagegate_replication::replica::{PageCondition, Replica};
+
+use self::checkpoint::{Checkpointer, RETRY_INTERVAL};
+use self::commit::Committer;
+pub(crate) use self::commit::remove_unused_file;
+use self::compaction::{Compactor, SpaceLimits, apply_merge};
+use self::inventory::Inventory;
+pub use self::job::{Completion, Job, JobClass, JobContext};
+use self::job::{Outcome, ScrubResult, Task};
+pub(crate) use self::open::OpenStore;
+use self::scrub::Scrubber;
+use crate::outbox::Outbox;
+use crate::pages::{Merge, MergeResult, PageError, WrittenFile};
+use crate::{StorageError, StorageOptions};
+
+/// The space, in segments, for which a commit happens before the running work has ended.
+const UNUSED_SEGMENT_COUNT: u64 = 32;
+
+/// The last error of each kind of work, until that work succeeds.
+#[derive(Debug, Default)]
+struct DiskErrors {
+    checkpoint: Option<String>,
+    compaction: Option<String>,
+    read: Option<String>,
+}
+
+fn record_error(slot: &mut Option<String>, error: String) {
+    if slot.as_ref() != Some(&error) {
+        tracing::error!(error, "a disk operation failed");
+    }
+    *slot = Some(error);
+}
+
+pub(crate) struct Engine {
+    inventory: Inventory,
+    committer: Committer,
+    pub checkpointer: Checkpointer,
+    compactor: Compactor,
+    scrubber: Scrubber,
+    /// The reads whose layers are chosen.
+    reads: VecDeque<Job>,
+    /// The time before which only a checkpoint commits, after a failure.
+    next_commit: Duration,
+    next_catalog_rewrite: Duration,
+    errors: DiskErrors,
+    pub damage_count: u64,
+    options: StorageOptions,
+}
+
+impl Engine {
+    pub fn new(store: OpenStore, replica: &Replica, options: StorageOptions, nonce: u64) -> Self {
+        let OpenStore { inventory, committer, .. } = store;
+        let mut compactor = Compactor::default();
+        inventory.iter_entries(None).for_each(|(_, entry)| compactor.check_levels(entry, &options));
+        Self {
+            checkpointer: Checkpointer::new(committer.root.wal.get_start_lsn(), replica, nonce),
+            damage_count: committer.root.has_lost_state.into(),
+            inventory,
+            committer,
+            compactor,
+            scrubber: Scrubber::default(),
+            reads: VecDeque::new(),
+            next_commit: Duration::ZERO,
+            next_catalog_rewrite: options.scrub_interval,
+            errors: DiskErrors::default(),
+            options,
+        }
+    }
+
+    /// Returns the disk space that folding the WAL and the tails can take.
+    pub fn count_unfolded_bytes(&self, outbox: &Outbox) -> u64 {
+        self.checkpointer.count_wal_bytes(outbox) + self.inventory.count_tail_bytes()
+    }
+
+    pub fn get_disk_error(&self) -> Option<String> {
+        let DiskErrors { checkpoint, compaction, read } = &self.errors;
+        checkpoint.as_ref().or(compaction.as_ref()).or(read.as_ref()).cloned()
+    }
+
+    /// Returns whether the durable catalog has every entry.
+    pub fn is_committed(&self) -> bool {
+        !self.inventory.has_changes() && !self.committer.is_running()
+    }
+
+    /// Pairs each new read with the layers beneath its view. It runs before any entry changes,
+    /// because a later layer could hold changes from beyond the view's head.
+    fn attach_layers(&mut self, outbox: &mut Outbox) {
+        for task in outbox.reads.drain(..) {
+            let entry = self.inventory.get_entry(task.view.database);
+            let entry = entry.filter(|entry| entry.copy_number == task.view.copy_number).cloned();
+            let guard = Some(self.inventory.take_guard());
+            self.reads.push_back(Job { task: Task::Read(task, entry), _guard: guard });
+        }
+    }
+
+    pub fn take_job(
+        &mut self,
+        replica: &mut Replica,
+        outbox: &mut Outbox,
+        free_disk_bytes: u64,
+        now: Duration,
+    ) -> Option<Job> {
+        self.attach_layers(outbox);
+        if let Some(job) = self.reads.pop_front() {
+            return Some(job);
+        }
+        let Self { inventory, checkpointer, options, .. } = self;
+        let writing_task = (inventory.take_removable_files().map(Task::Remove))
+            .or_else(|| {
+                checkpointer.take_folds(replica, inventory, outbox, options, now).map(Task::Fold)
+            })
+            .or_else(|| self.take_commit(outbox, now));
+        if let Some(task) = writing_task {
+            return Some(Job { task, _guard: None });
+        }
+        let task = self.take_merges(replica, outbox, free_disk_bytes, now).or_else(|| {
+            self.scrubber
+                .take_entries(replica, &self.inventory, &self.options, now)
+                .map(Task::Scrub)
+        })?;
+        Some(Job { task, _guard: Some(self.inventory.take_guard()) })
+    }
+
+    fn take_commit(&mut self, outbox: &Outbox, now: Duration) -> Option<Task> {
+        // An LSN that an entry includes must never be given to another change after a crash.
+        if self.committer.is_running() || outbox.durable_lsn < self.inventory.get_end_lsn() {
+            return None;
+        }
+        if !self.checkpointer.prepare_commit(&mut self.committer, outbox.durable_lsn) {
+            let min_unused_bytes = if outbox.is_disk_low {
+                1
+            } else {
+                UNUSED_SEGMENT_COUNT * self.options.segment_bytes
+            };
+            let is_due = self.inventory.has_changes()
+                && now >= self.next_commit
+                && (self.compactor.is_idle() && !self.checkpointer.is_running()
+                    || self.inventory.count_unused_bytes() >= min_unused_bytes);
+            if !is_due {
+                return None;
+            }
+            count_branch("commit: between checkpoints");
+            let wal = &mut self.committer.root.wal;
+            wal.advance(wal.get_start_lsn(), outbox.durable_lsn);
+        }
+        if now >= self.next_catalog_rewrite {
+            self.next_catalog_rewrite = now.saturating_add(self.options.scrub_interval);
+            self.committer.needs_rewrite = true;
+        }
+        Some(Task::Commit(Box::new(self.committer.begin_commit(&mut self.inventory))))
+    }
+
+    fn take_merges(
+        &mut self,
+        replica: &Replica,
+        outbox: &Outbox,
+        free_disk_bytes: u64,
+        now: Duration,
+    ) -> Option<Task> {
+        // The cleanup frees more than it writes, so it runs on a nearly full disk too.
+        let level_bytes = outbox.spare_disk_bytes;
+        let limits =
+            SpaceLimits { level_bytes, cleanup_bytes: level_bytes.max(free_disk_bytes / 4) };
+        let Self { inventory, compactor, options, .. } = self;
+        let job =
+            compactor.take_merges(replica, inventory, (limits, outbox.is_disk_low), options, now);
+        compactor
+            .sparse_tails
+            .drain(..)
+            .for_each(|id| self.checkpointer.request_capture(id, false));
+        let (sweep, merges) = job?;
+        Some(Task::Merge { sweep, merges, may_use_reserve: outbox.is_disk_low })
+    }
+
+    pub fn complete_job(
+        &mut self,
+        Completion(outcome): Completion,
+        replica: &mut Replica,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) {
+        self.attach_layers(outbox);
+        match outcome {
+            Outcome::Read { database, copy_number, result } => {
+                self.handle_read(database, copy_number, result, replica);
+            }
+            Outcome::Fold(folds, Ok((results, files))) => {
+                let mismatches =
+                    results.iter().map(|result| result.mismatched_page).collect::<Vec<_>>();
+                self.inventory.add_files(&files, |inventory| {
+                    self.checkpointer.complete_folds(&folds, Some(results), replica, inventory);
+                });
+                for (fold, mismatched_page) in folds.iter().zip(mismatches) {
+                    self.check_levels(fold.database);
+                    if let Some(error) = mismatched_page.map(PageError::Mismatch) {
+                        self.handle_damage(
+                            fold.database,
+                            fold.log.pages.copy_number,
+                            &error,
+                            replica,
+                        );
+                    }
+                }
+            }
+            Outcome::Fold(folds, Err(error)) => {
+                self.checkpointer.complete_folds(&folds, None, replica, &mut self.inventory);
+                record_error(&mut self.errors.checkpoint, error);
+            }
+            Outcome::Merge(sweep, merges, written) => {
+                self.compactor.complete_job(sweep, &merges);
+                match written {
+                    Ok((results, files)) => {
+                        self.errors.compaction = None;
+                        self.complete_merges(&merges, results, &files, replica);
+                    }
+                    Err(error) => record_error(&mut self.errors.compaction, error),
+                }
+            }
+            Outcome::Commit(commit, result) => {
+                self.committer.complete_commit(*commit, result.is_ok(), &mut self.inventory);
+                if self.checkpointer.complete_commit(result.is_ok(), now) {
+                    // The cleanup that follows tries again whatever failed to merge.
+                    (self.errors.checkpoint, self.errors.compaction) = (None, None);
+                }
+                match result {
+                    Ok(()) => self.compactor.handle_commit(),
+                    Err(error) => {
+                        self.next_commit = now + RETRY_INTERVAL;
+                        self.checkpointer.retry_soon();
+                        record_error(&mut self.errors.checkpoint, error);
+                    }
+                }
+            }
+            Outcome::Remove => {}
+            Outcome::Scrub(results) => {
+                self.scrubber.is_running = false;
+                results.into_iter().for_each(|result| self.complete_scrub(result, replica));
+            }
+        }
+    }
+
+    fn check_levels(&mut self, id: DatabaseId) {
+        if let Some(entry) = self.inventory.get_entry(id) {
+            self.compactor.check_levels(entry, &self.options);
+        }
+    }
+
+    fn complete_merges(
+        &mut self,
+        merges: &[Merge],
+        results: Vec<MergeResult>,
+        files: &[WrittenFile],
+        replica: &mut Replica,
+    ) {
+        self.inventory.add_files(files, |inventory| {
+            for (merge, outputs) in merges.iter().zip(&results) {
+                let (Ok(outputs), Some(entry)) = (outputs, inventory.get_entry(merge.database))
+                else {
+                    continue;
+                };
+                match apply_merge(entry, merge, outputs) {
+                    Some(entry) => inventory.replace_entry(merge.database, Some(entry.into())),
+                    None => count_branch("compaction: result discarded"),
+                }
+            }
+        });
+        for (merge, result) in merges.iter().zip(results) {
+            match result {
+                Ok(_) => self.check_levels(merge.database),
+                Err(error) => {
+                    self.handle_damage(merge.database, merge.copy_number, &error, replica)
+                }
+            }
+        }
+    }
+
+    fn complete_scrub(&mut self, result: ScrubResult, replica: &mut Replica) {
+        let ScrubResult { scrubbed, layers, tail } = result;
+        let (id, copy_number) = (scrubbed.database, scrubbed.entry.copy_number);
+        let current = self.inventory.get_entry(id);
+        if let Err(StorageError::Damaged(reason)) = tail
+            && current
+                .is_some_and(|entry| entry.tail.iter().any(|own| scrubbed.entry.tail.contains(own)))
+        {
+            count_branch("scrub: damaged tail detected");
+            tracing::error!(database = %id, reason, "stored records are damaged; writing them again");
+            self.damage_count += 1;
+            self.checkpointer.request_capture(id, true);
+        }
+        let is_current = current.is_some_and(|entry| entry.layers == scrubbed.entry.layers);
+        if layers.is_ok()
+            && scrubbed.was_damaged
+            && is_current
+            && replica.retract_damage(id, copy_number)
+        {
+            count_branch("scrub: damage was transient");
+            tracing::warn!(database = %id, "pages that could not be read are intact again");
+            self.checkpointer.request_capture(id, true);
+        }
+        self.handle_read(id, copy_number, layers, replica);
+    }
+
+    fn handle_read(
+        &mut self,
+        id: DatabaseId,
+        copy_number: u64,
+        result: Result<(), PageError>,
+        replica: &mut Replica,
+    ) {
+        match result {
+            Ok(()) => self.errors.read = None,
+            Err(PageError::Storage(StorageError::Retryable(error))) => {
+                record_error(&mut self.errors.read, error);
+            }
+            Err(error) => self.handle_damage(id, copy_number, &error, replica),
+        }
+    }
+
+    /// Starts the repair of `id`, unless a full copy has replaced the one that `error` is about.
+    pub fn handle_damage(
+        &mut self,
+        id: DatabaseId,
+        copy_number: u64,
+        error: &PageError,
+        replica: &mut Replica,
+    ) {
+        let Some(pages) = replica.get_log(id).map(|log| &log.pages) else { return };
+        if pages.is_damaged() || pages.copy_number != copy_number {
+            return;
+        }
+        count_branch("pages: damage detected");
+        tracing::error!(database = %id, %error, "pages are damaged; repairing them from a peer");
+        self.damage_count += 1;
+        let condition = match error {
+            PageError::Mismatch(_) => PageCondition::Mismatched,
+            PageError::Storage(_) => PageCondition::Damaged,
+        };
+        replica.report_page_condition(id, condition);
+        self.checkpointer.request_capture(id, true);
+    }
+}

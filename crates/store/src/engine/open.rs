@@ -1,0 +1,77 @@
+//! The page store between the reading of its catalog and the start of the node.
+
+use std::collections::BTreeMap;
+
+use pagegate_protocol::DatabaseId;
+
+use super::commit::{Committer, remove_unused_file};
+use super::inventory::Inventory;
+use crate::catalog::{Catalog, parse_catalog_name};
+use crate::pages::{FileId, FileKind, WrittenFile};
+use crate::root::{Root, RootFiles};
+use crate::{Directory, StorageError};
+
+pub(crate) struct OpenStore {
+    pub inventory: Inventory,
+    pub committer: Committer,
+    /// The databases with a layer in a file that is missing or too short, each with the reason.
+    pub damaged_layers: BTreeMap<DatabaseId, String>,
+}
+
+impl OpenStore {
+    /// Finds the length of each file that `catalog` refers to.
+    pub fn new(
+        directory: &Directory,
+        root: Root,
+        root_files: RootFiles,
+        catalog: Catalog,
+    ) -> Result<Self, StorageError> {
+        let (mut lengths, mut damaged_layers) = (BTreeMap::new(), BTreeMap::new());
+        for (id, entry) in &catalog.entries {
+            for extent in entry.iter_extents() {
+                let name = extent.file;
+                let read_length = || directory.open(&name.to_string())?.get_length();
+                let reason = match lengths.entry(name).or_insert_with(read_length) {
+                    Ok(length) if *length >= extent.get_range().end => continue,
+                    Ok(length) => format!("{name} ends after {length} bytes"),
+                    Err(StorageError::Damaged(reason)) => reason.clone(),
+                    // A read reports the error, if it lasts.
+                    Err(_) => continue,
+                };
+                if name.kind == FileKind::Segment {
+                    damaged_layers.insert(*id, reason);
+                }
+            }
+        }
+        let to_file =
+            |(id, length): (_, Result<_, _>)| WrittenFile { id, length: length.unwrap_or(0) };
+        let files: Vec<_> = lengths.into_iter().map(to_file).collect();
+        // A number is never used twice, even if only an ended process knew its file.
+        let listed = directory.list()?.into_iter().filter_map(|name| {
+            FileId::parse(&name).map(|file| file.number).or_else(|| parse_catalog_name(&name))
+        });
+        let numbers = listed.chain(files.iter().map(|file| file.id.number));
+        let last_file_number = numbers.fold(root.catalog.get_number(), u64::max);
+        let mut committer = Committer::new(root, root_files, catalog.map);
+        (committer.shards, committer.needs_rewrite) = (catalog.shards, catalog.needs_rewrite);
+        let inventory = Inventory::new(catalog.entries, &files, last_file_number);
+        Ok(Self { inventory, committer, damaged_layers })
+    }
+
+    /// Makes the entries and the root durable.
+    pub fn commit(&mut self, directory: &Directory) -> Result<(), StorageError> {
+        self.committer.commit_at_start(directory, &mut self.inventory)
+    }
+
+    /// Removes what an ended process wrote and did not commit, or committed and did not remove.
+    /// Both copies of the root are current by now.
+    pub fn remove_unused_files(&self, directory: &Directory) -> Result<(), StorageError> {
+        let catalog_number = self.committer.root.catalog.get_number();
+        let is_unused = |name: &String| {
+            FileId::parse(name).is_some_and(|file| !self.inventory.is_used(file))
+                || parse_catalog_name(name).is_some_and(|number| number != catalog_number)
+        };
+        let mut unused = directory.list()?.into_iter().filter(is_unused);
+        unused.try_for_each(|name| remove_unused_file(directory, &name))
+    }
+}

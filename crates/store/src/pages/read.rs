@@ -1,0 +1,188 @@
+//! Reads the pages of a database for hosts, for peers and for the scrub.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagegate_protocol::patch;
+use pagegate_protocol::{DatabaseId, FetchedPage, PageSelection, count_pages};
+use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
+use pagegate_replication::replica::PageView;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use super::layer::LayerIndex;
+use super::source::MAX_SKIPPED_BYTES;
+use super::stack::{PageVersion, Stack, build_page, report_missing_page};
+use super::{Entry, Extent, Layer, PageError, Source};
+use crate::StorageError;
+
+/// An open returns the first pages, where SQLite keeps the schema and the roots, then interior
+/// b-tree pages, then the most recently changed pages.
+const HOT_LEADING_COUNT: u32 = 48;
+const HOT_INTERIOR_COUNT: usize = 128;
+const HOT_RECENT_COUNT: usize = 48;
+/// The size after which `read_changes` starts another patch list.
+const LIST_BYTES: usize = 256 << 10;
+/// The memory for the indexes of the databases that are being read. One takes 24 bytes for each
+/// page, so this covers about 20 GiB of them. Checkpoints and merges do not use the cache.
+const INDEX_CACHE_BYTES: u64 = 128 << 20;
+
+#[derive(Clone)]
+struct IndexWeighter;
+
+impl Weighter<Extent, Arc<LayerIndex>> for IndexWeighter {
+    fn weight(&self, _: &Extent, index: &Arc<LayerIndex>) -> u64 {
+        (128 + index.count_memory_bytes()) as u64
+    }
+}
+
+pub(crate) struct IndexCache(Cache<Extent, Arc<LayerIndex>, IndexWeighter>);
+
+impl Default for IndexCache {
+    fn default() -> Self {
+        // A low estimate of the item count gives few cache shards, each large enough for any index.
+        Self(Cache::with_weighter(256, INDEX_CACHE_BYTES, IndexWeighter))
+    }
+}
+
+/// A view with the layers beneath its patches.
+pub(crate) struct StoredView<'a> {
+    pub view: &'a PageView,
+    pub layers: &'a [Layer],
+    pub source: Source<'a>,
+    pub cache: &'a IndexCache,
+}
+
+impl<'a> StoredView<'a> {
+    /// Opens the layers that changed after `since_index`, with the recent patches of the pages that
+    /// are `is_needed`.
+    fn open_stack(
+        &mut self,
+        since_index: u64,
+        is_needed: impl Fn(u32) -> bool,
+    ) -> Result<Stack<'a>, StorageError> {
+        let (database, mut layers) = (self.view.database, Vec::new());
+        for layer in self.layers.iter().filter(|layer| layer.last_change > since_index) {
+            let index = self.cache.0.get_or_insert_with(&layer.extent, || {
+                // The blocks of a small layer come with its index.
+                let is_small = |extent: &&Extent| extent.length <= MAX_SKIPPED_BYTES;
+                self.source.preload(Some(&layer.extent).filter(is_small));
+                LayerIndex::read(&mut self.source, database, layer).map(Arc::new)
+            })?;
+            layers.push((*layer, index));
+        }
+        Ok(Stack::new(database, layers).with_recent(&self.view.patch_groups, is_needed))
+    }
+
+    pub fn read_pages(&mut self, selection: &PageSelection) -> Result<Vec<FetchedPage>, PageError> {
+        let page_count = count_pages(self.view.file_size);
+        let (stack, selected) = match selection {
+            PageSelection::Hot => {
+                let stack = self.open_stack(0, |_| true)?;
+                let hot_pages = select_hot_pages(stack.list_versions(page_count));
+                (stack, hot_pages)
+            }
+            PageSelection::Listed(pages) => {
+                let listed: BTreeSet<_> = pages.iter().copied().collect();
+                (self.open_stack(0, |page| listed.contains(&page))?, listed)
+            }
+        };
+        let selected: Vec<_> = selected.range(..page_count).copied().collect();
+        let mut pages = Vec::with_capacity(selected.len());
+        stack.visit_pages(&mut self.source, &selected, 0, |page_index, patches| {
+            let bytes = Bytes::copy_from_slice(&build_page(page_index, patches)?);
+            let checksum = patches.last().expect("the page was built").checksum;
+            pages.push(FetchedPage { page_index, checksum, bytes });
+            Ok::<_, PageError>(())
+        })?;
+        Ok(pages)
+    }
+
+    /// Returns patch lists that bring any state from `since_index` on up to the view. Each patch
+    /// that holds a whole page is verified.
+    pub fn read_changes(&mut self, since_index: u64) -> Result<Vec<Bytes>, PageError> {
+        let (stack, page_count) =
+            (self.open_stack(since_index, |_| true)?, count_pages(self.view.file_size));
+        let changed: Vec<_> = if since_index == 0 {
+            (0..page_count).collect()
+        } else {
+            let versions = stack.list_versions(page_count).into_iter();
+            versions.filter(|page| page.last_change > since_index).map(|p| p.page_index).collect()
+        };
+        let (mut lists, mut with_copies) = (PatchLists::default(), Vec::new());
+        stack.visit_pages(&mut self.source, &changed, since_index, |page_index, patches| {
+            let start = lists.open.len();
+            patch::merge_page_patches(patches.iter().copied(), &mut lists.open);
+            let merged = patch::iter_patches(&lists.open[start..]).next();
+            let merged = merged.ok_or_else(|| report_missing_page(page_index))?;
+            if since_index == 0 || merged.is_reset {
+                build_page(page_index, &[merged])?;
+            } else if merged.has_copies && !has_bug(Bug::CopiesInSnapshot) {
+                with_copies.extend(lists.open.drain(start..));
+            }
+            lists.close_if_full();
+            Ok::<_, PageError>(())
+        })?;
+        if !with_copies.is_empty() {
+            count_branch("pages: copies replaced in a snapshot");
+            self.replace_copies(&with_copies, &mut lists)?;
+        }
+        // The last list may be empty. It still makes the receiver write the new file size.
+        lists.closed.push(lists.open.into());
+        Ok(lists.closed)
+    }
+
+    /// Adds to `lists` each patch of `list` in a form without copies, which needs its whole page.
+    fn replace_copies(&mut self, list: &[u8], lists: &mut PatchLists) -> Result<(), PageError> {
+        let pages: Vec<_> = patch::iter_patches(list).map(|patch| patch.page_index).collect();
+        let stack = self.open_stack(0, |page| pages.binary_search(&page).is_ok())?;
+        let mut originals = patch::iter_patches(list);
+        stack.visit_pages(&mut self.source, &pages, 0, |page_index, patches| {
+            let original = originals.next().expect("pages has one index for each patch");
+            patch::replace_copies(original, &build_page(page_index, patches)?, &mut lists.open);
+            lists.close_if_full();
+            Ok(())
+        })
+    }
+}
+
+#[derive(Default)]
+struct PatchLists {
+    closed: Vec<Bytes>,
+    open: Vec<u8>,
+}
+
+impl PatchLists {
+    fn close_if_full(&mut self) {
+        if self.open.len() >= LIST_BYTES {
+            self.closed.push(Bytes::copy_from_slice(&self.open));
+            self.open.clear();
+        }
+    }
+}
+
+fn select_hot_pages(mut versions: Vec<PageVersion>) -> BTreeSet<u32> {
+    versions.sort_unstable_by_key(|page| std::cmp::Reverse((page.last_change, page.page_index)));
+    let mut pages: BTreeSet<_> = (0..HOT_LEADING_COUNT).collect();
+    for (needs_interior, count) in [(true, HOT_INTERIOR_COUNT), (false, HOT_RECENT_COUNT)] {
+        let eligible = versions.iter().filter(|page| page.is_hot || !needs_interior);
+        eligible.filter(|page| pages.insert(page.page_index)).take(count).for_each(drop);
+    }
+    pages
+}
+
+/// Reads every byte of the layers of `entry`, and builds every page.
+pub(crate) fn verify_layers(
+    source: &mut Source<'_>,
+    database: DatabaseId,
+    entry: &Entry,
+) -> Result<(), PageError> {
+    let page_count = count_pages(entry.base.file_size);
+    let end = entry.layers.iter().map(|layer| layer.last_page_index + 1).fold(page_count, u32::max);
+    let mut stack = Stack::read(source, database, &entry.layers)?;
+    stack.reads_superseded_blocks = true;
+    stack.visit_pages(source, &(0..end).collect::<Vec<_>>(), 0, |page_index, patches| {
+        if page_index < page_count { build_page(page_index, patches).map(drop) } else { Ok(()) }
+    })
+}

@@ -1,0 +1,71 @@
+//! Reads ranges of the page store's files with few operations.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::{Extent, FileId};
+use crate::{DataFile, Directory, StorageError};
+
+/// Two ranges with at most this many bytes between them are read in one operation.
+pub(super) const MAX_SKIPPED_BYTES: u64 = 64 << 10;
+/// A larger extent is read in parts, when they are needed.
+pub(super) const MAX_PRELOADED_BYTES: u64 = 1 << 20;
+
+/// The reads of one job. It verifies nothing.
+pub(crate) struct Source<'a> {
+    directory: &'a Directory,
+    bypasses_cache: bool,
+    /// The file of the last read.
+    open_file: Option<(FileId, DataFile)>,
+    /// Ranges in memory, by file and offset.
+    preloaded: BTreeMap<(FileId, u64), Bytes>,
+}
+
+impl<'a> Source<'a> {
+    /// Returns a source that reads through the kernel's cache.
+    pub fn new(directory: &'a Directory) -> Self {
+        Self { directory, bypasses_cache: false, open_file: None, preloaded: BTreeMap::new() }
+    }
+
+    /// Returns a source that reads the device.
+    pub fn new_direct(directory: &'a Directory) -> Self {
+        Self { bypasses_cache: true, ..Self::new(directory) }
+    }
+
+    /// Loads the small ones of `extents`, with one read for each run of neighbours. A failure is
+    /// left for [`Self::read`] to repeat, which attributes it to the right database.
+    pub fn preload<'e>(&mut self, extents: impl IntoIterator<Item = &'e Extent>) {
+        let small = extents.into_iter().filter(|extent| extent.length <= MAX_PRELOADED_BYTES);
+        let mut extents: Vec<_> = small.collect();
+        extents.sort_unstable_by_key(|extent| (extent.file, extent.offset));
+        let are_neighbours = |left: &&Extent, right: &&Extent| {
+            left.file == right.file && right.offset <= left.get_range().end + MAX_SKIPPED_BYTES
+        };
+        for run in extents.chunk_by(are_neighbours) {
+            let (first, end) = (run[0], run[run.len() - 1].get_range().end);
+            if let Ok(bytes) = self.read(first.file, first.offset..end) {
+                self.preloaded.insert((first.file, first.offset), bytes);
+            }
+        }
+    }
+
+    pub fn read(&mut self, file: FileId, range: Range<u64>) -> Result<Bytes, StorageError> {
+        let candidate = self.preloaded.range((file, 0)..=(file, range.start)).next_back();
+        if let Some((&(_, start), bytes)) = candidate
+            && range.end - start <= bytes.len() as u64
+        {
+            return Ok(bytes.slice((range.start - start) as usize..(range.end - start) as usize));
+        }
+        let (_, open_file) = match self.open_file.take().filter(|(id, _)| *id == file) {
+            Some(open_file) => self.open_file.insert(open_file),
+            None => {
+                let open =
+                    if self.bypasses_cache { Directory::open_direct } else { Directory::open };
+                self.open_file.insert((file, open(self.directory, &file.to_string())?))
+            }
+        };
+        Ok(open_file.read_range(range.start, (range.end - range.start) as usize)?.into())
+    }
+}

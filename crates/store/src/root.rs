@@ -1,0 +1,214 @@
+//! The root of a data directory, from which checksummed references lead to everything in it.
+//!
+//! It is stored twice, and each copy is one block that is overwritten in place, so writing it needs
+//! no free space. The second copy is written only once the first is synced.
+//!
+//! ```text
+//! file = "pagegate"  format_version:u32le  revision:u32le  postcard(Root)  zeros  crc32c(all before):u32le
+//! ```
+
+use std::fmt;
+
+use pagegate_protocol::codec::{self, FileError};
+use pagegate_protocol::{NodeId, compute_checksum};
+use pagegate_replication::instrumentation::count_branch;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::CatalogReference;
+use crate::pages::MAX_COUNTER;
+use crate::wal::WalAnchor;
+use crate::{BLOCK_BYTES, DataFile, Directory, NodeError, StorageError};
+
+/// The version of the root, and of all files that it refers to.
+const FORMAT_VERSION: u32 = 2;
+/// Increases with each change of format 2 before its release. Other revisions are refused.
+const FORMAT_REVISION: u32 = 1;
+pub(crate) const MAGIC: &[u8; 8] = b"pagegate";
+/// The names of format 1's manifests, so that a format 1 binary finds the version and refuses it.
+pub(crate) const FILE_NAMES: [&str; 2] = ["manifest-a", "manifest-b"];
+/// Begins the name of a file that the node keeps for its operator, and neither reads nor removes.
+pub(crate) const ORPHAN_PREFIX: &str = "orphan-";
+
+/// The node that a data directory belongs to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub cluster_id: String,
+    pub node: NodeId,
+    pub shard_count: u32,
+}
+
+impl Identity {
+    /// Fails unless this identity, which a data directory states, is the `expected` one.
+    pub(crate) fn require(&self, expected: &Self) -> Result<(), NodeError> {
+        if self == expected {
+            return Ok(());
+        }
+        Err(NodeError::WrongIdentity { found: self.to_string(), expected: expected.to_string() })
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { cluster_id, node, shard_count } = self;
+        write!(formatter, "node {node} of cluster {cluster_id} with {shard_count} shards")
+    }
+}
+
+/// How far the directory's migration from format 1 is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum MigrationPhase {
+    Finished,
+    /// The logs that the catalog lacks are still in the format 1 files.
+    Converting,
+    /// The catalog is complete, and format 1 files may remain.
+    Removing,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Root {
+    pub identity: Identity,
+    /// Increases with each write.
+    pub sequence: u64,
+    /// The record of damage that may have lost any change. It is set before the evidence is
+    /// overwritten, and cleared once the catalog's shard records carry it.
+    pub has_lost_state: bool,
+    pub migration: MigrationPhase,
+    pub wal: WalAnchor,
+    pub catalog: CatalogReference,
+}
+
+/// What the two files hold.
+pub(crate) enum StoredRoot {
+    Current(Root),
+    /// The intact copies of a format 1 manifest; there is at least one.
+    Format1(Vec<Vec<u8>>),
+    Missing,
+}
+
+impl Root {
+    pub fn new(identity: Identity, wal: WalAnchor) -> Self {
+        let (migration, catalog) = (MigrationPhase::Finished, CatalogReference::default());
+        Self { identity, sequence: 0, has_lost_state: false, migration, wal, catalog }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes =
+            codec::encode_file(MAGIC, FORMAT_VERSION, &(FORMAT_REVISION.to_le_bytes(), self));
+        assert!(bytes.len() <= BLOCK_BYTES, "a root of {} bytes exceeds its block", bytes.len());
+        bytes.truncate(bytes.len() - 4);
+        bytes.resize(BLOCK_BYTES - 4, 0);
+        bytes.extend(compute_checksum(&bytes).to_le_bytes());
+        bytes
+    }
+
+    fn decode(bytes: Vec<u8>) -> Result<StoredRoot, NodeError> {
+        match codec::decode_file(MAGIC, FORMAT_VERSION, &bytes).map(u32::from_le_bytes) {
+            Ok(FORMAT_REVISION) => {}
+            Ok(found) => {
+                return Err(NodeError::UnsupportedRevision { found, supported: FORMAT_REVISION });
+            }
+            Err(FileError::UnsupportedVersion(1)) => return Ok(StoredRoot::Format1(vec![bytes])),
+            Err(FileError::UnsupportedVersion(found)) => {
+                return Err(NodeError::UnsupportedFormat { found, supported: FORMAT_VERSION });
+            }
+            Err(FileError::Damaged) => return Ok(StoredRoot::Missing),
+        }
+        Ok(match codec::decode_file::<([u8; 4], Self)>(MAGIC, FORMAT_VERSION, &bytes) {
+            Ok((_, root)) if root.sequence <= MAX_COUNTER && root.catalog.is_in_range() => {
+                StoredRoot::Current(root)
+            }
+            _ => StoredRoot::Missing,
+        })
+    }
+}
+
+/// The copies of the root.
+#[derive(Clone, Debug)]
+pub(crate) struct RootFiles {
+    /// In the order in which they are written: a copy that may be damaged or old comes first.
+    names: Vec<&'static str>,
+}
+
+impl RootFiles {
+    /// Returns the newest intact root. It changes no file.
+    pub fn read(directory: &Directory) -> Result<(StoredRoot, Self), NodeError> {
+        let (mut copies, mut manifests) = (Vec::new(), Vec::new());
+        for name in FILE_NAMES {
+            let copy = match directory.read_file(name) {
+                Ok(bytes) => Root::decode(bytes)?,
+                Err(StorageError::Damaged(_)) => StoredRoot::Missing,
+                Err(error) => return Err(error.into()),
+            };
+            match copy {
+                StoredRoot::Current(root) => {
+                    // The previous process may have ended before its fsync. The other copy must not
+                    // be overwritten while this one can still be torn.
+                    directory.open_direct(name)?.sync()?;
+                    copies.push((name, root));
+                }
+                StoredRoot::Format1(bytes) => manifests.extend(bytes),
+                StoredRoot::Missing => count_branch("root: copy missing or damaged"),
+            }
+        }
+        let newest = copies.into_iter().max_by_key(|(_, root)| root.sequence);
+        let kept_name = newest.as_ref().map(|(name, _)| *name);
+        let mut names = FILE_NAMES.to_vec();
+        names.sort_by_key(|name| Some(*name) == kept_name);
+        let stored = match newest {
+            Some((_, root)) => StoredRoot::Current(root),
+            None if manifests.is_empty() => StoredRoot::Missing,
+            None => StoredRoot::Format1(manifests),
+        };
+        Ok((stored, Self { names }))
+    }
+
+    /// Writes the first root of this process. A file that holds no root is replaced. If the file
+    /// system can neither read nor remove it, the node continues with the other copy.
+    pub fn write_first(
+        &mut self,
+        directory: &Directory,
+        root: &mut Root,
+    ) -> Result<(), StorageError> {
+        root.sequence += 1;
+        let (directory, bytes) = (directory.with_reserve(), root.encode());
+        for name in self.names.clone() {
+            match directory.read_file(name).map(|old| (old.len(), Root::decode(old))) {
+                Ok((BLOCK_BYTES, Ok(StoredRoot::Current(_)))) => {
+                    overwrite_copy(&directory, name, &bytes)?
+                }
+                Err(StorageError::Damaged(reason))
+                    if self.names.len() > 1 && directory.remove(name).is_err() =>
+                {
+                    tracing::error!(
+                        reason,
+                        "a copy of the root is unusable; check the file system"
+                    );
+                    self.names.retain(|usable| *usable != name);
+                }
+                _ => directory.replace_file(name, &bytes)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Overwrites the copies with `root`, whose sequence it raises.
+    pub fn write(&mut self, directory: &Directory, root: &mut Root) -> Result<(), StorageError> {
+        root.sequence += 1;
+        let bytes = root.encode();
+        for index in 0..self.names.len() {
+            overwrite_copy(directory, self.names[index], &bytes)
+                .inspect_err(|_| self.names.swap(0, index))?;
+        }
+        Ok(())
+    }
+
+    pub fn open_copies(&self, directory: &Directory) -> Result<Vec<DataFile>, StorageError> {
+        self.names.iter().map(|name| directory.open_direct(name)).collect()
+    }
+}
+
+fn overwrite_copy(directory: &Directory, name: &str, bytes: &[u8]) -> Result<(), StorageError> {
+    let file = directory.open_direct(name)?;
+    file.write_all_at(bytes, 0)?;
+    file.sync()
+}
