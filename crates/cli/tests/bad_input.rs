@@ -127,7 +127,7 @@ async fn credential_of_a_host_is_refused_for_node_and_admin_requests() {
     let map = cluster.get_admin().get_map().clone();
     for request in [
         Request::Probe { shard, config: *map.get_config(shard), token },
-        Request::Announce { shard, config_epoch: 1, token, incarnation: 9 },
+        Request::Announce { shard, config_epoch: 1, token, incarnation: 9, page: None },
         Request::InstallMap(map.clone()),
     ] {
         let mut client = connect_client(&cluster).await;

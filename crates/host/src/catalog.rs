@@ -1,11 +1,10 @@
 //! The list of databases and the status of one. A quorum answers, and the log of the highest rank
 //! wins.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pagegate_protocol::{DatabaseName, Generation, ListedDatabase, Reply, Request, ShardId};
-use pagegate_replication::Votes;
+use pagegate_protocol::{DatabaseName, Generation, ListPage, Request, ShardId};
+use pagegate_replication::listing::ReplicaListing;
 use tokio::task::JoinSet;
 
 use crate::error::Error;
@@ -79,24 +78,18 @@ pub(crate) async fn list_databases(store: &Arc<StoreClient>) -> Result<Vec<Datab
 }
 
 async fn list_shard(store: Arc<StoreClient>, shard: ShardId) -> Result<Vec<DatabaseInfo>, Error> {
-    let parse_reply = |reply| match reply {
-        Reply::Listing { databases, incarnations, .. } => Some((databases, incarnations)),
-        _ => None,
-    };
-    let build_request = |config_epoch, token| Request::List { shard, config_epoch, token };
-    let join_listings = |votes: &Votes<Vec<ListedDatabase>>, _: &[_]| {
-        let mut quorum = votes.iter_quorums().next()?.to_vec();
-        quorum.dedup_by_key(|(slot, _)| *slot);
-        Some(quorum.into_iter().flat_map(|(_, listing)| listing).cloned().collect::<Vec<_>>())
-    };
-    let flusher = store.select_flusher();
-    let mut entries =
-        query_shard(&store, flusher, shard, build_request, parse_reply, join_listings).await?;
-    entries.sort_by_key(|entry| entry.head.get_rank());
-    let mut file_sizes = BTreeMap::new();
-    for entry in entries {
-        file_sizes.insert(entry.name, entry.exists.then_some(entry.file_size));
+    let (flusher, parse_reply) = (store.select_flusher(), ReplicaListing::from_reply);
+    let (mut next_page, mut databases) = (Some(ListPage::First), Vec::new());
+    while let Some(page) = next_page {
+        let build_request =
+            |config_epoch, token| Request::List { shard, config_epoch, token, page };
+        let merge = |votes: &_, _: &[_]| ReplicaListing::merge_pages(votes);
+        let logs;
+        (logs, next_page) =
+            query_shard(&store, flusher, shard, build_request, parse_reply, merge).await?;
+        databases.extend(
+            logs.into_iter().map(|log| DatabaseInfo { name: log.name, file_size: log.file_size }),
+        );
     }
-    let existing = file_sizes.into_iter().filter_map(|(name, size)| Some((name, size?)));
-    Ok(existing.map(|(name, file_size)| DatabaseInfo { name, file_size }).collect())
+    Ok(databases)
 }

@@ -199,8 +199,10 @@ impl Context {
             effects.report_violation(SafetyProperty::NoPanic, format!("{input:?} panicked"));
         }
         effects.messages.retain(|message| match message.payload {
-            Payload::Request(Request::Announce { incarnation, .. }) => {
+            // A periodic announcement, which has no logs, only finds another process of its node.
+            Payload::Request(Request::Announce { incarnation, page, .. }) => {
                 incarnation <= self.scenario.max_incarnation
+                    && (page.is_some() || self.scenario.copied_node.is_some())
             }
             _ => !message.payload.is_map_exchange(),
         });

@@ -25,6 +25,14 @@ pub enum PageSelection {
     Listed(Vec<u32>),
 }
 
+/// Where a page of a shard's logs begins, in the order of their identifiers. A page has at most
+/// `MAX_LISTED_LOG_COUNT` logs, and its reply names the last one in `next` if more may follow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ListPage {
+    First,
+    After(DatabaseId),
+}
+
 /// A page, with the checksum that its writer computed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FetchedPage {
@@ -97,6 +105,7 @@ pub enum Request {
         shard: ShardId,
         config_epoch: u32,
         token: u64,
+        page: ListPage,
     },
     /// Answered by `Transfer` parts or `Unavailable`.
     Pull {
@@ -117,6 +126,8 @@ pub enum Request {
         config_epoch: u32,
         token: u64,
         incarnation: u32,
+        /// `None` asks for no logs.
+        page: Option<ListPage>,
     },
     /// Answered by `Map` if the node's version is above `known_version`, or else by `MapVersion`.
     GetMap {
@@ -133,13 +144,23 @@ pub enum Request {
         token: u64,
         payload: Bytes,
     },
+    /// From a member: reports `logs`, which have changed, and asks for the replica's own.
+    Compare {
+        shard: ShardId,
+        config_epoch: u32,
+        token: u64,
+        logs: Vec<LogSummary>,
+    },
 }
 
 impl Request {
     /// Returns whether a connection with `role` may send this request.
     pub fn is_permitted(&self, role: Role) -> bool {
         match self {
-            Self::Probe { .. } | Self::Announce { .. } | Self::InstallMap(_) => {
+            Self::Probe { .. }
+            | Self::Announce { .. }
+            | Self::Compare { .. }
+            | Self::InstallMap(_) => {
                 matches!(role, Role::Node(_))
             }
             Self::Pull { .. } | Self::GetMap { .. } | Self::Controller { .. } => true,
@@ -220,6 +241,8 @@ pub enum Reply {
         is_promised: bool,
         /// Whether the log ends within a batch, as after an interrupted import.
         ends_with_chunk: bool,
+        /// See [`ShardSummary::loss_marker`].
+        loss_marker: u32,
         state: Box<LogState>,
         incarnations: Incarnations,
     },
@@ -251,6 +274,7 @@ pub enum Reply {
     Listing {
         token: u64,
         databases: Vec<ListedDatabase>,
+        next: Option<DatabaseId>,
         incarnations: Incarnations,
     },
     Transfer {
@@ -269,6 +293,9 @@ pub enum Reply {
         shard: ShardId,
         token: u64,
         summary: ShardSummary,
+        /// The request's page, whose logs `summary` has.
+        page: Option<ListPage>,
+        next: Option<DatabaseId>,
     },
     /// The version of the node's map. Also answers a request of another configuration epoch.
     MapVersion(u64),
@@ -281,6 +308,13 @@ pub enum Reply {
     Controller {
         token: u64,
         payload: Bytes,
+    },
+    /// Answers `Compare` in the request's order, with `None` for a log that is absent or unrecovered.
+    Compared {
+        shard: ShardId,
+        token: u64,
+        logs: Vec<Option<LogSummary>>,
+        incarnations: Incarnations,
     },
 }
 

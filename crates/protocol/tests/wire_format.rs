@@ -39,6 +39,11 @@ fn build_record(kind: RecordKind) -> Record {
     Record::seal(GENERATION, POSITION, kind, 16, 8192, PATCHES)
 }
 
+fn build_log_summary() -> LogSummary {
+    let database = build_name().to_id();
+    LogSummary { database, promised: GENERATION, head: HEAD, file_size: 30, durable_index: 31 }
+}
+
 fn build_map() -> Arc<ClusterMap> {
     let nodes = vec![NodeInfo { id: NodeId(12), address: "a:1".into(), zone: "z".into() }];
     let draining_nodes = [NodeId(12)].into();
@@ -81,10 +86,17 @@ fn build_requests() -> Vec<Request> {
         Request::Prepare { database, config_epoch, generation, only_if_exists: true },
         Request::Confirm { database, config_epoch, generation, token },
         Request::Query { database, config_epoch, token },
-        Request::List { shard, config_epoch, token },
+        Request::List { shard, config_epoch, token, page: ListPage::First },
         Request::Pull { database, token, request },
         Request::Probe { shard, config: CONFIG, token },
-        Request::Announce { shard, config_epoch, token, incarnation: 24 },
+        Request::Announce {
+            shard,
+            config_epoch,
+            token,
+            incarnation: 24,
+            page: Some(ListPage::After(database)),
+        },
+        Request::Compare { shard, config_epoch, token, logs: vec![build_log_summary()] },
         Request::GetMap { known_version: 25 },
         Request::InstallMap(build_map()),
         Request::Controller { token, payload: vec![26].into() },
@@ -134,8 +146,7 @@ fn build_replies() -> Vec<Reply> {
     let snapshot = Snapshot { since_index: 34, state: state.clone(), patch_lists: vec![PATCHES] };
     let records = vec![build_record(RecordKind::Batch)];
     let part = Transfer { snapshot: Some(snapshot), records, durable_index }.into_parts().remove(0);
-    let database = build_name().to_id();
-    let logs = vec![LogSummary { database, promised, head, file_size, durable_index }];
+    let (logs, next) = (vec![build_log_summary()], Some(build_name().to_id()));
     let summary = ShardSummary {
         incarnations,
         nonces: [42, 43, 44, 45],
@@ -156,6 +167,7 @@ fn build_replies() -> Vec<Reply> {
             nonce,
             is_promised: true,
             ends_with_chunk: false,
+            loss_marker: 46,
             state: state.clone(),
             incarnations,
         },
@@ -163,10 +175,11 @@ fn build_replies() -> Vec<Reply> {
         Reply::Pages { nonce, token, pages },
         Reply::Unavailable { nonce, token, reason: "reason".into() },
         Reply::State { token, state, promised, durable_index, incarnations },
-        Reply::Listing { token, databases, incarnations },
+        Reply::Listing { token, databases, next, incarnations },
         Reply::Transfer { token, part },
         Reply::Probed { shard, token, is_complete: true, incarnations, nonces: [42, 43, 44, 45] },
-        Reply::Summary { shard, token, summary },
+        Reply::Summary { shard, token, summary, page: Some(ListPage::First), next },
+        Reply::Compared { shard, token, logs: vec![Some(build_log_summary()), None], incarnations },
         Reply::MapVersion(39),
         Reply::Map(build_map()),
         Reply::Admin { token, reply: AdminReply::Status(Box::new(build_status())) },

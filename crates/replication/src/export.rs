@@ -21,6 +21,7 @@ use pagegate_protocol::{
 use crate::Votes;
 use crate::client::{MAX_ATTEMPT_TIMEOUT, get_attempt_timeout};
 use crate::instrumentation::{Bug, count_branch, has_bug};
+use crate::quorum::find_durable_head;
 
 /// A replica's reply to `Request::Query`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,11 +39,6 @@ impl ReplicaState {
             return None;
         };
         Some((Self { log: *state, promised, durable_index }, incarnations))
-    }
-
-    /// Returns whether the replica promised a generation whose start record it lacks.
-    fn has_unfinished_open(&self) -> bool {
-        self.promised > self.log.head.generation
     }
 
     fn get_rank(&self) -> Rank {
@@ -134,9 +130,7 @@ impl HeadSearch {
             quorum.sort_by_key(|(_, state)| state.get_rank());
             let [lowest, _, highest] = quorum;
             self.required_rank = self.required_rank.into_iter().chain([highest.1.get_rank()]).min();
-            if lowest.1.log.head.generation == highest.1.log.head.generation
-                && !quorum.iter().any(|(_, state)| state.has_unfinished_open())
-            {
+            if find_durable_head(quorum.map(|(_, it)| (it.promised, it.log.head))).is_some() {
                 candidates.push(lowest);
             }
             candidates.extend(quorum.into_iter().filter(|(_, state)| {

@@ -47,6 +47,8 @@ pub enum Bug {
     ExportUnconfirmedTail,
     RecoverBeforeAttemptTimeout,
     AssumeCleanClose,
+    DecideTailUnderPromise,
+    MergeFirstPageOnly,
 }
 
 impl Bug {
@@ -93,6 +95,8 @@ impl Bug {
         Self::ExportUnconfirmedTail,
         Self::RecoverBeforeAttemptTimeout,
         Self::AssumeCleanClose,
+        Self::DecideTailUnderPromise,
+        Self::MergeFirstPageOnly,
     ];
 }
 

@@ -12,6 +12,7 @@
 pub mod client;
 pub mod export;
 pub mod instrumentation;
+pub mod listing;
 mod quorum;
 pub mod replica;
 mod sorted_map;

@@ -1,6 +1,6 @@
 //! Crash-consistent quorums.
 
-use pagegate_protocol::{Incarnations, JOINING_SLOT, SLOT_COUNT, ShardConfig};
+use pagegate_protocol::{Generation, Head, Incarnations, JOINING_SLOT, SLOT_COUNT, ShardConfig};
 
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
@@ -34,6 +34,18 @@ impl QuorumRule {
             }
         }
     }
+}
+
+/// Returns the lowest head of a quorum's logs, each given with its promise, if that head is durable:
+/// all promises and last records are of one generation, so the votes equal its acknowledgements.
+/// That a quorum holds a record is not enough, because a later generation may have started without it.
+pub(crate) fn find_durable_head(logs: [(Generation, Head); 3]) -> Option<Head> {
+    let lowest = logs.map(|(_, head)| head).into_iter().min_by_key(Head::get_rank)?;
+    let is_current = |(promised, head): &(Generation, Head)| {
+        head.generation == lowest.generation
+            && (*promised == lowest.generation || has_bug(Bug::DecideTailUnderPromise))
+    };
+    logs.iter().all(is_current).then_some(lowest)
 }
 
 /// The latest reply of each node of a shard, in one configuration epoch. A quorum has two nodes of

@@ -44,6 +44,10 @@ pub struct Envelope {
 }
 
 impl Envelope {
+    pub fn has_requests(&self) -> bool {
+        self.connection.is_some()
+    }
+
     pub fn decode_requests(&self) -> impl Iterator<Item = Request> {
         codec::decode_all(&self.frame).map(|request| request.expect("a request is well formed"))
     }
@@ -191,6 +195,7 @@ impl Simulation {
     }
 
     pub(crate) fn send_replies(&mut self, node: usize, connection: ConnectionId, frame: Vec<u8>) {
+        self.observe_durable_indexes(node);
         if let Some(to) = self.network.clients[connection.0 as usize] {
             self.send_frame(Envelope { from: Endpoint::Node(node), to, connection: None, frame });
         }

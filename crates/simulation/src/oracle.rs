@@ -1,8 +1,8 @@
 //! The promises of one database, checked from the hosts' side alone.
 //!
 //! The records that hosts send form a tree, and each is labelled with the contents that its host
-//! had written. Every resolved ticket and completed open claims that one record is durable. The
-//! promises hold only if all those records lie on one path from the root, the *durable chain*,
+//! had written. Every resolved ticket and completed open claims that one record is durable, and so
+//! does a replica's durable index. The promises hold only if all those records lie on one path from the root, the *durable chain*,
 //! along which generations never decrease and no commit is skipped. The oracle knows nothing of
 //! quorums, ranks or replicas.
 
@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use pagegate_protocol::{
-    Generation, LogState, Outcome, Position, Record, RecordKind, SessionId, Timeline,
+    DatabaseId, Generation, LogState, Outcome, Position, Record, RecordKind, SessionId, Timeline,
 };
 use pagegate_replication::client::OpenMode;
 
@@ -23,6 +23,8 @@ const REMEMBERED_END_COUNT: usize = 16;
 struct IssuedTickets {
     timeline: Timeline,
     last_sequence: u64,
+    /// Whether an operator has accepted a loss since, after which any outcome may expire.
+    is_withdrawn: bool,
 }
 
 struct Entry {
@@ -45,6 +47,7 @@ struct ExistenceClaim {
 
 pub(crate) struct Oracle {
     database: usize,
+    pub id: DatabaseId,
     entries: BTreeMap<Position, Entry>,
     hashes: BTreeMap<(Generation, u64), u64>,
     /// The durable chain, by index. It starts with the empty log.
@@ -54,11 +57,12 @@ pub(crate) struct Oracle {
 }
 
 impl Oracle {
-    pub fn new(database: usize) -> Self {
+    pub fn new(database: usize, id: DatabaseId) -> Self {
         let (generation, previous, contents) = Default::default();
         let root = Entry { generation, previous, contents, send_order: 0, is_final: true };
         Self {
             database,
+            id,
             entries: BTreeMap::from([(Position::default(), root)]),
             hashes: BTreeMap::new(),
             chain: vec![Position::default()],
@@ -79,6 +83,14 @@ impl Oracle {
 
     pub fn get_durable_head(&self) -> Position {
         *self.chain.last().expect("the chain has a root")
+    }
+
+    /// Returns the last commit of `generation` on the durable chain, or 0.
+    pub fn find_durable_sequence(&self, generation: Generation) -> u64 {
+        let mut entries = self.chain.iter().rev().map(|position| self.get_entry(*position));
+        entries
+            .find(|entry| entry.generation == generation)
+            .map_or(0, |entry| entry.contents.commit_sequence)
     }
 
     /// Returns the highest generation whose open has completed.
@@ -208,7 +220,7 @@ impl Oracle {
         let timeline = state.get_timeline().expect("an open returns a timeline");
         self.tickets.insert(
             head.generation,
-            IssuedTickets { timeline, last_sequence: state.commit_sequence },
+            IssuedTickets { timeline, last_sequence: state.commit_sequence, is_withdrawn: false },
         );
     }
 
@@ -244,7 +256,8 @@ impl Oracle {
                 assert!(
                     sequence > tickets.last_sequence
                         || outcome == expected
-                        || outcome == Outcome::Expired && later_ends.len() > REMEMBERED_END_COUNT,
+                        || outcome == Outcome::Expired
+                            && (later_ends.len() > REMEMBERED_END_COUNT || tickets.is_withdrawn),
                     "wrong outcome: {outcome:?} for commit {sequence} of {generation}, which ended \
                      at commit {end:?}"
                 );
@@ -278,7 +291,7 @@ impl Oracle {
     /// the contents of some commit.
     pub fn accept_loss(&mut self) {
         self.chain.truncate(1);
-        self.tickets.clear();
+        self.tickets.values_mut().for_each(|tickets| tickets.is_withdrawn = true);
         self.existence_claims.clear();
     }
 }

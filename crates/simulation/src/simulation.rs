@@ -67,13 +67,17 @@ impl Simulation {
         let infos = (0..profile.node_count).map(build_node_info).collect();
         let map = Arc::new(ClusterMap::build(infos, profile.shard_count).expect("a valid profile"));
         let build_name = |_| format!("room/{}", random.u32(..)).parse().expect("a valid name");
+        let names: Vec<DatabaseName> = (0..profile.database_count).map(build_name).collect();
         let mut simulation = Self {
-            names: (0..profile.database_count).map(build_name).collect(),
             nodes: (0..profile.node_count + profile.spare_node_count)
                 .map(|_| StorageNode::new(random.u64(..)))
                 .collect(),
             hosts: (0..profile.host_count).map(|_| Host::new(&map, &profile.client)).collect(),
-            oracles: (0..profile.database_count).map(Oracle::new).collect(),
+            oracles: (0..)
+                .zip(&names)
+                .map(|(index, name)| Oracle::new(index, name.to_id()))
+                .collect(),
+            names,
             sessions: BTreeMap::new(),
             network: Network::default(),
             now: Duration::ZERO,

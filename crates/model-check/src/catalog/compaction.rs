@@ -82,7 +82,7 @@ fn build_page_damage() -> Scenario {
         budget,
         goals: branch_goals![
             "catch-up: damaged pages replaced",
-            "restart: lagging log found by comparison",
+            "comparison: lagging log found",
             "model: ticket resolved",
         ],
         ..build_base("page-damage", &[plan_writer(1, 2, ALL_NODES)])

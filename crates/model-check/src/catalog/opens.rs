@@ -123,7 +123,7 @@ fn build_contested_delete() -> Scenario {
     scenario.setup.push(Prepare { host: 2, nodes: &[1, 2] });
     (scenario.faulty_nodes, scenario.budget.node_timeout_count) = (&[1], 2);
     scenario.goals = branch_goals![
-        "restart: lagging log found by comparison",
+        "comparison: lagging log found",
         "catch-up: record installed",
         "model: database not found",
     ];

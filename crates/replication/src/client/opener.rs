@@ -40,6 +40,7 @@ pub(crate) fn get_attempt_timeout(generation: Generation) -> Duration {
 pub(super) struct PromiseVote {
     pub is_promised: bool,
     pub ends_with_chunk: bool,
+    pub loss_marker: u32,
     pub state: LogState,
 }
 
@@ -165,7 +166,7 @@ impl Opener {
             }
         });
         let mut has_disagreement = false;
-        let mut adopted = None;
+        let (mut adopted, mut loss_marker) = (None, 0);
         for quorum in votes.iter_quorums() {
             let [(_, first), ..] = quorum;
             let is_missing = |(_, vote): &(usize, &PromiseVote)| {
@@ -174,6 +175,7 @@ impl Opener {
                     && !(vote.ends_with_chunk && self.request.mode == OpenMode::Delete)
             };
             if quorum.iter().all(|(_, vote)| vote.is_promised) {
+                loss_marker = quorum.iter().fold(0, |max, (_, vote)| vote.loss_marker.max(max));
                 adopted = quorum.into_iter().max_by_key(|(voter, vote)| {
                     let (generation, index) = vote.state.head.get_rank();
                     let generation = (!has_bug(Bug::AdoptLongestLog)).then_some(generation);
@@ -187,7 +189,7 @@ impl Opener {
             }
         }
         if let Some((slot, vote)) = adopted {
-            let vote = vote.clone();
+            let vote = PromiseVote { loss_marker, ..vote.clone() };
             return self.adopt_log(slot, vote, output);
         }
         if has_disagreement && std::mem::take(&mut self.only_if_exists) {
@@ -202,7 +204,7 @@ impl Opener {
     fn adopt_log(
         &mut self,
         slot: usize,
-        PromiseVote { mut state, ends_with_chunk, .. }: PromiseVote,
+        PromiseVote { mut state, ends_with_chunk, loss_marker, .. }: PromiseVote,
         output: &mut impl ClientOutput,
     ) -> OpenStep {
         // A database that was created after this call's first delete belongs to a rival.
@@ -232,7 +234,7 @@ impl Opener {
         let issues_tickets = is_owner && error.is_none();
         let format = StartFormat::Version2 {
             issues_tickets: issues_tickets && !has_bug(Bug::AssumeCleanClose),
-            loss_marker: 0,
+            loss_marker,
         };
         let record = Record::seal(
             self.generation,

@@ -227,11 +227,18 @@ impl Session {
                 return self.stop(StopReason::Contradiction { node, index });
             }
             (
-                Reply::Promise { is_promised, ends_with_chunk, state, incarnations, .. },
+                Reply::Promise {
+                    is_promised,
+                    ends_with_chunk,
+                    loss_marker,
+                    state,
+                    incarnations,
+                    ..
+                },
                 Some(opener),
                 _,
             ) => {
-                let vote = PromiseVote { is_promised, ends_with_chunk, state: *state };
+                let vote = PromiseVote { is_promised, ends_with_chunk, loss_marker, state: *state };
                 let step = opener.handle_promise(slot, vote, incarnations, now, output);
                 return self.apply_step(step, window, now, output);
             }

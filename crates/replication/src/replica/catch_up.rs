@@ -401,6 +401,7 @@ impl Replica {
         }
         self.pulls.resume(database, output);
         if has_progressed {
+            self.changed_logs.add(database);
             database.acknowledge(shard.get_vote(), output);
         }
         self.start_pulls(now, output);

@@ -1,8 +1,8 @@
 //! One database on one replica: the rules for promises, appends and reads.
 
 use pagegate_protocol::{
-    DatabaseId, Generation, Incarnations, Position, PullRequest, Record, RecordKind, Reply,
-    Snapshot, Transfer, count_pages, patch,
+    DatabaseId, Generation, Incarnations, LogSummary, Position, PullRequest, Record, RecordKind,
+    Reply, Snapshot, Transfer, count_pages, patch,
 };
 
 use super::catch_up::CatchUp;
@@ -28,6 +28,8 @@ pub(super) struct Database {
     /// The connection of the promised generation, for late acknowledgements and the fence notice.
     owner: Option<(ConnectionId, Generation)>,
     pub catch_up: Option<Box<CatchUp>>,
+    /// Whether a peer may not know the log's head or durable index yet.
+    pub is_changed: bool,
 }
 
 /// Returns whether a full `snapshot` gives each page, with the checksum that the host wrote.
@@ -43,7 +45,24 @@ fn has_every_page(snapshot: &Snapshot) -> bool {
 
 impl Database {
     pub fn new(id: DatabaseId) -> Self {
-        Self { id, log: Log::default(), dirty_since: None, owner: None, catch_up: None }
+        Self {
+            id,
+            log: Log::default(),
+            dirty_since: None,
+            owner: None,
+            catch_up: None,
+            is_changed: false,
+        }
+    }
+
+    pub fn summarize(&self) -> LogSummary {
+        LogSummary {
+            database: self.id,
+            promised: self.log.get_promised(),
+            head: self.log.get_head(),
+            file_size: self.log.get_file_size(u64::MAX),
+            durable_index: self.log.get_durable_index(),
+        }
     }
 
     /// Returns whether the log has reached the rank that the last restart requires.

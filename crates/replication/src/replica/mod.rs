@@ -1,6 +1,7 @@
 //! The storage node's side of the fenced log, for every shard of one node.
 
 mod catch_up;
+mod changed_logs;
 mod database;
 mod interface;
 mod joining;
@@ -11,6 +12,7 @@ mod requests;
 mod restart;
 mod shard;
 mod shard_record;
+mod summary_pages;
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds};
@@ -19,10 +21,12 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    ClusterMap, DatabaseId, Incarnations, NodeId, Reply, Request, ShardId, cpu_cache,
+    ClusterMap, DatabaseId, Incarnations, MAX_LISTED_LOG_COUNT, NodeId, Reply, Request, ShardId,
+    cpu_cache,
 };
 
 use self::catch_up::Pulls;
+use self::changed_logs::ChangedLogs;
 use self::database::Database;
 pub use self::interface::*;
 pub use self::log::{BasePages, Log, PageCondition};
@@ -46,12 +50,15 @@ pub struct Replica {
     shards: BTreeMap<ShardId, Shard>,
     databases: Databases,
     pulls: Pulls,
+    changed_logs: ChangedLogs,
     /// The connected peers, with the time of their last reply.
     last_heard: BTreeMap<NodeId, Duration>,
     /// The nonce of this process. It is part of each incarnation that the process announces, and
     /// distinguishes the replies to its probes and announcements from those to earlier processes.
     start_token: u64,
     last_token: u64,
+    /// The most logs in one message.
+    page_length: usize,
 }
 
 impl Replica {
@@ -67,9 +74,11 @@ impl Replica {
             membership: Membership::default(),
             databases: Databases::default(),
             pulls: Pulls::default(),
+            changed_logs: ChangedLogs::default(),
             last_heard: BTreeMap::new(),
             start_token: start_nonce,
             last_token: start_nonce >> 1,
+            page_length: MAX_LISTED_LOG_COUNT,
         }
     }
 
@@ -150,10 +159,13 @@ impl Replica {
                     self.handle_complete_member(node, shard, output);
                 }
             }
-            Reply::Summary { shard, token, summary }
+            Reply::Summary { shard, token, summary, page, next }
                 if self.is_current(shard, token, summary.incarnations) =>
             {
-                self.handle_summary(node, shard, summary, now, output);
+                self.handle_summary(node, shard, (summary, page, next), now, output);
+            }
+            Reply::Compared { shard, token, logs, incarnations } => {
+                self.handle_compared(node, (shard, token), (logs, incarnations), now, output);
             }
             Reply::Transfer { token, part } => self.handle_transfer(token, Some(part), now, output),
             Reply::Unavailable { token, .. } => self.handle_transfer(token, None, now, output),
@@ -173,6 +185,7 @@ impl Replica {
     pub fn tick(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
         self.tick_membership(now, output);
         self.tick_shards(now, output);
+        self.tick_changed_logs(now, output);
         self.tick_pulls(now, output);
     }
 

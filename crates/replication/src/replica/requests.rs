@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use pagegate_protocol::{
-    DatabaseId, Generation, Incarnations, ListedDatabase, MAX_READ_PAGE_COUNT, PageSelection,
-    Position, PullRequest, Record, RecordKind, Reply, Request, Role, ShardId,
+    DatabaseId, Generation, Incarnations, ListPage, ListedDatabase, MAX_READ_PAGE_COUNT,
+    PageSelection, Position, PullRequest, Record, RecordKind, Reply, Request, Role, ShardId,
 };
 
 use super::database::{Database, Placement};
@@ -59,8 +59,8 @@ impl Replica {
             Request::Query { database, token, .. } => {
                 (0, token, self.query(database, token).map(|r| output.send_reply(connection, &r)))
             }
-            Request::List { shard, token, .. } => {
-                (0, token, self.list(shard, token).map(|r| output.send_reply(connection, &r)))
+            Request::List { shard, token, page, .. } => {
+                (0, token, self.list(shard, token, page).map(|r| output.send_reply(connection, &r)))
             }
             Request::Pull { database, token, request } => {
                 (0, token, self.serve_pull(connection, database, token, request, output))
@@ -71,13 +71,18 @@ impl Replica {
                 }
                 return;
             }
-            Request::Announce { shard, config_epoch, token, incarnation } => {
+            Request::Announce { shard, config_epoch, token, incarnation, page } => {
                 let Role::Node(node) = role else { return };
                 let (sender, shard) = ((connection, node), (shard, config_epoch));
-                if !self.handle_announce(sender, shard, token, incarnation, output) {
+                if !self.handle_announce(sender, shard, token, (incarnation, page), output) {
                     output.send_reply(connection, &Reply::MapVersion(self.map.version));
                 }
                 return;
+            }
+            Request::Compare { shard, config_epoch, token, logs } => {
+                let Role::Node(node) = role else { return };
+                let (sender, shard) = ((connection, node), (shard, config_epoch));
+                return self.handle_compare(sender, shard, token, &logs, now, output);
             }
             Request::GetMap { known_version } if known_version < self.map.version => {
                 return output.send_reply(connection, &Reply::Map(self.map.clone()));
@@ -180,6 +185,7 @@ impl Replica {
             database.promise(generation, output);
         }
         database.set_owner(connection, generation);
+        self.changed_logs.add(database);
         match database.find_placement(&record) {
             Placement::Next => {
                 database.write(LogChange::Append { record, durable_index }, output);
@@ -218,6 +224,7 @@ impl Replica {
             return Ok(());
         }
         database.set_owner(connection, generation);
+        self.changed_logs.add(database);
         database.declare_durable(generation, durable_index, output);
         database.acknowledge(vote, output);
         let head = database.log.get_head();
@@ -254,7 +261,9 @@ impl Replica {
             }
             database.promise(generation, output);
         }
+        let loss_marker = self.shards[&self.map.get_shard(id)].record.loss_marker;
         let reply = Reply::Promise {
+            loss_marker,
             nonce: generation.nonce,
             is_promised,
             ends_with_chunk,
@@ -309,10 +318,11 @@ impl Replica {
         Ok(Reply::State { token, state, promised, durable_index, incarnations })
     }
 
-    fn list(&self, shard: ShardId, token: u64) -> Result<Reply, Refusal> {
+    fn list(&self, shard: ShardId, token: u64, page: ListPage) -> Result<Reply, Refusal> {
         let incarnations = self.require_shard_vote(shard)?;
         let mut databases = Vec::new();
-        for (_, database) in self.databases.range(self.map.get_id_range(shard)) {
+        let (listed, next) = self.list_page(shard, page);
+        for database in listed {
             if !database.is_recovered() {
                 return Err(CATCHING_UP.into());
             }
@@ -325,7 +335,7 @@ impl Replica {
                 file_size,
             }));
         }
-        Ok(Reply::Listing { token, databases, incarnations })
+        Ok(Reply::Listing { token, databases, next, incarnations })
     }
 
     /// A pull is not a vote, so restarting members serve each other.

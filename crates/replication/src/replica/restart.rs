@@ -1,4 +1,4 @@
-//! Restores a shard's member after a start, and compares it with its peers from then on.
+//! Restores a shard's member after a start.
 //!
 //! A node cannot tell an intact disk from an old one, so every start takes these steps:
 //! 1. **Probe** both peers, and pick an incarnation above any that they know for this member.
@@ -15,24 +15,24 @@
 //! exchange of maps instead. A node that joins takes the same steps, but accepts only the summaries
 //! of recovered members.
 //!
-//! The announcement repeats periodically, which finds the logs that lag behind a peer.
+//! The announcement repeats periodically, without logs, which finds another process of this node.
 
 use std::time::Duration;
 
 use pagegate_protocol::{
-    Incarnations, LogSummary, NodeId, ProcessNonces, Reply, ShardConfig, ShardId, ShardSummary,
+    DatabaseId, Incarnations, ListPage, NodeId, ProcessNonces, Reply, ShardConfig, ShardId,
+    ShardSummary,
 };
 
 use super::joining::BestLogs;
 use super::shard::{CopyState, Phase, Shard};
+use super::summary_pages::{AssemblyStep, SummaryAssembler};
 use super::{ConnectionId, Replica, ReplicaOutput, ShardRecord};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
-/// The interval between requests while a restart waits, and between comparisons afterwards.
+/// The interval between requests while a restart waits, and between announcements afterwards.
 const RESTART_INTERVAL: Duration = Duration::from_millis(250);
-const COMPARE_INTERVAL: Duration = Duration::from_secs(5);
-/// How long a log that lags behind a peer may wait for the host's records in flight.
-const LAG_GRACE_PERIOD: Duration = Duration::from_secs(1);
+const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Replica {
     /// Answers a `Probe`. Returns false if this node is not a member in `config`.
@@ -79,7 +79,7 @@ impl Replica {
         (connection, node): (ConnectionId, NodeId),
         (shard_id, config_epoch): (ShardId, u32),
         token: u64,
-        incarnation: u32,
+        (incarnation, page): (u32, Option<ListPage>),
         output: &mut impl ReplicaOutput,
     ) -> bool {
         let Some(shard) = self.shards.get_mut(&shard_id) else { return false };
@@ -102,23 +102,20 @@ impl Replica {
             shard.poll_peers(self.start_token, |peer| *peer == node, output);
         }
         shard.write_record(record, output);
-        let databases = self.databases.range(self.map.get_id_range(shard_id));
-        let logs = databases.map(|(id, database)| LogSummary {
-            database: *id,
-            promised: database.log.get_promised(),
-            head: database.log.get_head(),
-            file_size: database.log.get_file_size(u64::MAX),
-            durable_index: database.log.get_durable_index(),
-        });
+        let is_recovered = shard.is_recovered();
+        let (databases, next) = page.map(|page| self.list_page(shard_id, page)).unwrap_or_default();
         let summary = ShardSummary {
             incarnations: Incarnations { config_epoch, ..record.incarnations },
             nonces: record.nonces,
             loss_marker: record.loss_marker,
             has_lost_state: record.has_lost_state,
-            is_recovered: shard.is_recovered(),
-            logs: logs.collect(),
+            is_recovered,
+            logs: databases.iter().map(|database| database.summarize()).collect(),
         };
-        output.send_reply(connection, &Reply::Summary { shard: shard_id, token, summary });
+        output.send_reply(
+            connection,
+            &Reply::Summary { shard: shard_id, token, summary, page, next },
+        );
         true
     }
 
@@ -126,7 +123,7 @@ impl Replica {
         &mut self,
         node: NodeId,
         shard_id: ShardId,
-        summary: ShardSummary,
+        (summary, page, next): (ShardSummary, Option<ListPage>, Option<DatabaseId>),
         now: Duration,
         output: &mut impl ReplicaOutput,
     ) {
@@ -136,35 +133,22 @@ impl Replica {
         }
         let loss_marker = shard.record.loss_marker.max(summary.loss_marker);
         shard.write_record(ShardRecord { loss_marker, ..shard.record }, output);
-        if shard.get_vote().is_some() && !shard.needs_final_merge() {
-            for log in &summary.logs {
-                let own = self.databases.get(&log.database).map(|own| own.log.get_head());
-                if log.head.get_rank() > own.unwrap_or_default().get_rank() {
-                    count_branch("restart: lagging log found by comparison");
-                    let database = Self::get_or_insert(&mut self.databases, log.database);
-                    let first_pull = now + LAG_GRACE_PERIOD;
-                    let catch_up = self.pulls.add_unconfirmed_target(
-                        database,
-                        log.head.get_rank(),
-                        first_pull,
-                    );
-                    catch_up.source.get_or_insert(node);
-                    catch_up.file_size = log.file_size;
-                    catch_up.is_reported_empty = log.file_size == 0;
-                } else if own == Some(log.head) {
-                    // A host declares the end of a log only once. A member that missed it would
-                    // never fold those records, nor free a deleted database.
-                    let database = Self::get_or_insert(&mut self.databases, log.database);
-                    database.declare_durable(log.head.generation, log.durable_index, output);
-                }
-            }
+        if !shard.needs_summaries() {
+            return shard.assembler = SummaryAssembler::default();
         }
         // The leaving member may hold the only other copy of what a recovering member lacks.
         if shard.is_joining() && !summary.is_recovered && !has_bug(Bug::CopyFromUnrecoveredMember) {
-            count_branch("membership: summary of a recovering member ignored");
-        } else if shard.needs_summaries() {
-            shard.summaries.insert(node, summary);
-            self.merge_summaries(shard_id, now, output);
+            return count_branch("membership: summary of a recovering member ignored");
+        }
+        match page.map(|page| shard.assembler.add_page(node, summary, page, next)) {
+            Some(AssemblyStep::Complete(summary)) => {
+                shard.summaries.insert(node, summary);
+                self.merge_summaries(shard_id, now, output);
+            }
+            Some(AssemblyStep::RequestNextPage) => {
+                shard.poll_peers(self.start_token, |peer| *peer == node, output);
+            }
+            Some(AssemblyStep::Wait) | None => {}
         }
     }
 
@@ -256,12 +240,8 @@ impl Replica {
 
     fn finish_recovery(&mut self, id: ShardId, output: &mut impl ReplicaOutput) {
         let shard = self.shards.get_mut(&id).expect("the caller found the shard");
-        if shard.phase == Phase::Recovering
-            && self
-                .databases
-                .range(self.map.get_id_range(id))
-                .all(|(_, state)| state.is_recovered())
-        {
+        let mut lagging = self.pulls.lagging.range(self.map.get_id_range(id));
+        if shard.phase == Phase::Recovering && lagging.all(|id| self.databases[id].is_recovered()) {
             count_branch("restart: shard recovered");
             shard.phase = Phase::Recovered;
             if !shard.needs_final_merge() {
@@ -280,11 +260,11 @@ impl Replica {
                 recovering.push(shard.id);
             }
             if now >= shard.next_poll {
-                // The offset keeps the shards' comparisons from coinciding.
-                let offset = COMPARE_INTERVAL / 64 * (shard.id.0 % 16);
+                // The offset keeps the shards' announcements from coinciding.
+                let offset = ANNOUNCE_INTERVAL / 64 * (shard.id.0 % 16);
                 let is_waiting = shard.is_waiting_for_summaries();
                 let interval =
-                    if is_waiting { RESTART_INTERVAL } else { COMPARE_INTERVAL - offset };
+                    if is_waiting { RESTART_INTERVAL } else { ANNOUNCE_INTERVAL - offset };
                 shard.next_poll = now + interval;
                 let is_connected = |peer: &NodeId| self.last_heard.contains_key(peer);
                 shard.poll_peers(self.start_token, is_connected, output);

@@ -9,6 +9,7 @@ use pagegate_protocol::{
     ShardConfig, ShardId, ShardSummary,
 };
 
+use super::summary_pages::SummaryAssembler;
 use super::{Change, ReplicaOutput, ShardRecord};
 use crate::Votes;
 use crate::instrumentation::{Bug, count_branch, has_bug};
@@ -41,6 +42,7 @@ pub(super) struct Shard {
     pub phase: Phase,
     /// The peers' summaries since the last merge, while [`Self::needs_summaries`] holds.
     pub summaries: BTreeMap<NodeId, ShardSummary>,
+    pub assembler: SummaryAssembler,
     /// The members that lost state, if they are more than one.
     pub lost_members: Vec<NodeId>,
     /// On the joining node, its progress in the current epoch.
@@ -58,6 +60,7 @@ impl Shard {
             record: ShardRecord::new(config),
             phase: Phase::Probing(BTreeMap::new()),
             summaries: BTreeMap::new(),
+            assembler: SummaryAssembler::default(),
             lost_members: Vec::new(),
             copy: CopyState::Started,
             is_declared_intact: false,
@@ -82,6 +85,7 @@ impl Shard {
         }
         self.record = self.record.convert(config);
         self.summaries.clear();
+        self.assembler = SummaryAssembler::default();
         self.lost_members.clear();
         self.copy = CopyState::Started;
         if self.get_vote().is_none() || self.is_joining() && has_bug(Bug::NoVoteBeforeFinalMerge) {
@@ -264,11 +268,18 @@ impl Shard {
     ) {
         let (shard, config) = (self.id, self.record.config);
         let incarnation = self.get_own_incarnation();
-        let request = match self.phase {
-            Phase::Probing(_) => Request::Probe { shard, config, token },
-            _ => Request::Announce { shard, config_epoch: config.epoch, token, incarnation },
-        };
         for peer in self.list_missing_peers().into_iter().filter(is_selected) {
+            let page = self.needs_summaries().then(|| self.assembler.get_next_page(peer));
+            let request = match self.phase {
+                Phase::Probing(_) => Request::Probe { shard, config, token },
+                _ => Request::Announce {
+                    shard,
+                    config_epoch: config.epoch,
+                    token,
+                    incarnation,
+                    page,
+                },
+            };
             output.send_request(peer, &request);
         }
     }

@@ -102,14 +102,14 @@ impl Session {
             && self.confirmations.is_empty()
     }
 
-    fn check_pages(&mut self, token: u64, pages: &[FetchedPage]) {
+    /// `durable` is the last commit that is known to be durable, which the host may not know yet.
+    fn check_pages(&mut self, token: u64, pages: &[FetchedPage], durable: u64) {
         let (page_indexes, oldest) = self.reads.remove(&token).expect("a read has one answer");
-        let mut candidates =
-            (oldest..=self.flushed).filter_map(|sequence| self.find_commit(sequence));
+        let newest = self.flushed.max(durable);
+        let mut candidates = (oldest..=newest).filter_map(|sequence| self.find_commit(sequence));
         assert!(
             candidates.any(|contents| contents.matches_read(&page_indexes, pages)),
-            "wrong read: pages {page_indexes:?} match none of commits {oldest}..={} of {}",
-            self.flushed,
+            "wrong read: pages {page_indexes:?} match none of commits {oldest}..={newest} of {}",
             self.generation
         );
         self.completed_read_count += 1;
@@ -139,6 +139,16 @@ impl Session {
 }
 
 impl Simulation {
+    /// Adds the claims of `node`, which is about to reply, that its logs are durable up to an index.
+    pub(crate) fn observe_durable_indexes(&mut self, node: usize) {
+        for database in 0..self.oracles.len() {
+            let log = self.get_replica(node).and_then(|it| it.get_log(self.oracles[database].id));
+            if let Some(head) = log.and_then(|log| log.find_head(log.get_durable_index())) {
+                self.oracles[database].mark_durable(head.position);
+            }
+        }
+    }
+
     /// Adds the record of an `Append` to the oracle.
     pub(super) fn observe_request(&mut self, request: &Request) {
         let Request::Append { record, durable_index, .. } = request else { return };
@@ -204,7 +214,11 @@ impl Simulation {
             }
             Event::Pages { token, pages } => {
                 count_branch("host: read verified");
-                session.check_pages(token, &pages);
+                session.check_pages(
+                    token,
+                    &pages,
+                    oracle.find_durable_sequence(session.generation),
+                );
             }
             Event::FetchFailed { token, .. } => {
                 count_branch("host: read failed");

@@ -7,7 +7,7 @@ use pagegate_simulation::{RunOptions, run_seed, set_bug};
 use rayon::prelude::*;
 
 use crate::membership_safety::*;
-use crate::{exports, fault_matrix, membership, restarts};
+use crate::{exports, fault_matrix, idle_tails, membership, restarts};
 
 const MAX_SEED_COUNT: u64 = 5000;
 /// They need two running processes of one node, which only the model check has.
@@ -27,12 +27,18 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         }
         Bug::ResendDifferentBytes => ("resend differs", None),
         Bug::AssumeCleanClose => ("wrong outcome", None),
+        Bug::MergeFirstPageOnly => {
+            (LOST_WRITE, Some(restarts::an_empty_disk_recovers_every_page_of_a_summary))
+        }
         Bug::ResolveAfterStop => ("event in state Stopped", None),
         Bug::PromiseOnlyOnOpen => ("generation order", None),
         Bug::FoldUndeclaredRecords | Bug::ServeReadsAtAnyHead => ("wrong read", None),
         Bug::SkipImageFsync | Bug::CopiesInSnapshot => ("unexplained damage", None),
         Bug::RecoverBeforeAttemptTimeout => {
             ("export fenced an owner", Some(exports::an_export_does_not_fence_an_open_in_progress))
+        }
+        Bug::DecideTailUnderPromise => {
+            (LOST_WRITE, Some(idle_tails::a_tail_that_an_open_can_still_discard_is_not_folded))
         }
         Bug::VoteBeforeCatchUp => {
             (LOST_WRITE, Some(restarts::a_node_does_not_vote_between_its_summaries_and_its_copy))

@@ -11,6 +11,7 @@ mod exports;
 mod fault_matrix;
 mod fencing;
 mod flushing;
+mod idle_tails;
 mod membership;
 mod membership_safety;
 mod page_store;

@@ -173,3 +173,25 @@ fn two_wiped_disks_wait_for_the_operator() {
     assert_eq!(recover_sequence(&mut simulation, 1), 1);
     simulation.check_recovery();
 }
+
+#[test]
+pub fn an_empty_disk_recovers_every_page_of_a_summary() {
+    const DATABASE_COUNT: usize = 5;
+    let mut profile = Profile { database_count: DATABASE_COUNT, ..Profile::default() };
+    profile.storage.max_listed_log_count = 2;
+    let (mut simulation, _) = start_cluster_with(profile, 0);
+    let sessions: Vec<_> =
+        (0..DATABASE_COUNT).map(|index| simulation.open_database(1, index)).collect();
+    simulation.set_all_link_modes(Node(C), LinkMode::Drop);
+    sessions.iter().for_each(|session| _ = simulation.write_durably(*session, Write::Small));
+    simulation.crash_host(1);
+    simulation.replace_disk(A, None);
+    simulation.set_link_mode(Node(A), Node(C), LinkMode::Deliver);
+    simulation.set_link_mode(Node(C), Node(A), LinkMode::Deliver);
+    simulation.start_node(A);
+    simulation.wait_until("A is complete", |simulation| find_condition(simulation, A).is_none());
+    simulation.stop_node(B, Termination::Crash);
+    simulation.set_all_link_modes(Node(C), LinkMode::Deliver);
+    (0..DATABASE_COUNT).for_each(|index| _ = simulation.open_database(2, index));
+    simulation.check_recovery();
+}

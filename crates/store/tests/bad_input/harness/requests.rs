@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
 use pagegate_protocol::{
-    DatabaseName, Generation, Head, MAX_FILE_SIZE, PAGE_SIZE, PageSelection, Position, PullRequest,
-    Record, RecordKind, Request, ShardId, patch,
+    DatabaseName, Generation, Head, ListPage, MAX_FILE_SIZE, PAGE_SIZE, PageSelection, Position,
+    PullRequest, Record, RecordKind, Request, ShardId, patch,
 };
 
 use super::cluster::{Cluster, build_append, build_read};
@@ -113,7 +113,12 @@ fn generate_request(
             sent_index: position.index,
             durable_index,
         },
-        2 => Request::List { shard: ShardId(durable_index as u32), config_epoch, token },
+        2 => Request::List {
+            shard: ShardId(durable_index as u32),
+            config_epoch,
+            token,
+            page: ListPage::First,
+        },
         3 => Request::Query { database, config_epoch, token },
         4 => {
             let head = *input.choose(&[head, Head::default()])?;
