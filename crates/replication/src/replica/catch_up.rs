@@ -14,9 +14,10 @@ use std::time::Duration;
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
     DatabaseId, MAX_FILE_SIZE, NodeId, PullRequest, Rank, Record, RecordKind, Request, ShardId,
-    TransferAssembler, TransferPart,
+    Transfer, TransferAssembler, TransferPart,
 };
 
+use super::copy_sources::CopySources;
 use super::database::{Database, Placement};
 use super::{LogChange, Replica, ReplicaOutput, TICK_INTERVAL};
 use crate::instrumentation::count_branch;
@@ -24,6 +25,8 @@ use crate::instrumentation::count_branch;
 /// The estimated bytes of all copies in progress, and the least that one is assumed to take.
 const PULL_BUDGET_BYTES: u64 = 128 << 20;
 const MIN_PULL_BYTES: u64 = 2 << 20;
+/// The same for the first copy of a log without pages, such as that of a deleted database.
+const EMPTY_PULL_BYTES: u64 = 128 << 10;
 /// The rate at which copies of recent changes start, and the estimated size of one record.
 const CATCH_UP_BYTES_PER_S: u64 = 256 << 20;
 const ESTIMATED_RECORD_BYTES: u64 = 200;
@@ -32,9 +35,10 @@ const MIN_SPACED_BYTES: u64 = 16 << 10;
 /// The limits of buffered records, for the node and for one database.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_BUFFERED_RECORDS: usize = 1024;
-/// How long a peer may be silent during a copy. It doubles with each failure.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a copy may receive no part from a peer that is not silent.
+/// How long a peer may deliver no part of any copy before the request is assumed lost. It doubles
+/// with each failure.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a copy may receive no part from a peer that delivers others.
 const PART_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 const DISK_SPACE_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -48,6 +52,8 @@ struct Pull {
     cost_bytes: u64,
     assembler: TransferAssembler,
     last_part: Duration,
+    /// The whole transfer, while the node is too overloaded to write it.
+    deferred: Option<Transfer>,
 }
 
 /// Why and how one log is catching up.
@@ -79,6 +85,9 @@ pub(super) struct CatchUp {
 pub(super) struct Pulls {
     /// The databases that have a [`CatchUp`].
     pub lagging: BTreeSet<DatabaseId>,
+    /// Those of them that may be neither queued nor in progress. A tick visits only these.
+    waiting: BTreeSet<DatabaseId>,
+    pub sources: CopySources,
     queue: VecDeque<DatabaseId>,
     /// The copies that wait for `next_paced_pull`.
     paced_queue: VecDeque<DatabaseId>,
@@ -115,8 +124,9 @@ impl Pulls {
         target: Rank,
         first_pull: Duration,
     ) -> &'a mut CatchUp {
-        self.lagging.insert(database.id);
         let catch_up = database.catch_up.get_or_insert_with(|| {
+            self.lagging.insert(database.id);
+            self.waiting.insert(database.id);
             Box::new(CatchUp { next_pull: first_pull, ..CatchUp::default() })
         });
         catch_up.target = catch_up.target.max(target);
@@ -144,6 +154,7 @@ impl Pulls {
         let catch_up = self.add_target(database, target, now);
         if catch_up.pull.is_none() && !catch_up.is_queued && catch_up.failure_count == 0 {
             catch_up.is_queued = true;
+            self.waiting.remove(&id);
             self.queue.push_front(id);
         }
     }
@@ -200,6 +211,7 @@ impl Pulls {
             self.end_pull(&mut catch_up);
             self.clear_buffer(&mut catch_up);
             self.lagging.remove(&database.id);
+            self.waiting.remove(&database.id);
         }
     }
 
@@ -209,6 +221,7 @@ impl Pulls {
             self.end_pull(&mut catch_up);
             self.clear_buffer(&mut catch_up);
             self.lagging.remove(&database.id);
+            self.waiting.remove(&database.id);
         }
     }
 
@@ -293,6 +306,7 @@ impl Replica {
                 continue;
             };
             catch_up.is_queued = false;
+            self.pulls.waiting.insert(id);
             let growth_bytes =
                 catch_up.file_size.saturating_sub(database.log.get_file_size(u64::MAX));
             if output.is_disk_low() && !catch_up.is_essential()
@@ -310,7 +324,10 @@ impl Replica {
             }
             let is_connected = |peer: &NodeId| self.last_heard.contains_key(peer);
             let connected = shard.iter_peers().filter(is_connected);
-            let Some(node) = connected.min_by_key(|peer| Some(*peer) != catch_up.source) else {
+            let get_cost = |peer: &NodeId| {
+                (self.pulls.sources.is_silent(*peer, now), Some(*peer) != catch_up.source)
+            };
+            let Some(node) = connected.min_by_key(get_cost) else {
                 continue;
             };
             let log = &database.log;
@@ -344,11 +361,17 @@ impl Replica {
                 let bytes = record_count.saturating_mul(ESTIMATED_RECORD_BYTES);
                 self.pulls.space_copies(bytes.min(file_size).min(MAX_FILE_SIZE), now);
             }
-            let cost_bytes =
-                MIN_PULL_BYTES.max(if request.base_index == 0 { file_size } else { 0 });
+            let cost_bytes = match (request.base_index, file_size, catch_up.required) {
+                // Only a summary, which sets `required`, proves that the size is 0.
+                (0, 0, Some(_)) => EMPTY_PULL_BYTES,
+                (0, ..) => MIN_PULL_BYTES.max(file_size),
+                _ => MIN_PULL_BYTES,
+            };
             self.last_token += 1;
             let (token, assembler) = (self.last_token, TransferAssembler::default());
-            catch_up.pull = Some(Pull { token, node, cost_bytes, assembler, last_part: now });
+            catch_up.pull =
+                Some(Pull { token, node, cost_bytes, assembler, last_part: now, deferred: None });
+            self.pulls.waiting.remove(&id);
             self.pulls.by_token.insert(token, id);
             self.pulls.cost_bytes += cost_bytes;
             output.send_request(node, &Request::Pull { database: id, token, request });
@@ -364,21 +387,46 @@ impl Replica {
         now: Duration,
         output: &mut impl ReplicaOutput,
     ) {
-        let Some(&id) = self.pulls.by_token.get(&token) else { return };
+        let Some(pull) = self.find_pull(token).filter(|pull| pull.deferred.is_none()) else {
+            return;
+        };
+        let (node, result) = (pull.node, part.map(|part| pull.assembler.add_part(part)));
+        pull.last_part = now;
+        match result {
+            Some(None) => {}
+            Some(transfer) if output.is_overloaded() => {
+                count_branch("catch-up: copy deferred by overload");
+                pull.deferred = transfer;
+            }
+            transfer => self.finish_pull(token, transfer.flatten(), now, output),
+        }
+        self.pulls.sources.record_part(node, now);
+        self.start_pulls(now, output);
+    }
+
+    fn find_pull(&mut self, token: u64) -> Option<&mut Pull> {
+        let database = self.databases.get_mut(self.pulls.by_token.get(&token)?)?;
+        database.catch_up.as_mut()?.pull.as_mut()
+    }
+
+    /// Installs the result of the copy `token`. Without one, the next copy asks another peer.
+    fn finish_pull(
+        &mut self,
+        token: u64,
+        transfer: Option<Transfer>,
+        now: Duration,
+        output: &mut impl ReplicaOutput,
+    ) {
+        let id = self.pulls.by_token[&token];
         let shard = &self.shards[&self.map.get_shard(id)];
         let database = self.databases.get_mut(&id).expect("a pull has a database");
-        let pull = database.catch_up.as_mut().and_then(|catch_up| catch_up.pull.as_mut());
-        let pull = pull.expect("by_token lists the pulls in progress");
-        pull.last_part = now;
-        let mut is_too_large = false;
-        let has_progressed = match part.map(|part| pull.assembler.add_part(part)) {
-            Some(None) => return,
-            Some(Some(transfer)) => {
-                is_too_large = transfer.count_bytes() as u64 > output.get_copy_limit_bytes();
-                !is_too_large && transfer.is_valid() && database.install_transfer(transfer, output)
-            }
-            None => false,
-        };
+        let is_too_large = transfer
+            .as_ref()
+            .is_some_and(|it| it.count_bytes() as u64 > output.get_copy_limit_bytes());
+        let has_progressed = transfer.is_some_and(|transfer| {
+            !is_too_large && transfer.is_valid() && database.install_transfer(transfer, output)
+        });
+        self.pulls.waiting.insert(id);
         let catch_up = database.catch_up.as_mut().expect("a pull has a catch-up");
         let node = self.pulls.end_pull(catch_up).expect("found above").node;
         catch_up.needs_disk_space = !has_progressed && (catch_up.needs_disk_space || is_too_large);
@@ -404,34 +452,62 @@ impl Replica {
             self.changed_logs.add(database);
             database.acknowledge(shard.get_vote(), output);
         }
+    }
+
+    /// Moves or fails the copies that make no progress, and queues those that are due.
+    pub(super) fn tick_pulls(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
+        for (token, id) in self.pulls.by_token.clone() {
+            self.tick_pull(token, id, now, output);
+        }
+        let Pulls { waiting, queue, .. } = &mut self.pulls;
+        waiting.retain(|id| {
+            let catch_up = self.databases.get_mut(id).and_then(|state| state.catch_up.as_mut());
+            let catch_up = catch_up.expect("a waiting database has a catch-up");
+            if !catch_up.is_queued && now >= catch_up.next_pull {
+                (catch_up.is_queued, catch_up.is_unconfirmed) = (true, false);
+                queue.push_back(*id);
+            }
+            !catch_up.is_queued
+        });
         self.start_pulls(now, output);
     }
 
-    /// Fails the copies whose peer is down or silent, and queues those that are due.
-    pub(super) fn tick_pulls(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
-        let mut expired_tokens = Vec::new();
-        for id in &self.pulls.lagging {
-            let catch_up = self.databases.get_mut(id).and_then(|state| state.catch_up.as_mut());
-            let catch_up = catch_up.expect("lagging lists the databases that have a catch-up");
-            if let Some(pull) = &catch_up.pull {
-                let silence_timeout = SILENCE_TIMEOUT * (1 << catch_up.failure_count.min(4));
-                let is_silent = |last_heard: &Duration| {
-                    now >= pull.last_part.max(*last_heard) + silence_timeout
-                };
-                if now >= pull.last_part + PART_TIMEOUT
-                    || self.last_heard.get(&pull.node).is_none_or(is_silent)
-                {
-                    count_branch("catch-up: copy timed out");
-                    expired_tokens.push(pull.token);
-                }
-            } else if !catch_up.is_queued && now >= catch_up.next_pull {
-                (catch_up.is_queued, catch_up.is_unconfirmed) = (true, false);
-                self.pulls.queue.push_back(*id);
+    fn tick_pull(
+        &mut self,
+        token: u64,
+        id: DatabaseId,
+        now: Duration,
+        output: &mut impl ReplicaOutput,
+    ) {
+        let catch_up = self.databases.get_mut(&id).and_then(|state| state.catch_up.as_mut());
+        let catch_up = catch_up.expect("by_token lists the pulls in progress");
+        let pull = catch_up.pull.as_mut().expect("by_token lists the pulls in progress");
+        if pull.deferred.is_some() {
+            if let Some(transfer) = pull.deferred.take_if(|_| !output.is_overloaded()) {
+                self.finish_pull(token, Some(transfer), now, output);
             }
+            return;
         }
-        for token in expired_tokens {
-            self.handle_transfer(token, None, now, output);
+        let (node, last_part, sources) = (pull.node, pull.last_part, &self.pulls.sources);
+        let is_working =
+            |peer| self.last_heard.contains_key(&peer) && !sources.is_silent(peer, now);
+        let mut peers = self.shards[&self.map.get_shard(id)].iter_peers();
+        let last_heard = self.last_heard.get(&node).copied();
+        let loss_timeout = LOSS_TIMEOUT * (1 << catch_up.failure_count.min(4));
+        if last_heard.is_none() || !is_working(node) && peers.any(is_working) {
+            // The peer has failed, and not this copy, so it continues without a backoff.
+            count_branch("catch-up: copy moved from a failed peer");
+            self.pulls.end_pull(catch_up);
+            catch_up.is_queued = true;
+            self.pulls.queue.push_front(id);
+        } else if now >= last_part + PART_TIMEOUT
+            || now >= last_part.max(sources.get_last_part(node)) + loss_timeout
+        {
+            count_branch("catch-up: copy timed out");
+            self.finish_pull(token, None, now, output);
+        } else if self.pulls.sources.take_ping(node, last_part.max(last_heard.unwrap_or(now)), now)
+        {
+            self.request_map(node, output);
         }
-        self.start_pulls(now, output);
     }
 }

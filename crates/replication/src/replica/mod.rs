@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod changed_logs;
+mod copy_sources;
 mod database;
 mod interface;
 mod joining;
@@ -150,6 +151,7 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) {
         self.last_heard.entry(node).and_modify(|last_heard| *last_heard = now);
+        self.pulls.sources.record_reply(node);
         match reply {
             Reply::Probed { shard, token, is_complete, incarnations, nonces }
                 if self.is_current(shard, token, incarnations) =>

@@ -288,6 +288,7 @@ impl Replica {
             return self.tick_pulls(now, output);
         }
         self.last_heard.insert(node, now);
+        self.pulls.sources.record_reply(node);
         self.request_map(node, output);
         for shard in self.shards.values() {
             shard.poll_peers(self.start_token, |peer| *peer == node, output);

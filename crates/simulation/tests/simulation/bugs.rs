@@ -20,6 +20,7 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::SkipFence
         | Bug::ResolveAtOneAck
         | Bug::AdoptLongestLog
+        | Bug::FoldUndeclaredRecords
         | Bug::ExportUnconfirmedTail
         | Bug::SkipStartRecordQuorum => (LOST_WRITE, None),
         Bug::AcknowledgeBeforeFsync | Bug::SendBeforeWrite | Bug::DropTailAtCheckpoint => {
@@ -32,13 +33,13 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         }
         Bug::ResolveAfterStop => ("event in state Stopped", None),
         Bug::PromiseOnlyOnOpen => ("generation order", None),
-        Bug::FoldUndeclaredRecords | Bug::ServeReadsAtAnyHead => ("wrong read", None),
+        Bug::ServeReadsAtAnyHead => ("wrong read", None),
         Bug::SkipImageFsync | Bug::CopiesInSnapshot => ("unexplained damage", None),
         Bug::RecoverBeforeAttemptTimeout => {
             ("export fenced an owner", Some(exports::an_export_does_not_fence_an_open_in_progress))
         }
         Bug::DecideTailUnderPromise => {
-            (LOST_WRITE, Some(idle_tails::a_tail_that_an_open_can_still_discard_is_not_folded))
+            ("unproven tail", Some(idle_tails::a_tail_that_an_open_can_still_discard_is_not_folded))
         }
         Bug::VoteBeforeCatchUp => {
             (LOST_WRITE, Some(restarts::a_node_does_not_vote_between_its_summaries_and_its_copy))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pagegate_replication::client::OpenMode;
 use pagegate_simulation::Endpoint::{Host, Node};
-use pagegate_simulation::{LinkMode, SessionState, Simulation, Termination, Write};
+use pagegate_simulation::{LinkMode, Profile, SessionState, Simulation, Termination, Write};
 
 use crate::support::*;
 
@@ -119,7 +119,10 @@ pub fn an_open_adopts_another_log_when_the_only_copy_of_its_first_choice_is_gone
 
 #[test]
 pub fn a_copy_is_discarded_if_a_late_start_record_replaced_its_base() {
-    let (mut simulation, old) = start_cluster();
+    // Nothing is folded, so that a copy has records and no snapshot.
+    let mut profile = Profile::default();
+    profile.storage.checkpoint_interval = Duration::from_secs(60);
+    let (mut simulation, old) = start_cluster_with(profile, 0);
     set_host_links(&mut simulation, 0, &[B, C], LinkMode::Drop);
     let sequence = simulation.send_write(old, Write::Small);
     // The second generation adopts the log without that commit, and its start record is delayed.
@@ -132,7 +135,6 @@ pub fn a_copy_is_discarded_if_a_late_start_record_replaced_its_base() {
         get_head(simulation, C) == get_head(simulation, A)
     });
     // The third generation adopts the commit, and C asks for the records after it.
-    [A, B].into_iter().for_each(|node| simulation.stall_maintenance(node, Duration::from_secs(9)));
     set_host_links(&mut simulation, 2, &[C], LinkMode::Drop);
     assert_eq!(recover_sequence(&mut simulation, 2), sequence);
     hold_copies(&mut simulation, C);

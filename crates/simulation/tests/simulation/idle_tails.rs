@@ -46,7 +46,10 @@ pub fn a_tail_that_an_open_can_still_discard_is_not_folded() {
 
     // C copies the commit from A, so two replicas hold it.
     simulation.run_for(Duration::from_secs(30));
-    assert_eq!(simulation.get_log(C, 0).unwrap().compute_state().commit_sequence, 2);
+    let log = simulation.get_log(C, 0).unwrap();
+    assert_eq!(log.compute_state().commit_sequence, 2);
+    let durable_index = log.get_durable_index();
+    assert!(durable_index < log.get_head().position.index, "unproven tail: {durable_index}");
     simulation.set_all_link_modes(Node(B), LinkMode::Deliver);
     simulation.set_all_link_modes(Node(A), LinkMode::Drop);
     assert_eq!(recover_sequence(&mut simulation, 2), 1);

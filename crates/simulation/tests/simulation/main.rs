@@ -2,6 +2,7 @@
 
 #[cfg(debug_assertions)]
 mod bugs;
+mod catch_up;
 mod closes;
 #[cfg(debug_assertions)]
 mod coverage;

@@ -1,0 +1,62 @@
+//! Judges the peers from which this node copies by their progress.
+//!
+//! A large copy may take long to start, so a peer that owes one is also asked for its map version.
+//! That reply passes through its commit loop, and shows within a fixed time whether it works.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pagegate_protocol::NodeId;
+
+/// How long a peer may leave every request unanswered before its copies move to another.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
+/// The interval at which a peer that owes a copy and sends nothing is asked for a reply.
+const PING_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Source {
+    /// The time of the first ping since its last reply.
+    unanswered_since: Option<Duration>,
+    next_ping: Duration,
+    /// When it last delivered a part of any copy.
+    last_part: Duration,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct CopySources(BTreeMap<NodeId, Source>);
+
+impl CopySources {
+    /// Records any reply of `node`, or a new connection to it.
+    pub fn record_reply(&mut self, node: NodeId) {
+        self.0.entry(node).and_modify(|source| source.unanswered_since = None);
+    }
+
+    pub fn record_part(&mut self, node: NodeId, now: Duration) {
+        if now > self.get_last_part(node) {
+            self.0.entry(node).or_default().last_part = now;
+        }
+    }
+
+    /// Returns whether to ping `node`, which has sent nothing for a copy since `waiting_since`.
+    pub fn take_ping(&mut self, node: NodeId, waiting_since: Duration, now: Duration) -> bool {
+        if now < waiting_since + PING_INTERVAL {
+            return false;
+        }
+        let source = self.0.entry(node).or_default();
+        let is_due = now >= source.next_ping;
+        if is_due {
+            source.next_ping = now + PING_INTERVAL;
+            source.unanswered_since.get_or_insert(now);
+        }
+        is_due
+    }
+
+    pub fn is_silent(&self, node: NodeId, now: Duration) -> bool {
+        let since = self.0.get(&node).and_then(|source| source.unanswered_since);
+        since.is_some_and(|since| now >= since + SILENCE_TIMEOUT)
+    }
+
+    pub fn get_last_part(&self, node: NodeId) -> Duration {
+        self.0.get(&node).map_or(Duration::ZERO, |source| source.last_part)
+    }
+}

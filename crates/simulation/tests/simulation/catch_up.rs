@@ -1,0 +1,62 @@
+//! Copies from a peer that stops answering while its connections stay open.
+
+use std::time::Duration;
+
+use pagegate_protocol::Request;
+use pagegate_replication::client::OpenMode;
+use pagegate_simulation::Endpoint::{Host, Node};
+use pagegate_simulation::{LinkMode, SessionState, Write};
+
+use crate::support::*;
+
+#[test]
+fn an_open_beside_a_silent_node_and_a_lagging_one_takes_less_than_600_ms() {
+    for (silent, lagging) in [(A, B), (A, C), (B, A), (B, C), (C, A), (C, B)] {
+        let (mut simulation, session) = start_cluster();
+        simulation.set_link_mode(Host(0), Node(lagging), LinkMode::Drop);
+        simulation.write_durably(session, Write::Small);
+        simulation.set_all_link_modes(Node(silent), LinkMode::Drop);
+        let open = simulation.start_open(1, 0, OpenMode::Existing);
+        simulation.run_for(Duration::from_millis(600));
+        assert_eq!(simulation.get_session(open).state, SessionState::Open, "{silent} is silent");
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn a_copy_that_has_failed_repeatedly_leaves_a_silent_peer_within_a_second() {
+    for (silent, survivor) in [(A, B), (B, A)] {
+        let (mut simulation, session) = start_cluster();
+        simulation.set_link_mode(Host(0), Node(C), LinkMode::Drop);
+        simulation.write_durably(session, Write::Small);
+        // C learns that it lags, and its requests for a copy are delayed for 17 s.
+        [A, B]
+            .into_iter()
+            .for_each(|peer| simulation.set_link_mode(Node(C), Node(peer), LinkMode::Hold));
+        simulation.set_link_mode(Host(0), Node(C), LinkMode::Deliver);
+        simulation.write_durably(session, Write::Small);
+        let mut delayed = Vec::new();
+        for _ in 0..1700 {
+            simulation.run_for(Duration::from_millis(10));
+            for peer in [A, B] {
+                let mut frames = simulation.take_held_frames(Node(C), Node(peer));
+                for frame in frames.iter_mut().filter(|frame| frame.has_requests()) {
+                    let is_pull = |request: &Request| matches!(request, Request::Pull { .. });
+                    if peer == survivor {
+                        delayed.push(frame.clone());
+                        delayed.last_mut().unwrap().retain_requests(is_pull);
+                    }
+                    frame.retain_requests(|request| !is_pull(request));
+                }
+                simulation.deliver_frames(frames);
+            }
+        }
+        simulation.set_link_mode(Node(C), Node(survivor), LinkMode::Deliver);
+        simulation.set_all_link_modes(Node(silent), LinkMode::Drop);
+        simulation.deliver_frames(delayed);
+        let sequence = simulation.send_write(session, Write::Small);
+        simulation.run_for(Duration::from_secs(1));
+        assert_eq!(simulation.get_session(session).flushed, sequence, "{silent} is silent");
+        simulation.check_recovery();
+    }
+}
