@@ -25,13 +25,14 @@ BUSY_TIMEOUTS_S = [0.001, 0.2, 5.0]
 STOPPED_CODE = "SQLITE_IOERR_VNODE"
 # `integrity_check` returns an SQLITE_IOERR_READ as a row. The driver repeats it for a verdict.
 READ_ERROR_TEXT = f"unable to get the page. error code={sqlite3.SQLITE_IOERR_READ}\n"
-# The first `pagegate_ticket()` after a reopen fails if the thread's last transaction is lost.
-THREAD_LOSS_TEXT = "this thread made or read commit"
 # The documented result code, the text that tells its causes apart, and the protocol's code.
 ERROR_CODES = [
     (STOPPED_CODE, "fenced by", "STOPPED_FENCED"),
     (STOPPED_CODE, "durability_timeout", "STOPPED_DURABILITY_TIMEOUT"),
     (STOPPED_CODE, "was closed", "SUPERSEDED"),
+    (STOPPED_CODE, "after it had returned rows", "STOPPED_DISCARDED_WRITE"),
+    (STOPPED_CODE, "has lost a write of this process", "SUPERSEDED"),
+    (STOPPED_CODE, "a write has been lost since", "SUPERSEDED"),
     ("SQLITE_BUSY", "", "REFUSED"),
     ("SQLITE_FULL", "", "TOO_LARGE"),
     ("SQLITE_IOERR_READ", "", "UNAVAILABLE"),
@@ -67,9 +68,11 @@ def convert_error(error: Exception) -> JsonObject:
 
 def connect(uri: str) -> sqlite3.Connection:
     timeout_s = random.choice(BUSY_TIMEOUTS_S)
-    return sqlite3.connect(
+    connection = sqlite3.connect(
         uri, uri=True, timeout=timeout_s, isolation_level=None, check_same_thread=False
     )
+    connection.execute("PRAGMA foreign_keys = ON")
+    return connection
 
 
 def query_value(connection: sqlite3.Connection, sql: str, *parameters: object) -> Any:  # noqa: ANN401
@@ -77,7 +80,31 @@ def query_value(connection: sqlite3.Connection, sql: str, *parameters: object) -
     return value
 
 
-def run_script(connection: sqlite3.Connection, script: JsonObject) -> JsonObject:
+def run_statement(
+    connection: sqlite3.Connection, statement: JsonObject, open_cursors: contextlib.ExitStack
+) -> list[Any]:
+    sql, mode = statement["sql"], statement.get("mode", "all")
+    values = [bytes.fromhex(v) if isinstance(v, str) else v for v in statement["parameters"]]
+    if mode == "may_fail":
+        with contextlib.suppress(sqlite3.IntegrityError):
+            connection.execute(sql, values).fetchall()
+        return []
+    cursor = connection.execute(sql, values)
+    if mode == "first":
+        open_cursors.callback(cursor.close)
+        rows = cursor.fetchmany(1)
+        if "RETURNING" in sql:
+            cursor.close()
+        return rows
+    rows = cursor.fetchall()
+    while sql == "PRAGMA integrity_check" and READ_ERROR_TEXT in f"{rows[0][0]}\n":
+        rows = connection.execute(sql).fetchall()
+    return rows
+
+
+def run_script(
+    connection: sqlite3.Connection, script: JsonObject, open_cursors: contextlib.ExitStack
+) -> JsonObject:
     is_empty = query_value(connection, "SELECT count(*) FROM sqlite_schema") == 0
     state = 0 if is_empty else query_value(connection, "SELECT write_id FROM head")
     if is_empty:
@@ -88,10 +115,7 @@ def run_script(connection: sqlite3.Connection, script: JsonObject) -> JsonObject
             connection.execute(sql)
     results = []
     for statement in script["statements"]:
-        values = [bytes.fromhex(v) if isinstance(v, str) else v for v in statement["parameters"]]
-        rows = connection.execute(statement["sql"], values).fetchall()
-        while statement["sql"] == "PRAGMA integrity_check" and READ_ERROR_TEXT in f"{rows[0][0]}\n":
-            rows = connection.execute(statement["sql"]).fetchall()
+        rows = run_statement(connection, statement, open_cursors)
         results.append([[zlib.crc32(v) if isinstance(v, bytes) else v for v in r] for r in rows])
     return {"state": state, "results": results}
 
@@ -103,10 +127,31 @@ class Generation:
         self.uri = uri
         self.ticket_connection, self.waiter_connection, *self.pool = map(connect, [uri] * 4)
         self.waiter = ThreadPoolExecutor(1)
+        self.ticket_connection.execute("BEGIN")
+        try:
+            self.id = query_value(self.ticket_connection, "SELECT pagegate_generation()")
+        except sqlite3.Error:
+            # In a transaction the error has no extended code, so this query repeats it outside.
+            self.ticket_connection.rollback()
+            query_value(self.ticket_connection, "SELECT pagegate_ticket()")
+            raise
+        self.ticket_connection.rollback()
 
-    def take_ticket(self) -> str:
+    def take_ticket(self, connection: sqlite3.Connection | None = None) -> str:
         """Raises with the reason if the generation has stopped."""
-        return str(query_value(self.ticket_connection, "SELECT pagegate_ticket()"))
+        connection = connection or self.ticket_connection
+        return str(query_value(connection, "SELECT pagegate_ticket(?)", self.id))
+
+    def wait_for_barrier(self, latest: "Generation | None") -> None:
+        """Takes a ticket as a pool would, on a new connection to the `latest` generation."""
+        with contextlib.closing(connect(latest.uri) if latest else connect(":memory:")) as new:
+            connection = new if latest else self.ticket_connection
+            if random.random() < 0.5:
+                ticket = self.take_ticket(connection)
+            else:
+                ticket = query_value(connection, "SELECT pagegate_ticket()")
+            if not SKIPS_WAIT:
+                query_value(connection, "SELECT pagegate_wait(?)", ticket)
 
     def report_ticket(self, command_id: int, ticket: str) -> None:
         try:
@@ -119,15 +164,20 @@ class Generation:
     def run_transaction(self, command_id: int, command: JsonObject) -> JsonObject:
         index, operation = random.randrange(len(self.pool)), command["operation"]
         connection = self.pool[index]
+        is_explicit = operation == "write" and not command.get("autocommit")
         try:
-            if operation == "write":
-                connection.execute(random.choice(["BEGIN", "BEGIN IMMEDIATE"]))
-            script = command.get("script", {"schema": None, "statements": []})
-            result = run_script(connection, script)
-            if operation == "write":
-                connection.execute("ROLLBACK" if command["rolls_back"] else "COMMIT")
-            elif operation == "vacuum":
-                connection.execute("VACUUM")
+            with contextlib.ExitStack() as open_cursors:
+                if is_explicit:
+                    connection.execute(random.choice(["BEGIN", "BEGIN IMMEDIATE"]))
+                script = command.get("script", {"schema": None, "statements": []})
+                result = run_script(connection, script, open_cursors)
+                if is_explicit:
+                    connection.execute("ROLLBACK" if command["rolls_back"] else "COMMIT")
+                elif operation == "vacuum":
+                    connection.execute("VACUUM")
+        except sqlite3.IntegrityError:
+            connection.rollback()
+            return {"rejected": {"ticket": None}}
         except sqlite3.Error as error:
             connection.rollback()
             if operation == "vacuum" and error.sqlite_errorname == "SQLITE_IOERR":
@@ -142,7 +192,7 @@ class Generation:
                 self.pool[index] = connect(self.uri)
             raise
         try:
-            ticket = query_value(connection, "SELECT pagegate_ticket()")
+            ticket = self.take_ticket(random.choice([connection, self.ticket_connection]))
         except sqlite3.Error as error:
             return {"unticketed": convert_error(error)}
         self.waiter.submit(self.report_ticket, command_id, ticket)
@@ -157,9 +207,10 @@ class Database:
         self.control = connect(":memory:")
         self.generations: dict[int, Generation] = {}
         self.latest: Generation | None = None
+        self.has_closed = False
 
     def open_generation(self, name: str, create: bool, epoch: int | None) -> Generation:
-        has_stopped = False
+        has_stopped, self.has_closed = False, True
         try:
             query_value(self.control, "SELECT pagegate_close(?)", name)
         except sqlite3.Error as error:
@@ -174,19 +225,14 @@ class Database:
             query_value(self.control, "SELECT pagegate_reopen(?, ?)", name, epoch)
         uri = f"file:{quote(name)}?vfs=pagegate&mode={'rwc' if create else 'rw'}"
         self.latest = Generation(uri if epoch is None else f"{uri}&epoch={epoch}")
+        self.has_closed = False
         return self.latest
 
     def run_command(self, command_id: int, name: str, command: JsonObject) -> object:
         handle, operation = command["handle"], command["operation"]
         if operation == "open":
             generation = self.open_generation(name, command["create"], command["epoch"])
-            try:
-                ticket = generation.take_ticket()
-            except sqlite3.Error as error:
-                if THREAD_LOSS_TEXT not in str(error):
-                    raise
-                # Every earlier transaction of this thread already has its own ticket or error.
-                ticket = generation.take_ticket()
+            ticket = generation.take_ticket()
             self.generations[handle] = generation
             return {"opened": ticket}
         generation = self.generations[handle]
@@ -197,7 +243,14 @@ class Database:
         if operation == "close":
             # This raises if `name` refers to a later generation by now.
             generation.take_ticket()
+            self.has_closed = True
             query_value(self.control, "SELECT pagegate_close(?)", name)
+            return "done"
+        if operation == "barrier":
+            # A new connection to a closed name would start a generation.
+            latest = None if self.has_closed else self.latest
+            with ThreadPoolExecutor(1) as other_thread:
+                other_thread.submit(generation.wait_for_barrier, latest).result()
             return "done"
         if operation == "release":
             del self.generations[handle]

@@ -9,7 +9,9 @@ use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicPtr, Ordering};
 
-use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_context, sqlite3_value, sqlite3_vfs};
+use pagegate::rusqlite::ffi::{
+    self, sqlite3, sqlite3_context, sqlite3_stmt, sqlite3_value, sqlite3_vfs,
+};
 
 use crate::error::SqlError;
 
@@ -87,6 +89,8 @@ macro_rules! declare_routines {
 }
 
 declare_routines! {
+    22: fn column_count(statement: *mut sqlite3_stmt) -> c_int;
+    48: fn data_count(statement: *mut sqlite3_stmt) -> c_int;
     55: fn exec(connection: *mut sqlite3, sql: *const c_char, callback: *const c_void,
         context: *const c_void, message: *const c_void) -> c_int;
     60: fn get_autocommit(connection: *mut sqlite3) -> c_int;
@@ -105,13 +109,20 @@ declare_routines! {
     142: fn vfs_register(vfs: *mut sqlite3_vfs, is_default: c_int) -> c_int;
     146: fn result_error_code(context: *mut sqlite3_context, code: c_int);
     149: fn context_db_handle(context: *mut sqlite3_context) -> *mut sqlite3;
+    152: fn next_stmt(connection: *mut sqlite3, statement: *mut sqlite3_stmt) -> *mut sqlite3_stmt;
+    153: fn sql(statement: *mut sqlite3_stmt) -> *const c_char;
     162: fn create_function_v2(connection: *mut sqlite3, name: *const c_char, argument_count: c_int,
         flags: c_int, user_data: *mut c_void, function: ScalarFunction, step: *const c_void,
         finalizer: *const c_void, destructor: *const c_void) -> c_int;
+    170: fn stmt_status(statement: *mut sqlite3_stmt, counter: c_int, resets: c_int) -> c_int;
     180: fn db_filename(connection: *mut sqlite3, schema: *const c_char) -> *const c_char;
+    184: fn stmt_busy(statement: *mut sqlite3_stmt) -> c_int;
+    185: fn stmt_readonly(statement: *mut sqlite3_stmt) -> c_int;
     187: fn uri_boolean(path: *const c_char, key: *const c_char, default: c_int) -> c_int;
     189: fn uri_parameter(path: *const c_char, key: *const c_char) -> *const c_char;
     192: fn auto_extension(entry_point: EntryPoint) -> c_int;
+    245: fn uri_key(path: *const c_char, index: c_int) -> *const c_char;
     252: fn txn_state(connection: *mut sqlite3, schema: *const c_char) -> c_int;
+    254: fn total_changes64(connection: *mut sqlite3) -> i64;
     264: fn db_name(connection: *mut sqlite3, index: c_int) -> *const c_char;
 }

@@ -6,30 +6,35 @@
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::{null, null_mut};
+use std::sync::Arc;
 
-use pagegate::Error;
 use pagegate::extension::{
-    MainFile, SharedDatabase, SharedFile, SqliteHeader, finish_read, is_unsupported_journal_mode,
+    MainFile, SharedFile, SqliteHeader, finish_read, is_unsupported_journal_mode,
 };
 use pagegate::rusqlite::ffi::{self, SQLITE_LOCK_NONE, SQLITE_OK, sqlite3};
+use pagegate::{Error, Generation, TicketId};
 
 use crate::change_counter::{FirstPage, VERSION_RANGE};
 use crate::error::SqlError;
+use crate::generation::SharedGeneration;
 use crate::registry::{self, ClusterId};
 use crate::target::Target;
-use crate::thread_history::{self, Access, DatabaseKey};
+use crate::transaction::{WriteTransaction, is_writing_attached_database};
 use crate::{api, process};
 
 /// A file control that stores the address of the [`ConnectionFile`] in its argument.
 const FCNTL_GET_FILE: c_int = i32::from_be_bytes(*b"pggt");
 
-/// The index of the first attached schema, after `main` and `temp`.
-const FIRST_ATTACHED_INDEX: c_int = 2;
-
 /// The argument of `SQLITE_FCNTL_BUSYHANDLER`. The function waits, and returns 0 to give up.
 #[derive(Clone, Copy)]
 #[repr(C)]
 struct BusyHandler(unsafe extern "C" fn(*mut c_void) -> c_int, *mut c_void);
+
+/// Waits, and returns whether to try again.
+fn call_busy_handler(handler: Option<BusyHandler>) -> bool {
+    // SAFETY: the handler stays valid while the file is open, and is meant for the VFS to call.
+    handler.is_some_and(|BusyHandler(function, argument)| unsafe { function(argument) != 0 })
+}
 
 pub struct ConnectionFile {
     target: Result<Target, SqlError>,
@@ -44,9 +49,10 @@ unsafe impl Send for ConnectionFile {}
 
 pub struct Binding {
     pub cluster_id: ClusterId,
-    pub key: DatabaseKey,
-    pub database: SharedDatabase,
+    pub generation: Arc<SharedGeneration>,
     file: SharedFile,
+    /// From the RESERVED lock until the commit or the rollback.
+    write_transaction: Option<WriteTransaction>,
     /// Set when a failure made SQLite roll back a transaction that the application may believe to
     /// be open. Its next statement must not commit alone, so the connection fails for good.
     failure: Option<SqlError>,
@@ -93,13 +99,13 @@ impl ConnectionFile {
     pub fn bind(&mut self) -> Result<(), SqlError> {
         process::check_not_forked()?;
         let target = self.target.as_ref().map_err(SqlError::clone)?;
-        let (cluster_id, database) = registry::open_database(target)
+        let (cluster_id, generation) = registry::open_generation(target)
             .map_err(|error| SqlError::from_error(&error, &target.name, ffi::SQLITE_CANTOPEN))?;
         self.binding = Some(Binding {
-            key: DatabaseKey::new(&cluster_id, &target.name),
             cluster_id,
-            file: database.open_file(),
-            database,
+            file: generation.database.open_file(),
+            generation,
+            write_transaction: None,
             failure: None,
             is_cache_validated: false,
             cached_sequence: None,
@@ -111,6 +117,21 @@ impl ConnectionFile {
 
     pub fn get_binding(&self) -> Option<&Binding> {
         self.binding.as_ref()
+    }
+
+    /// Implements `pagegate_ticket`.
+    pub fn issue_ticket(&self, generation: Option<Generation>) -> Result<TicketId, SqlError> {
+        let binding = self.binding.as_ref().expect("the open of an unbound file fails");
+        binding.check_usable()?;
+        // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
+        let has_written =
+            |transaction: &WriteTransaction| unsafe { transaction.has_written(*self.connection) };
+        if binding.write_transaction.as_ref().is_some_and(has_written) {
+            let message = "no ticket covers the uncommitted writes of an open write transaction; \
+                           commit it, or close the cursor of its RETURNING statement";
+            return Err(SqlError::new(ffi::SQLITE_ERROR, message));
+        }
+        binding.generation.issue_ticket(generation, || call_busy_handler(self.busy_handler))
     }
 
     fn get_usable_binding(&mut self) -> Result<&mut Binding, SqlError> {
@@ -132,8 +153,11 @@ impl ConnectionFile {
             // SAFETY: the pointer of a bound file is valid until the file is closed.
             let connection = unsafe { *connection };
             operation(binding, connection).map_err(|error| {
-                let sql_error =
-                    SqlError::from_error(&error, binding.database.get_name(), default_code);
+                let sql_error = SqlError::from_error(
+                    &error,
+                    binding.generation.database.get_name(),
+                    default_code,
+                );
                 // SAFETY: the connection is open.
                 let is_explicit = unsafe { api::get_autocommit(connection) } == 0;
                 let is_page_access =
@@ -154,14 +178,53 @@ impl ConnectionFile {
 impl Binding {
     /// Returns the error that every statement of the connection gets, if there is one.
     pub fn check_usable(&self) -> Result<(), SqlError> {
-        self.failure.clone().map_or(Ok(()), Err)
+        self.failure.clone().map_or(Ok(()), Err)?;
+        let database = &self.generation.database;
+        let convert = |error| SqlError::from_error(&error, database.get_name(), ffi::SQLITE_ERROR);
+        database.check_running().map_err(convert)
+    }
+
+    /// `connection` is the file's own, here and below.
+    fn lock(&mut self, level: c_int, connection: *mut sqlite3) -> Result<c_int, Error> {
+        self.generation.database.check_running()?;
+        if !self.file.lock(level) {
+            return Ok(ffi::SQLITE_BUSY);
+        }
+        if level == ffi::SQLITE_LOCK_RESERVED && self.write_transaction.is_none() {
+            // SAFETY: SQLite calls the file on the thread that holds the connection.
+            let transaction = unsafe { WriteTransaction::begin(connection) };
+            if self.write_transaction.insert(transaction).is_deferred_commit() {
+                self.generation.begin_deferred_commit();
+                if let Err(error) = self.generation.database.check_running() {
+                    self.end_write_transaction(false);
+                    return Err(error);
+                }
+            }
+        }
+        Ok(SQLITE_OK)
+    }
+
+    /// Returns whether the caller may hold a result of the open transaction, and would not see an
+    /// error of its commit.
+    fn has_returned_result(&self, connection: *mut sqlite3) -> bool {
+        // SAFETY: SQLite calls the file on the thread that holds the connection.
+        let check =
+            |transaction: &WriteTransaction| unsafe { transaction.has_returned_result(connection) };
+        self.write_transaction.as_ref().is_some_and(check)
+    }
+
+    fn end_write_transaction(&mut self, is_result_discarded: bool) {
+        if self.write_transaction.take().is_some_and(|transaction| transaction.is_deferred_commit())
+        {
+            self.generation.end_deferred_commit(is_result_discarded);
+        }
     }
 
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<c_int, Error> {
-        self.database.check_running()?;
+        self.generation.database.check_running()?;
         if (offset, buffer.len()) == (VERSION_RANGE.start as u64, VERSION_RANGE.len()) {
             self.is_cache_validated = true;
-            if self.cached_sequence == Some(self.database.get_committed()) {
+            if self.cached_sequence == Some(self.generation.database.get_committed()) {
                 buffer.copy_from_slice(&self.first_page.version);
             } else {
                 // No header has these bytes, because the page count would exceed the limit.
@@ -180,11 +243,17 @@ impl Binding {
         &mut self,
         writes_other_database: bool,
         busy_handler: Option<BusyHandler>,
+        connection: *mut sqlite3,
     ) -> Result<c_int, Error> {
-        // SAFETY: the handler stays valid while the file is open, and is meant for the VFS to call.
-        let call_handler = |BusyHandler(function, argument)| unsafe { function(argument) != 0 };
-        let result =
-            self.file.sync(writes_other_database, || busy_handler.is_some_and(call_handler));
+        // A refusal of a returned result would stop the generation, so that commit waits instead.
+        let result = if self.has_returned_result(connection) {
+            self.file.sync(writes_other_database, || {
+                std::thread::sleep(std::time::Duration::from_millis(1));
+                true
+            })
+        } else {
+            self.file.sync(writes_other_database, || call_busy_handler(busy_handler))
+        };
         if matches!(result, Err(Error::Refused))
             && matches!(self.refusal, Refusal::None | Refusal::Resumable)
         {
@@ -234,24 +303,21 @@ impl MainFile for ConnectionFile {
     }
 
     fn lock(&mut self, level: c_int) -> c_int {
-        self.run_operation(ffi::SQLITE_IOERR_LOCK, |binding, _| {
-            binding.database.check_running()?;
-            if !binding.file.lock(level) {
-                return Ok(ffi::SQLITE_BUSY);
-            }
-            if level == ffi::SQLITE_LOCK_SHARED {
-                thread_history::record_transaction(binding.key, &binding.database, Access::Read);
-            }
-            Ok(SQLITE_OK)
+        self.run_operation(ffi::SQLITE_IOERR_LOCK, |binding, connection| {
+            binding.lock(level, connection)
         })
     }
 
     fn unlock(&mut self, level: c_int) {
+        let connection = self.connection;
         let Ok(binding) = self.get_usable_binding() else { return };
+        // SAFETY: the pointer of a bound file is valid until the file is closed.
+        binding.end_write_transaction(binding.has_returned_result(unsafe { *connection }));
         if level == SQLITE_LOCK_NONE && std::mem::take(&mut binding.is_cache_validated) {
             let was_refused =
                 std::mem::replace(&mut binding.refusal, Refusal::None) != Refusal::None;
-            binding.cached_sequence = (!was_refused).then(|| binding.database.get_committed());
+            binding.cached_sequence =
+                (!was_refused).then(|| binding.generation.database.get_committed());
         }
         binding.first_page.end_transaction(false);
         binding.file.unlock(level);
@@ -262,7 +328,7 @@ impl MainFile for ConnectionFile {
         self.run_operation(ffi::SQLITE_IOERR_FSYNC, |binding, connection| {
             // SAFETY: the connection is open, and this thread holds it.
             let writes_attached = unsafe { is_writing_attached_database(connection) };
-            binding.sync(has_super_journal || writes_attached, busy_handler)
+            binding.sync(has_super_journal || writes_attached, busy_handler, connection)
         })
     }
 
@@ -274,7 +340,7 @@ impl MainFile for ConnectionFile {
             let result = binding.file.commit();
             binding.first_page.end_transaction(result.is_ok());
             result?;
-            thread_history::record_transaction(binding.key, &binding.database, Access::Commit);
+            binding.end_write_transaction(false);
             Ok(SQLITE_OK)
         });
         // Only an I/O error makes SQLite drop its cache after the commit point.
@@ -300,7 +366,7 @@ impl MainFile for ConnectionFile {
 
     fn handle_panic(&mut self) {
         if let Ok(binding) = self.get_usable_binding() {
-            binding.database.abort();
+            binding.generation.database.abort();
         }
     }
 }
@@ -330,26 +396,5 @@ unsafe fn decline_pragma([_, name, value]: [*mut c_char; 3]) {
         if is_exclusive_locking || is_unsupported_journal_mode(name, mode) {
             *value = b'?' as c_char;
         }
-    }
-}
-
-/// Returns whether an attached database other than VACUUM's copy is in a write transaction. SQLite
-/// uses a super-journal for that only in some journal modes.
-///
-/// # Safety
-/// `connection` is open, and this thread holds it.
-unsafe fn is_writing_attached_database(connection: *mut sqlite3) -> bool {
-    // SAFETY: the caller's contract. These calls only inspect the connection, and return C strings
-    // or null.
-    unsafe {
-        let is_vacuum_copy = |schema: *const c_char| {
-            CStr::from_ptr(schema).to_bytes().starts_with(b"vacuum_")
-                && api::db_filename(connection, schema).as_ref().is_none_or(|byte| *byte == 0)
-        };
-        (FIRST_ATTACHED_INDEX..)
-            .map(|index| api::db_name(connection, index))
-            .take_while(|schema| !schema.is_null())
-            .filter(|schema| api::txn_state(connection, *schema) == ffi::SQLITE_TXN_WRITE)
-            .any(|schema| !is_vacuum_copy(schema))
     }
 }

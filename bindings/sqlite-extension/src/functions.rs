@@ -14,7 +14,7 @@ use pagegate::{DatabaseName, Error, NameError, Outcome, TicketId};
 use crate::error::{SqlError, catch_panic};
 use crate::file::{Binding, ConnectionFile};
 use crate::registry::{self, Slot};
-use crate::{api, process, thread_history};
+use crate::{api, process, target};
 
 struct Function {
     name: &'static CStr,
@@ -22,12 +22,14 @@ struct Function {
     run: fn(&Call<'_>) -> Result<Value, SqlError>,
 }
 
-static FUNCTIONS: [Function; 5] = [
-    Function { name: c"pagegate_ticket", argument_counts: 0..=0, run: issue_ticket },
+static FUNCTIONS: [Function; 7] = [
+    Function { name: c"pagegate_ticket", argument_counts: 0..=1, run: issue_ticket },
+    Function { name: c"pagegate_generation", argument_counts: 0..=0, run: get_generation },
     Function { name: c"pagegate_wait", argument_counts: 1..=2, run: wait_for_ticket },
     Function { name: c"pagegate_status", argument_counts: 1..=1, run: get_status },
     Function { name: c"pagegate_reopen", argument_counts: 1..=2, run: reopen_database },
     Function { name: c"pagegate_close", argument_counts: 1..=1, run: close_database },
+    Function { name: c"pagegate_uri", argument_counts: 1..=1, run: build_uri },
 ];
 
 enum Value {
@@ -38,8 +40,8 @@ enum Value {
 /// One call of a function. Its pointers are valid.
 struct Call<'a> {
     connection: *mut sqlite3,
-    /// The generation of the connection's main database, if that is remote.
-    binding: Option<&'a Binding>,
+    /// The connection's main database, if that is remote.
+    file: Option<&'a ConnectionFile>,
     arguments: &'a [*mut sqlite3_value],
 }
 
@@ -91,8 +93,7 @@ unsafe extern "C" fn run_function(
                 0 => &[],
                 count => std::slice::from_raw_parts(arguments, count as usize),
             };
-            let call =
-                Call { connection, binding: file.and_then(|file| file.get_binding()), arguments };
+            let call = Call { connection, file: file.as_deref(), arguments };
             ((*api::user_data(context).cast::<Function>()).run)(&call)
         });
         match result {
@@ -120,7 +121,22 @@ fn convert_error(name: &DatabaseName) -> impl Fn(Error) -> SqlError {
     move |error| SqlError::from_error(&error, name, ffi::SQLITE_ERROR)
 }
 
+fn build_local_database_error() -> SqlError {
+    build_error(
+        "the main database is not a pagegate database; if it is meant to be one, build its URI \
+         with pagegate_uri(name), because SQLite ignores everything after a #",
+    )
+}
+
 impl Call<'_> {
+    fn get_binding(&self) -> Option<&Binding> {
+        self.file?.get_binding()
+    }
+
+    fn get_name(&self) -> Result<DatabaseName, SqlError> {
+        self.get_text(0, "name")?.parse().map_err(|error: NameError| build_error(error.to_string()))
+    }
+
     fn get_text(&self, index: usize, parameter: &str) -> Result<&str, SqlError> {
         let value = self.arguments[index];
         // SAFETY: the value is valid, and its text stays so during the call.
@@ -148,8 +164,8 @@ impl Call<'_> {
     fn resolve_ticket(&self) -> Result<(TicketId, SharedDatabase), SqlError> {
         let ticket = self.get_text(0, "ticket")?.parse::<TicketId>();
         let ticket = ticket.map_err(|error| build_error(error.to_string()))?;
-        let database = registry::find_database(ticket.generation)
-            .or_else(|| self.binding.map(|binding| binding.database.clone()))
+        let database = registry::find_database(ticket)
+            .or_else(|| self.get_binding().map(|binding| binding.generation.database.clone()))
             .ok_or_else(|| {
                 build_error(format!(
                     "ticket {ticket} belongs to no open database of this process; use a \
@@ -162,10 +178,9 @@ impl Call<'_> {
     /// Returns the name of the first argument, and its slot. If several clusters have the name, it
     /// is the slot in the connection's cluster.
     fn resolve_name(&self) -> Result<(DatabaseName, Option<Arc<Slot>>), SqlError> {
-        let name = self.get_text(0, "name")?.parse();
-        let name = name.map_err(|error: NameError| build_error(error.to_string()))?;
+        let name = self.get_name()?;
         let mut slots = registry::list_slots(&name);
-        if let Some(binding) = self.binding {
+        if let Some(binding) = self.get_binding() {
             slots.retain(|slot| slot.cluster_id == binding.cluster_id);
         }
         if slots.len() > 1 {
@@ -179,20 +194,34 @@ impl Call<'_> {
 }
 
 fn issue_ticket(call: &Call<'_>) -> Result<Value, SqlError> {
-    let binding =
-        call.binding.ok_or_else(|| build_error("the main database is not a pagegate database"))?;
+    let file = call.file.ok_or_else(build_local_database_error)?;
+    let generation = match call.arguments {
+        [] => None,
+        _ => Some(call.get_text(0, "generation")?.parse().map_err(build_error)?),
+    };
+    Ok(Value::Text(file.issue_ticket(generation)?.to_string().into()))
+}
+
+fn get_generation(call: &Call<'_>) -> Result<Value, SqlError> {
+    let binding = call.get_binding().ok_or_else(build_local_database_error)?;
     binding.check_usable()?;
-    let database = &binding.database;
-    let ticket = database
-        .issue_ticket()
-        .inspect_err(|_| thread_history::record_reported_stop(binding.key, database))
-        .map_err(convert_error(database.get_name()))?;
     // SAFETY: the connection is open.
-    if unsafe { api::txn_state(call.connection, c"main".as_ptr()) } == ffi::SQLITE_TXN_WRITE {
-        return Err(build_error("no ticket covers an open write transaction; commit it first"));
+    let is_in_transaction = unsafe {
+        api::get_autocommit(call.connection) == 0
+            || api::txn_state(call.connection, c"main".as_ptr()) != ffi::SQLITE_TXN_NONE
+    };
+    // After the transaction, a pool may have supplied a connection of a later generation.
+    if !is_in_transaction {
+        return Err(build_error(
+            "pagegate_generation() needs an open transaction; call it before COMMIT, or in the \
+             statement that reads or writes the data",
+        ));
     }
-    thread_history::record_ticket(binding.key, database)?;
-    Ok(Value::Text(ticket.to_string().into()))
+    Ok(Value::Text(binding.generation.database.get_generation().to_string().into()))
+}
+
+fn build_uri(call: &Call<'_>) -> Result<Value, SqlError> {
+    Ok(Value::Text(target::format_uri(&call.get_name()?).into()))
 }
 
 fn wait_for_ticket(call: &Call<'_>) -> Result<Value, SqlError> {
@@ -203,7 +232,9 @@ fn wait_for_ticket(call: &Call<'_>) -> Result<Value, SqlError> {
         Outcome::Survived => return Ok(Value::Boolean(true)),
         Outcome::Pending => "is still pending: the wait timed out",
         Outcome::Lost => "is lost: its commit is not in the database",
-        Outcome::Expired => "has expired: the database has no record of its generation",
+        Outcome::Expired => {
+            "has expired: it belongs to another database, or its generation is too old"
+        }
     };
     Err(build_error(format!("ticket {ticket} {reason}")))
 }

@@ -10,10 +10,12 @@ mod change_counter;
 mod error;
 mod file;
 mod functions;
+mod generation;
+mod misplaced_uri;
 mod process;
 mod registry;
 mod target;
-mod thread_history;
+mod transaction;
 
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{null, null_mut};
@@ -122,8 +124,8 @@ unsafe fn bind_main_database(connection: *mut sqlite3) -> Result<(), SqlError> {
                            that is not empty or :memory:, and without mode=memory";
             return Err(SqlError::new(ffi::SQLITE_CANTOPEN, message));
         }
+        misplaced_uri::check_local_path(connection)
     }
-    Ok(())
 }
 
 /// Returns the result code of an entry point, and stores the message of an error.

@@ -1,20 +1,23 @@
 //! The hosts and the generations of the process.
 //!
-//! Invariant: a generation leaves its [`Slot`] only through [`Slot::reopen`], or through a
-//! [`Slot::close`] that made every commit durable. Closing connections changes nothing, so a new
-//! connection after a lost write always meets the stopped generation.
+//! Invariants:
+//! 1. A stopped generation leaves its [`Slot`] only through [`Slot::reopen`]. Closing connections
+//!    changes nothing, so a new connection after a lost write always meets the stopped generation.
+//! 2. The slot of a name that has lost a write is never freed.
+//! 3. Once a call with an epoch has succeeded, the database's epoch in the store is that epoch.
 //!
-//! Lock order: `Slot::transition`, then any one other lock.
+//! Lock order: `Slot::state`, then any one other lock.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use pagegate::extension::{SharedDatabase, load_cluster_id, load_config};
-use pagegate::{DatabaseName, Error, Generation, Host, HostConfig, OpenOptions};
+use pagegate::{DatabaseName, Error, Host, HostConfig, OpenOptions, TicketId, Timeline};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use crate::generation::{LossHistory, SharedGeneration};
 use crate::process;
 use crate::target::Target;
 
@@ -22,30 +25,29 @@ pub type ClusterId = String;
 
 static HOSTS: Mutex<BTreeMap<(ClusterId, PathBuf), Host>> = Mutex::new(BTreeMap::new());
 static SLOTS: Mutex<BTreeMap<DatabaseName, Vec<Arc<Slot>>>> = Mutex::new(BTreeMap::new());
-/// The latest generation of each slot, by its current and its stopped generations, for tickets.
-static GENERATIONS: RwLock<FxHashMap<Generation, SharedDatabase>> =
+/// The latest generation of each slot, by the timelines of its generations' tickets.
+static GENERATIONS: RwLock<FxHashMap<Option<Timeline>, SharedDatabase>> =
     RwLock::new(FxHashMap::with_hasher(FxBuildHasher));
 
 /// One name in one cluster.
 pub struct Slot {
     pub cluster_id: ClusterId,
     /// Held during an open or a close.
-    transition: Mutex<History>,
-    database: RwLock<Option<SharedDatabase>>,
+    state: Mutex<SlotState>,
 }
 
 #[derive(Default)]
-struct History {
-    /// The host of the latest open.
-    host: Option<Host>,
-    /// The scheduler epoch of the latest generation.
-    epoch: Option<u64>,
+struct SlotState {
+    /// The latest generation and its host.
+    current: Option<(Arc<SharedGeneration>, Host)>,
+    /// The history for the next generation, while there is no current one.
+    history: LossHistory,
     /// This slot's keys in `GENERATIONS`.
-    generations: Vec<Generation>,
+    keys: Vec<Option<Timeline>>,
 }
 
 /// Returns the running generation of `target`, and opens one if the name has none.
-pub fn open_database(target: &Target) -> Result<(ClusterId, SharedDatabase), Error> {
+pub fn open_generation(target: &Target) -> Result<(ClusterId, Arc<SharedGeneration>), Error> {
     process::install_handlers();
     let config = load_config(&target.cluster_path)?;
     let cluster_id = load_cluster_id(&config)?;
@@ -68,19 +70,21 @@ fn find_or_create_slot(cluster_id: ClusterId, name: &DatabaseName) -> Arc<Slot> 
     if let Some(slot) = slots.iter().find(|slot| slot.cluster_id == cluster_id) {
         return slot.clone();
     }
-    let (transition, database) = Default::default();
-    let slot = Arc::new(Slot { cluster_id, transition, database });
+    let slot = Arc::new(Slot { cluster_id, state: Mutex::default() });
     slots.push(slot.clone());
     slot
 }
 
-/// Frees the slots of `name` that have no generation and that no thread is using.
+/// Frees the slots of `name` that have neither a generation nor a loss, and that no thread is using.
 pub fn remove_unused_slots(name: &DatabaseName) {
     let mut all_slots = SLOTS.lock();
     let Some(slots) = all_slots.get_mut(name) else { return };
     // A slot is cloned only under the lock.
-    slots
-        .retain_mut(|slot| Arc::get_mut(slot).is_none_or(|slot| slot.database.get_mut().is_some()));
+    slots.retain_mut(|slot| {
+        Arc::get_mut(slot)
+            .map(|slot| slot.state.get_mut())
+            .is_none_or(|state| state.current.is_some() || state.history.lossy_generation.is_some())
+    });
     if slots.is_empty() {
         all_slots.remove(name);
     }
@@ -90,80 +94,108 @@ pub fn list_hosts() -> Vec<Host> {
     HOSTS.lock().values().cloned().collect()
 }
 
-/// Returns the slots of `name`, one for each cluster in which it has a generation.
+/// Returns the slots of `name`, one for each cluster.
 pub fn list_slots(name: &DatabaseName) -> Vec<Arc<Slot>> {
     SLOTS.lock().get(name).cloned().unwrap_or_default()
 }
 
-/// Returns the latest generation of the database to which `generation` belongs.
-pub fn find_database(generation: Generation) -> Option<SharedDatabase> {
-    GENERATIONS.read().get(&generation).cloned()
+/// Returns the latest generation of the database that `ticket` names.
+pub fn find_database(ticket: TicketId) -> Option<SharedDatabase> {
+    GENERATIONS.read().get(&ticket.timeline).cloned()
+}
+
+impl SlotState {
+    fn install_generation(
+        &mut self,
+        database: SharedDatabase,
+        host: Host,
+    ) -> Arc<SharedGeneration> {
+        let history = match self.current.take() {
+            Some((previous, _)) => previous.extend_history(Some(&database)),
+            None => std::mem::take(&mut self.history),
+        };
+        self.keys.push(database.get_last_ticket().timeline);
+        self.keys.dedup();
+        GENERATIONS.write().extend(self.keys.iter().map(|key| (*key, database.clone())));
+        let generation = Arc::new(SharedGeneration::new(database, history));
+        self.current.insert((generation, host)).0.clone()
+    }
+
+    fn remove_generation(&mut self) {
+        if let Some((previous, _)) = self.current.take() {
+            self.history = previous.extend_history(None);
+        }
+        for key in std::mem::take(&mut self.keys) {
+            GENERATIONS.write().remove(&key);
+        }
+    }
+
+    /// Replaces the current generation, which has stopped. After an error it stays current.
+    fn replace_generation(&mut self, epoch: u64) -> Result<(), Error> {
+        let Some((stopped, host)) = self.current.clone() else { return Ok(()) };
+        let options = OpenOptions { create: false, epoch: Some(epoch) };
+        match SharedDatabase::open(&host, stopped.database.get_name().clone(), options) {
+            Ok(database) => drop(self.install_generation(database, host)),
+            Err(Error::NotFound(_)) => self.remove_generation(),
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Flushes and replaces the running generation if `epoch` is above its own, because only an
+    /// open records an epoch in the store. Returns whether it did.
+    fn raise_epoch(&mut self, running: &SharedDatabase, epoch: Option<u64>) -> Result<bool, Error> {
+        let current = running.get_generation().epoch;
+        match epoch {
+            Some(requested) if requested < current => Err(Error::StaleEpoch { requested, current }),
+            Some(requested) if requested > current => {
+                running.close()?;
+                self.replace_generation(requested).map(|()| true)
+            }
+            _ => Ok(false),
+        }
+    }
 }
 
 impl Slot {
-    fn get_database(&self) -> Option<SharedDatabase> {
-        self.database.read().clone()
-    }
-
-    fn open(&self, target: &Target, config: HostConfig) -> Result<SharedDatabase, Error> {
-        let mut history = self.transition.lock();
-        if let Some(database) = self.get_database() {
-            return database.check_running().map(|()| database);
+    fn open(&self, target: &Target, config: HostConfig) -> Result<Arc<SharedGeneration>, Error> {
+        let mut state = self.state.lock();
+        if let Some((generation, _)) = state.current.clone() {
+            generation.database.check_running()?;
+            state.raise_epoch(&generation.database, target.options.epoch)?;
+        }
+        if let Some((generation, _)) = &state.current {
+            return Ok(generation.clone());
         }
         let path = target.cluster_path.canonicalize();
         let key = (self.cluster_id.clone(), path.unwrap_or(target.cluster_path.clone()));
-        let host = history.host.insert(find_or_start_host(key, config)?);
-        let database = SharedDatabase::open(host, target.name.clone(), target.options)?;
-        self.install_database(&mut history, &database, target.options.epoch);
-        Ok(database)
+        let host = find_or_start_host(key, config)?;
+        let database = SharedDatabase::open(&host, target.name.clone(), target.options)?;
+        Ok(state.install_generation(database, host))
     }
 
-    fn install_database(
-        &self,
-        history: &mut History,
-        database: &SharedDatabase,
-        epoch: Option<u64>,
-    ) {
-        history.epoch = epoch;
-        *self.database.write() = Some(database.clone());
-        history.generations.push(database.get_generation());
-        let entries = history.generations.iter().map(|generation| (*generation, database.clone()));
-        GENERATIONS.write().extend(entries);
-    }
-
-    fn clear_database(&self, history: &mut History) {
-        *self.database.write() = None;
-        for generation in std::mem::take(&mut history.generations) {
-            GENERATIONS.write().remove(&generation);
-        }
-    }
-
-    /// Replaces a stopped generation. Returns false, and does nothing, if there is none. After an
-    /// error the name stays failed. `epoch` defaults to that of the stopped generation, so that a
+    /// Replaces a generation that has stopped or has a lower epoch, and returns whether it did. After
+    /// an error the name stays failed. `epoch` defaults to that of the stopped generation, so that a
     /// previous owner cannot fence the one that the scheduler has chosen since.
     pub fn reopen(&self, epoch: Option<u64>) -> Result<bool, Error> {
-        let mut history = self.transition.lock();
-        let stopped = self.get_database().filter(|database| database.check_running().is_err());
-        let (Some(stopped), Some(host)) = (stopped, &history.host) else { return Ok(false) };
-        // This frees its pages, and fails with the reason of the stop.
-        let _ = stopped.close();
-        let epoch = epoch.or(history.epoch);
-        let options = OpenOptions { create: false, epoch };
-        match SharedDatabase::open(host, stopped.get_name().clone(), options) {
-            Ok(database) => self.install_database(&mut history, &database, epoch),
-            Err(Error::NotFound(_)) => self.clear_database(&mut history),
-            Err(error) => return Err(error),
+        let mut state = self.state.lock();
+        let Some((generation, _)) = state.current.clone() else { return Ok(false) };
+        let database = &generation.database;
+        if database.check_running().is_ok() {
+            return state.raise_epoch(database, epoch);
         }
-        Ok(true)
+        // This frees its pages, and fails with the reason of the stop.
+        let _ = database.close();
+        state.replace_generation(epoch.unwrap_or(database.get_generation().epoch)).map(|()| true)
     }
 
     /// Flushes and ends the generation. Returns false if there is none. After an error the name
     /// stays failed.
     pub fn close(&self) -> Result<bool, Error> {
-        let mut history = self.transition.lock();
-        let Some(database) = self.get_database() else { return Ok(false) };
-        database.close()?;
-        self.clear_database(&mut history);
+        let mut state = self.state.lock();
+        let Some((generation, _)) = &state.current else { return Ok(false) };
+        generation.database.close()?;
+        state.remove_generation();
         Ok(true)
     }
 }

@@ -13,6 +13,21 @@ use crate::error::SqlError;
 use crate::file::ConnectionFile;
 use crate::{VFS_NAME, api};
 
+/// The path of a URI whose parameter `hex_name` holds the name.
+const PLACEHOLDER_PATH: &str = "-";
+
+/// Returns a URI of `name` that has no percent sign. Some drivers decode a URI before SQLite does,
+/// so a percent-encoded name could be decoded twice.
+pub fn format_uri(name: &DatabaseName) -> String {
+    let name = name.as_str();
+    let is_literal = |byte: u8| byte.is_ascii_alphanumeric() || b"/_.-".contains(&byte);
+    if name.bytes().all(is_literal) && !name.starts_with('/') {
+        format!("file:{name}?vfs=pagegate")
+    } else {
+        format!("file:{PLACEHOLDER_PATH}?vfs=pagegate&hex_name={}", hex::encode(name))
+    }
+}
+
 /// What a URI asks for.
 pub struct Target {
     pub name: DatabaseName,
@@ -62,7 +77,14 @@ unsafe fn get_parameter<'a>(path: *const c_char, key: &CStr) -> Option<&'a CStr>
 /// # Safety
 /// `path` is a file name from SQLite.
 unsafe fn parse_target(name: &[u8], path: *const c_char, flags: c_int) -> Result<Target, String> {
-    let name = str::from_utf8(name).map_err(|_| "the database name is not UTF-8")?;
+    // SAFETY: the caller's contract.
+    let name = match unsafe { get_parameter(path, c"hex_name") } {
+        None => name.to_vec(),
+        Some(digits) if name == PLACEHOLDER_PATH.as_bytes() => hex::decode(digits.to_bytes())
+            .map_err(|error| format!("URI parameter hex_name is not hexadecimal: {error}"))?,
+        Some(_) => return Err(format!("a URI with hex_name needs the path {PLACEHOLDER_PATH:?}")),
+    };
+    let name = str::from_utf8(&name).map_err(|_| "the database name is not UTF-8")?;
     let name = name.parse().map_err(|error: NameError| error.to_string())?;
     for key in [c"nolock", c"immutable"] {
         // SAFETY: the caller's contract.

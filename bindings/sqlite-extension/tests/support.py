@@ -15,6 +15,7 @@ from urllib.parse import quote
 PACKAGE_DIRECTORY = Path(__file__).resolve().parent.parent
 REPOSITORY_DIRECTORY = PACKAGE_DIRECTORY.parent.parent
 TIMEOUT_S = 300
+STOPPED = "SQLITE_IOERR_VNODE"
 
 
 class Cluster:

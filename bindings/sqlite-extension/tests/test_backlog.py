@@ -1,5 +1,8 @@
 """Refusals, and pages that have to be fetched."""
 
+import contextlib
+import http.client
+import socket
 import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -38,6 +41,21 @@ def test_refusal_is_busy_and_leaves_no_trace(
     db.execute("INSERT INTO t VALUES ('b')")
     wait_for_durability(db)
     assert cluster.recover_rows(name, SELECT_ROWS) == ["ab"]
+
+
+def test_refusal_is_counted(cluster: Cluster, name: str) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    db = connect(cluster.build_uri(name, database_backlog_mib=1, metrics_listen=address), 0)
+    db.execute("CREATE TABLE filler (v)")
+    wait_for_durability(db)
+    with cluster.inject_fault("stall"):
+        db.execute(FILL_BACKLOG)
+        for _ in range(3):
+            assert get_error_name(db, FILL_BACKLOG) == "SQLITE_BUSY"
+    with contextlib.closing(http.client.HTTPConnection(address)) as client:
+        client.request("GET", "/metrics")
+        assert "refusals_total 3\n" in client.getresponse().read().decode()
 
 
 def test_repeated_commit_is_refused_again(cluster: Cluster, name: str) -> None:

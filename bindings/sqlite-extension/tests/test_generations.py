@@ -6,9 +6,15 @@ from pathlib import Path
 
 import pytest
 
-from support import Cluster, connect, get_error_name, query_value, wait_for_durability, wait_until
-
-STOPPED = "SQLITE_IOERR_VNODE"
+from support import (
+    STOPPED,
+    Cluster,
+    connect,
+    get_error_name,
+    query_value,
+    wait_for_durability,
+    wait_until,
+)
 
 
 def get_status(connection: sqlite3.Connection, ticket: str) -> str:
@@ -49,6 +55,36 @@ def test_ticket_is_an_error_in_a_write_transaction(cluster: Cluster, name: str) 
         db.execute("INSERT INTO t VALUES (2) RETURNING pagegate_ticket()")
     wait_for_durability(db)
     assert cluster.recover_rows(name, "SELECT * FROM t") == ["1"]
+
+
+@pytest.mark.parametrize("journal_mode", ["DELETE", "TRUNCATE", "PERSIST", "MEMORY"])
+def test_ticket_is_issued_until_the_first_write_of_a_transaction(
+    cluster: Cluster, name: str, journal_mode: str
+) -> None:
+    db = connect(cluster.build_uri(name))
+    db.executescript(
+        f"""
+        PRAGMA journal_mode = {journal_mode}; CREATE TABLE t (v); INSERT INTO t VALUES (1), (2);
+        CREATE VIRTUAL TABLE words USING fts5 (v, content = '', columnsize = 0)
+        """
+    )
+    # With an open cursor, SQLite keeps the journal of the previous transaction open.
+    cursor = db.cursor()
+    for query in ["SELECT 1 WHERE 0", "SELECT * FROM t"]:
+        cursor.execute(query)
+        for sql in [
+            "PRAGMA user_version = 1",
+            "CREATE TABLE IF NOT EXISTS u (v); PRAGMA application_id = 1",
+            "UPDATE t SET v = v + 1",
+            "INSERT INTO words (rowid, v) VALUES (random(), 'word')",
+        ]:
+            db.execute("BEGIN IMMEDIATE")
+            wait_for_durability(db)
+            assert get_error_name(db, "INSERT INTO t VALUES (pagegate_ticket())") == "SQLITE_ERROR"
+            for statement in sql.split(";"):
+                db.execute(statement)
+            assert get_error_name(db, "SELECT pagegate_ticket()") == "SQLITE_ERROR"
+            db.execute("COMMIT")
 
 
 def test_threads_share_one_generation(cluster: Cluster, name: str) -> None:
@@ -120,12 +156,24 @@ def test_lost_write_fails_the_name_until_reopen(cluster: Cluster, name: str) -> 
     assert query_value(db, "SELECT pagegate_reopen(?)", name) == 1
     assert get_error_name(db, "SELECT pagegate_ticket()") == STOPPED
     db = connect(uri)
-    db.execute("INSERT INTO t VALUES ('later')")
-    wait_for_durability(db)
+    generation = query_value(db, "INSERT INTO t VALUES ('later') RETURNING pagegate_generation()")
+    assert query_value(db, "SELECT pagegate_wait(pagegate_ticket(?))", generation) == 1
     assert [get_status(control, kept_ticket), get_status(control, ticket)] == ["durable", "lost"]
     with pytest.raises(sqlite3.OperationalError, match="is lost"):
         db.execute("SELECT pagegate_wait(?)", [ticket])
     assert cluster.recover_rows(name, "SELECT * FROM t") == ["kept", "later"]
+
+
+def test_ticket_names_its_database(cluster: Cluster, name: str) -> None:
+    db, other = connect(cluster.build_uri(name)), connect(cluster.build_uri(f"{name}-other"))
+    ticket = query_value(db, "SELECT pagegate_ticket()")
+    assert query_value(db, "SELECT pagegate_close(?)", name) == 1
+    assert get_status(other, ticket) == "expired"
+    connect(cluster.build_uri(name))
+    assert get_status(other, ticket) == "durable"
+    assert query_value(db, "SELECT pagegate_close(?)", name) == 1
+    cluster.run_command("delete", name)
+    assert get_status(connect(cluster.build_uri(name)), ticket) == "expired"
 
 
 def test_reopen_after_a_delete_frees_the_name(cluster: Cluster, name: str) -> None:
@@ -162,6 +210,8 @@ def test_close_flushes_and_lets_the_database_move_back(cluster: Cluster, name: s
         ("SELECT pagegate_wait(pagegate_ticket(), 'text')", "timeout_ms"),
         ("SELECT pagegate_status(x'ff')", "not UTF-8"),
         ("SELECT pagegate_reopen('')", "name is empty"),
+        ("SELECT pagegate_ticket(NULL)", "generation is NULL"),
+        ("SELECT pagegate_ticket('text')", "generation"),
     ],
 )
 def test_bad_argument_is_an_error(cluster: Cluster, name: str, sql: str, message: str) -> None:
@@ -186,6 +236,9 @@ def test_bad_argument_is_an_error(cluster: Cluster, name: str, sql: str, message
         ("file:{name}?vfs=pagegate&cluster=absent%25s.toml", "absent%s.toml"),
         ("file:a%0Ab?vfs=pagegate", "control character"),
         ("file:a%FFb?vfs=pagegate", "not UTF-8"),
+        ("file:-?vfs=pagegate&hex_name=6", "not hexadecimal"),
+        ("file:-?vfs=pagegate&hex_name=610062", "control character"),
+        ("{uri}&hex_name=61", "needs the path"),
     ],
 )
 def test_bad_uri_is_an_error_and_creates_nothing(

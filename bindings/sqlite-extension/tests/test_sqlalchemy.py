@@ -1,19 +1,36 @@
 """SQLAlchemy's connection pools, and its own dialect suite."""
 
+import asyncio
 import shutil
 import sys
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 from xml.etree import ElementTree
 
 import pytest
 from sqlalchemy import NullPool, Pool, QueuePool, create_engine, text
 from sqlalchemy.exc import OperationalError
+from sqlalchemy.ext.asyncio import AsyncSession, create_async_engine
 from sqlalchemy.orm import Session
 
-from support import PACKAGE_DIRECTORY, Cluster, connect, query_value, wait_until
+from support import (
+    PACKAGE_DIRECTORY,
+    Cluster,
+    connect,
+    get_error_name,
+    query_value,
+    wait_for_durability,
+    wait_until,
+)
+
+T = TypeVar("T")
 
 WAIT_FOR_DURABILITY = text("SELECT pagegate_wait(pagegate_ticket())")
+WAIT_FOR_GENERATION = text("SELECT pagegate_wait(pagegate_ticket(:generation))")
+GET_GENERATION = text("SELECT pagegate_generation()")
 
 # Their fixtures write to the main and to an attached database in one transaction, which is refused.
 SUITE_FILTER = "not SameNamedSchemaTableTest and not TableViaSelectTest"
@@ -45,36 +62,61 @@ def test_pool_cannot_hide_a_lost_write(cluster: Cluster, name: str, pool_class: 
         execute_durably("SELECT 1")
 
     assert query_value(connect(":memory:"), "SELECT pagegate_reopen(?)", name) == 1
-    execute_durably("INSERT INTO t VALUES (100)")
+    with engine.begin() as connection:
+        connection.execute(text("INSERT INTO t VALUES (100)"))
+        generation = connection.scalar(GET_GENERATION)
+    with engine.connect() as connection:
+        assert connection.scalar(WAIT_FOR_GENERATION, {"generation": generation}) == 1
     rows = cluster.recover_rows(name, "SELECT v FROM t ORDER BY v")
     assert rows == [str(n) for n in range(101)]
 
 
-@pytest.mark.parametrize("pool_class", [QueuePool, NullPool])
-def test_reopen_cannot_hide_the_lost_write_of_a_session(
-    cluster: Cluster, name: str, pool_class: type[Pool]
-) -> None:
+def test_reopen_cannot_hide_the_lost_write_of_a_session(cluster: Cluster, name: str) -> None:
     uri = cluster.build_uri(name, durability_timeout="3s")
-    engine, control = create_engine(f"sqlite:///{uri}&uri=true", poolclass=pool_class), connect(uri)
-    with Session(engine) as session, ThreadPoolExecutor(1) as other_thread:
-        session.execute(text("CREATE TABLE t (v)"))
-        assert session.scalar(WAIT_FOR_DURABILITY) == 1
-        with cluster.inject_fault("partition", "--hosts"):
-            session.execute(text("INSERT INTO t VALUES ('lost')"))
-            session.commit()
-            ticket = other_thread.submit(query_value, control, "SELECT pagegate_ticket()").result()
-            wait_until(
-                lambda: query_value(control, "SELECT pagegate_status(?)", ticket) == "failed"
-            )
-        reopen = other_thread.submit(query_value, control, "SELECT pagegate_reopen(?)", name)
-        assert reopen.result() == 1
-        engine.dispose()
-        with pytest.raises(OperationalError, match=f"this thread made or read commit {ticket}"):
-            session.scalar(WAIT_FOR_DURABILITY)
-        session.execute(text("INSERT INTO t VALUES ('repeated')"))
+    url, control = f"sqlite:///{uri}&uri=true", connect(uri)
+    control.execute("CREATE TABLE t (v)")
+    wait_for_durability(control)
+    engines = [create_engine(url, poolclass=pool_class) for pool_class in [QueuePool, NullPool]]
+    async_engine = create_async_engine(url.replace("sqlite:", "sqlite+aiosqlite:"))
+    sessions: list[Session | AsyncSession] = [*map(Session, engines), AsyncSession(async_engine)]
+
+    async def run_step(session: Session | AsyncSession, step: Callable[[Session], T]) -> T:
+        """Runs `step` on a new thread, or on that of the connection of `aiosqlite`."""
+        if isinstance(session, AsyncSession):
+            return await session.run_sync(step)
+        with ThreadPoolExecutor(1) as executor:
+            return executor.submit(step, session).result()
+
+    def insert_row(session: Session) -> object:
+        session.execute(text("INSERT INTO t VALUES (1)"))
+        generation = session.scalar(GET_GENERATION)
         session.commit()
-        assert session.scalar(WAIT_FOR_DURABILITY) == 1
-    assert cluster.recover_rows(name, "SELECT v FROM t") == ["repeated"]
+        return generation
+
+    def wait_for_row(generation: object, session: Session) -> object:
+        if generation is None:
+            return session.scalar(WAIT_FOR_DURABILITY)
+        return session.scalar(WAIT_FOR_GENERATION, {"generation": generation})
+
+    async def run_requests() -> None:
+        with cluster.inject_fault("partition", "--hosts"):
+            generations = [await run_step(session, insert_row) for session in sessions]
+            wait_until(lambda: get_error_name(control, "SELECT pagegate_ticket()") is not None)
+        assert query_value(control, "SELECT pagegate_reopen(?)", name) == 1
+        for engine in engines:
+            engine.dispose()
+        await async_engine.dispose()
+        for session, generation in zip(sessions, generations, strict=True):
+            for argument in [None, None, generation]:
+                with pytest.raises(OperationalError, match="lost"):
+                    await run_step(session, partial(wait_for_row, argument))
+            generation = await run_step(session, insert_row)
+            assert await run_step(session, partial(wait_for_row, generation)) == 1
+            await run_step(session, Session.close)
+        await async_engine.dispose()
+
+    asyncio.run(run_requests())
+    assert cluster.recover_rows(name, "SELECT count(*) FROM t") == ["3"]
 
 
 def run_dialect_suite(cluster: Cluster, directory: Path, name: str) -> dict[str, str]:

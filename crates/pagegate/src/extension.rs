@@ -17,7 +17,6 @@ use crate::{
     TicketId,
 };
 use pagegate_host::LocalGeneration as Session;
-use pagegate_host::Progress;
 
 /// As [`HostConfig::from_file`], with defaults for a process that runs SQL on about one core. At
 /// its rates a frame holds few commits, and the flushers' wake-ups cost more than the SQL. See
@@ -67,9 +66,9 @@ impl SharedDatabase {
         self.0.get_committed()
     }
 
-    /// Returns a handle to the generation's durable sequence.
-    pub fn get_flush_progress(&self) -> FlushProgress {
-        FlushProgress(self.0.get_progress().clone())
+    /// Returns the identifier of the newest commit, also after a stop.
+    pub fn get_last_ticket(&self) -> TicketId {
+        self.0.get_progress().build_ticket_id(self.get_committed())
     }
 
     /// Returns [`Error::Stopped`] if the generation has stopped or is being closed.
@@ -80,7 +79,7 @@ impl SharedDatabase {
     /// Returns a ticket for every commit so far. A [`TicketId`] cannot record that it was issued
     /// after a stop, so that is an error here.
     pub fn issue_ticket(&self) -> Result<TicketId, Error> {
-        let ticket = self.0.issue_ticket().id();
+        let ticket = self.get_last_ticket();
         self.check_running().map(|()| ticket)
     }
 
@@ -117,32 +116,17 @@ impl SharedDatabase {
         self.0.get_progress().stop(StopReason::FlusherFailed);
     }
 
+    /// Refuses further commits, flushes the earlier ones, and stops the generation with `reason`.
+    pub fn stop_after_flush(&self, reason: StopReason) {
+        self.0.stop_after_flush(reason);
+    }
+
     /// Returns the file of a new connection.
     pub fn open_file(&self) -> SharedFile {
         let mut file = DatabaseFile::new(self.0.clone());
         (file.is_blocking, file.defers_backlog_wait) = (true, true);
         file.locks = self.1.clone();
         SharedFile(file)
-    }
-}
-
-/// The durable sequence of a [`SharedDatabase`]. It does not keep the generation's pages in memory.
-pub struct FlushProgress(Arc<Progress>);
-
-impl FlushProgress {
-    /// Returns the generation.
-    pub fn get_generation(&self) -> Generation {
-        self.0.generation
-    }
-
-    /// Returns the identifier of the commits up to `sequence`.
-    pub fn build_ticket_id(&self, sequence: u64) -> TicketId {
-        self.0.build_ticket_id(sequence)
-    }
-
-    /// As [`Database::flushed`](crate::Database::flushed).
-    pub fn get_flushed(&self) -> u64 {
-        self.0.get_flushed()
     }
 }
 

@@ -71,7 +71,12 @@ pub enum Command {
         json: bool,
     },
     /// Delete a database, and stop its owner
-    Delete { name: DatabaseName },
+    Delete {
+        name: DatabaseName,
+        /// Fail if the database has a higher scheduler epoch, and so belongs to a later owner
+        #[arg(long, value_name = "N")]
+        epoch: Option<u64>,
+    },
     /// Show the health of the cluster, and the state of one database
     Status {
         name: Option<DatabaseName>,

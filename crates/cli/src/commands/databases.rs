@@ -24,8 +24,16 @@ pub async fn list_databases(config_path: &Path, prefix: &str, is_json: bool) -> 
     }
 }
 
-pub async fn delete_database(config_path: &Path, name: &DatabaseName) -> Result<()> {
-    Ok(connect_host(config_path).await?.delete(name.as_str()).await?)
+pub async fn delete_database(
+    config_path: &Path,
+    name: &DatabaseName,
+    epoch: Option<u64>,
+) -> Result<()> {
+    let host = connect_host(config_path).await?;
+    Ok(match epoch {
+        Some(epoch) => host.delete_with_epoch(name.as_str(), epoch).await,
+        None => host.delete(name.as_str()).await,
+    }?)
 }
 
 /// Prints the cluster's status, and that of database `name`. An unhealthy cluster is not an error,

@@ -124,7 +124,9 @@ async fn run_command(command: Command, config_path: Option<PathBuf>) -> Result<(
         Command::List { prefix, json } => {
             databases::list_databases(get_config_path()?, &prefix.unwrap_or_default(), json).await
         }
-        Command::Delete { name } => databases::delete_database(get_config_path()?, &name).await,
+        Command::Delete { name, epoch } => {
+            databases::delete_database(get_config_path()?, &name, epoch).await
+        }
         Command::Placement { names, hosts } => placement::print_placement(&names, hosts),
         Command::Status { name, json } => {
             databases::print_status(get_config_path()?, name.as_ref(), json).await

@@ -10,13 +10,14 @@ use parking_lot::Mutex;
 
 use crate::progress::Progress;
 
-const STOP_REASONS: [&str; 7] = [
+const STOP_REASONS: [&str; 8] = [
     "closed",
     "fenced",
     "durability_timeout",
     "contradiction",
     "flusher_failed",
     "required_call_failed",
+    "autocommit_discarded",
     "internal_error",
 ];
 
@@ -59,6 +60,7 @@ impl HostMetrics {
             StopReason::Contradiction { .. } => "contradiction",
             StopReason::FlusherFailed => "flusher_failed",
             StopReason::RequiredCallFailed => "required_call_failed",
+            StopReason::AutocommitDiscarded => "autocommit_discarded",
             StopReason::InternalError | StopReason::Forked => "internal_error",
         };
         self.stop_counts.get_or_create(&[("reason", label)]).inc();

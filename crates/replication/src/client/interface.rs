@@ -118,6 +118,8 @@ pub enum StopReason {
     Forked,
     #[error("the database was closed")]
     Closed,
+    #[error("an autocommit write was rolled back after it had returned rows or a blob handle")]
+    AutocommitDiscarded,
 }
 
 /// The result of a successful open.
