@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use pagegate_protocol::{DatabaseName, MAX_FILE_SIZE, NameError};
 use pagegate_replication::client::{OpenError, StopReason};
 
-use crate::ticket::Ticket;
+use crate::ticket_id::TicketId;
 
 /// Why a call failed. SQL and application errors of a transaction are not here: they may reveal
 /// data that is not durable yet, so they are inside the [`Gated`](crate::Gated) result.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
-    /// The backlog is full. Nothing was applied, and the call can be retried.
+    /// The backlog or the queue of calls is full. Nothing was applied, and the call can be retried.
     #[error("the commit was refused because the backlog is full; nothing was applied")]
     Refused,
     /// The transaction can never fit the host's backlog. Nothing was applied.
@@ -37,22 +37,27 @@ pub enum Error {
     /// [`Database::get_outcome`](crate::Database::get_outcome).
     #[error("the generation stopped: {0}")]
     Stopped(StopReason),
-    /// The store did not answer in time. A transaction was not applied and can be retried. The
-    /// outcome of a delete is unknown.
+    /// The store did not answer in time. The outcome of a create or a delete is unknown.
     #[error("the store is unavailable: {0}")]
     Unavailable(String),
-    /// A closure that ran several transactions failed after some of them had committed.
-    #[error("the closure committed at least one transaction before it failed: {cause}")]
-    PartiallyApplied {
-        /// Why the next transaction failed. That one was not applied.
-        cause: Box<Error>,
-        /// Covers the transactions that committed.
-        ticket: Ticket,
+    /// The generation stopped after the call had committed locally. The next generation's
+    /// `get_outcome` tells whether `ticket` survived.
+    #[error("the outcome of commit {ticket} is unknown: {reason}")]
+    Unknown {
+        /// Identifies the call's own commit.
+        ticket: Box<TicketId>,
+        /// Why the generation stopped.
+        reason: StopReason,
     },
-    /// `execute_blocking` left a transaction open. Only it can continue that transaction, and no
-    /// ticket covers its writes yet.
-    #[error("a transaction that execute_blocking began is still open")]
-    TransactionOpen,
+    /// The ticket belongs to a call that was rolled back. Nothing was applied.
+    #[error("the call was rolled back; nothing was applied")]
+    RolledBack,
+    /// The closure panicked. Nothing was applied, and the database stays usable.
+    #[error("the closure panicked; nothing was applied")]
+    Panicked,
+    /// An earlier call was not applied, and its result had been dropped without being awaited.
+    #[error("a call whose result was discarded was not applied: {0}")]
+    DiscardedCall(String),
     /// One of the library's own statements failed, for example on a corrupt database.
     #[error("SQLite error: {0}")]
     #[cfg(feature = "sql-error")]

@@ -1,7 +1,7 @@
 //! Fetches absent pages from the store. The task that asked for the pages installs them, so the
 //! flusher thread never waits for a database's lock or for the local disk.
 
-use pagegate_protocol::{FetchedPage, Page};
+use pagegate_protocol::{FetchedPage, Page, count_pages};
 
 use crate::cache::PageCache;
 use crate::error::Error;
@@ -9,6 +9,9 @@ use crate::generation::LocalGeneration;
 
 /// The pages of one request: 512 KiB.
 pub(crate) const REQUEST_PAGE_COUNT: usize = 128;
+
+/// The pages that [`LocalGeneration::fetch_all_pages`] requests in one round trip: 16 MiB.
+const BULK_PAGE_COUNT: usize = 4096;
 
 impl LocalGeneration {
     /// Fetches `page_index` and the pages that are likely to be needed next. `plan_read_ahead`
@@ -48,6 +51,33 @@ impl LocalGeneration {
         })?;
         self.install_pages(&[missed_page], request_sequence);
         Ok(())
+    }
+
+    /// Fetches every absent page, for a caller that has pinned the cache.
+    ///
+    /// # Errors
+    /// [`Error::Unavailable`] if the host cannot keep all of them.
+    pub async fn fetch_all_pages(&self) -> Result<(), Error> {
+        let initial_loss_count = self.cache.lock().loss_count;
+        loop {
+            let (page_index, loss_count) = {
+                let mut cache = self.cache.lock();
+                (cache.find_absent_page(), cache.loss_count)
+            };
+            let Some(page_index) = page_index else { return Ok(()) };
+            if loss_count != initial_loss_count {
+                return Err(Error::Unavailable(
+                    "the database fits neither page_cache_mib nor the local files, which \
+                     local_file_limit_mib and the free space of cache_directory limit"
+                        .into(),
+                ));
+            }
+            let list_absent_pages = |cache: &PageCache| {
+                let candidates = page_index..count_pages(cache.get_file_size());
+                candidates.filter(|index| cache.is_absent(*index)).take(BULK_PAGE_COUNT).collect()
+            };
+            self.fetch_missing_page(page_index, list_absent_pages).await?;
+        }
     }
 
     /// Adds `pages`, which were requested at commit `request_sequence`, to memory.

@@ -177,6 +177,14 @@ impl LocalGeneration {
         }
     }
 
+    /// Returns [`Error::Refused`] if a commit may not wait for a full backlog.
+    pub fn check_backlog_policy(&self) -> Result<(), Error> {
+        match self.get_config().backlog_policy {
+            BacklogPolicy::Wait => Ok(()),
+            BacklogPolicy::Refuse => Err(self.record_refusal()),
+        }
+    }
+
     /// Counts a refusal, and returns its error.
     pub fn record_refusal(&self) -> Error {
         self.context.store.backlog.refusal_count.fetch_add(1, Ordering::Relaxed);
@@ -256,6 +264,12 @@ impl LocalGeneration {
             || self.writer.progress.get_flushed() < self.get_committed()
     }
 
+    /// Stops the generation without a flush.
+    pub fn stop(&self, reason: StopReason) {
+        self.writer.progress.stop(reason);
+        self.writer.abort();
+    }
+
     /// Refuses further commits at once, flushes the earlier ones, and stops with `reason`.
     pub fn stop_after_flush(self: &Arc<Self>, reason: StopReason) {
         self.refuse_commits(reason);
@@ -319,10 +333,7 @@ impl LocalGeneration {
             }
         }
         self.refuse_commits(StopReason::Closed);
-        let mut result = match self.issue_ticket().await {
-            Err(Error::Stopped(reason)) => Err(reason),
-            _ => Ok(()),
-        };
+        let mut result = self.issue_ticket().await;
         let is_flushed = result.is_ok();
         if let Some(reason) = self.flush_reason.get().filter(|it| **it != StopReason::Closed) {
             self.writer.progress.stop(reason.clone());

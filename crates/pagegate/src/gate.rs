@@ -1,158 +1,201 @@
-//! Values that are released only once their ticket resolves.
+//! A queue that releases messages in order, each once it is durable.
 
 use std::fmt;
+use std::marker::PhantomData;
+use std::task::{Context, Poll};
 
+use pagegate_host::Error;
 use tokio::sync::mpsc;
 
-use crate::{Error, Ticket};
+use crate::call::{Call, CallError};
+use crate::gated::Gated;
 
-/// A value that may depend on commits that are not durable yet.
-#[must_use = "await `durable()` before the value leaves the process"]
-pub struct Gated<T> {
-    value: T,
-    ticket: Ticket,
+/// More than the number of commits that fit the default `database_backlog_mib`.
+const DEFAULT_CAPACITY: usize = 1 << 17;
+
+/// What an [`OutputGate`] holds: a [`Call`], a [`Gated`] value, or a pair of a key and one of those.
+/// The key, such as the player to answer, is also returned with a failure.
+pub trait GateMessage {
+    /// The type of the value that is withheld.
+    type Value;
+    /// What [`OutputReceiver::receive`] returns for it.
+    type Output;
+
+    #[doc(hidden)]
+    fn mark_observed(&mut self) {}
+
+    /// Takes `message` once it is released.
+    #[doc(hidden)]
+    fn poll_output(message: &mut Option<Self>, context: &mut Context<'_>) -> Poll<Self::Output>
+    where
+        Self: Sized;
 }
 
-impl<T> Gated<T> {
-    /// Withholds `value` until `ticket` resolves.
-    pub fn new(value: T, ticket: Ticket) -> Self {
-        Self { value, ticket }
-    }
+const MISSING_MESSAGE: &str = "a message is polled only until it is released";
 
-    /// Returns the value once every commit that it may depend on is durable.
-    ///
-    /// # Errors
-    /// [`Error::Stopped`] if the generation stops first. The outcome is then unknown.
-    pub async fn durable(self) -> Result<T, Error> {
-        self.ticket.await?;
-        Ok(self.value)
-    }
+impl<T> GateMessage for Gated<T> {
+    type Value = T;
+    type Output = Result<T, Error>;
 
-    /// As [`Self::durable`], but blocks the thread.
-    pub fn durable_blocking(self) -> Result<T, Error> {
-        pollster::block_on(self.durable())
-    }
-
-    /// Returns the ticket that releases the value.
-    pub fn ticket(&self) -> Ticket {
-        self.ticket.clone()
-    }
-
-    /// Transforms the value at once and keeps the gate. `transform` must not publish the value.
-    pub fn map<U>(self, transform: impl FnOnce(T) -> U) -> Gated<U> {
-        Gated { value: transform(self.value), ticket: self.ticket }
-    }
-
-    /// Returns the value without waiting. It may describe a commit that is later lost.
-    pub fn into_value_without_durability(self) -> T {
-        self.value
-    }
-
-    /// Separates the value from its ticket. The caller must withhold the value until it resolves.
-    pub fn into_parts_without_durability(self) -> (T, Ticket) {
-        (self.value, self.ticket)
+    fn poll_output(message: &mut Option<Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        message.as_mut().expect(MISSING_MESSAGE).poll_release(context).map(|result| {
+            let gated = message.take().expect(MISSING_MESSAGE);
+            result.map(|()| gated.into_value_without_durability())
+        })
     }
 }
 
-/// Omits the value, so that a log cannot publish it.
-impl<T> fmt::Debug for Gated<T> {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Gated").field("ticket", &self.ticket).finish_non_exhaustive()
+impl<T, E> GateMessage for Call<T, E> {
+    type Value = T;
+    type Output = Result<T, CallError<E>>;
+
+    fn mark_observed(&mut self) {
+        self.is_observed = true;
+    }
+
+    fn poll_output(message: &mut Option<Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        message.as_mut().expect(MISSING_MESSAGE).poll_durable(context).map(|result| {
+            *message = None;
+            result
+        })
     }
 }
 
-/// A bounded queue that releases messages in the order of their pushes, each once its ticket has
-/// resolved. Clones push to the same queue.
+impl<K, M: GateMessage> GateMessage for (K, M) {
+    type Value = M::Value;
+    type Output = (K, M::Output);
+
+    fn mark_observed(&mut self) {
+        self.1.mark_observed();
+    }
+
+    fn poll_output(message: &mut Option<Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let (key, inner) = message.take().expect(MISSING_MESSAGE);
+        let mut inner = Some(inner);
+        match M::poll_output(&mut inner, context) {
+            Poll::Ready(output) => Poll::Ready((key, output)),
+            Poll::Pending => {
+                *message = inner.map(|inner| (key, inner));
+                Poll::Pending
+            }
+        }
+    }
+}
+
+/// A bounded queue that releases messages in the order of their pushes, each once it is durable or
+/// has failed. Clones push to the same queue.
 ///
 /// ```no_run
-/// # async fn run(mut db: pagegate::Database) -> Result<(), Box<dyn std::error::Error>> {
-/// let (gate, mut receiver) = pagegate::OutputGate::new(1024);
-/// tokio::spawn(async move {
-///     while let Some(Ok(reply)) = receiver.receive().await {
-///         println!("{reply}");
-///     }
-/// });
-/// let gated = db.transaction(|tx| tx.execute("DELETE FROM item", [])).await?;
-/// gate.push(gated.map(|result| format!("{result:?}"))).await?;
+/// # async fn run(db: pagegate::Database, player_id: u32) -> Result<(), Box<dyn std::error::Error>> {
+/// let (gate, mut receiver) = pagegate::OutputGate::with_default_capacity();
+/// gate.push((player_id, db.transaction(|tx| tx.execute("DELETE FROM item", [])))).await?;
+/// while let Some((player_id, result)) = receiver.receive().await {
+///     println!("to player {player_id}: {result:?}");
+/// }
 /// # Ok(())
 /// # }
 /// ```
-#[derive(Debug)]
-pub struct OutputGate<T> {
-    sender: mpsc::Sender<Gated<T>>,
+pub struct OutputGate<T, M = Gated<T>> {
+    sender: mpsc::Sender<M>,
+    value_type: PhantomData<fn() -> T>,
 }
 
 /// The receiving end of an [`OutputGate`].
-#[derive(Debug)]
-pub struct OutputReceiver<T> {
-    receiver: mpsc::Receiver<Gated<T>>,
-    /// The oldest message, while its ticket is awaited.
-    front: Option<Gated<T>>,
+pub struct OutputReceiver<T, M = Gated<T>> {
+    receiver: mpsc::Receiver<M>,
+    /// The oldest message, while it is awaited.
+    front: Option<M>,
+    value_type: PhantomData<fn() -> T>,
 }
 
 /// A message that an [`OutputGate`] did not accept.
 #[derive(thiserror::Error)]
-pub enum PushError<T> {
+pub enum PushError<M> {
     /// The queue is at its capacity.
     #[error("the output gate is full")]
-    Full(Gated<T>),
+    Full(M),
     /// The [`OutputReceiver`] was dropped.
     #[error("the receiver of the output gate was dropped")]
-    Closed(Gated<T>),
+    Closed(M),
 }
 
-impl<T> fmt::Debug for PushError<T> {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
+impl<T, M: GateMessage<Value = T>> OutputGate<T, M> {
+    /// Creates a queue that does not fill in a stall that the database's backlog absorbs. It uses
+    /// memory only for the messages that it holds.
+    pub fn with_default_capacity() -> (Self, OutputReceiver<T, M>) {
+        Self::new(DEFAULT_CAPACITY)
     }
-}
 
-impl<T> OutputGate<T> {
     /// Creates a queue that holds `capacity` messages beside the one that the receiver awaits.
     ///
     /// # Panics
     /// If `capacity` is 0.
-    pub fn new(capacity: usize) -> (Self, OutputReceiver<T>) {
-        let (sender, receiver) = mpsc::channel(capacity);
-        (Self { sender }, OutputReceiver { receiver, front: None })
+    pub fn new(capacity: usize) -> (Self, OutputReceiver<T, M>) {
+        let ((sender, receiver), value_type) = (mpsc::channel(capacity), PhantomData);
+        (Self { sender, value_type }, OutputReceiver { receiver, front: None, value_type })
     }
 
     /// Appends `message`, and waits while the queue is full.
     ///
     /// # Errors
     /// [`PushError::Closed`] returns the message.
-    pub async fn push(&self, message: Gated<T>) -> Result<(), PushError<T>> {
-        self.sender.send(message).await.map_err(|error| PushError::Closed(error.0))
+    pub async fn push(&self, mut message: M) -> Result<(), PushError<M>> {
+        let Ok(permit) = self.sender.reserve().await else {
+            return Err(PushError::Closed(message));
+        };
+        message.mark_observed();
+        permit.send(message);
+        Ok(())
     }
 
     /// Appends `message` without waiting.
     ///
     /// # Errors
     /// [`PushError::Full`] and [`PushError::Closed`] return the message.
-    pub fn try_push(&self, message: Gated<T>) -> Result<(), PushError<T>> {
-        self.sender.try_send(message).map_err(|error| match error {
-            mpsc::error::TrySendError::Full(message) => PushError::Full(message),
-            mpsc::error::TrySendError::Closed(message) => PushError::Closed(message),
-        })
-    }
-}
-
-impl<T> Clone for OutputGate<T> {
-    fn clone(&self) -> Self {
-        Self { sender: self.sender.clone() }
-    }
-}
-
-impl<T> OutputReceiver<T> {
-    /// Returns the oldest message once it is durable, or [`Error::Stopped`] instead of a message
-    /// whose ticket failed. Returns `None` when the queue is empty and every [`OutputGate`] has
-    /// been dropped. Cancel-safe.
-    pub async fn receive(&mut self) -> Option<Result<T, Error>> {
-        if self.front.is_none() {
-            self.front = self.receiver.recv().await;
+    pub fn try_push(&self, mut message: M) -> Result<(), PushError<M>> {
+        match self.sender.try_reserve() {
+            Ok(permit) => {
+                message.mark_observed();
+                permit.send(message);
+                Ok(())
+            }
+            Err(mpsc::error::TrySendError::Full(())) => Err(PushError::Full(message)),
+            Err(mpsc::error::TrySendError::Closed(())) => Err(PushError::Closed(message)),
         }
-        let result = (&mut self.front.as_mut()?.ticket).await;
-        let message = self.front.take()?;
-        Some(result.map(|()| message.value))
+    }
+}
+
+impl<T, M: GateMessage<Value = T>> OutputReceiver<T, M> {
+    /// Returns the oldest message once it is durable, or its error if it has failed. Returns `None`
+    /// when the queue is empty and every [`OutputGate`] has been dropped. Cancel-safe.
+    pub async fn receive(&mut self) -> Option<M::Output> {
+        if self.front.is_none() {
+            self.front = Some(self.receiver.recv().await?);
+        }
+        Some(std::future::poll_fn(|context| M::poll_output(&mut self.front, context)).await)
+    }
+}
+
+impl<T, M> Clone for OutputGate<T, M> {
+    fn clone(&self) -> Self {
+        Self { sender: self.sender.clone(), value_type: PhantomData }
+    }
+}
+
+impl<T, M> fmt::Debug for OutputGate<T, M> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("OutputGate").finish_non_exhaustive()
+    }
+}
+
+impl<T, M> fmt::Debug for OutputReceiver<T, M> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("OutputReceiver").finish_non_exhaustive()
+    }
+}
+
+impl<M> fmt::Debug for PushError<M> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
     }
 }

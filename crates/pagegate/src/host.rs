@@ -5,28 +5,20 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::database::ConnectionPools;
-use crate::{
-    Database, DatabaseInfo, DatabaseName, DatabaseStatus, Error, HostConfig, HostStatistics, files,
-    vfs,
-};
+use pagegate_host::{DatabaseInfo, DatabaseStatus, Error, HostConfig, HostStatistics};
+use pagegate_protocol::DatabaseName;
 
-/// How to open a database.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct OpenOptions {
-    /// Whether to create an empty database if none has the name.
-    pub create: bool,
-    /// The scheduler's epoch for this assignment. An open with a lower epoch than the database's
-    /// fails, and does not fence the owner. `None` keeps the database's epoch.
-    pub epoch: Option<u64>,
-}
+use crate::database::Database;
+use crate::files;
+use crate::open_options::{OpenOptions, OpenSettings};
+use crate::queue::{CallQueue, QueueContext};
 
-/// The flusher threads, connections, page cache and backlog budget that the databases of one
+/// The threads, connections, page cache and backlog budget that the databases of one
 /// process share. Clones are cheap and refer to the same host. Its futures run on any executor.
 #[derive(Clone)]
 pub struct Host {
     pub(crate) inner: Arc<pagegate_host::Host>,
-    pools: Arc<ConnectionPools>,
+    context: Arc<QueueContext>,
 }
 
 impl Host {
@@ -40,7 +32,7 @@ impl Host {
     /// [`Error::Config`], [`Error::Connect`] for a wrong credential or cluster, and [`Error::Io`]
     /// for an unusable `cache_directory` or `metrics_listen`.
     pub async fn connect(config: HostConfig) -> Result<Self, Error> {
-        vfs::initialize_sqlite();
+        pagegate_vfs::initialize_sqlite();
         Self::connect_without_sqlite(config).await
     }
 
@@ -48,7 +40,7 @@ impl Host {
     pub(crate) async fn connect_without_sqlite(config: HostConfig) -> Result<Self, Error> {
         let inner = Arc::new(pagegate_host::Host::connect(config).await?);
         inner.start_metrics_listener()?;
-        Ok(Self { inner, pools: Arc::default() })
+        Ok(Self { inner, context: Arc::new(QueueContext::start()?) })
     }
 
     /// Opens an existing database; see [`Self::open_with`].
@@ -58,7 +50,7 @@ impl Host {
 
     /// Opens a database, and creates it if it does not exist; see [`Self::open_with`].
     pub async fn open_or_create(&self, name: &str) -> Result<Database, Error> {
-        self.open_with(name, OpenOptions { create: true, epoch: None }).await
+        self.open_with(name, OpenOptions::new().create()).await
     }
 
     /// Starts a new generation, which fences the previous one on any host, this one included. The
@@ -68,9 +60,14 @@ impl Host {
     /// # Errors
     /// [`Error::InvalidName`], [`Error::NotFound`], [`Error::StaleEpoch`], [`Error::Unavailable`]
     /// after `open_timeout`, and [`Error::Stopped`] if a rival open fences this one at once.
-    pub async fn open_with(&self, name: &str, options: OpenOptions) -> Result<Database, Error> {
+    pub async fn open_with(
+        &self,
+        name: &str,
+        settings: impl Into<OpenSettings>,
+    ) -> Result<Database, Error> {
+        let OpenSettings { options, setup } = settings.into();
         let generation = self.inner.open(name.parse()?, options.create, options.epoch).await?;
-        Database::open(generation, self.pools.clone()).await
+        Database::open(CallQueue::new(generation, self.context.clone(), setup)).await
     }
 
     /// Lists the databases in the order of their names, without fencing any. The list reflects
@@ -142,9 +139,11 @@ impl Host {
         }
     }
 
-    /// Closes every open database: later calls on them fail with `StopReason::Closed`. Returns
-    /// the names, in order, of those with commits that were not durable after `deadline`; their
-    /// flush continues in the background. Databases can be opened again afterwards.
+    /// Closes every open database behind its queued calls, and fails the opens in flight. Later calls
+    /// fail with `StopReason::Closed`. Databases can be opened again afterwards.
+    ///
+    /// Returns the names, in order, of those with a call that was not durable after `deadline`; their
+    /// flush continues in the background. It also lists those that were dropped earlier and lost one.
     pub async fn drain(&self, deadline: Duration) -> Vec<DatabaseName> {
         self.inner.drain(deadline).await
     }

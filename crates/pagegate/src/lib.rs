@@ -6,42 +6,52 @@
 //!
 //! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
 //! let host = Host::connect(HostConfig::from_file("cluster.toml")?).await?;
-//! let mut db = host.open_or_create("room/42").await?;
+//! let db = host.open_or_create("room/42").await?;
 //!
 //! // The commit is local. The value is released only when the commit is durable.
-//! let gated = db.transaction(|tx| tx.execute("CREATE TABLE score (points)", [])).await?;
-//! let changed_row_count = gated.durable().await??;
+//! let call = db.transaction(|tx| tx.execute("CREATE TABLE score (points)", []));
+//! let changed_row_count = call.durable().await?;
 //! db.close().await?;
 //! # Ok(())
 //! # }
 //! ```
 //!
-//! The path of a commit: `database` runs SQL; `vfs` stages the pages, admits the commit to the
-//! `backlog` and publishes it to the `session`, which updates its `cache` and hands the patches to
-//! a `flusher_thread`, which replicates them and resolves each `ticket`.
+//! The path of a call: a `job` waits in the database's `queue` and then takes the `lease`, with a
+//! connection from the `pool`. `pagegate-vfs` stages its writes, and `pagegate-host` replicates the
+//! commit and resolves its `ticket`.
 #![warn(missing_docs)]
 
+pub mod binding;
+mod call;
 mod database;
-#[doc(hidden)]
-pub mod extension;
 mod files;
 mod gate;
+mod gated;
 mod host;
-mod math_functions;
-mod sqlite_header;
+mod job;
+mod lease;
+mod open_options;
+mod pool;
+mod queue;
+mod repeatable;
+mod ticket;
 #[cfg(test)]
-mod unit_tests;
-mod vfs;
+mod ticket_tests;
 
-pub use database::{Database, NonblockingDatabase, PooledTransaction};
-pub use gate::{Gated, OutputGate, OutputReceiver, PushError};
-pub use host::{Host, OpenOptions};
+pub use call::{Call, CallError};
+pub use database::Database;
+pub use gate::{GateMessage, OutputGate, OutputReceiver, PushError};
+pub use gated::Gated;
+pub use host::Host;
+pub use open_options::{OpenOptions, OpenSettings};
 pub use pagegate_host::{
     BacklogPolicy, DatabaseInfo, DatabaseStatus, Error, HostConfig, HostStatistics, Outcome,
-    ProgressObserver, StopReason, Ticket, TicketId, TicketKind,
+    StopReason, TicketId, TicketKind,
 };
 pub use pagegate_protocol::{DatabaseName, Generation, MAX_FILE_SIZE, NameError, Timeline};
+pub use pagegate_vfs::{ConnectionSetup, Statement, Transaction};
 pub use rusqlite;
+pub use ticket::Ticket;
 
 /// Makes doctests of the Rust snippets in the manual.
 #[cfg(doctest)]

@@ -215,6 +215,13 @@ impl LocalPages {
         }
     }
 
+    /// Removes every page of the extent that holds `page_index`.
+    pub fn remove_extent(&mut self, page_index: u32) {
+        if let Some(Some(extent)) = self.extents.get_mut(split_index(page_index).0) {
+            extent.checksums.fill(ABSENT);
+        }
+    }
+
     /// Removes the pages from `page_count` on.
     pub fn truncate(&mut self, page_count: u32) {
         let (position, slot) = split_index(page_count);

@@ -1,6 +1,6 @@
 //! The host-wide bound on cached pages.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 /// Each database that is in use may cache this many pages, whatever the bound.
 const MIN_PAGE_COUNT: usize = 4;
@@ -13,11 +13,13 @@ pub struct MemoryBudget {
     page_count: AtomicUsize,
     /// The number of caches that hold a page.
     cache_count: AtomicUsize,
+    is_overdrawn: AtomicBool,
 }
 
 impl MemoryBudget {
     pub fn new(page_limit: usize) -> Self {
-        Self { page_limit, page_count: AtomicUsize::new(0), cache_count: AtomicUsize::new(0) }
+        let (page_count, cache_count, is_overdrawn) = Default::default();
+        Self { page_limit, page_count, cache_count, is_overdrawn }
     }
 
     pub fn get_page_count(&self) -> usize {
@@ -27,6 +29,19 @@ impl MemoryBudget {
     /// Returns how many pages any cache may add.
     pub fn count_spare_pages(&self) -> usize {
         (self.page_limit / 4 * 3).saturating_sub(self.get_page_count())
+    }
+
+    pub fn is_below_limit(&self) -> bool {
+        self.get_page_count() < self.page_limit
+    }
+
+    /// Returns true if the caller now holds the one permit to exceed the limit.
+    pub fn take_overdraft(&self) -> bool {
+        !self.is_overdrawn.swap(true, Relaxed)
+    }
+
+    pub fn return_overdraft(&self) {
+        self.is_overdrawn.store(false, Relaxed);
     }
 
     /// Returns whether idle databases may keep pages that they could not save locally.

@@ -22,7 +22,7 @@ use pagegate_protocol::{DatabaseName, Page, count_pages, cpu_cache};
 use rustc_hash::FxHashMap;
 
 /// While the cache is pinned and the local files are full, it may grow to this many pages beyond
-/// the host's bound, so that a transaction that is run again finds the pages fetched for it.
+/// its share, so that a transaction that is run again finds the pages fetched for it.
 const MAX_PINNED_PAGE_COUNT: usize = 4096;
 
 /// The addresses that the lookup of a page reads one after the other. They are only hints.
@@ -36,7 +36,11 @@ pub struct PageCache {
     slots: Vec<Slot>,
     frequent_pages: FrequentPages,
     clock_hand: usize,
-    pub pin_count: usize,
+    pin_count: usize,
+    /// Whether this cache holds the budget's one permit to exceed the host's limit.
+    has_overdraft: bool,
+    /// No page below this index is absent.
+    local_page_count: u32,
     /// The number of times that a page became absent.
     pub loss_count: u64,
     local: LocalPages,
@@ -67,6 +71,8 @@ impl PageCache {
             frequent_pages: FrequentPages::default(),
             clock_hand: 0,
             pin_count: 0,
+            has_overdraft: false,
+            local_page_count: 0,
             loss_count: 0,
             local,
             budget,
@@ -91,6 +97,45 @@ impl PageCache {
             && !self.slot_indexes.contains_key(&page_index)
     }
 
+    /// Returns the first absent page. Over many calls, the cost is constant for each page.
+    pub fn find_absent_page(&mut self) -> Option<u32> {
+        let page_count = count_pages(self.file_size);
+        let page_index = (self.local_page_count..page_count).find(|index| self.is_absent(*index));
+        self.local_page_count = page_index.unwrap_or(page_count);
+        page_index
+    }
+
+    /// Keeps pages in memory that would otherwise become absent, until [`Self::unpin`].
+    pub fn pin(&mut self) {
+        self.pin_count += 1;
+    }
+
+    pub fn unpin(&mut self) {
+        self.pin_count -= 1;
+        if self.pin_count == 0 {
+            while self.shrink_to_budget() {}
+            self.return_overdraft();
+        }
+    }
+
+    /// Pinned pages count against the host's limit. One cache at a time may exceed it, so that
+    /// some waiting call always completes.
+    fn can_keep_pinned_page(&mut self) -> bool {
+        if self.pin_count == 0 || self.slots.len() >= MAX_PINNED_PAGE_COUNT {
+            return false;
+        }
+        self.budget.is_below_limit() || {
+            self.has_overdraft = self.has_overdraft || self.budget.take_overdraft();
+            self.has_overdraft
+        }
+    }
+
+    fn return_overdraft(&mut self) {
+        if std::mem::take(&mut self.has_overdraft) {
+            self.budget.return_overdraft();
+        }
+    }
+
     /// Returns the page if it is in memory, without counting a use.
     pub fn peek_page(&self, page_index: u32) -> Option<&Page> {
         self.slot_indexes.get(&page_index).map(|index| &*self.slots[*index as usize].page)
@@ -102,6 +147,7 @@ impl PageCache {
     }
 
     /// Returns the page, from the local files if needed, or `None` if it is absent.
+    #[inline]
     pub fn get_page(&mut self, page_index: u32) -> Option<&Page> {
         let slot_index = self.find_slot(page_index).or_else(|| self.load_page(page_index))?;
         let slot = &mut self.slots[slot_index];
@@ -141,8 +187,12 @@ impl PageCache {
             return Some(slot_index);
         }
         tracing::warn!(page_index, "the local copy of a page is damaged and will be fetched again");
-        self.local.remove(page_index);
+        // Damage is rarely confined to a page, and each page found alone would cost a round trip.
+        self.local.remove_extent(page_index);
         self.remove_slot(slot_index);
+        for slot in &mut self.slots {
+            slot.is_saved &= self.local.contains(slot.page_index);
+        }
         self.record_loss();
         None
     }
@@ -158,6 +208,7 @@ impl PageCache {
                 }
             }
         }
+        self.local_page_count = self.local_page_count.min(kept_page_count);
         self.sequence += 1;
         self.file_size = file_size;
     }
@@ -204,8 +255,8 @@ impl PageCache {
     }
 
     /// Returns how many fetched pages memory can keep if the local files have no space for them.
-    pub fn count_retainable_pages(&self) -> usize {
-        if self.pin_count > 0 && self.slots.len() < MAX_PINNED_PAGE_COUNT {
+    pub fn count_retainable_pages(&mut self) -> usize {
+        if self.can_keep_pinned_page() {
             MAX_PINNED_PAGE_COUNT - self.slots.len()
         } else {
             (self.slots.len() / 2).max(self.budget.count_spare_pages())
@@ -272,7 +323,7 @@ impl PageCache {
             }
         }
         if !self.save_slot(self.clock_hand) {
-            if self.pin_count > 0 && self.slots.len() < MAX_PINNED_PAGE_COUNT {
+            if self.can_keep_pinned_page() {
                 return None;
             }
             self.record_loss();
@@ -289,6 +340,7 @@ impl PageCache {
     fn record_loss(&mut self) {
         self.eviction_sequence = self.sequence;
         self.loss_count += 1;
+        self.local_page_count = 0;
     }
 
     fn remove_slot(&mut self, slot_index: usize) {
@@ -316,6 +368,7 @@ impl PageCache {
         self.budget.update_count(self.slots.len(), 0);
         (self.slots, self.slot_indexes) = Default::default();
         self.local.truncate(0);
+        self.return_overdraft();
         self.record_loss();
     }
 }

@@ -84,6 +84,11 @@ impl Writer {
         self.receive_response(response)
     }
 
+    /// Ends the session without a flush.
+    pub fn abort(&self) {
+        self.guard.flusher.submit(Command::Close { session: self.guard.session, responder: None });
+    }
+
     pub async fn confirm_ownership(&self) -> Result<(), Error> {
         let (session, (responder, response)) = (self.guard.session, oneshot::channel());
         self.guard.flusher.submit(Command::Confirm { session, responder });

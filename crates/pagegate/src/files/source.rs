@@ -14,7 +14,7 @@ use super::integrity::{find_damage, is_corruption};
 use super::source_file::SourceFile;
 use super::{RECOVERY_SUFFIXES, append_suffix};
 use crate::Error;
-use crate::sqlite_header::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};
+use pagegate_vfs::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};
 
 const MIN_PAGE_SIZE: usize = 512;
 

@@ -19,7 +19,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags};
 use super::source_file::SourceFile;
 use super::{RECOVERY_SUFFIXES, append_suffix};
 use crate::Error;
-use crate::sqlite_header::SqliteHeader;
+use pagegate_vfs::SqliteHeader;
 
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
 

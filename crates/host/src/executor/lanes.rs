@@ -1,0 +1,305 @@
+//! The lanes, and the threads that serve them.
+//!
+//! Invariants:
+//!
+//! 1. A lane has at most one thread. One with a queued task has one, unless none could be started;
+//!    the monitor then tries again.
+//! 2. `activity` is odd exactly while the lane's thread runs a task. Whoever advances it from an odd
+//!    value decides: the task's own thread keeps the lane, and anyone else takes it away.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll, Waker};
+use std::thread::Thread;
+use std::time::Duration;
+
+use crossbeam_utils::CachePadded;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+/// How long a thread without work sleeps before it gives up its lane. Tasks that arrive meanwhile
+/// wake nobody, which saves more CPU than the SQL of a small transaction takes.
+const NAP_DURATION: Duration = Duration::from_micros(150);
+
+/// How long a thread without a lane is kept.
+const SPARE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Bounds the threads, of which all but one for each lane wait for pages or run long statements.
+const MAX_THREAD_COUNT: usize = 4096;
+
+/// A thread without work steals from a lane with this many queued tasks. Stealing from a shorter
+/// queue would move databases between cores all the time.
+pub(super) const STEAL_THRESHOLD: usize = 32;
+
+/// The same as a main thread's, so that SQL which works there also works here.
+const STACK_BYTES: usize = 8 << 20;
+
+pub trait Task: Send + Sync {
+    fn run(self: Arc<Self>);
+    /// Loads what `run` uses first into the CPU's cache.
+    fn prefetch(&self) {}
+}
+
+pub(super) struct Lanes {
+    pub lanes: Box<[Lane]>,
+    /// New tasks go to the lanes below this index.
+    pub active_count: CachePadded<AtomicUsize>,
+    /// The threads that the monitor has taken a lane from, and that are still running their task.
+    pub detached_count: AtomicUsize,
+    pub monitor_thread: OnceLock<Thread>,
+    pub is_monitor_parked: AtomicBool,
+    pub is_shut_down: AtomicBool,
+    spares: Mutex<Spares>,
+}
+
+#[derive(Default)]
+pub(super) struct Lane {
+    queue: CachePadded<Mutex<Queue>>,
+    nap_ended: Condvar,
+    pub activity: CachePadded<AtomicU64>,
+}
+
+#[derive(Default)]
+struct Queue {
+    tasks: VecDeque<Arc<dyn Task>>,
+    has_thread: bool,
+}
+
+#[derive(Default)]
+struct Spares {
+    /// The most recently used thread is last, and is the next to get a lane.
+    threads: Vec<Arc<SpareThread>>,
+    thread_count: usize,
+}
+
+#[derive(Default)]
+struct SpareThread {
+    lane_index: Mutex<Option<usize>>,
+    assigned: Condvar,
+}
+
+/// The lane of the current thread, and the `activity` of its task.
+struct Assignment {
+    lanes: Arc<Lanes>,
+    lane_index: usize,
+    activity: u64,
+    has_yielded: bool,
+}
+
+thread_local! {
+    static ASSIGNMENT: RefCell<Option<Assignment>> = const { RefCell::new(None) };
+}
+
+/// Returns the index of the lane whose task this thread runs, if it is a library thread.
+pub fn get_lane_index() -> Option<usize> {
+    ASSIGNMENT.try_with(|it| it.borrow().as_ref().map(|it| it.lane_index)).ok().flatten()
+}
+
+/// Blocks the thread until `future` resolves. A library thread first passes its lane to another.
+pub fn block_on<T>(future: impl Future<Output = T>) -> T {
+    // Inside a tokio task, a future that has spent the task's budget would never be woken.
+    let mut future = std::pin::pin!(tokio::task::coop::unconstrained(future));
+    if let Poll::Ready(value) = future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+        return value;
+    }
+    let _ = ASSIGNMENT.try_with(|assignment| {
+        if let Some(assignment) = &mut *assignment.borrow_mut() {
+            let Assignment { lanes, lane_index, activity, has_yielded } = assignment;
+            *has_yielded |= lanes.take_lane(*lane_index, *activity);
+        }
+    });
+    pollster::block_on(future)
+}
+
+impl Lane {
+    /// Returns the number of queued tasks, and whether the lane has a thread.
+    pub fn get_status(&self) -> (usize, bool) {
+        let queue = self.queue.lock();
+        (queue.tasks.len(), queue.has_thread)
+    }
+}
+
+impl Lanes {
+    pub fn new(lane_count: usize) -> Self {
+        Self {
+            lanes: std::iter::repeat_with(Lane::default).take(lane_count).collect(),
+            active_count: CachePadded::new(AtomicUsize::new(1)),
+            detached_count: AtomicUsize::new(0),
+            monitor_thread: OnceLock::new(),
+            is_monitor_parked: AtomicBool::new(false),
+            is_shut_down: AtomicBool::new(false),
+            spares: Mutex::default(),
+        }
+    }
+
+    fn select_lane(&self, affinity: usize) -> usize {
+        affinity % self.active_count.load(Relaxed)
+    }
+
+    pub fn submit(self: &Arc<Self>, task: Arc<dyn Task>, affinity: usize) {
+        let lane_index = self.select_lane(affinity);
+        let mut queue = self.lanes[lane_index].queue.lock();
+        queue.tasks.push_back(task);
+        if !queue.has_thread {
+            self.assign_thread(lane_index, queue);
+        }
+    }
+
+    pub fn expedite(&self, affinity: usize) {
+        self.lanes[self.select_lane(affinity)].nap_ended.notify_one();
+    }
+
+    /// Gives the lane a thread unless it has one. That thread steals if the lane has no tasks.
+    pub fn staff_lane(self: &Arc<Self>, lane_index: usize) {
+        let queue = self.lanes[lane_index].queue.lock();
+        if !queue.has_thread {
+            self.assign_thread(lane_index, queue);
+        }
+    }
+
+    fn assign_thread(self: &Arc<Self>, lane_index: usize, mut queue: MutexGuard<'_, Queue>) {
+        queue.has_thread = true;
+        drop(queue);
+        if !self.start_thread(lane_index) {
+            self.lanes[lane_index].queue.lock().has_thread = false;
+        }
+        if self.is_monitor_parked.load(SeqCst) && self.is_monitor_parked.swap(false, SeqCst) {
+            self.monitor_thread.get().inspect(|thread| thread.unpark());
+        }
+    }
+
+    fn start_thread(self: &Arc<Self>, lane_index: usize) -> bool {
+        let mut spares = self.spares.lock();
+        if let Some(spare) = spares.threads.pop() {
+            *spare.lane_index.lock() = Some(lane_index);
+            drop(spares);
+            spare.assigned.notify_one();
+            return true;
+        }
+        if spares.thread_count >= MAX_THREAD_COUNT {
+            return false;
+        }
+        spares.thread_count += 1;
+        drop(spares);
+        let lanes = self.clone();
+        let builder = std::thread::Builder::new().name("pagegate-sql".into());
+        let result = builder.stack_size(STACK_BYTES).spawn(move || lanes.run_thread(lane_index));
+        if result.is_err() {
+            self.spares.lock().thread_count -= 1;
+        }
+        result.is_ok()
+    }
+
+    /// Takes the lane from the thread that runs its task `activity`, unless that task has ended.
+    pub fn take_lane(self: &Arc<Self>, lane_index: usize, activity: u64) -> bool {
+        let lane = &self.lanes[lane_index];
+        if lane.activity.compare_exchange(activity, activity + 1, AcqRel, Relaxed).is_err() {
+            return false;
+        }
+        let mut queue = lane.queue.lock();
+        queue.has_thread = false;
+        if !queue.tasks.is_empty() {
+            self.assign_thread(lane_index, queue);
+        }
+        true
+    }
+
+    fn run_thread(self: Arc<Self>, mut lane_index: usize) {
+        let spare = Arc::new(SpareThread::default());
+        let lanes = self.clone();
+        ASSIGNMENT.set(Some(Assignment { lanes, lane_index, activity: 0, has_yielded: false }));
+        loop {
+            while self.take_task(lane_index).is_some_and(|task| self.run_task(lane_index, task)) {}
+            match self.wait_for_lane(&spare) {
+                Some(index) => lane_index = index,
+                None => return,
+            }
+        }
+    }
+
+    /// Returns the next task, or `None` after giving up the lane.
+    fn take_task(&self, lane_index: usize) -> Option<Arc<dyn Task>> {
+        let lane = &self.lanes[lane_index];
+        let mut queue = lane.queue.lock();
+        if queue.tasks.is_empty() {
+            let stolen = MutexGuard::unlocked(&mut queue, || self.steal_tasks(lane_index));
+            queue.tasks.extend(stolen);
+        }
+        if queue.tasks.is_empty() {
+            lane.nap_ended.wait_for(&mut queue, NAP_DURATION);
+        }
+        let task = queue.tasks.pop_front();
+        queue.has_thread = task.is_some();
+        if let Some(next_task) = queue.tasks.front() {
+            next_task.prefetch();
+        }
+        task
+    }
+
+    /// Takes the older half of the first long queue.
+    fn steal_tasks(&self, thief_index: usize) -> Vec<Arc<dyn Task>> {
+        let active_count = self.active_count.load(Relaxed);
+        let victim_indexes = (1..=active_count).map(|offset| (thief_index + offset) % active_count);
+        for victim_index in victim_indexes {
+            if let Some(mut queue) = self.lanes[victim_index].queue.try_lock()
+                && queue.tasks.len() >= STEAL_THRESHOLD
+            {
+                let count = queue.tasks.len() / 2;
+                return queue.tasks.drain(..count).collect();
+            }
+        }
+        Vec::new()
+    }
+
+    /// Returns whether the thread still has the lane afterwards.
+    fn run_task(&self, lane_index: usize, task: Arc<dyn Task>) -> bool {
+        let counter = &self.lanes[lane_index].activity;
+        let activity = counter.load(Acquire) + 1;
+        counter.store(activity, Release);
+        ASSIGNMENT.with_borrow_mut(|assignment| {
+            let assignment = assignment.as_mut().expect("run_thread has set it");
+            (assignment.lane_index, assignment.activity) = (lane_index, activity);
+        });
+        // The panic has been printed, and each task reports its own failure.
+        drop(catch_unwind(AssertUnwindSafe(|| task.run())));
+        let has_lane = counter.compare_exchange(activity, activity + 1, AcqRel, Relaxed).is_ok();
+        let take_yield = |it: &mut Option<Assignment>| {
+            it.as_mut().is_some_and(|it| std::mem::take(&mut it.has_yielded))
+        };
+        if !has_lane && !ASSIGNMENT.with_borrow_mut(take_yield) {
+            self.detached_count.fetch_sub(1, Relaxed);
+        }
+        has_lane
+    }
+
+    /// Returns the thread's next lane, or `None` if the thread is to end.
+    fn wait_for_lane(&self, spare: &Arc<SpareThread>) -> Option<usize> {
+        self.spares.lock().threads.push(spare.clone());
+        let mut lane_index = spare.lane_index.lock();
+        let is_waiting = |index: &mut Option<_>| index.is_none() && !self.is_shut_down.load(SeqCst);
+        spare.assigned.wait_while_for(&mut lane_index, is_waiting, SPARE_TIMEOUT);
+        if lane_index.is_some() {
+            return lane_index.take();
+        }
+        drop(lane_index);
+        let mut spares = self.spares.lock();
+        let lane_index = spare.lane_index.lock().take();
+        if lane_index.is_none() {
+            spares.threads.retain(|other| !Arc::ptr_eq(other, spare));
+            spares.thread_count -= 1;
+        }
+        lane_index
+    }
+
+    pub fn shut_down(&self) {
+        self.is_shut_down.store(true, SeqCst);
+        self.monitor_thread.get().inspect(|thread| thread.unpark());
+        for spare in &self.spares.lock().threads {
+            let _lane_index = spare.lane_index.lock();
+            spare.assigned.notify_one();
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! The library's threads, which run the calls of all databases; see `journal/call-executor.md`.
+//!
+//! A *lane* is a queue of tasks that at most one thread serves. A task's affinity selects one of the
+//! active lanes, so a database's pages stay in one core's cache. The `monitor` matches the number of
+//! active lanes to the load. A thread that blocks, runs a long task or is paused loses its lane to
+//! another thread, so it delays only its own task.
+
+mod lanes;
+mod monitor;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+pub use lanes::{Task, block_on, get_lane_index};
+
+use self::lanes::Lanes;
+
+/// Its threads end after it is dropped and their queues are empty.
+pub struct Executor(Arc<Lanes>);
+
+impl Executor {
+    /// Starts the monitor. Other threads start on demand.
+    pub fn start(lane_count: usize) -> std::io::Result<Self> {
+        let lanes = Arc::new(Lanes::new(lane_count));
+        let monitored = lanes.clone();
+        let monitor = std::thread::Builder::new()
+            .name("pagegate-watch".into())
+            .spawn(move || monitor::run_monitor(&monitored))?;
+        lanes.monitor_thread.get_or_init(|| monitor.thread().clone());
+        Ok(Self(lanes))
+    }
+
+    /// Queues `task`. Tasks with equal `affinity` tend to run on one thread.
+    pub fn submit(&self, task: Arc<dyn Task>, affinity: usize) {
+        self.0.submit(task, affinity);
+    }
+
+    /// Ends the nap of the thread for `affinity`, because a caller waits for one of its tasks.
+    pub fn expedite(&self, affinity: usize) {
+        self.0.expedite(affinity);
+    }
+}
+
+impl Drop for Executor {
+    fn drop(&mut self) {
+        self.0.shut_down();
+    }
+}

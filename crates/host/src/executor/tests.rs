@@ -1,0 +1,61 @@
+use std::sync::{Arc, Barrier, mpsc};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::{Executor, Task, block_on};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+struct FunctionTask(Mutex<Option<Box<dyn FnOnce() + Send>>>);
+
+impl Task for FunctionTask {
+    fn run(self: Arc<Self>) {
+        let function = self.0.lock().take().expect("a task runs once");
+        function();
+    }
+}
+
+fn submit(executor: &Executor, affinity: usize, function: impl FnOnce() + Send + 'static) {
+    executor.submit(Arc::new(FunctionTask(Mutex::new(Some(Box::new(function))))), affinity);
+}
+
+#[test]
+fn every_task_runs_once_despite_panics_and_bursts() {
+    let (executor, (sender, receiver)) = (Executor::start(4).unwrap(), mpsc::channel());
+    for index in 0..50_000 {
+        let sender = sender.clone();
+        submit(&executor, index, move || {
+            sender.send(index).unwrap();
+            if index % 10_000 == 0 {
+                std::panic::resume_unwind(Box::new(()));
+            }
+        });
+    }
+    drop(sender);
+    let mut indexes: Vec<_> = std::iter::from_fn(|| receiver.recv_timeout(TIMEOUT).ok()).collect();
+    indexes.sort_unstable();
+    assert!(indexes.into_iter().eq(0..50_000));
+}
+
+#[test]
+fn tasks_that_block_without_notice_do_not_hold_up_their_lane() {
+    let (executor, (sender, receiver)) = (Executor::start(1).unwrap(), mpsc::channel());
+    let barrier = Arc::new(Barrier::new(8));
+    for _ in 0..8 {
+        let (barrier, sender) = (barrier.clone(), sender.clone());
+        submit(&executor, 0, move || sender.send(barrier.wait().is_leader()).unwrap());
+    }
+    assert_eq!((0..8).filter(|_| receiver.recv_timeout(TIMEOUT).unwrap()).count(), 1);
+}
+
+#[test]
+fn hundreds_of_tasks_can_wait_at_once() {
+    let (executor, (sender, receiver)) = (Executor::start(1).unwrap(), mpsc::channel());
+    let barrier = Arc::new(tokio::sync::Barrier::new(300));
+    for _ in 0..300 {
+        let (barrier, sender) = (barrier.clone(), sender.clone());
+        submit(&executor, 0, move || sender.send(block_on(barrier.wait()).is_leader()).unwrap());
+    }
+    assert_eq!((0..300).filter(|_| receiver.recv_timeout(TIMEOUT).unwrap()).count(), 1);
+}

@@ -1,0 +1,90 @@
+//! What the bindings and the shell build on. It is not a stable interface, and its results are not
+//! all gated.
+//!
+//! A front end that runs statements itself takes a [`Lease`] in the database's queue, and gets the
+//! connections, the atomicity and the tickets of [`Database::transaction`]. A front end whose
+//! connections belong to another SQLite library uses a [`SharedDatabase`] instead.
+
+mod shared;
+mod shared_file;
+
+use std::sync::Arc;
+
+pub use pagegate_host::{ProgressObserver, block_on};
+pub use pagegate_vfs::{
+    CallMode, MainFile, Router, SqliteHeader, UNSUPPORTED_CODE, build_vfs, finish_read,
+};
+use rusqlite::ffi;
+pub use shared::*;
+pub use shared_file::SharedFile;
+
+pub use crate::lease::{Commit, Lease, LeaseRequest};
+use crate::{Database, Error, StopReason, Transaction};
+
+/// Returns the lease if every earlier call has ended.
+///
+/// # Errors
+/// [`Error::Stopped`].
+#[inline]
+pub fn try_lease(database: &Database) -> Result<Option<Lease>, Error> {
+    Ok(database.queue.try_take_turn()?.map(Lease::new))
+}
+
+/// Takes the next place in the database's queue.
+pub fn request_lease(database: &Database) -> LeaseRequest {
+    LeaseRequest::new(&database.queue)
+}
+
+/// Reports that the front end has refused a required call. The admitted calls still run.
+pub fn stop_after_calls(database: &Database) {
+    database.queue.stop_after_calls();
+}
+
+/// Returns the connection's handle without making the connection the database's own.
+///
+/// # Safety
+/// The handle is used only to prepare and run statements, and only inside [`Lease::run`]. Each is
+/// reset before the lease ends, and finalized before the connection closes.
+pub unsafe fn get_raw_handle(transaction: &Transaction<'_>) -> *mut ffi::sqlite3 {
+    // SAFETY: the caller's contract.
+    unsafe { transaction.get_shared_connection().handle() }
+}
+
+/// Passes the connection's one `S`, such as a statement cache, to `use_state`. It is dropped before
+/// the connection closes.
+pub fn with_connection_state<S: Default + Send + 'static, R>(
+    transaction: &Transaction<'_>,
+    use_state: impl FnOnce(&S) -> R,
+) -> R {
+    use_state(transaction.get_attachment())
+}
+
+/// Replaces SQLite's "not authorized" with the reason for which the library denied the statement.
+pub fn explain_error(transaction: &Transaction<'_>, error: rusqlite::Error) -> rusqlite::Error {
+    transaction.explain_error(error)
+}
+
+/// Reports each later flush and stop of `database` to `observer`, with `key`.
+pub fn observe_progress(database: &Database, observer: Arc<dyn ProgressObserver>, key: u32) {
+    database.queue.generation.get_progress().set_observer(observer, key);
+}
+
+/// Returns the reason of the stop and the final [`Database::flushed`]. It is `None` while the
+/// generation runs, and while a close is still flushing it.
+pub fn get_final_state(database: &Database) -> Option<(StopReason, u64)> {
+    let progress = database.queue.generation.get_progress();
+    progress.check_running().err().map(|reason| (reason, progress.get_flushed()))
+}
+
+/// As [`Database::close`]. Later calls fail at once, and the future does not borrow `database`.
+pub fn start_close(database: &Database) -> impl Future<Output = Result<(), Error>> + Send + use<> {
+    database.queue.close()
+}
+
+/// As [`Database::confirm_ownership`]. The future does not borrow `database`.
+pub fn confirm_ownership(
+    database: &Database,
+) -> impl Future<Output = Result<(), Error>> + Send + use<> {
+    let generation = database.queue.generation.clone();
+    async move { generation.confirm_ownership().await }
+}

@@ -1,0 +1,124 @@
+//! What the loadable SQLite extension builds on: generations whose connections belong to another
+//! SQLite library. Nothing here calls the linked one. Every call blocks the thread while it waits.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagegate_host::{LocalGeneration, Ticket, block_on};
+use pagegate_vfs::LockTable;
+use parking_lot::Mutex;
+
+use super::shared_file::SharedFile;
+use crate::{
+    DatabaseName, Error, Generation, Host, HostConfig, OpenOptions, Outcome, StopReason, TicketId,
+};
+
+/// As [`HostConfig::from_file`], with defaults for a process that runs SQL on about one core. At
+/// its rates a frame holds few commits, and the flushers' wake-ups cost more than the SQL. See
+/// journal/sqlite-extension.md.
+pub fn load_config(path: &Path) -> Result<HostConfig, Error> {
+    let defaults = [("flusher_thread_count", "1"), ("frame_delay", "'1ms'")];
+    HostConfig::from_file_with_defaults(path, &defaults)
+}
+
+/// As [`Host::connect`].
+pub fn connect_host(config: HostConfig) -> Result<Host, Error> {
+    block_on(Host::connect_without_sqlite(config))
+}
+
+/// As [`Host::drain`].
+pub fn drain_host(host: &Host, deadline: Duration) -> Vec<DatabaseName> {
+    block_on(host.drain(deadline))
+}
+
+/// Returns a value that is equal for all configurations of one cluster.
+pub fn load_cluster_id(config: &HostConfig) -> Result<String, Error> {
+    config.get_cluster()?.load_cluster_id().map_err(|error| Error::Config(error.to_string()))
+}
+
+/// One generation, which any number of connections share. Clones refer to the same generation.
+#[derive(Clone)]
+pub struct SharedDatabase(Arc<LocalGeneration>, Arc<Mutex<LockTable>>);
+
+impl SharedDatabase {
+    /// As [`Host::open_with`].
+    pub fn open(host: &Host, name: DatabaseName, options: OpenOptions) -> Result<Self, Error> {
+        Ok(Self(block_on(host.inner.open(name, options.create, options.epoch))?, Arc::default()))
+    }
+
+    /// Returns the database's name.
+    pub fn get_name(&self) -> &DatabaseName {
+        self.0.get_name()
+    }
+
+    /// Returns the generation.
+    pub fn get_generation(&self) -> Generation {
+        self.0.get_generation()
+    }
+
+    /// As [`Database::committed`](crate::Database::committed).
+    pub fn get_committed(&self) -> u64 {
+        self.0.get_committed()
+    }
+
+    /// Returns [`Error::Stopped`] if the generation has stopped or is being closed.
+    pub fn check_running(&self) -> Result<(), Error> {
+        Ok(self.0.check_running()?)
+    }
+
+    /// Returns a ticket for every commit so far. A [`TicketId`] cannot record that it was issued
+    /// after a stop, so that is an error here.
+    pub fn issue_ticket(&self) -> Result<TicketId, Error> {
+        let ticket = self.get_last_ticket();
+        self.check_running().map(|()| ticket)
+    }
+
+    /// As [`Database::get_outcome`](crate::Database::get_outcome).
+    pub fn get_outcome(&self, ticket: TicketId) -> Result<Outcome, Error> {
+        self.0.get_outcome(ticket)
+    }
+
+    /// As [`Self::get_outcome`], but waits for a pending ticket, at most for `timeout`.
+    pub fn wait_for_outcome(
+        &self,
+        ticket: TicketId,
+        timeout: Option<Duration>,
+    ) -> Result<Outcome, Error> {
+        if self.get_outcome(ticket)? == Outcome::Pending {
+            let pending = Ticket::new(self.0.get_progress().clone(), ticket.sequence);
+            match timeout {
+                Some(timeout) => {
+                    drop(block_on(self.0.get_runtime().apply_timeout(timeout, pending)))
+                }
+                None => drop(block_on(pending)),
+            }
+        }
+        self.get_outcome(ticket)
+    }
+
+    /// As [`Database::close`](crate::Database::close).
+    pub fn close(&self) -> Result<(), Error> {
+        block_on(self.0.close())
+    }
+
+    /// Stops the generation without a flush.
+    pub fn abort(&self) {
+        self.0.stop(StopReason::InternalError);
+    }
+
+    /// Returns the identifier of the newest commit, also after a stop.
+    pub fn get_last_ticket(&self) -> TicketId {
+        self.0.get_progress().build_ticket_id(self.get_committed())
+    }
+
+    /// Refuses further commits, flushes the earlier ones, and stops the generation with `reason`.
+    pub fn stop_after_flush(&self, reason: StopReason) {
+        self.0.stop_after_flush(reason);
+    }
+
+    /// Returns the file of a new connection.
+    pub fn open_file(&self) -> SharedFile {
+        SharedFile::new(self.0.clone(), self.1.clone())
+    }
+}

@@ -1,0 +1,106 @@
+//! The file of a connection that a driver owns. Several may share a generation, so it takes SQLite's
+//! locks, and publishes each commit before it releases them.
+
+use std::ffi::c_int;
+use std::sync::Arc;
+
+use pagegate_host::{Error, LocalGeneration, block_on};
+use pagegate_vfs::{DatabaseFile, Failure, LockTable, MissPolicy, SqliteHeader};
+use parking_lot::Mutex;
+use rusqlite::ffi::SQLITE_LOCK_NONE;
+
+/// One connection's view of a [`SharedDatabase`](super::SharedDatabase). The methods are those of
+/// [`MainFile`](super::MainFile). It keeps the change counter out of the commits, and tells SQLite
+/// when its cache is stale.
+pub struct SharedFile {
+    file: DatabaseFile,
+    locks: Arc<Mutex<LockTable>>,
+    lock_level: c_int,
+}
+
+#[expect(missing_docs)]
+impl SharedFile {
+    pub(super) fn new(generation: Arc<LocalGeneration>, locks: Arc<Mutex<LockTable>>) -> Self {
+        let mut file = DatabaseFile::default();
+        file.bind(generation, MissPolicy::Block);
+        Self { file, locks, lock_level: SQLITE_LOCK_NONE }
+    }
+
+    /// Returns how many bytes of `buffer` are within the file.
+    pub fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Error> {
+        self.file.read(offset, buffer).map_err(Failure::into_error)
+    }
+
+    /// Returns the header as the transaction sees it, for a caller other than SQLite.
+    pub fn read_header(&mut self) -> Result<[u8; SqliteHeader::SIZE], Error> {
+        self.file.read_header().map_err(Failure::into_error)
+    }
+
+    pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        self.file.write(offset, bytes).map_err(Failure::into_error)
+    }
+
+    pub fn truncate(&mut self, file_size: u64) -> Result<(), Error> {
+        self.file.truncate(file_size).map_err(Failure::into_error)
+    }
+
+    pub fn get_size(&mut self) -> u64 {
+        self.file.get_size()
+    }
+
+    /// As [`Self::get_size`], for a caller other than SQLite.
+    pub fn peek_size(&self) -> u64 {
+        self.file.peek_size()
+    }
+
+    /// Returns whether the lock was acquired.
+    pub fn lock(&mut self, level: c_int) -> bool {
+        if self.lock_level == SQLITE_LOCK_NONE {
+            self.file.prefetch_pages();
+            self.file.get_generation().mark_used();
+        }
+        self.locks.lock().lock(&mut self.lock_level, level)
+    }
+
+    pub fn unlock(&mut self, level: c_int) {
+        self.file.end_transaction();
+        self.locks.lock().unlock(&mut self.lock_level, level);
+    }
+
+    /// While the backlog is full, calls `wait_for_retry`. If that returns false, the result is
+    /// [`Error::Refused`] and the transaction stays staged.
+    pub fn sync(
+        &mut self,
+        writes_other_database: bool,
+        mut wait_for_retry: impl FnMut() -> bool,
+    ) -> Result<(), Error> {
+        if self.file.is_rollback() {
+            return Ok(());
+        }
+        if writes_other_database {
+            return Err(Error::Unsupported("a transaction that writes to two databases"));
+        }
+        while !self.file.admit().map_err(Failure::into_error)? {
+            if !wait_for_retry() {
+                return Err(self.file.get_generation().record_refusal());
+            }
+        }
+        Ok(())
+    }
+
+    /// Publishes the commit. One that [`Self::sync`] has not admitted waits here, as far as
+    /// `backlog_policy` allows. After a failure SQLite drops its own cache.
+    pub fn commit(&mut self) -> Result<(), Error> {
+        self.file.confirm();
+        let Some(mut commit) = self.file.take_commit().map_err(Failure::into_error)? else {
+            return Ok(());
+        };
+        let generation = self.file.get_generation();
+        if !block_on(commit.reserve(generation))? {
+            return Err(generation.record_refusal());
+        }
+        commit.publish(generation)?;
+        self.file.record_published();
+        Ok(())
+    }
+}

@@ -1,0 +1,232 @@
+//! The caller's side of a queued call, and the slot through which its result arrives.
+
+use std::fmt;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+
+use pagegate_host::{Error, StopReason, TicketId, block_on};
+use parking_lot::Mutex;
+
+use crate::gated::Gated;
+use crate::queue::{CallQueue, Continuation};
+
+/// What awaiting a [`Call`] yields. The outer error means that nothing was applied.
+pub(crate) type LocalResult<T, E> = Result<Gated<Result<T, E>>, Error>;
+
+/// Why a call has no durable value.
+#[derive(Debug, thiserror::Error)]
+pub enum CallError<E> {
+    /// The closure returned this error, or the commit failed with it. Nothing was applied, and
+    /// everything that the closure saw is durable.
+    #[error(transparent)]
+    RolledBack(E),
+    /// The library did not apply the call, and never will. [`Error::is_retryable`] tells whether
+    /// this generation may accept it again.
+    #[error(transparent)]
+    NotApplied(Error),
+    /// The call committed locally, and the generation stopped before that was durable.
+    #[error("the outcome of commit {ticket} is unknown: {reason}")]
+    Unknown {
+        /// For the next generation's [`get_outcome`](crate::Database::get_outcome).
+        ticket: TicketId,
+        /// Why the generation stopped.
+        reason: StopReason,
+    },
+}
+
+impl<E: Into<Error>> From<CallError<E>> for Error {
+    fn from(error: CallError<E>) -> Self {
+        match error {
+            CallError::RolledBack(error) => error.into(),
+            CallError::NotApplied(error) => error,
+            CallError::Unknown { ticket, reason } => {
+                Self::Unknown { ticket: ticket.into(), reason }
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Local,
+    Durable,
+}
+
+pub(crate) struct Slot<T, E> {
+    result: Option<LocalResult<T, E>>,
+    waiter: Option<(Stage, Waker)>,
+    /// The SQL error of a call that was rolled back.
+    sql_error: Option<String>,
+    is_discarded: bool,
+}
+
+/// The part of a call that its caller and its job share.
+pub(crate) struct CallCell<T, E, J: ?Sized = dyn Send + Sync> {
+    slot: Mutex<Slot<T, E>>,
+    queue: Option<Arc<CallQueue>>,
+    pub job: J,
+}
+
+impl<T, E, J> CallCell<T, E, J> {
+    #[inline]
+    pub fn new(queue: Option<Arc<CallQueue>>, job: J) -> Self {
+        let slot = Slot { result: None, waiter: None, sql_error: None, is_discarded: false };
+        Self { slot: Mutex::new(slot), queue, job }
+    }
+}
+
+impl<T, E, J: ?Sized> CallCell<T, E, J> {
+    /// Stores the result. `end_turn` runs before the caller can see it, so that a barrier which the
+    /// caller takes next finds the call ended, and after a discarded failure has been recorded.
+    #[inline]
+    pub fn complete(
+        &self,
+        result: LocalResult<T, E>,
+        sql_error: Option<String>,
+        end_turn: impl FnOnce() -> Continuation,
+    ) {
+        let mut slot = self.slot.lock();
+        (slot.result, slot.sql_error) = (Some(result), sql_error);
+        if slot.is_discarded {
+            self.report_discarded_failure(&slot);
+        }
+        let continuation = end_turn();
+        // A caller who waits for durability is woken once, by the flusher.
+        let waiter = slot.waiter.take().filter(|(stage, waker)| match &mut slot.result {
+            Some(Ok(gated)) if *stage == Stage::Durable => {
+                gated.ticket.poll_commits(&mut Context::from_waker(waker)).is_ready()
+            }
+            _ => true,
+        });
+        drop(slot);
+        drop(continuation);
+        if let Some((_, waker)) = waiter {
+            waker.wake();
+        }
+    }
+
+    fn report_discarded_failure(&self, slot: &Slot<T, E>) {
+        let cause = match &slot.result {
+            // Every later barrier fails for the same reason.
+            None | Some(Err(Error::Stopped(_))) => return,
+            Some(Err(error)) => error.to_string(),
+            Some(Ok(gated)) => match gated.ticket.get_failure() {
+                Some(cause) => slot.sql_error.clone().unwrap_or(cause),
+                None => return,
+            },
+        };
+        self.queue.as_ref().inspect(|queue| queue.record_discarded_failure(&cause));
+    }
+}
+
+/// A call that has been queued or refused. Dropping it cancels nothing.
+///
+/// [`Self::durable`] waits for the value. Awaiting the call itself waits only for the local commit,
+/// and yields the result in its gate, or the reason for which the library did not apply the call.
+///
+/// If a call is dropped without being awaited or pushed to an [`OutputGate`](crate::OutputGate), and
+/// it fails, the database's next barrier or close fails with [`Error::DiscardedCall`].
+#[must_use = "the call runs regardless; await `durable()` before its result leaves the process"]
+pub struct Call<T, E = rusqlite::Error> {
+    cell: Arc<CallCell<T, E>>,
+    is_admitted: bool,
+    pub(crate) is_observed: bool,
+}
+
+impl<T, E> Call<T, E> {
+    #[inline]
+    pub(crate) fn new(cell: Arc<CallCell<T, E>>, is_admitted: bool) -> Self {
+        Self { cell, is_admitted, is_observed: false }
+    }
+
+    /// Returns the closure's value once the call, and everything that it saw, is durable.
+    ///
+    /// # Errors
+    /// A [`CallError`] says whether the call may have been applied.
+    pub fn durable(mut self) -> impl Future<Output = Result<T, CallError<E>>> + Unpin {
+        std::future::poll_fn(move |context| self.poll_durable(context))
+    }
+
+    /// As [`Self::durable`], but blocks the thread.
+    pub fn durable_blocking(self) -> Result<T, CallError<E>> {
+        block_on(self.durable())
+    }
+
+    /// Returns false if the call was refused, because the queue is full or the generation has stopped.
+    pub fn is_admitted(&self) -> bool {
+        self.is_admitted
+    }
+
+    #[inline]
+    pub(crate) fn poll_durable(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<T, CallError<E>>> {
+        self.is_observed = true;
+        let mut slot = self.cell.slot.lock();
+        let flush = match &mut slot.result {
+            Some(Ok(gated)) => ready!(gated.poll_release(context)),
+            Some(Err(_)) => Ok(()),
+            None => {
+                let previous = slot.waiter.replace((Stage::Durable, context.waker().clone()));
+                drop(slot);
+                drop(previous);
+                return Poll::Pending;
+            }
+        };
+        let result = slot.result.take().expect("it was matched above");
+        drop(slot);
+        let gated = result.map_err(CallError::NotApplied)?;
+        Poll::Ready(match flush {
+            Ok(()) => gated.into_value_without_durability().map_err(CallError::RolledBack),
+            Err(Error::Stopped(reason)) if gated.ticket.has_own_commit() => {
+                Err(CallError::Unknown { ticket: gated.ticket.id(), reason })
+            }
+            Err(error) => Err(CallError::NotApplied(error)),
+        })
+    }
+}
+
+impl<T, E> Future for Call<T, E> {
+    type Output = Result<Gated<Result<T, E>>, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.is_observed = true;
+        let mut slot = self.cell.slot.lock();
+        if let Some(result) = slot.result.take() {
+            return Poll::Ready(result);
+        }
+        let previous = slot.waiter.replace((Stage::Local, context.waker().clone()));
+        drop(slot);
+        drop(previous);
+        self.cell.queue.as_ref().inspect(|queue| queue.context.executor.expedite(queue.affinity));
+        Poll::Pending
+    }
+}
+
+/// Turns an awaited call back into a call, so that both kinds fit one `OutputGate`.
+impl<T, E> From<Gated<Result<T, E>>> for Call<T, E> {
+    fn from(gated: Gated<Result<T, E>>) -> Self {
+        let cell = Arc::new(CallCell::new(None, ()));
+        cell.complete(Ok(gated), None, Continuation::default);
+        Self::new(cell, true)
+    }
+}
+
+impl<T, E> Drop for Call<T, E> {
+    #[inline]
+    fn drop(&mut self) {
+        if !self.is_observed {
+            let mut slot = self.cell.slot.lock();
+            slot.is_discarded = true;
+            self.cell.report_discarded_failure(&slot);
+        }
+    }
+}
+
+impl<T, E> fmt::Debug for Call<T, E> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Call").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,181 @@
+//! An open database.
+
+use std::fmt;
+use std::sync::Arc;
+
+use pagegate_host::{Error, Outcome, StopReason, TicketId};
+use pagegate_protocol::{DatabaseName, Generation, Timeline};
+use pagegate_vfs::{CallMode, Transaction};
+
+use crate::call::Call;
+use crate::gated::Gated;
+use crate::job::{submit_closure, submit_value};
+use crate::queue::CallQueue;
+use crate::repeatable::run_repeatable;
+use crate::ticket::Ticket;
+
+/// One generation of a database: the only writer until it is fenced, closed or otherwise stopped.
+///
+/// Its calls run in the order in which they are made, and each is applied as a whole or not at all.
+/// Every result is gated, because reads and errors may also reveal commits that are not durable yet.
+/// Dropping the database runs its queued calls and flushes them in the background, for as long as
+/// the process lives; [`Self::close`] also reports whether that succeeded.
+pub struct Database {
+    pub(crate) queue: Arc<CallQueue>,
+}
+
+impl Database {
+    /// Reads the schema and runs the connection's setup, so that their errors fail the open.
+    pub(crate) async fn open(queue: Arc<CallQueue>) -> Result<Self, Error> {
+        let database = Self { queue };
+        match database.execute(|_| Ok::<_, Error>(())).await {
+            Ok(_) => Ok(database),
+            Err(Error::Stopped(StopReason::DurabilityTimeout)) => Err(Error::Unavailable(
+                "the database's schema did not arrive within durability_timeout".into(),
+            )),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Queues `closure`, which runs at most once, on a library thread and in a transaction. That
+    /// commits if the closure returns `Ok`, and is rolled back otherwise.
+    ///
+    /// The call is admitted or refused before this returns. It then runs, or the generation stops. A
+    /// page miss, a full backlog and a long statement delay only this database. The closure cannot
+    /// end the transaction itself, but may use savepoints.
+    #[inline]
+    pub fn transaction<T: Send + 'static, E: From<rusqlite::Error> + Send + 'static>(
+        &self,
+        closure: impl FnOnce(&Transaction<'_>) -> Result<T, E> + Send + 'static,
+    ) -> Call<T, E> {
+        submit_closure(&self.queue, CallMode::Transaction, false, closure)
+    }
+
+    /// As [`Self::transaction`], for a change that the caller's memory already has. If the call is
+    /// refused or fails, the generation stops with [`StopReason::RequiredCallFailed`] before the next
+    /// call runs, so that no later change becomes durable without it.
+    pub fn required_transaction<T: Send + 'static, E: From<rusqlite::Error> + Send + 'static>(
+        &self,
+        closure: impl FnOnce(&Transaction<'_>) -> Result<T, E> + Send + 'static,
+    ) -> Call<T, E> {
+        submit_closure(&self.queue, CallMode::Transaction, true, closure)
+    }
+
+    /// As [`Self::transaction`], for SQL that cannot run inside one: `VACUUM`, some pragmas, and
+    /// scripts with their own `BEGIN`. All that the closure commits becomes one commit if it returns
+    /// `Ok` and leaves no transaction open, and is discarded otherwise.
+    pub fn execute<T: Send + 'static, E: From<rusqlite::Error> + Send + 'static>(
+        &self,
+        closure: impl FnOnce(&Transaction<'_>) -> Result<T, E> + Send + 'static,
+    ) -> Call<T, E> {
+        submit_closure(&self.queue, CallMode::Autocommit, false, closure)
+    }
+
+    /// Runs `closure` in a transaction on the caller's thread, so that it may borrow. Returns at the
+    /// local commit, as awaiting [`Self::transaction`] does.
+    ///
+    /// If it needs a page from the store, the statement fails, the transaction is rolled back, and
+    /// **the closure runs again** after the fetch; only its last run counts. A long statement
+    /// occupies the caller's thread.
+    ///
+    /// # Errors
+    /// The reason for which the library did not apply the call.
+    pub async fn repeatable_transaction<T, E: From<rusqlite::Error>>(
+        &mut self,
+        closure: impl Fn(&Transaction<'_>) -> Result<T, E>,
+    ) -> Result<Gated<Result<T, E>>, Error> {
+        run_repeatable(&self.queue, closure).await
+    }
+
+    /// Releases `value` once every earlier call has run and is durable, as [`Self::ticket`] does.
+    pub fn gate_value<T: Send + 'static, E: Send + 'static>(&self, value: T) -> Call<T, E> {
+        submit_value(&self.queue, value)
+    }
+
+    /// Returns a barrier: a ticket that resolves once every earlier call has run and every commit so
+    /// far is durable. Each call's own result tells whether that call was applied.
+    ///
+    /// It fails after a stop, even if all commits were durable, and with [`Error::DiscardedCall`].
+    pub fn ticket(&self) -> Ticket {
+        self.queue.issue_barrier()
+    }
+
+    /// Returns the database's name.
+    pub fn name(&self) -> &DatabaseName {
+        self.queue.generation.get_name()
+    }
+
+    /// Returns the generation that this open started.
+    pub fn generation(&self) -> Generation {
+        self.queue.generation.get_generation()
+    }
+
+    /// Returns an identifier that changes when the database is created or imported, and when an
+    /// operator accepts a loss. Sequence numbers are comparable only within one timeline.
+    pub fn get_timeline(&self) -> Timeline {
+        self.queue.generation.get_timeline()
+    }
+
+    /// Returns the number of local commits, counted over all generations. A call that changes no byte
+    /// of the database is not counted.
+    pub fn committed(&self) -> u64 {
+        self.queue.generation.get_committed()
+    }
+
+    /// Returns how many of [`Self::committed`] are durable.
+    pub fn flushed(&self) -> u64 {
+        self.queue.generation.get_progress().get_flushed()
+    }
+
+    /// Returns what became of `ticket`, which this or an earlier generation issued. The answer for an
+    /// earlier generation is durable and final.
+    ///
+    /// # Errors
+    /// [`Error::InvalidTicket`] for a ticket from the future or an undetermined one, and
+    /// [`Error::Stopped`] for a failed ticket of this generation: only the next can answer for it.
+    pub fn get_outcome(&self, ticket: TicketId) -> Result<Outcome, Error> {
+        self.queue.generation.get_outcome(ticket)
+    }
+
+    /// Returns a future that resolves when the generation stops. It does not borrow the database.
+    pub fn stopped(&self) -> impl Future<Output = StopReason> + Send + 'static + use<> {
+        self.queue.generation.wait_until_stopped()
+    }
+
+    /// Returns why the generation accepts no more calls, or `None` if it does.
+    pub fn get_stop_reason(&self) -> Option<StopReason> {
+        self.queue.check_open().err()
+    }
+
+    /// Confirms, in one round trip, that no later generation had opened when the call began. A read
+    /// that had completed before the call is then not stale.
+    ///
+    /// # Errors
+    /// [`Error::Stopped`] if the generation is fenced, or if the store does not answer within
+    /// `durability_timeout`.
+    pub async fn confirm_ownership(&self) -> Result<(), Error> {
+        self.queue.generation.confirm_ownership().await
+    }
+
+    /// Runs the queued calls, waits until every commit is durable, and stops the generation. The
+    /// local pages are kept for the next open on this host. Dropping the future cancels nothing.
+    ///
+    /// # Errors
+    /// [`Error::Stopped`] if the generation had stopped, or stops before the flush completes, and
+    /// [`Error::DiscardedCall`].
+    pub async fn close(self) -> Result<(), Error> {
+        self.queue.close().await
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        drop(self.queue.generation.start_close());
+    }
+}
+
+impl fmt::Debug for Database {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Database({:?}, generation {})", self.name().as_str(), self.generation())
+    }
+}

@@ -1,0 +1,101 @@
+//! A value that is released only once its ticket resolves.
+
+use std::fmt;
+use std::task::{Context, Poll, ready};
+
+use pagegate_host::{Error, block_on};
+use parking_lot::Mutex;
+
+use crate::ticket::Ticket;
+
+enum Value<T> {
+    Ready(T),
+    /// The mutex only makes the closure `Sync`.
+    Deferred(Mutex<Box<dyn FnOnce() -> T + Send>>),
+}
+
+impl<T> Value<T> {
+    fn evaluate(self) -> T {
+        match self {
+            Self::Ready(value) => value,
+            Self::Deferred(compute) => compute.into_inner()(),
+        }
+    }
+}
+
+/// A value that may depend on commits that are not durable yet.
+#[must_use = "await `durable()` before the value leaves the process"]
+pub struct Gated<T> {
+    value: Value<T>,
+    pub(crate) ticket: Ticket,
+    /// Whether the value is the result of the ticket's call, and so reports its rollback itself.
+    is_call_result: bool,
+}
+
+impl<T> Gated<T> {
+    /// Withholds `value` until `ticket` resolves.
+    pub fn new(value: T, ticket: Ticket) -> Self {
+        Self { value: Value::Ready(value), ticket, is_call_result: false }
+    }
+
+    #[inline]
+    pub(crate) fn from_call(result: T, ticket: Ticket) -> Self {
+        Self { value: Value::Ready(result), ticket, is_call_result: true }
+    }
+
+    pub(crate) fn poll_release(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Error>> {
+        ready!(self.ticket.poll_commits(context))?;
+        Poll::Ready(if self.is_call_result { Ok(()) } else { self.ticket.check_verdict() })
+    }
+
+    /// Returns the value once every commit that it may depend on is durable.
+    ///
+    /// # Errors
+    /// [`Error::Stopped`] if the generation stops first. The outcome is then unknown.
+    pub async fn durable(mut self) -> Result<T, Error> {
+        std::future::poll_fn(|context| self.poll_release(context)).await?;
+        Ok(self.value.evaluate())
+    }
+
+    /// As [`Self::durable`], but blocks the thread.
+    pub fn durable_blocking(self) -> Result<T, Error> {
+        block_on(self.durable())
+    }
+
+    /// Returns the ticket of the value's call. It fails if that call was rolled back.
+    pub fn ticket(&self) -> Ticket {
+        self.ticket.clone()
+    }
+
+    /// Returns whether the call has committed locally, so that an actor can update its memory.
+    pub fn is_committed(&self) -> bool {
+        self.ticket.is_applied()
+    }
+
+    /// Keeps the gate, and applies `transform` to the value when it is released.
+    pub fn map<U>(self, transform: impl FnOnce(T) -> U + Send + 'static) -> Gated<U>
+    where
+        T: Send + 'static,
+    {
+        let Self { value, ticket, is_call_result } = self;
+        let value = Value::Deferred(Mutex::new(Box::new(move || transform(value.evaluate()))));
+        Gated { value, ticket, is_call_result }
+    }
+
+    /// Returns the value without waiting. It may describe a commit that is later lost.
+    pub fn into_value_without_durability(self) -> T {
+        self.value.evaluate()
+    }
+
+    /// Separates the value, which may describe a commit that is later lost, from its ticket.
+    pub fn into_parts_without_durability(self) -> (T, Ticket) {
+        (self.value.evaluate(), self.ticket)
+    }
+}
+
+/// Omits the value, so that a log cannot publish it.
+impl<T> fmt::Debug for Gated<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Gated").field("ticket", &self.ticket).finish_non_exhaustive()
+    }
+}

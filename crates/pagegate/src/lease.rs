@@ -1,0 +1,361 @@
+//! One call, from its turn to its end. Every kind of call in every front end takes these steps.
+//!
+//! ```text
+//! begin -> run* -> roll_back
+//!               -> commit: SQLite commits -> [wait for the backlog] -> publish
+//! ```
+//!
+//! Nothing is visible before the last step, so a call is applied as a whole or not at all. The wait
+//! for the backlog holds the turn, but neither a thread nor a connection.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use futures_channel::oneshot as result_channel;
+use pagegate_host::{Error, LocalGeneration, StopReason, Task};
+use pagegate_vfs::{CallMode, Failure, MissPolicy, PendingCommit, SqlConnection, Transaction};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::gated::Gated;
+use crate::queue::{CallQueue, Continuation, Entry, Turn};
+use crate::ticket::{Ticket, Verdict};
+
+/// The end of a call: its ticket, and the SQL error for which its commit failed, if any.
+pub(crate) type CallEnd = (rusqlite::Result<()>, Ticket);
+
+pub(crate) enum CommitStep {
+    Ended(CallEnd),
+    /// The backlog is full.
+    Waiting(PendingCommit),
+}
+
+/// The exclusive right to run SQL on a database, for one call. Later calls wait until it has ended.
+/// Dropping it rolls the call back.
+pub struct Lease {
+    /// Set from `begin` until the commit or the rollback.
+    connection: Option<Box<SqlConnection>>,
+    pub(crate) miss_policy: MissPolicy,
+    pub(crate) is_repeatable: bool,
+    is_required: bool,
+    is_pinned: bool,
+    /// Whether the call has been applied, or its failure has been accounted for.
+    is_settled: bool,
+    turn: Turn,
+}
+
+impl Lease {
+    #[inline]
+    pub(crate) fn new(turn: Turn) -> Self {
+        Self {
+            connection: None,
+            miss_policy: MissPolicy::Block,
+            is_repeatable: false,
+            is_required: false,
+            is_pinned: false,
+            is_settled: false,
+            turn,
+        }
+    }
+
+    pub(crate) fn get_generation(&self) -> &Arc<LocalGeneration> {
+        &self.turn.queue.generation
+    }
+
+    /// Makes any other end than a commit stop the generation, before the next call runs.
+    pub fn set_required(&mut self) {
+        self.is_required = true;
+    }
+
+    /// Keeps the pages that are on this host there until the lease ends.
+    pub(crate) fn pin_pages(&mut self) {
+        if !std::mem::replace(&mut self.is_pinned, true) {
+            self.get_generation().cache.lock().pin();
+        }
+    }
+
+    /// Returns true if every page is on this host. They then stay, so no statement waits for the store.
+    pub fn pin_if_local(&mut self) -> bool {
+        self.pin_pages();
+        self.get_generation().cache.lock().find_absent_page().is_none()
+    }
+
+    /// Fetches every page that is not on this host, and keeps them as [`Self::pin_if_local`] does.
+    ///
+    /// # Errors
+    /// [`Error::Unavailable`] with the reason if they cannot be fetched or kept, and [`Error::Stopped`].
+    pub async fn make_local(&mut self) -> Result<(), Error> {
+        self.pin_pages();
+        let generation = self.get_generation().clone();
+        let fetch = async move { generation.fetch_all_pages().await };
+        self.turn.queue.generation.get_runtime().run_task(fetch).await
+    }
+
+    /// Takes a connection, and starts the call.
+    ///
+    /// # Errors
+    /// [`Error::Stopped`], and the errors of the connection's setup. Nothing was applied.
+    pub fn begin(&mut self, mode: CallMode) -> Result<(), Error> {
+        self.try_begin(mode).map_err(|failure| self.convert_failure(failure))
+    }
+
+    #[inline]
+    pub(crate) fn try_begin(&mut self, mode: CallMode) -> Result<(), Failure> {
+        assert!(self.connection.is_none(), "the call has begun already");
+        let Turn { queue, connections, .. } = &mut self.turn;
+        let CallQueue { generation, context, setup, .. } = &**queue;
+        generation.check_running()?;
+        generation.mark_used();
+        let mut connection =
+            connections.acquire(generation, self.miss_policy, setup.as_ref(), &context.pools)?;
+        if let Err(failure) = connection.begin(mode, self.is_repeatable, connections.row_counts) {
+            drop(connection.roll_back());
+            connections.release(generation, connection);
+            return Err(failure);
+        }
+        self.connection = Some(connection);
+        Ok(())
+    }
+
+    fn get_connection(&self) -> &SqlConnection {
+        self.connection.as_ref().expect("the call has begun, and has not ended")
+    }
+
+    /// Runs statements of the call. A page miss blocks the thread.
+    ///
+    /// # Panics
+    /// Unless [`Self::begin`] has succeeded.
+    #[inline]
+    pub fn run<R>(&mut self, run_statements: impl FnOnce(&Transaction<'_>) -> R) -> R {
+        run_statements(&self.get_connection().get_transaction())
+    }
+
+    /// Returns whether SQLite has an open transaction.
+    pub fn is_in_transaction(&self) -> bool {
+        self.connection.as_ref().is_some_and(|it| !it.get_transaction().is_autocommit())
+    }
+
+    pub(crate) fn get_last_error(&self) -> Option<String> {
+        self.connection.as_ref()?.get_last_error()
+    }
+
+    /// Commits the call. The future is ready at once, unless the backlog is full. Dropping it does
+    /// not cancel the commit. Its outer error means that nothing was applied.
+    pub fn commit(mut self) -> Commit {
+        match self.try_commit() {
+            Ok(step) => self.finish_commit(step),
+            Err(failure) => Commit::Ready(Some(Err(self.convert_failure(failure)))),
+        }
+    }
+
+    pub(crate) fn finish_commit(self, step: CommitStep) -> Commit {
+        match step {
+            CommitStep::Ended(end) => Commit::Ready(Some(Ok(end))),
+            CommitStep::Waiting(commit) => {
+                let (sender, receiver) = result_channel::channel();
+                self.publish_later(commit, |lease, result| {
+                    drop(lease);
+                    drop(sender.send(result));
+                });
+                Commit::Waiting(receiver)
+            }
+        }
+    }
+
+    #[inline]
+    pub(crate) fn try_commit(&mut self) -> Result<CommitStep, Failure> {
+        let mut connection = self.connection.take().expect("the call has begun");
+        let step = connection.commit().and_then(|result| match result {
+            Ok(Some(commit)) if commit.is_reserved() => {
+                let end = self.publish(commit)?;
+                connection.record_published();
+                Ok(CommitStep::Ended(end))
+            }
+            Ok(Some(commit)) => Ok(CommitStep::Waiting(commit)),
+            Ok(None) => {
+                self.is_settled = true;
+                Ok(CommitStep::Ended((Ok(()), self.issue_ticket(Verdict::Prefix))))
+            }
+            Err(error) => {
+                Ok(CommitStep::Ended((Err(error), self.issue_ticket(Verdict::RolledBack))))
+            }
+        });
+        self.release_connection(connection);
+        step
+    }
+
+    #[inline]
+    fn publish(&mut self, commit: PendingCommit) -> Result<CallEnd, StopReason> {
+        commit.publish(self.get_generation())?;
+        self.is_settled = true;
+        Ok((Ok(()), self.issue_ticket(Verdict::Commit)))
+    }
+
+    /// Publishes `commit` once the backlog has space, and calls `finish`, on a library thread.
+    #[cold]
+    pub(crate) fn publish_later(
+        self,
+        mut commit: PendingCommit,
+        finish: impl FnOnce(Self, Result<CallEnd, Error>) + Send + 'static,
+    ) {
+        let generation = self.get_generation().clone();
+        let runtime = generation.get_runtime().handle.clone();
+        runtime.spawn(async move {
+            let reservation = wait_for_backlog(&generation, &mut commit).await;
+            self.spawn(move |mut lease| {
+                let result = reservation.and_then(|()| Ok(lease.publish(commit)?));
+                finish(lease, result);
+            });
+        });
+    }
+
+    /// Rolls the call back. The result gates the error that caused it.
+    ///
+    /// # Errors
+    /// The reason for which the library failed one of the call's statements, if it did.
+    pub fn roll_back(mut self) -> Result<Gated<()>, Error> {
+        let ticket = self.try_roll_back().map_err(|failure| self.convert_failure(failure))?;
+        Ok(Gated::from_call((), ticket))
+    }
+
+    pub(crate) fn try_roll_back(&mut self) -> Result<Ticket, Failure> {
+        if let Some(mut connection) = self.connection.take() {
+            let result = connection.roll_back();
+            self.release_connection(connection);
+            result?;
+        }
+        Ok(self.issue_ticket(Verdict::RolledBack))
+    }
+
+    #[inline]
+    fn release_connection(&mut self, connection: Box<SqlConnection>) {
+        let Turn { queue, connections, .. } = &mut self.turn;
+        connections.row_counts = connection.get_row_counts();
+        connections.release(&queue.generation, connection);
+    }
+
+    fn issue_ticket(&self, verdict: Verdict) -> Ticket {
+        Ticket::new(self.get_generation().issue_ticket(), verdict)
+    }
+
+    /// An admitted call runs or the generation stops, so a page that does not arrive stops it.
+    pub(crate) fn convert_failure(&self, failure: Failure) -> Error {
+        match failure.into_error() {
+            Error::Unavailable(reason) => stop_for_timeout(self.get_generation(), &reason),
+            error => error,
+        }
+    }
+
+    /// Continues the call on a library thread, where it may block.
+    pub fn spawn(self, continue_call: impl FnOnce(Self) + Send + 'static) {
+        struct LeaseTask<F>(Mutex<Option<(Lease, F)>>);
+        impl<F: FnOnce(Lease) + Send> Task for LeaseTask<F> {
+            fn run(self: Arc<Self>) {
+                let (lease, continue_call) = self.0.lock().take().expect("a task runs once");
+                continue_call(lease);
+            }
+        }
+        let queue = self.turn.queue.clone();
+        let task = Arc::new(LeaseTask(Mutex::new(Some((self, continue_call)))));
+        queue.context.executor.submit(task, queue.affinity);
+    }
+
+    /// Ends the call and its turn, unless they have ended.
+    #[inline]
+    pub(crate) fn end(&mut self) -> Continuation {
+        if self.connection.is_some()
+            && let Err(failure) = self.try_roll_back()
+        {
+            self.convert_failure(failure);
+        }
+        let generation = &self.turn.queue.generation;
+        if std::mem::take(&mut self.is_pinned) {
+            generation.cache.lock().unpin();
+        }
+        if !std::mem::replace(&mut self.is_settled, true) {
+            if self.is_required {
+                generation.stop_after_flush(StopReason::RequiredCallFailed);
+            }
+            if generation.check_running().is_err() {
+                generation.record_abandoned_call();
+            }
+        }
+        self.turn.end()
+    }
+}
+
+impl Drop for Lease {
+    #[inline]
+    fn drop(&mut self) {
+        drop(self.end());
+    }
+}
+
+/// Waits for as long as the database's own commits make progress.
+async fn wait_for_backlog(
+    generation: &LocalGeneration,
+    commit: &mut PendingCommit,
+) -> Result<(), Error> {
+    loop {
+        let flushed = generation.get_progress().get_flushed();
+        if commit.reserve(generation).await? {
+            return Ok(());
+        } else if generation.get_progress().get_flushed() == flushed {
+            return Err(stop_for_timeout(generation, "the backlog stayed full"));
+        }
+    }
+}
+
+fn stop_for_timeout(generation: &LocalGeneration, reason: &str) -> Error {
+    let database = generation.get_name().as_str();
+    tracing::warn!(database, reason, "a call made no progress within durability_timeout");
+    generation.stop(StopReason::DurabilityTimeout);
+    generation.check_running().err().unwrap_or(StopReason::DurabilityTimeout).into()
+}
+
+/// The result of [`Lease::commit`]. An SQL error of the commit is inside the gate.
+#[must_use = "the commit may have failed"]
+pub enum Commit {
+    #[doc(hidden)]
+    Ready(Option<Result<CallEnd, Error>>),
+    #[doc(hidden)]
+    Waiting(result_channel::Receiver<Result<CallEnd, Error>>),
+}
+
+impl Future for Commit {
+    type Output = Result<Gated<rusqlite::Result<()>>, Error>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let result = match self.get_mut() {
+            Self::Ready(result) => result.take().expect("it is not polled after it has resolved"),
+            Self::Waiting(receiver) => ready!(Pin::new(receiver).poll(context))
+                .unwrap_or(Err(StopReason::InternalError.into())),
+        };
+        Poll::Ready(result.map(|(result, ticket)| Gated::from_call(result, ticket)))
+    }
+}
+
+/// A place in a database's queue, which resolves to its [`Lease`]. Dropping it gives the place up.
+#[must_use = "later calls wait until the lease has been received and has ended"]
+pub struct LeaseRequest(Result<oneshot::Receiver<Turn>, Option<Error>>);
+
+impl LeaseRequest {
+    pub(crate) fn new(queue: &Arc<CallQueue>) -> Self {
+        let (sender, receiver) = oneshot::channel();
+        Self(queue.admit(Entry::Request(sender)).map(|()| receiver).map_err(Some))
+    }
+}
+
+impl Future for LeaseRequest {
+    type Output = Result<Lease, Error>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        match &mut self.get_mut().0 {
+            Ok(receiver) => Pin::new(receiver)
+                .poll(context)
+                .map(|turn| turn.map(Lease::new).map_err(|_| StopReason::InternalError.into())),
+            Err(error) => Poll::Ready(Err(error.take().expect("it has not resolved before"))),
+        }
+    }
+}

@@ -1,0 +1,348 @@
+//! The queue in which the calls of one database wait for their [`Turn`].
+//!
+//! Invariants:
+//!
+//! 1. At most one turn exists, and it holds the `ConnectionSource`.
+//! 2. `call_count` counts the turn and the entries that will get one. While it is 0, there are no
+//!    entries. Otherwise a turn exists, or the queue is in the executor with a call at its front.
+//! 3. A barrier is resolved after the turns before it have ended, and before the next one starts.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use pagegate_host::{Error, Executor, GenerationOwner, LocalGeneration, StopReason, Task};
+use pagegate_protocol::cpu_cache::AddressRange;
+use pagegate_vfs::ConnectionSetup;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::oneshot;
+
+use crate::pool::{ConnectionPools, ConnectionSource};
+use crate::ticket::{Ticket, Verdict};
+
+/// Each database may queue this many calls, whatever the others do.
+const RESERVED_CALL_COUNT: usize = 64;
+const MAX_DATABASE_CALL_COUNT: usize = 1 << 16;
+/// Bounds the calls of all databases beyond their reserved ones.
+const MAX_HOST_EXCESS_CALL_COUNT: usize = 1 << 20;
+
+/// What the queues of one host share.
+pub(crate) struct QueueContext {
+    pub executor: Executor,
+    pub pools: ConnectionPools,
+    excess_call_count: AtomicUsize,
+    queue_count: AtomicUsize,
+}
+
+impl QueueContext {
+    pub fn start() -> Result<Self, Error> {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let executor = Executor::start(core_count)
+            .map_err(|cause| Error::Io { operation: "start a thread".into(), cause })?;
+        let (pools, excess_call_count, queue_count) = Default::default();
+        Ok(Self { executor, pools, excess_call_count, queue_count })
+    }
+}
+
+/// A call that runs on a library thread.
+pub(crate) trait Job: Send + Sync {
+    fn run(self: Arc<Self>, turn: Turn);
+}
+
+type BarrierCallback = Box<dyn FnOnce(Ticket) + Send>;
+
+pub(crate) enum Entry {
+    Job(Arc<dyn Job>),
+    /// A call that runs on its caller's thread.
+    Request(oneshot::Sender<Turn>),
+    Barrier(BarrierCallback),
+    Close(oneshot::Sender<()>),
+}
+
+pub(crate) struct CallQueue {
+    pub generation: Arc<LocalGeneration>,
+    state: Mutex<State>,
+    pub context: Arc<QueueContext>,
+    pub setup: Option<ConnectionSetup>,
+    pub affinity: usize,
+}
+
+#[derive(Default)]
+struct State {
+    entries: VecDeque<Entry>,
+    call_count: usize,
+    connections: ConnectionSource,
+    close_reason: Option<StopReason>,
+    /// Whether a call was refused because the generation is stopping.
+    has_rejected_call: bool,
+    /// Why a call failed whose result was discarded. The next barrier reports it.
+    discarded_failure: Option<Arc<str>>,
+}
+
+/// The exclusive right to run SQL on a database. Dropping it lets the next call start.
+pub(crate) struct Turn {
+    pub queue: Arc<CallQueue>,
+    pub connections: ConnectionSource,
+    has_ended: bool,
+}
+
+/// What follows the end of a turn, outside of any lock. Dropping it carries that out.
+#[derive(Default)]
+pub(crate) struct Continuation {
+    barriers: Vec<(BarrierCallback, Ticket)>,
+    closes: Vec<oneshot::Sender<()>>,
+    request: Option<(oneshot::Sender<Turn>, Turn)>,
+    scheduled: Option<Arc<CallQueue>>,
+}
+
+impl CallQueue {
+    pub fn new(
+        generation: Arc<LocalGeneration>,
+        context: Arc<QueueContext>,
+        setup: Option<ConnectionSetup>,
+    ) -> Arc<Self> {
+        let affinity = context.queue_count.fetch_add(1, Relaxed);
+        let queue =
+            Arc::new(Self { generation, state: Mutex::default(), context, setup, affinity });
+        queue.generation.set_owner(Arc::downgrade(&queue) as _);
+        queue
+    }
+
+    /// Returns the reason if a new call would be rejected for good.
+    pub fn check_open(&self) -> Result<(), StopReason> {
+        self.generation.check_running()?;
+        self.state.lock().close_reason.clone().map_or(Ok(()), Err)
+    }
+
+    /// Locks the queue for a new call, unless that is rejected for good.
+    #[inline]
+    fn lock_if_open(&self) -> Result<MutexGuard<'_, State>, StopReason> {
+        let running = self.generation.check_running();
+        if running == Err(StopReason::Forked) {
+            return Err(StopReason::Forked);
+        }
+        let mut state = self.state.lock();
+        match running.err().or_else(|| state.close_reason.clone()) {
+            None => Ok(state),
+            Some(reason) => {
+                state.has_rejected_call = true;
+                Err(reason)
+            }
+        }
+    }
+
+    /// Admits a job or a request, or refuses it.
+    #[inline]
+    pub fn admit(self: &Arc<Self>, entry: Entry) -> Result<(), Error> {
+        let mut state = self.lock_if_open()?;
+        if state.call_count >= RESERVED_CALL_COUNT {
+            let add_one = |count| (count < MAX_HOST_EXCESS_CALL_COUNT).then_some(count + 1);
+            if state.call_count >= MAX_DATABASE_CALL_COUNT
+                || self.context.excess_call_count.try_update(Relaxed, Relaxed, add_one).is_err()
+            {
+                return Err(self.generation.record_refusal());
+            }
+        }
+        state.call_count += 1;
+        state.entries.push_back(entry);
+        if state.call_count == 1 {
+            let continuation = self.advance(&mut state);
+            drop(state);
+            drop(continuation);
+        }
+        Ok(())
+    }
+
+    /// Returns the turn if every earlier call has ended.
+    #[inline]
+    pub fn try_take_turn(self: &Arc<Self>) -> Result<Option<Turn>, Error> {
+        let mut state = self.lock_if_open()?;
+        Ok((state.call_count == 0).then(|| {
+            state.call_count = 1;
+            Turn::new(self.clone(), &mut state)
+        }))
+    }
+
+    /// Returns a ticket for every call so far.
+    pub fn issue_barrier(&self) -> Ticket {
+        match self.add_barrier(|| {
+            let (sender, ticket) = Ticket::new_barrier(self.generation.issue_ticket());
+            (Box::new(|resolved| drop(sender.send(resolved))), ticket)
+        }) {
+            Ok(ticket) | Err(ticket) => ticket,
+        }
+    }
+
+    /// Queues the callback that `build_callback` returns, or returns the ticket if no call is ahead.
+    pub fn add_barrier<T>(
+        &self,
+        build_callback: impl FnOnce() -> (BarrierCallback, T),
+    ) -> Result<T, Ticket> {
+        if self.generation.check_running() == Err(StopReason::Forked) {
+            return Err(Ticket::new(self.generation.issue_ticket(), Verdict::Abandoned));
+        }
+        let mut state = self.state.lock();
+        if state.call_count == 0 {
+            return Err(self.resolve_barrier(&mut state));
+        }
+        let (callback, value) = build_callback();
+        state.entries.push_back(Entry::Barrier(callback));
+        Ok(value)
+    }
+
+    fn resolve_barrier(&self, state: &mut State) -> Ticket {
+        let commits = self.generation.issue_ticket();
+        if state.has_rejected_call || self.generation.has_abandoned_call() {
+            return Ticket::new(commits.into_failed(), Verdict::Abandoned);
+        }
+        let verdict =
+            state.discarded_failure.take().map_or(Verdict::Prefix, Verdict::DiscardedCall);
+        Ticket::new(commits, verdict)
+    }
+
+    /// Lets the admitted calls run, and then stops the generation because a required call was refused.
+    pub fn stop_after_calls(&self) {
+        if self.generation.check_running().is_err() {
+            return;
+        }
+        let generation = self.generation.clone();
+        let stop = move |_| {
+            generation.record_abandoned_call();
+            generation.stop_after_flush(StopReason::RequiredCallFailed);
+        };
+        self.state.lock().close_reason.get_or_insert(StopReason::RequiredCallFailed);
+        if let Err(ticket) = self.add_barrier(|| (Box::new(stop.clone()), ())) {
+            stop(ticket);
+        }
+    }
+
+    pub fn record_discarded_failure(&self, cause: &str) {
+        let database = self.generation.get_name().as_str();
+        tracing::warn!(database, cause, "a call whose result was discarded was not applied");
+        self.state.lock().discarded_failure.get_or_insert_with(|| cause.into());
+    }
+
+    /// Closes the database behind its queued calls.
+    pub fn close(self: &Arc<Self>) -> impl Future<Output = Result<(), Error>> + Send + use<> {
+        let (queue, close) = (self.clone(), self.generation.close());
+        async move {
+            close.await?;
+            let failure = queue.state.lock().discarded_failure.take();
+            failure.map_or(Ok(()), |cause| Err(Error::DiscardedCall(cause.to_string())))
+        }
+    }
+
+    /// Resolves the barriers at the front, and starts the next call. No turn exists.
+    #[inline]
+    fn advance(self: &Arc<Self>, state: &mut State) -> Continuation {
+        let mut continuation = Continuation::default();
+        while let Some(entry) = state.entries.pop_front_if(|entry| !matches!(entry, Entry::Job(_)))
+        {
+            match entry {
+                Entry::Barrier(callback) => {
+                    continuation.barriers.push((callback, self.resolve_barrier(state)));
+                }
+                Entry::Close(sender) => continuation.closes.push(sender),
+                Entry::Request(sender) if sender.is_closed() => self.count_ended_call(state),
+                Entry::Request(sender) => {
+                    continuation.request = Some((sender, Turn::new(self.clone(), state)));
+                    return continuation;
+                }
+                Entry::Job(_) => unreachable!("a job stays at the front"),
+            }
+        }
+        assert_eq!(state.entries.is_empty(), state.call_count == 0, "a call is unaccounted for");
+        continuation.scheduled = (state.call_count > 0).then(|| self.clone());
+        continuation
+    }
+
+    fn count_ended_call(&self, state: &mut State) {
+        state.call_count -= 1;
+        if state.call_count >= RESERVED_CALL_COUNT {
+            self.context.excess_call_count.fetch_sub(1, Relaxed);
+        }
+    }
+}
+
+impl Task for CallQueue {
+    fn run(self: Arc<Self>) {
+        let mut state = self.state.lock();
+        let Some(Entry::Job(job)) = state.entries.pop_front() else {
+            unreachable!("a queue is scheduled only with a job at its front");
+        };
+        let turn = Turn::new(self.clone(), &mut state);
+        drop(state);
+        job.run(turn);
+    }
+
+    fn prefetch(&self) {
+        AddressRange::from_value(self).extend(2 * size_of::<usize>(), 0).prefetch_for_write();
+    }
+}
+
+impl GenerationOwner for CallQueue {
+    fn release_memory(&self) {
+        let mut state = self.state.lock();
+        state.connections.release_memory();
+        state.entries.shrink_to(4);
+    }
+
+    fn close_queue(&self) -> Option<oneshot::Receiver<()>> {
+        let mut state = self.state.lock();
+        state.close_reason.get_or_insert(StopReason::Closed);
+        (state.call_count > 0).then(|| {
+            let (sender, receiver) = oneshot::channel();
+            state.entries.push_back(Entry::Close(sender));
+            receiver
+        })
+    }
+
+    fn has_calls(&self) -> bool {
+        self.state.lock().call_count > 0
+    }
+}
+
+impl Turn {
+    fn new(queue: Arc<CallQueue>, state: &mut State) -> Self {
+        Self { queue, connections: std::mem::take(&mut state.connections), has_ended: false }
+    }
+
+    /// Ends the turn, unless it has ended.
+    #[inline]
+    pub fn end(&mut self) -> Continuation {
+        if std::mem::replace(&mut self.has_ended, true) {
+            return Continuation::default();
+        }
+        let mut state = self.queue.state.lock();
+        state.connections = std::mem::take(&mut self.connections);
+        self.queue.count_ended_call(&mut state);
+        let continuation = self.queue.advance(&mut state);
+        // A result can outlive its database for long, and keeps the queue alive.
+        if state.call_count == 0 && state.close_reason.is_some() {
+            let connections = std::mem::take(&mut state.connections);
+            drop(state);
+            drop(connections);
+        }
+        continuation
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        drop(self.end());
+    }
+}
+
+impl Drop for Continuation {
+    #[inline]
+    fn drop(&mut self) {
+        self.barriers.drain(..).for_each(|(callback, ticket)| callback(ticket));
+        self.closes.clear();
+        if let Some((sender, turn)) = self.request.take() {
+            drop(sender.send(turn));
+        }
+        if let Some(queue) = self.scheduled.take() {
+            queue.context.executor.submit(queue.clone(), queue.affinity);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Durability tickets.
+
+use std::fmt;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use futures_channel::oneshot;
+use futures_util::future::{FutureExt, Shared};
+use pagegate_host::{Error, StopReason, TicketId, TicketKind, block_on};
+
+/// What a ticket reports once the commits that it covers are durable.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// The last of the commits is the call's own.
+    Commit,
+    /// A read or a barrier.
+    Prefix,
+    RolledBack,
+    /// A barrier behind a call that the generation's stop or close kept from running.
+    Abandoned,
+    /// A barrier behind a call that failed for this cause, and whose result was discarded.
+    DiscardedCall(Arc<str>),
+    /// A barrier whose calls have not run yet.
+    Undetermined,
+}
+
+/// A future that resolves once a call, and every commit before it, is fsynced on two replicas.
+///
+/// It fails with [`Error::Stopped`] if the generation stops first, and the outcome is then unknown.
+/// The ticket of a call that was rolled back fails with [`Error::RolledBack`]. A ticket that was
+/// durable stays durable; one issued after a stop always fails. It is cheap to clone, cancel-safe,
+/// independent of any runtime, and can be polled after it has resolved.
+#[derive(Clone)]
+#[must_use = "a commit is not known to be durable until its ticket resolves"]
+pub struct Ticket {
+    commits: pagegate_host::Ticket,
+    verdict: Verdict,
+    /// Yields the ticket that replaces an undetermined one.
+    barrier: Option<Shared<oneshot::Receiver<Ticket>>>,
+}
+
+impl Ticket {
+    #[inline]
+    pub(crate) fn new(commits: pagegate_host::Ticket, verdict: Verdict) -> Self {
+        Self { commits, verdict, barrier: None }
+    }
+
+    /// Returns a ticket that stands for the one that will be sent. Until then it covers `commits`.
+    pub(crate) fn new_barrier(commits: pagegate_host::Ticket) -> (oneshot::Sender<Self>, Self) {
+        let (sender, receiver) = oneshot::channel();
+        (sender, Self { commits, verdict: Verdict::Undetermined, barrier: Some(receiver.shared()) })
+    }
+
+    fn inspect<T>(&self, inspect: impl FnOnce(&Self) -> T) -> T {
+        let replacement = self.barrier.clone().and_then(|barrier| barrier.now_or_never()?.ok());
+        inspect(replacement.as_ref().unwrap_or(self))
+    }
+
+    /// Returns the number of commits that the ticket covers, counted over all generations.
+    pub fn sequence(&self) -> u64 {
+        self.id().sequence
+    }
+
+    /// Returns the ticket's identifier, which outlives the generation and the process. That of a
+    /// [barrier](crate::Database::ticket) has no outcome until the calls before it have run.
+    pub fn id(&self) -> TicketId {
+        self.inspect(|ticket| {
+            let kind = match ticket.verdict {
+                Verdict::Commit | Verdict::Prefix => TicketKind::Commits,
+                Verdict::Undetermined => TicketKind::Undetermined,
+                _ => TicketKind::NotApplied,
+            };
+            TicketId { kind, ..ticket.commits.get_id() }
+        })
+    }
+
+    /// Returns whether awaiting the ticket would succeed at once.
+    pub fn is_durable(&self) -> bool {
+        self.inspect(|ticket| ticket.is_applied() && ticket.commits.is_durable())
+    }
+
+    /// Returns whether the ticket's call changed the database, rather than only reading it.
+    pub fn has_own_commit(&self) -> bool {
+        self.verdict == Verdict::Commit
+    }
+
+    pub(crate) fn is_applied(&self) -> bool {
+        matches!(self.verdict, Verdict::Commit | Verdict::Prefix)
+    }
+
+    /// Describes a failure that no later barrier would report by itself.
+    pub(crate) fn get_failure(&self) -> Option<String> {
+        match &self.verdict {
+            Verdict::RolledBack => Some("its closure returned an error".into()),
+            Verdict::DiscardedCall(cause) => Some(cause.to_string()),
+            _ => None,
+        }
+    }
+
+    /// Blocks the thread until the ticket resolves.
+    ///
+    /// # Errors
+    /// As for `await`.
+    pub fn wait_blocking(&self) -> Result<(), Error> {
+        block_on(self.clone())
+    }
+
+    /// Polls for the commits that the ticket covers, whatever became of its call.
+    #[inline]
+    pub(crate) fn poll_commits(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<(), StopReason>> {
+        if let Some(barrier) = &mut self.barrier {
+            *self = ready!(barrier.poll_unpin(context)).unwrap_or_else(|_| {
+                Self::new(self.commits.clone().into_failed(), Verdict::Abandoned)
+            });
+        }
+        Pin::new(&mut self.commits).poll(context)
+    }
+
+    /// Returns the result of a ticket whose commits are durable.
+    pub(crate) fn check_verdict(&self) -> Result<(), Error> {
+        match &self.verdict {
+            Verdict::Commit | Verdict::Prefix => Ok(()),
+            Verdict::RolledBack => Err(Error::RolledBack),
+            Verdict::DiscardedCall(cause) => Err(Error::DiscardedCall(cause.to_string())),
+            Verdict::Abandoned | Verdict::Undetermined => unreachable!("its commits never resolve"),
+        }
+    }
+}
+
+impl Future for Ticket {
+    type Output = Result<(), Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        ready!(self.poll_commits(context))?;
+        Poll::Ready(self.check_verdict())
+    }
+}
+
+impl fmt::Display for Ticket {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.id().fmt(formatter)
+    }
+}
+
+impl fmt::Debug for Ticket {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Ticket({self})")
+    }
+}

@@ -1,0 +1,87 @@
+//! A transaction between SQLite's commit and its publication.
+
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use pagegate_host::{Error, LocalGeneration, Reservation, StopReason, compute_commit_charge};
+
+use crate::staging::Staging;
+
+const MAX_REUSED_PATCH_BYTES: usize = 64 << 10;
+
+thread_local! {
+    static SPARE_PATCHES: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// A patch list, and the backlog that is reserved for it.
+pub(crate) struct EncodedPatches {
+    pub bytes: Vec<u8>,
+    pub reservation: Option<Reservation>,
+}
+
+impl EncodedPatches {
+    pub fn new() -> Self {
+        Self { bytes: SPARE_PATCHES.try_with(Cell::take).unwrap_or_default(), reservation: None }
+    }
+
+    pub fn get_charge(&self) -> usize {
+        compute_commit_charge(self.bytes.len())
+    }
+
+    /// Reserves the charge unless that has been done. Returns false if the backlog is full.
+    pub fn try_reserve(&mut self, generation: &LocalGeneration) -> Result<bool, Error> {
+        if self.reservation.is_none() {
+            self.reservation = generation.try_reserve_backlog(self.get_charge())?;
+        }
+        Ok(self.reservation.is_some())
+    }
+}
+
+impl Drop for EncodedPatches {
+    fn drop(&mut self) {
+        if self.bytes.capacity() <= MAX_REUSED_PATCH_BYTES {
+            let _ = SPARE_PATCHES.try_with(|spare| spare.set(std::mem::take(&mut self.bytes)));
+        }
+    }
+}
+
+/// Changes that SQLite has committed, and that nobody else can see yet. Dropping it discards them.
+/// No other commit of the generation is published while it exists.
+pub struct PendingCommit {
+    pub(crate) staging: Box<Staging>,
+    pub(crate) patches: EncodedPatches,
+}
+
+impl PendingCommit {
+    /// Returns whether its backlog is reserved.
+    pub fn is_reserved(&self) -> bool {
+        self.patches.reservation.is_some()
+    }
+
+    /// Waits for its backlog. Returns false if `backlog_policy` or `durability_timeout` ends the wait.
+    pub async fn reserve(&mut self, generation: &LocalGeneration) -> Result<bool, Error> {
+        if !self.is_reserved() {
+            self.patches.reservation =
+                generation.reserve_backlog(self.patches.get_charge()).await?;
+        }
+        Ok(self.is_reserved())
+    }
+
+    /// Makes the reserved commit visible, and returns its sequence.
+    pub fn publish(self, generation: &LocalGeneration) -> Result<u64, StopReason> {
+        let Self { staging, mut patches } = self;
+        let publish = || {
+            let reservation = patches.reservation.take().expect("the backlog is reserved");
+            generation.publish(&mut patches.bytes, reservation, |cache, patches| {
+                staging.apply_patches(cache, patches);
+            })
+        };
+        // After a panic the cache may differ from the log.
+        let result = catch_unwind(AssertUnwindSafe(publish)).unwrap_or_else(|_| {
+            generation.stop(StopReason::InternalError);
+            Err(StopReason::InternalError)
+        });
+        staging.recycle();
+        result
+    }
+}

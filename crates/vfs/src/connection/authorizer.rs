@@ -1,0 +1,173 @@
+//! Inspects each statement as SQLite compiles it. A statement that leaves state in the connection
+//! makes it private, and one that SQLite would silently ignore is denied.
+//!
+//! SQLite applies a pragma while it compiles it, and compiles it again for each execution.
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use rusqlite::ffi;
+
+use super::state::{ConnectionState, Phase};
+
+/// Whether the library has turned off SQLite's memory statistics, on which the heap limits rely.
+pub(super) static ARE_HEAP_LIMITS_IGNORED: AtomicBool = AtomicBool::new(false);
+
+/// Pragmas whose argument names an object, or is stored in the file.
+const STATELESS_PRAGMAS: &[&str] = &[
+    "application_id",
+    "foreign_key_check",
+    "foreign_key_list",
+    "incremental_vacuum",
+    "index_info",
+    "index_list",
+    "index_xinfo",
+    "integrity_check",
+    "locking_mode",
+    "quick_check",
+    "table_info",
+    "table_list",
+    "table_xinfo",
+    "user_version",
+    "wal_checkpoint",
+];
+
+/// Pragmas whose result depends on what the connection has done, even without an argument.
+const HISTORY_PRAGMAS: &[&str] = &["data_version", "optimize"];
+
+/// Settings that no database can change, so that all databases with one setup may share them.
+const SHAREABLE_SETTINGS: &[&str] = &[
+    "analysis_limit",
+    "automatic_index",
+    "busy_timeout",
+    "cache_size",
+    "cache_spill",
+    "case_sensitive_like",
+    "cell_size_check",
+    "foreign_keys",
+    "ignore_check_constraints",
+    "journal_mode",
+    "journal_size_limit",
+    "legacy_alter_table",
+    "mmap_size",
+    "query_only",
+    "recursive_triggers",
+    "reverse_unordered_selects",
+    "secure_delete",
+    "synchronous",
+    "temp_store",
+    "threads",
+    "trusted_schema",
+    "wal_autocheckpoint",
+];
+
+/// # Safety
+/// `state` outlives its connection, which is open.
+pub(super) unsafe fn install_authorizer(state: &ConnectionState) {
+    let context = std::ptr::from_ref(state).cast_mut().cast();
+    // SAFETY: the caller's contract.
+    unsafe { ffi::sqlite3_set_authorizer(state.handle.get(), Some(authorize_action), context) };
+}
+
+fn is_one_of(text: &[u8], names: &[&str]) -> bool {
+    names.iter().any(|name| text.eq_ignore_ascii_case(name.as_bytes()))
+}
+
+/// Returns whether `value` is certain to leave `foreign_keys` as it is.
+fn keeps_foreign_keys(state: &ConnectionState, value: &[u8]) -> bool {
+    let mut is_enabled: c_int = 0;
+    // SAFETY: the connection is open. With -1 this option only reports the setting.
+    unsafe {
+        let option = ffi::SQLITE_DBCONFIG_ENABLE_FKEY;
+        ffi::sqlite3_db_config(state.handle.get(), option, -1 as c_int, &raw mut is_enabled);
+    }
+    let spellings = [["0", "off", "no", "false"], ["1", "on", "yes", "true"]];
+    is_one_of(value, &spellings[usize::from(is_enabled != 0)])
+}
+
+/// Returns whether the pragma leaves state in the connection, or why it is denied.
+fn check_pragma(
+    state: &ConnectionState,
+    name: &[u8],
+    value: Option<&[u8]>,
+) -> Result<bool, &'static str> {
+    let Some(value) = value else { return Ok(is_one_of(name, HISTORY_PRAGMAS)) };
+    if is_one_of(name, &["foreign_keys"]) {
+        if keeps_foreign_keys(state, value) {
+            return Ok(false);
+        } else if state.phase.get() == Phase::Transaction {
+            return Err("SQLite ignores PRAGMA foreign_keys inside a transaction; change it with \
+                        execute, or in the connection's setup");
+        }
+    }
+    if is_one_of(name, &["hard_heap_limit", "soft_heap_limit"])
+        && value != b"0"
+        && ARE_HEAP_LIMITS_IGNORED.load(Relaxed)
+    {
+        return Err("SQLite cannot enforce a heap limit, because its memory statistics are off");
+    }
+    let is_shareable = is_one_of(name, STATELESS_PRAGMAS)
+        || is_one_of(name, &["journal_mode"]) && is_one_of(value, &["wal", "memory"])
+        || state.phase.get() == Phase::Setup && is_one_of(name, SHAREABLE_SETTINGS);
+    Ok(!is_shareable)
+}
+
+/// Returns whether the action leaves state in the connection, or why it is denied.
+fn check_action(
+    state: &ConnectionState,
+    action: c_int,
+    [first, second, schema]: [Option<&[u8]>; 3],
+) -> Result<bool, &'static str> {
+    match action {
+        ffi::SQLITE_TRANSACTION if state.phase.get() == Phase::Transaction => {
+            Err("BEGIN, COMMIT and ROLLBACK cannot run inside a transaction that the library \
+                 controls; use a savepoint")
+        }
+        // A transaction that is open after an abort was begun by a savepoint that was meant to be
+        // nested, so it still cannot commit.
+        ffi::SQLITE_TRANSACTION => {
+            state.is_aborted.set(state.is_aborted.get() && !state.is_autocommit());
+            Ok(false)
+        }
+        ffi::SQLITE_PRAGMA => check_pragma(state, first.unwrap_or_default(), second),
+        // The end of the call detects an attached database, because VACUUM attaches one too.
+        ffi::SQLITE_ATTACH | ffi::SQLITE_DETACH if state.is_repeatable.get() => {
+            Err("a repeatable transaction cannot use ATTACH or DETACH, which no rollback undoes")
+        }
+        // Every temporary object is first inserted into the `temp` schema's table.
+        ffi::SQLITE_INSERT => Ok(schema == Some(b"temp")),
+        ffi::SQLITE_FUNCTION => {
+            Ok(is_one_of(second.unwrap_or_default(), &["fts3_tokenizer", "load_extension"]))
+        }
+        ffi::SQLITE_ANALYZE => Ok(true),
+        _ => Ok(false),
+    }
+}
+
+unsafe extern "C" fn authorize_action(
+    context: *mut c_void,
+    action: c_int,
+    first: *const c_char,
+    second: *const c_char,
+    schema: *const c_char,
+    _trigger: *const c_char,
+) -> c_int {
+    // SAFETY: `install_authorizer` passed this pointer.
+    let state = unsafe { &*context.cast::<ConnectionState>() };
+    if matches!(state.phase.get(), Phase::Library | Phase::Commit) {
+        return ffi::SQLITE_OK;
+    }
+    let arguments = [first, second, schema]
+        // SAFETY: each argument is a C string or null.
+        .map(|text| (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_bytes()));
+    match check_action(state, action, arguments) {
+        Ok(leaves_state) => {
+            state.is_private.set(state.is_private.get() || leaves_state);
+            ffi::SQLITE_OK
+        }
+        Err(reason) => {
+            state.denial.set(Some(reason));
+            ffi::SQLITE_DENY
+        }
+    }
+}

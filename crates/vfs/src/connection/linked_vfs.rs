@@ -1,0 +1,151 @@
+//! The VFS in the linked SQLite library. Only the connection that [`open_with`] opens is remote.
+
+use std::cell::RefCell;
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::rc::Rc;
+use std::sync::LazyLock;
+use std::sync::atomic::Ordering::Relaxed;
+
+use pagegate_host::Error;
+use rusqlite::ffi::{self, SQLITE_OK};
+
+use super::authorizer::ARE_HEAP_LIMITS_IGNORED;
+use super::state::{ConnectionState, Phase};
+use crate::file::{DatabaseFile, Failure};
+use crate::io_methods::{MainFile, finish_read};
+use crate::registration::{Router, build_vfs};
+
+const VFS_NAME: &CStr = c"pagegate-host";
+
+thread_local! {
+    /// The state of the connection that this thread is opening.
+    static PENDING_STATE: RefCell<Option<Rc<ConnectionState>>> = const { RefCell::new(None) };
+}
+
+/// Calls `open_connection` with the VFS's name. The connection that it opens uses `state`.
+pub(super) fn open_with<T>(
+    state: Rc<ConnectionState>,
+    open_connection: impl FnOnce(&CStr) -> T,
+) -> T {
+    initialize_sqlite();
+    PENDING_STATE.set(Some(state));
+    let connection = open_connection(VFS_NAME);
+    PENDING_STATE.set(None);
+    connection
+}
+
+/// Configures SQLite and registers the VFS, once. If that fails, opens report a missing VFS.
+pub fn initialize_sqlite() {
+    static INITIALIZATION: LazyLock<()> = LazyLock::new(|| {
+        // SAFETY: the option takes one int. Once SQLite is initialized the call has no effect, and
+        // every allocation then takes a global mutex.
+        let code = unsafe { ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0 as c_int) };
+        ARE_HEAP_LIMITS_IGNORED.store(code == SQLITE_OK, Relaxed);
+        // SAFETY: a registered VFS stays valid.
+        unsafe {
+            let default_vfs = ffi::sqlite3_vfs_find(std::ptr::null());
+            if !default_vfs.is_null() {
+                ffi::sqlite3_vfs_register(build_vfs(VFS_NAME, default_vfs, &PendingFileRouter), 0);
+            }
+        }
+    });
+    *INITIALIZATION
+}
+
+struct PendingFileRouter;
+
+impl Router for PendingFileRouter {
+    unsafe fn resolve_key(&self, _path: *const c_char) -> Option<Vec<u8>> {
+        PENDING_STATE.with_borrow(Option::is_some).then(|| b"main".to_vec())
+    }
+
+    unsafe fn open_main(&self, _: &[u8], _: *const c_char, _: c_int) -> Option<Box<dyn MainFile>> {
+        Some(Box::new(LeasedFile(PENDING_STATE.take()?)))
+    }
+}
+
+/// The file of a connection whose call holds the database's lease, so that it needs no locks.
+struct LeasedFile(Rc<ConnectionState>);
+
+// SAFETY: the state's other owner is the `SqlConnection`, which moves between threads with its file.
+unsafe impl Send for LeasedFile {}
+
+impl LeasedFile {
+    /// Runs `operation` and converts its failure to a result code, by default `io_error_code`.
+    fn run_operation(
+        &self,
+        io_error_code: c_int,
+        operation: impl FnOnce(&mut DatabaseFile) -> Result<c_int, Failure>,
+    ) -> c_int {
+        operation(&mut self.0.file.borrow_mut()).unwrap_or_else(|failure| {
+            let code = match &failure {
+                Failure::Error(Error::Refused) => ffi::SQLITE_BUSY,
+                Failure::Error(Error::TooLarge { .. } | Error::FileTooLarge) => ffi::SQLITE_FULL,
+                _ => io_error_code,
+            };
+            self.0.record_failure(failure);
+            code
+        })
+    }
+}
+
+impl MainFile for LeasedFile {
+    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> c_int {
+        self.run_operation(ffi::SQLITE_IOERR_READ, |file| {
+            let length = file.read(offset, buffer)?;
+            Ok(finish_read(buffer, length))
+        })
+    }
+
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> c_int {
+        self.run_operation(ffi::SQLITE_IOERR_WRITE, |file| {
+            file.write(offset, bytes).map(|()| SQLITE_OK)
+        })
+    }
+
+    fn truncate(&mut self, file_size: u64) -> c_int {
+        self.run_operation(ffi::SQLITE_IOERR_TRUNCATE, |file| {
+            file.truncate(file_size).map(|()| SQLITE_OK)
+        })
+    }
+
+    fn get_size(&mut self) -> u64 {
+        self.0.file.borrow().peek_size()
+    }
+
+    fn lock(&mut self, _level: c_int) -> c_int {
+        SQLITE_OK
+    }
+
+    fn unlock(&mut self, _level: c_int) {
+        self.0.file.borrow_mut().end_transaction();
+    }
+
+    /// The library's COMMIT is admitted here, so that a refusal also rolls back temporary tables.
+    fn sync(&mut self, has_super_journal: bool) -> c_int {
+        let is_commit = self.0.phase.get() == Phase::Commit && self.0.failure.borrow().is_none();
+        self.run_operation(ffi::SQLITE_IOERR_FSYNC, |file| {
+            if has_super_journal {
+                return Err(Error::Unsupported("a transaction that writes to two databases").into());
+            }
+            if is_commit && !file.admit()? {
+                file.get_generation().check_backlog_policy()?;
+            }
+            Ok(SQLITE_OK)
+        })
+    }
+
+    fn commit(&mut self) -> c_int {
+        self.0.file.borrow_mut().confirm();
+        SQLITE_OK
+    }
+
+    unsafe fn control(&mut self, _operation: c_int, _argument: *mut c_void) -> c_int {
+        ffi::SQLITE_NOTFOUND
+    }
+
+    fn handle_panic(&mut self) {
+        let error = self.0.file.borrow_mut().handle_panic();
+        self.0.record_failure(error);
+    }
+}

@@ -1,0 +1,397 @@
+//! One SQLite connection, and the steps of a call on it.
+//!
+//! ```text
+//! open | bind -> [read_schema_key] -> begin -> get_transaction* -> commit | roll_back -> unbind
+//! ```
+//!
+//! Invariant: between two calls the connection has no transaction, no running statement, no staged
+//! write and no generation.
+
+use std::any::Any;
+use std::cell::OnceCell;
+use std::ffi::{c_int, c_void};
+use std::mem::ManuallyDrop;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::ptr::NonNull;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use pagegate_host::{Error, LocalGeneration};
+use rusqlite::config::DbConfig;
+use rusqlite::{Connection, DropBehavior, OpenFlags, Statement, ffi};
+
+use super::hooks::install_hooks;
+use super::linked_vfs::open_with;
+use super::math_functions::register_math_functions;
+use super::row_counts::{RESET_CHANGES_SQL, RowCounts, install_row_counts};
+use super::schema_key::SchemaKey;
+use super::setup::ConnectionSetup;
+use super::state::{ConnectionState, FIRST_ATTACHED_INDEX, Phase};
+use super::transaction::Transaction;
+use crate::commit::PendingCommit;
+use crate::file::{Failure, MissPolicy};
+use crate::header::SqliteHeader;
+
+/// An ORM has hundreds of statements. A host has few shared connections, but may have thousands of
+/// others.
+const SHARED_STATEMENT_CACHE_CAPACITY: usize = 1024;
+const OWN_STATEMENT_CACHE_CAPACITY: usize = 128;
+
+/// The size and number of the slots of a connection's allocator pool. SQLite's default has 48 KB.
+const LOOKASIDE_SLOTS: (c_int, c_int) = (640, 24);
+
+/// Who controls the SQLite transactions of a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallMode {
+    /// The library runs the call between BEGIN and COMMIT.
+    Transaction,
+    /// The call's statements do. All that they commit is still published as one commit.
+    Autocommit,
+}
+
+pub struct SqlConnection {
+    /// Dropped before the connection, so that it can finalize statements.
+    attachment: OnceCell<Box<dyn Any + Send>>,
+    handles: ManuallyDrop<Handles>,
+    /// From `Box::leak`.
+    connection: NonNull<Connection>,
+    state: Rc<ConnectionState>,
+    has_changed_schema: bool,
+    is_shared: bool,
+}
+
+/// These borrow the connection. Creating a `Transaction` parses BEGIN, so one serves every call.
+struct Handles {
+    transaction: rusqlite::Transaction<'static>,
+    begin: Statement<'static>,
+    commit: Statement<'static>,
+    reset_changes: Statement<'static>,
+}
+
+// SAFETY: `Connection` is `Send`, and everything that borrows it or shares `state` moves with it.
+unsafe impl Send for SqlConnection {}
+
+impl SqlConnection {
+    /// Opens a connection that is bound to `generation`.
+    pub fn open(
+        generation: &Arc<LocalGeneration>,
+        miss_policy: MissPolicy,
+        setup: Option<&ConnectionSetup>,
+    ) -> Result<Box<Self>, Failure> {
+        let state = Rc::new(ConnectionState::default());
+        state.file.borrow_mut().bind(generation.clone(), miss_policy);
+        let result = Self::open_file(state.clone(), generation.get_config().sqlite_cache_kib);
+        let connection = state.failure.take().map_or_else(|| Ok(result?), Err)?;
+        if let Some(setup) = setup {
+            connection.run_setup(setup)?;
+        }
+        Ok(connection)
+    }
+
+    fn open_file(state: Rc<ConnectionState>, cache_kib: usize) -> rusqlite::Result<Box<Self>> {
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE
+            | OpenFlags::SQLITE_OPEN_CREATE
+            | OpenFlags::SQLITE_OPEN_NO_MUTEX
+            | OpenFlags::SQLITE_OPEN_PRIVATE_CACHE;
+        let connection = open_with(state.clone(), |vfs_name| {
+            Connection::open_with_flags_and_vfs("main", flags, vfs_name)
+        })?;
+        // SAFETY: the connection is open, and `state` is dropped after it, here and in `drop`. The
+        // lookaside option takes a buffer, a slot size and a slot count.
+        unsafe {
+            state.handle.set(connection.handle());
+            let (option, buffer) = (ffi::SQLITE_DBCONFIG_LOOKASIDE, std::ptr::null_mut::<c_void>());
+            let (slot_bytes, slot_count) = LOOKASIDE_SLOTS;
+            ffi::sqlite3_db_config(connection.handle(), option, buffer, slot_bytes, slot_count);
+            install_hooks(&state);
+            install_row_counts(&state)?;
+        }
+        register_math_functions(&connection)?;
+        connection.set_prepared_statement_cache_capacity(OWN_STATEMENT_CACHE_CAPACITY);
+        connection.execute_batch(&format!(
+            "PRAGMA main.journal_mode = MEMORY; PRAGMA main.synchronous = OFF;
+             PRAGMA main.cache_size = -{cache_kib}; PRAGMA foreign_keys = ON;"
+        ))?;
+        let connection = NonNull::from(Box::leak(Box::new(connection)));
+        // SAFETY: the handles are dropped before the connection, and never leave this type with
+        // their `'static` lifetime.
+        match Handles::new(unsafe { connection.as_ref() }) {
+            Ok(handles) => Ok(Box::new(Self {
+                attachment: OnceCell::new(),
+                handles: ManuallyDrop::new(handles),
+                connection,
+                state,
+                has_changed_schema: false,
+                is_shared: false,
+            })),
+            Err(error) => {
+                // SAFETY: the pointer came from a `Box`, and nothing borrows it any longer.
+                drop(unsafe { Box::from_raw(connection.as_ptr()) });
+                Err(error)
+            }
+        }
+    }
+
+    fn run_setup(&self, setup: &ConnectionSetup) -> Result<(), Failure> {
+        let state = &*self.state;
+        state.phase.set(Phase::Setup);
+        let result = catch_unwind(AssertUnwindSafe(|| setup.0(self.get_connection())));
+        state.phase.set(Phase::Library);
+        // SAFETY: as in `open_file`. Some versions of rusqlite let the setup replace the hooks.
+        unsafe { install_hooks(state) };
+        self.check_failure()?;
+        let describe = |cause| Error::Config(format!("the connection setup {cause}"));
+        let result = result.map_err(|_| describe("panicked"))?;
+        result.map_err(|error| self.get_transaction().explain_error(error))?;
+        if state.file.borrow().has_confirmed_writes() || !state.is_autocommit() {
+            let cause = "writes to the database or leaves a transaction open; use a call for that";
+            return Err(describe(cause).into());
+        }
+        self.end_statements();
+        Ok(())
+    }
+
+    fn get_connection(&self) -> &Connection {
+        &self.handles.transaction
+    }
+
+    fn check_failure(&self) -> Result<(), Failure> {
+        self.state.failure.take().map_or(Ok(()), Err)
+    }
+
+    /// Returns whether the connection has state that belongs to its database.
+    pub fn is_private(&self) -> bool {
+        self.state.is_private.get()
+    }
+
+    /// Returns whether a commit has changed the schema since [`Self::read_schema_key`].
+    pub fn has_changed_schema(&self) -> bool {
+        self.has_changed_schema
+    }
+
+    /// Sizes the statement cache for a connection that many databases use, or only one.
+    pub fn set_shared(&mut self, is_shared: bool) {
+        if std::mem::replace(&mut self.is_shared, is_shared) == is_shared {
+            return;
+        }
+        let capacities = [OWN_STATEMENT_CACHE_CAPACITY, SHARED_STATEMENT_CACHE_CAPACITY];
+        let capacity = capacities[usize::from(is_shared)];
+        self.get_connection().set_prepared_statement_cache_capacity(capacity);
+    }
+
+    pub fn bind(&mut self, generation: &Arc<LocalGeneration>, miss_policy: MissPolicy) {
+        let mut file = self.state.file.borrow_mut();
+        file.bind(generation.clone(), miss_policy);
+        file.prefetch_pages();
+    }
+
+    /// Returns the key of the databases that may use this connection, if any others may.
+    pub fn read_schema_key(
+        &mut self,
+        setup: Option<&ConnectionSetup>,
+    ) -> Result<Option<SchemaKey>, Failure> {
+        // The order of indexes and triggers in memory must be that of any other connection.
+        if std::mem::take(&mut self.has_changed_schema) {
+            self.reset_schema()?;
+        }
+        let header = self.state.file.borrow_mut().read_header()?;
+        let key = SchemaKey::read(self.get_connection(), SqliteHeader(&header), setup.cloned());
+        self.check_failure()?;
+        Ok(key?)
+    }
+
+    /// Starts a call of the database that has `counts`.
+    pub fn begin(
+        &mut self,
+        mode: CallMode,
+        is_repeatable: bool,
+        counts: RowCounts,
+    ) -> Result<(), Failure> {
+        let state = &*self.state;
+        let result = self.handles.begin_call(mode);
+        self.check_failure()?;
+        result?;
+        // SAFETY: the connection is open.
+        unsafe { ffi::sqlite3_set_last_insert_rowid(state.handle.get(), counts.last_insert_rowid) };
+        let excess = state.get_total_changes() - counts.total_changes;
+        state.total_changes_offset.set(state.total_changes_offset.get() + excess);
+        state.is_repeatable.set(is_repeatable);
+        state.phase.set(match mode {
+            CallMode::Transaction => Phase::Transaction,
+            CallMode::Autocommit => Phase::Autocommit,
+        });
+        Ok(())
+    }
+
+    pub fn get_transaction(&self) -> Transaction<'_> {
+        let (raw, state) = (&self.handles.transaction, &*self.state);
+        Transaction { raw, state, attachment: &self.attachment }
+    }
+
+    pub fn get_row_counts(&self) -> RowCounts {
+        let last_insert_rowid = self.get_connection().last_insert_rowid();
+        RowCounts { last_insert_rowid, total_changes: self.state.get_total_changes() }
+    }
+
+    /// Returns the message of the last statement, if that failed.
+    pub fn get_last_error(&self) -> Option<String> {
+        let handle = self.state.handle.get();
+        // SAFETY: the connection is open, and its message is a C string.
+        unsafe {
+            let code = ffi::sqlite3_errcode(handle);
+            let get_message = || std::ffi::CStr::from_ptr(ffi::sqlite3_errmsg(handle));
+            (![ffi::SQLITE_OK, ffi::SQLITE_ROW, ffi::SQLITE_DONE].contains(&code))
+                .then(|| get_message().to_string_lossy().into_owned())
+        }
+    }
+
+    /// Ends the call's SQL. Returns what it changed, or the SQL error for which it was rolled back.
+    /// The backlog is reserved unless it is full and `backlog_policy` waits.
+    pub fn commit(&mut self) -> Result<rusqlite::Result<Option<PendingCommit>>, Failure> {
+        self.end_statements();
+        if let Err(error) = self.finish_statements() {
+            return self.roll_back().map(|()| Err(error));
+        }
+        self.has_changed_schema |= self.state.file.borrow().changes_schema();
+        let commit = self.check_failure().and_then(|()| self.state.take_commit());
+        commit.map(Ok).inspect_err(|_| self.discard_changes(true))
+    }
+
+    fn finish_statements(&mut self) -> rusqlite::Result<()> {
+        let state = &*self.state;
+        let abort = |message: &str| {
+            let code = ffi::Error::new(ffi::SQLITE_ABORT_ROLLBACK);
+            Err(rusqlite::Error::SqliteFailure(code, Some(message.to_owned())))
+        };
+        match (state.phase.replace(Phase::Library), state.is_autocommit()) {
+            (Phase::Transaction, false) if !state.is_aborted.get() => {
+                state.phase.set(Phase::Commit);
+                let result = self.handles.commit.raw_execute();
+                state.phase.set(Phase::Library);
+                result.map(drop)
+            }
+            (Phase::Transaction, _) => {
+                abort("the transaction was rolled back before the closure returned")
+            }
+            (_, false) => abort("the closure left a transaction open; it was rolled back"),
+            (_, true) if state.has_discarded_rows.get() => abort(
+                "a statement was rolled back after it had returned rows, for example by a deferred \
+                 constraint",
+            ),
+            (_, true) => Ok(()),
+        }
+    }
+
+    /// Records that the result of [`Self::commit`] has been published, so that SQLite keeps its cache.
+    pub fn record_published(&mut self) {
+        self.state.file.borrow_mut().record_published();
+    }
+
+    /// Discards everything that the call changed. Returns the file's failure, if there was one.
+    pub fn roll_back(&mut self) -> Result<(), Failure> {
+        self.end_statements();
+        self.state.phase.set(Phase::Library);
+        let result = self.check_failure();
+        let has_confirmed_writes = self.state.file.borrow().has_confirmed_writes();
+        self.discard_changes(result.is_err() || has_confirmed_writes);
+        result
+    }
+
+    /// The parsed schema is ahead of the file after SQLite has committed what is now discarded. It
+    /// also is if a read fails while a virtual table connects.
+    fn discard_changes(&mut self, resets_schema: bool) {
+        // These statements fail only when memory is exhausted, which `unbind` then reports.
+        if !self.state.is_autocommit() {
+            let _ = self.get_connection().execute_batch("ROLLBACK");
+        }
+        self.state.file.borrow_mut().discard_staging();
+        if resets_schema {
+            let _ = self.reset_schema();
+        }
+        self.state.failure.take();
+    }
+
+    fn reset_schema(&self) -> rusqlite::Result<()> {
+        let (connection, option) =
+            (self.get_connection(), DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA);
+        let is_writable = connection.db_config(option)?;
+        connection.execute_batch("PRAGMA writable_schema = RESET")?;
+        connection.set_db_config(option, is_writable).map(drop)
+    }
+
+    /// Resets the statements that the closure leaked, and detects an attached database.
+    fn end_statements(&self) {
+        let state = &*self.state;
+        if state.statement_count.take() > 0 || self.has_lock_in_autocommit() {
+            self.reset_running_statements();
+        }
+        if state.get_transaction_state(FIRST_ATTACHED_INDEX).is_some() {
+            state.is_private.set(true);
+        }
+    }
+
+    fn has_lock_in_autocommit(&self) -> bool {
+        // SAFETY: the connection is open, and null names every schema.
+        let level = unsafe { ffi::sqlite3_txn_state(self.state.handle.get(), std::ptr::null()) };
+        level != ffi::SQLITE_TXN_NONE && self.state.is_autocommit()
+    }
+
+    fn reset_running_statements(&self) {
+        // A reset can finalize the statements of a virtual table, so each search starts anew.
+        while let Some(statement) = self.state.iter_running_statements().next() {
+            // SAFETY: the statement belongs to this connection, and its owner has leaked it.
+            unsafe { ffi::sqlite3_reset(statement) };
+        }
+    }
+
+    /// Ends the call. Returns false if the connection cannot serve another.
+    pub fn unbind(&mut self) -> bool {
+        self.end_statements();
+        let state = &*self.state;
+        let is_reusable = state.is_autocommit() && !self.has_lock_in_autocommit();
+        if is_reusable {
+            state.file.borrow_mut().unbind();
+        }
+        state.is_aborted.set(false);
+        state.has_discarded_rows.set(false);
+        is_reusable
+    }
+
+    /// Frees SQLite's cached pages.
+    pub fn release_memory(&self) {
+        let _ = self.get_connection().release_memory();
+    }
+}
+
+impl Handles {
+    fn new(connection: &'static Connection) -> rusqlite::Result<Self> {
+        let mut transaction = connection.unchecked_transaction()?;
+        transaction.set_drop_behavior(DropBehavior::Ignore);
+        let (begin, mut commit) = (connection.prepare("BEGIN")?, connection.prepare("COMMIT")?);
+        commit.raw_execute()?;
+        let reset_changes = connection.prepare(RESET_CHANGES_SQL)?;
+        Ok(Self { transaction, begin, commit, reset_changes })
+    }
+
+    fn begin_call(&mut self, mode: CallMode) -> rusqlite::Result<()> {
+        if mode == CallMode::Transaction {
+            self.begin.raw_execute()?;
+        }
+        if self.transaction.changes() != 0 {
+            self.reset_changes.raw_query().next()?;
+            assert_eq!(self.transaction.changes(), 0, "SQLite kept the last call's row count");
+        }
+        Ok(())
+    }
+}
+
+impl Drop for SqlConnection {
+    fn drop(&mut self) {
+        self.attachment.take();
+        // SAFETY: the handles are dropped once, before the connection, which came from a `Box`.
+        unsafe {
+            ManuallyDrop::drop(&mut self.handles);
+            drop(Box::from_raw(self.connection.as_ptr()));
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! What a connection shares with the callbacks that SQLite makes on it.
+
+use std::cell::{Cell, RefCell};
+use std::ffi::CStr;
+
+use rusqlite::ffi;
+
+use crate::commit::PendingCommit;
+use crate::file::{DatabaseFile, Failure};
+
+/// Who runs statements on the connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Phase {
+    #[default]
+    Library,
+    Setup,
+    /// A closure between the library's BEGIN and COMMIT.
+    Transaction,
+    /// A closure that controls its own transactions.
+    Autocommit,
+    /// The library's COMMIT.
+    Commit,
+}
+
+#[derive(Default)]
+pub(super) struct ConnectionState {
+    pub file: RefCell<DatabaseFile>,
+    pub handle: Cell<*mut ffi::sqlite3>,
+    pub phase: Cell<Phase>,
+    /// The file's first failure in this call. It is the call's result, whatever the closure returns.
+    pub failure: RefCell<Option<Failure>>,
+    /// The connection has state that belongs to one database, so that it cannot be shared.
+    pub is_private: Cell<bool>,
+    /// An explicit transaction ended without the application asking for it. Statements that were
+    /// meant to be part of it must not commit alone.
+    pub is_aborted: Cell<bool>,
+    /// A write in autocommit mode was rolled back after it had returned rows.
+    pub has_discarded_rows: Cell<bool>,
+    /// The closure may run again, so it must not change the connection.
+    pub is_repeatable: Cell<bool>,
+    /// Why the authorizer denied the last statement that it denied.
+    pub denial: Cell<Option<&'static str>>,
+    /// The number of `Statement`s that exist.
+    pub statement_count: Cell<usize>,
+    /// What `sqlite3_total_changes` has counted for other databases, less this one's earlier calls.
+    pub total_changes_offset: Cell<i64>,
+}
+
+impl ConnectionState {
+    pub fn record_failure(&self, failure: impl Into<Failure>) {
+        self.failure.borrow_mut().get_or_insert(failure.into());
+    }
+
+    /// Returns the call's changes. If the backlog is full, `backlog_policy` may refuse them.
+    pub fn take_commit(&self) -> Result<Option<PendingCommit>, Failure> {
+        let mut file = self.file.borrow_mut();
+        let commit = file.take_commit()?;
+        if commit.as_ref().is_some_and(|commit| !commit.is_reserved()) {
+            file.get_generation().check_backlog_policy()?;
+        }
+        Ok(commit)
+    }
+
+    pub fn is_autocommit(&self) -> bool {
+        // SAFETY: the connection is open whenever it runs a callback or a call.
+        unsafe { ffi::sqlite3_get_autocommit(self.handle.get()) != 0 }
+    }
+
+    pub fn get_total_changes(&self) -> i64 {
+        // SAFETY: as in `is_autocommit`.
+        let total = unsafe { ffi::sqlite3_total_changes64(self.handle.get()) };
+        total - self.total_changes_offset.get()
+    }
+
+    /// Iterates over the statements that have started, and have neither finished nor been reset.
+    /// It visits every prepared statement, so only rare events use it.
+    pub fn iter_running_statements(&self) -> impl Iterator<Item = *mut ffi::sqlite3_stmt> {
+        let get_next = |statement| {
+            // SAFETY: the connection is open, and `statement` is null or one of its statements.
+            let next = unsafe { ffi::sqlite3_next_stmt(self.handle.get(), statement) };
+            Some(next).filter(|next| !next.is_null())
+        };
+        std::iter::successors(get_next(std::ptr::null_mut()), move |statement| get_next(*statement))
+            // SAFETY: as above.
+            .filter(|statement| unsafe { ffi::sqlite3_stmt_busy(*statement) } != 0)
+    }
+
+    /// Returns whether a statement that starts with `keyword` is running. The authorizer cannot
+    /// tell, because it is not called for a statement from the cache.
+    pub fn is_statement_running(&self, keyword: &[u8]) -> bool {
+        // SAFETY: these calls only inspect statements, whose text is a C string or null.
+        unsafe {
+            self.iter_running_statements()
+                .map(|statement| ffi::sqlite3_sql(statement))
+                .filter(|sql| !sql.is_null())
+                .map(|sql| super::keyword::find_first_keyword(CStr::from_ptr(sql).to_bytes()))
+                .any(|first| first.eq_ignore_ascii_case(keyword))
+        }
+    }
+
+    /// Returns the `sqlite3_txn_state` of schema `index`, or `None` if it does not exist.
+    pub fn get_transaction_state(&self, index: i32) -> Option<i32> {
+        // SAFETY: the connection is open, and these calls only inspect it.
+        unsafe {
+            let name = ffi::sqlite3_db_name(self.handle.get(), index);
+            (!name.is_null()).then(|| ffi::sqlite3_txn_state(self.handle.get(), name))
+        }
+    }
+}
+
+/// The index of the first attached schema, after `main` and `temp`.
+pub(super) const FIRST_ATTACHED_INDEX: i32 = 2;
+
+/// Converts the result of a call to SQLite.
+pub(super) fn check_code(code: i32) -> rusqlite::Result<()> {
+    match code {
+        ffi::SQLITE_OK => Ok(()),
+        _ => Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)),
+    }
+}

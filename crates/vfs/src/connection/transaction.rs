@@ -1,0 +1,173 @@
+//! What a closure runs its SQL on.
+
+use std::any::Any;
+use std::cell::{Cell, OnceCell};
+use std::fmt;
+use std::ops::{Deref, DerefMut};
+
+use rusqlite::{CachedStatement, Connection, ErrorCode, Params, Result, Row, ffi};
+
+use super::state::ConnectionState;
+
+/// Runs the SQL of one call. Its methods are those of [`rusqlite::Connection`], and cache their
+/// statements.
+///
+/// It also dereferences to a [`rusqlite::Transaction`], for every other method and for functions
+/// that take one. That works as on any connection, but the database then keeps the connection to
+/// itself, which costs CPU on a host with many busy databases.
+pub struct Transaction<'a> {
+    pub(super) raw: &'a rusqlite::Transaction<'a>,
+    pub(super) state: &'a ConnectionState,
+    pub(super) attachment: &'a OnceCell<Box<dyn Any + Send>>,
+}
+
+impl<'a> Transaction<'a> {
+    /// As [`Connection::prepare_cached`].
+    #[inline]
+    pub fn prepare_cached(&self, sql: &str) -> Result<Statement<'a>> {
+        let statement = self.prepare_statement(sql)?;
+        let statement_count = &self.state.statement_count;
+        statement_count.set(statement_count.get() + 1);
+        Ok(Statement { statement, statement_count })
+    }
+
+    /// The same as [`Self::prepare_cached`].
+    pub fn prepare(&self, sql: &str) -> Result<Statement<'a>> {
+        self.prepare_cached(sql)
+    }
+
+    #[inline]
+    fn prepare_statement(&self, sql: &str) -> Result<CachedStatement<'a>> {
+        self.raw.prepare_cached(sql).map_err(|error| self.explain_error(error))
+    }
+
+    /// As [`Connection::execute`].
+    #[inline]
+    pub fn execute(&self, sql: &str, params: impl Params) -> Result<usize> {
+        self.prepare_statement(sql)?.execute(params).map_err(|error| self.explain_error(error))
+    }
+
+    /// As [`Connection::execute_batch`], which caches nothing.
+    pub fn execute_batch(&self, sql: &str) -> Result<()> {
+        self.raw.execute_batch(sql).map_err(|error| self.explain_error(error))
+    }
+
+    /// As [`Connection::query_row`].
+    #[inline]
+    pub fn query_row<T, P: Params, F: FnOnce(&Row<'_>) -> Result<T>>(
+        &self,
+        sql: &str,
+        params: P,
+        map_row: F,
+    ) -> Result<T> {
+        self.prepare_statement(sql)?.query_row(params, map_row)
+    }
+
+    /// As [`Connection::query_one`].
+    pub fn query_one<T, P: Params, F: FnOnce(&Row<'_>) -> Result<T>>(
+        &self,
+        sql: &str,
+        params: P,
+        map_row: F,
+    ) -> Result<T> {
+        self.prepare_statement(sql)?.query_one(params, map_row)
+    }
+
+    /// Returns the rowid of this generation's last insert, or 0.
+    pub fn last_insert_rowid(&self) -> i64 {
+        self.raw.last_insert_rowid()
+    }
+
+    /// Returns the number of rows that this call's last INSERT, UPDATE or DELETE changed, or 0.
+    pub fn changes(&self) -> u64 {
+        self.raw.changes()
+    }
+
+    /// Returns the number of rows that this generation has changed.
+    pub fn total_changes(&self) -> u64 {
+        self.state.get_total_changes().cast_unsigned()
+    }
+
+    /// As [`Connection::is_autocommit`].
+    pub fn is_autocommit(&self) -> bool {
+        self.raw.is_autocommit()
+    }
+
+    /// Replaces SQLite's "not authorized" with the reason for which the library denied a statement.
+    #[doc(hidden)]
+    #[cold]
+    pub fn explain_error(&self, error: rusqlite::Error) -> rusqlite::Error {
+        let is_denied = match &error {
+            rusqlite::Error::SqliteFailure(error, _)
+            | rusqlite::Error::SqlInputError { error, .. } => {
+                error.code == ErrorCode::AuthorizationForStatementDenied
+            }
+            _ => false,
+        };
+        self.state.denial.take().filter(|_| is_denied).map_or(error, |reason| {
+            rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_AUTH), Some(reason.into()))
+        })
+    }
+
+    /// Returns the connection without making it private, for a binding that only runs statements.
+    #[doc(hidden)]
+    pub fn get_shared_connection(&self) -> &'a Connection {
+        self.raw
+    }
+
+    /// Returns the one value that a binding keeps with this connection.
+    #[doc(hidden)]
+    pub fn get_attachment<S: Default + Send + 'static>(&self) -> &'a S {
+        let attachment = self.attachment.get_or_init(|| Box::new(S::default()));
+        attachment.downcast_ref().expect("a connection has attachments of one type")
+    }
+}
+
+impl<'a> Deref for Transaction<'a> {
+    type Target = rusqlite::Transaction<'a>;
+
+    fn deref(&self) -> &Self::Target {
+        self.state.is_private.set(true);
+        self.raw
+    }
+}
+
+impl fmt::Debug for Transaction<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Transaction").finish_non_exhaustive()
+    }
+}
+
+/// A cached [`rusqlite::Statement`].
+pub struct Statement<'a> {
+    statement: CachedStatement<'a>,
+    statement_count: &'a Cell<usize>,
+}
+
+impl<'a> Deref for Statement<'a> {
+    type Target = rusqlite::Statement<'a>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.statement
+    }
+}
+
+impl DerefMut for Statement<'_> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.statement
+    }
+}
+
+impl Drop for Statement<'_> {
+    fn drop(&mut self) {
+        // This resets the statement even if its rows were leaked. Its next user would receive them.
+        drop(self.statement.raw_query());
+        self.statement_count.set(self.statement_count.get() - 1);
+    }
+}
+
+impl fmt::Debug for Statement<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.statement.fmt(formatter)
+    }
+}

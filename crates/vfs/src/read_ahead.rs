@@ -1,0 +1,90 @@
+//! Chooses the pages to fetch together with a missed one. It reads SQLite's structures only as
+//! hints: any bytes are safe, and a wrong guess costs a page or a round trip.
+
+use pagegate_protocol::{PAGE_SIZE, Page, count_pages};
+use rustc_hash::FxHashSet;
+
+use crate::header::SqliteHeader;
+use pagegate_host::cache::PageCache;
+use pagegate_host::{Error, LocalGeneration};
+
+const MIN_READ_AHEAD_PAGE_COUNT: usize = 16;
+const MAX_READ_AHEAD_PAGE_COUNT: usize = 4096;
+
+/// Bounds the search for a missed page's parent. An open installs the interior pages first.
+const MAX_SEARCHED_SLOT_COUNT: usize = 1024;
+
+/// Offsets in the header of an interior b-tree page.
+const CELL_COUNT_OFFSET: usize = 3;
+const RIGHT_CHILD_OFFSET: usize = 8;
+const CELL_POINTERS_OFFSET: usize = 12;
+
+/// Fetches `page_index` and the pages that are likely to be needed next. `miss_count` is the number
+/// of earlier misses of the same transaction.
+pub async fn fetch_with_read_ahead(
+    generation: &LocalGeneration,
+    page_index: u32,
+    miss_count: u32,
+) -> Result<(), Error> {
+    generation
+        .fetch_missing_page(page_index, |cache| plan_read_ahead(cache, page_index, miss_count))
+        .await
+}
+
+/// Returns absent pages, the most likely first, starting with `page_index` if it is absent.
+/// Their number grows fourfold with `miss_count`, so that a scan needs few round trips.
+///
+/// A write to a leaf may rebalance it with its b-tree siblings and allocate from the freelist,
+/// and a scan continues with those siblings. Overflow pages usually follow in the file.
+pub fn plan_read_ahead(cache: &PageCache, page_index: u32, miss_count: u32) -> Vec<u32> {
+    let limit =
+        (MIN_READ_AHEAD_PAGE_COUNT << (2 * miss_count.min(8))).min(MAX_READ_AHEAD_PAGE_COUNT);
+    let header = cache.peek_page(0);
+    let header = header.and_then(|page| page.first_chunk().map(SqliteHeader));
+    let header = header.filter(|header| header.get_page_size() == PAGE_SIZE);
+    let freelist_trunk = header.and_then(SqliteHeader::get_freelist_trunk);
+    let siblings = header.and_then(|_| find_siblings(cache, page_index, limit / 4));
+    let candidates = std::iter::once(page_index)
+        .chain(freelist_trunk)
+        .chain(siblings.into_iter().flatten())
+        .chain((0..page_index).rev().take(limit / 8))
+        .chain(page_index..count_pages(cache.get_file_size()))
+        .chain((0..page_index).rev());
+    let mut chosen = FxHashSet::default();
+    candidates
+        .filter(|index| cache.is_absent(*index) && chosen.insert(*index))
+        .take(limit)
+        .collect()
+}
+
+/// Returns up to `count` siblings on each side of `page_index`, the nearest first, if its
+/// parent is in memory.
+fn find_siblings(cache: &PageCache, page_index: u32, count: usize) -> Option<Vec<u32>> {
+    cache.iter_resident_pages().take(MAX_SEARCHED_SLOT_COUNT).find_map(|page| {
+        let position = iter_children(page).position(|child| child == page_index)?;
+        let children: Vec<_> = iter_children(page).collect();
+        let positions = (1..=count)
+            .flat_map(|distance| [Some(position + distance), position.checked_sub(distance)]);
+        Some(positions.filter_map(|position| children.get(position?).copied()).collect())
+    })
+}
+
+/// Iterates over the children of an interior b-tree page in key order. Other pages have none.
+fn iter_children(page: &Page) -> impl Iterator<Item = u32> {
+    let cell_count = read_u16(page, CELL_COUNT_OFFSET).filter(|_| matches!(page[0], 2 | 5));
+    cell_count.into_iter().flat_map(move |cell_count| {
+        (0..cell_count)
+            .map_while(|cell| read_u16(page, CELL_POINTERS_OFFSET + 2 * cell))
+            .chain([RIGHT_CHILD_OFFSET])
+            .map_while(|offset| read_page_index(page, offset))
+    })
+}
+
+fn read_u16(page: &Page, offset: usize) -> Option<usize> {
+    Some(u16::from_be_bytes(*page.get(offset..)?.first_chunk()?).into())
+}
+
+/// SQLite numbers its pages from 1, and 0 means none.
+fn read_page_index(page: &Page, offset: usize) -> Option<u32> {
+    u32::from_be_bytes(*page.get(offset..)?.first_chunk()?).checked_sub(1)
+}
