@@ -24,9 +24,9 @@ PYTHON_COMMAND = [sys.executable, str(BENCH_DIRECTORY / "run.py")]
 NODE_COMMAND = ["env", "SQLITE_USE_URI=1", "node", str(BENCH_DIRECTORY / "run.js")]
 
 # The command of each interface, and the engines that are compared with "memory". "extension" takes
-# no tickets; the other two take one for each commit and wait for it.
+# no tickets; the others take one for each commit and wait for it.
 INTERFACES = {
-    "node": (NODE_COMMAND, ["package"]),
+    "node": (NODE_COMMAND, ["transaction", "synchronous", "batch"]),
     "python": (PYTHON_COMMAND, ["extension", "extension-tickets"]),
     "better-sqlite3": (NODE_COMMAND, ["extension", "extension-tickets"]),
 }
@@ -58,6 +58,7 @@ SQL = {
     # A move is these three statements.
     "select": "SELECT id, gold FROM player WHERE id = ?",
     "update": "UPDATE player SET gold = ? WHERE id = ?",
+    "increment": "UPDATE player SET gold = gold + 1 WHERE id = ?",  # A batch's form of "update".
     "insert": "INSERT OR REPLACE INTO event VALUES (?, ?, ?)",
     "digest": """
         SELECT (SELECT group_concat(integrity_check) FROM pragma_integrity_check)
@@ -69,19 +70,25 @@ SQL = {
 def build_workload(shape: Shape, options: argparse.Namespace) -> dict[str, Any]:
     generator = random.Random(options.seed)
 
+    database_count = options.databases or shape.database_count
+    schema = SQL["schema"]
+    if options.padding_mib:
+        padding = f"CREATE TABLE padding AS SELECT zeroblob({options.padding_mib << 20});"
+        schema = schema.replace("COMMIT;", f"{padding} COMMIT;")
+
     def build_arrivals(duration_s: float) -> list[tuple[float, int]]:
         """Returns milliseconds and database indexes. 1% of the databases get 10% of them."""
         count = max(1, round(shape.commits_per_s * options.rate_scale * duration_s))
         times_ms = sorted(generator.uniform(0, duration_s * 1000) for _ in range(count))
-        return [(ms, int(generator.random() ** 2 * shape.database_count)) for ms in times_ms]
+        return [(ms, int(generator.random() ** 2 * database_count)) for ms in times_ms]
 
     # Move number n of a run uses entry n of this cycle, whose length is prime.
     moves = [
         (generator.randrange(PLAYER_COUNT), generator.randbytes(24).hex()) for _ in range(4999)
     ]
     return {
-        "sql": SQL,
-        "database_count": shape.database_count,
+        "sql": {**SQL, "schema": schema},
+        "database_count": database_count,
         "moves_per_commit": shape.moves_per_commit,
         "event_count": EVENT_COUNT,
         "moves": moves,
@@ -132,6 +139,9 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--interface", choices=INTERFACES, action="append")
     parser.add_argument("--shape", choices=SHAPES, action="append")
+    parser.add_argument("--engine", action="append", help="only these engines of the interface")
+    parser.add_argument("--databases", type=int, help="overrides the shape's count")
+    parser.add_argument("--padding-mib", type=int, default=0, help="added to each database")
     parser.add_argument("--latency", default="25ms", help="the round trip (default: 25ms)")
     parser.add_argument("--warmup", type=float, default=6, help="in seconds (default: 6)")
     parser.add_argument("--seconds", type=float, default=10, help="measured (default: 10)")
@@ -147,6 +157,7 @@ def main() -> None:
     print("| In the driver's thread | Ratio | Ticket p50 ms | p99 ms |\n" + "|---" * 10 + "|")
     for interface in options.interface or INTERFACES:
         command, engines = INTERFACES[interface]
+        engines = [engine for engine in engines if engine in (options.engine or engines)]
         for shape_name in options.shape or SHAPES:
             workload = build_workload(SHAPES[shape_name], options)
             rate = round(len(workload["arrivals"]) / options.seconds)

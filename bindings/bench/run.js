@@ -9,19 +9,26 @@ const Sqlite = require("better-sqlite3");
 const engine = process.argv[2];
 const workload = JSON.parse(readFileSync("workload.json"));
 const { sql, moves, moves_per_commit: movesPerCommit, event_count: eventCount } = workload;
-const OPEN_CONCURRENCY = 200;
+const OPEN_CONCURRENCY = 50;
+
+const PACKAGE_ENGINES = ["transaction", "synchronous", "batch"];
 
 let moveIndex = 0;
 /** The tickets of the extension, with their arrival times, oldest first. */
 const pendingTickets = [];
 
-/** Returns the body of a transaction on `db`, which is a database of either driver. */
+/** Returns the index of a transaction's first move. It is fixed at the arrival, in every engine. */
+function takeMoves() {
+  return (moveIndex += movesPerCommit) - movesPerCommit;
+}
+
+/** Returns a synchronous body for `db`, which is a database of either driver. */
 function prepareMoves(db) {
   const [select, update, insert] = [sql.select, sql.update, sql.insert].map((s) => db.prepare(s));
   let eventId = 0;
-  return () => {
+  return (firstIndex) => {
     for (let count = 0; count < movesPerCommit; count++) {
-      const move = moves[moveIndex++ % moves.length];
+      const move = moves[(firstIndex + count) % moves.length];
       const { id, gold } = select.get(move[0]);
       update.run(gold + 1, id);
       insert.run(eventId++ % eventCount, id, move[1]);
@@ -29,10 +36,44 @@ function prepareMoves(db) {
   };
 }
 
+/** Returns a function that makes one call in the form `engine`. */
+function prepareCall(db) {
+  if (engine === "synchronous") {
+    const runMoves = prepareMoves(db);
+    return (firstIndex) => db.synchronousTransaction(() => runMoves(firstIndex));
+  }
+  let eventId = 0;
+  if (engine === "transaction") {
+    return (firstIndex) =>
+      db.transaction(async (tx) => {
+        for (let count = 0; count < movesPerCommit; count++) {
+          const move = moves[(firstIndex + count) % moves.length];
+          const { id, gold } = await tx.get(sql.select, move[0]);
+          await tx.run(sql.update, gold + 1, id);
+          await tx.run(sql.insert, eventId++ % eventCount, id, move[1]);
+        }
+      });
+  }
+  // A batch cannot use what it reads, so its update adds to the stored value.
+  return (firstIndex) => {
+    const entries = [];
+    for (let count = 0; count < movesPerCommit; count++) {
+      const move = moves[(firstIndex + count) % moves.length];
+      entries.push(
+        [sql.select, move[0], 1],
+        [sql.increment, move[0], 1],
+        [sql.insert, [eventId++ % eventCount, move[0], move[1]]],
+      );
+    }
+    return db.batch(entries);
+  };
+}
+
 function openDriverRoom(index) {
   const db = new Sqlite(engine === "memory" ? ":memory:" : `file:room/${index}?vfs=pagegate`);
   db.exec(sql.schema);
-  const commit = db.transaction(prepareMoves(db));
+  const runMoves = db.transaction(prepareMoves(db));
+  const commit = () => runMoves(takeMoves());
   if (engine !== "extension-tickets") return { db, commit };
   const getTicket = db.prepare("SELECT pagegate_ticket()").pluck();
   const commitWithTicket = (arrivalMs) => {
@@ -44,12 +85,10 @@ function openDriverRoom(index) {
 
 async function openPackageRoom(host, index) {
   const db = await host.openOrCreate(`room/${index}`);
-  const schema = sql.schema.replace(/BEGIN;|COMMIT;/g, "");
-  await (await db.transaction(() => db.exec(schema))).durable();
-  const body = prepareMoves(db);
+  await db.executeScript(sql.schema).durable();
+  const makeCall = prepareCall(db);
   const commit = async (arrivalMs, recordDurable) => {
-    const gated = await db.transaction(body);
-    await gated.durable();
+    await makeCall(takeMoves()).durable();
     recordDurable(arrivalMs);
   };
   return { db, commit };
@@ -57,7 +96,9 @@ async function openPackageRoom(host, index) {
 
 async function readStoredDigest(host, index) {
   const db = await host.open(`room/${index}`);
-  return (await db.transaction(() => db.prepare(sql.digest).pluck().get())).durable();
+  const [digest] = await db.execute(db.prepare(sql.digest).pluck()).durable();
+  await db.close();
+  return digest;
 }
 
 /** Returns the results of `operation(host, index)` for every database. */
@@ -75,7 +116,8 @@ async function mapWithHost(operation) {
 const readThreadCpuUs = () => parseInt(readFileSync("/proc/thread-self/schedstat", "ascii")) / 1000;
 
 async function applyLoad(rooms, arrivals, getStatus) {
-  const latenciesMs = new Float64Array(engine === "package" || getStatus ? arrivals.length : 0);
+  const hasTickets = PACKAGE_ENGINES.includes(engine) || getStatus;
+  const latenciesMs = new Float64Array(hasTickets ? arrivals.length : 0);
   let [index, durableCount] = [0, 0];
   const recordDurable = (arrivalMs) => {
     latenciesMs[durableCount++] = performance.now() - arrivalMs;
@@ -110,10 +152,9 @@ async function runEngine() {
   if (engine.startsWith("extension")) poller.loadExtension(process.env.PAGEGATE_EXTENSION);
   const getStatus =
     engine === "extension-tickets" && poller.prepare("SELECT pagegate_status(?)").pluck();
-  const rooms =
-    engine === "package"
-      ? await mapWithHost(openPackageRoom)
-      : Array.from({ length: workload.database_count }, (_, index) => openDriverRoom(index));
+  const rooms = PACKAGE_ENGINES.includes(engine)
+    ? await mapWithHost(openPackageRoom)
+    : Array.from({ length: workload.database_count }, (_, index) => openDriverRoom(index));
   console.log("opened");
   await once(process.stdin.resume(), "end");
   await applyLoad(rooms, workload.warmup_arrivals, getStatus);

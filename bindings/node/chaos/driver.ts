@@ -5,7 +5,6 @@
  */
 
 import { createInterface } from "node:readline";
-import { crc32 } from "node:zlib";
 import {
   type Database,
   type Gated,
@@ -13,25 +12,21 @@ import {
   Host,
   type OutputGate,
   PagegateError,
-  type SqlValue,
+  StoppedError,
 } from "pagegate";
+import { callScript, isConstraintError, type Script, type ScriptResult } from "./scripts.js";
 
-/** A string parameter is a blob in hexadecimal. */
-interface Script {
-  schema: string | null;
-  statements: { sql: string; parameters: (number | string)[] }[];
-}
-
-interface ScriptResult {
-  state: number;
-  results: SqlValue[][][];
+interface BurstCall {
+  script: Script;
+  is_dropped: boolean;
 }
 
 type HandleCommand = { handle: number } & (
   | { operation: "write"; script: Script; rolls_back: boolean }
   | { operation: "read"; script: Script }
   | { operation: "get_outcome"; ticket: string }
-  | { operation: "vacuum" | "confirm_ownership" | "close" | "release" }
+  | { operation: "burst"; is_required: boolean; calls: BurstCall[] }
+  | { operation: "vacuum" | "barrier" | "confirm_ownership" | "close" | "release" }
 );
 
 type Command =
@@ -61,20 +56,10 @@ function convertError(error: unknown): { code: string; message: string } {
   };
 }
 
-function runScript(db: Database, { schema, statements }: Script): ScriptResult {
-  const queryNumber = (sql: string) => Number(db.prepare(sql).pluck().get());
-  const isEmpty = queryNumber("SELECT count(*) FROM sqlite_schema") === 0;
-  const state = isEmpty ? 0 : queryNumber("SELECT write_id FROM head");
-  if (isEmpty) {
-    if (schema === null) return { state, results: [] };
-    db.exec(schema);
-  }
-  const results = statements.map(({ sql, parameters }) => {
-    const values = parameters.map((it) => (typeof it === "string" ? Buffer.from(it, "hex") : it));
-    const rows = db.prepare(sql).raw().all(values);
-    return rows.map((row) => row.map((it) => (Buffer.isBuffer(it) ? crc32(it) : it)));
-  });
-  return { state, results };
+function describeFailedCall(error: unknown): unknown {
+  if (!(error instanceof PagegateError)) throw error;
+  const isUnknown = error instanceof StoppedError && error.outcome === "unknown";
+  return isUnknown ? { unknown: error.ticketId } : "not_applied";
 }
 
 /** A database, and the socket of its output gate. A message is the identifier of a command. */
@@ -115,12 +100,22 @@ class Room implements GateSocket {
     const { db } = this;
     switch (command.operation) {
       case "write":
-        if (command.rolls_back) return this.#rollBack(id, command.script);
-        return this.#runTransaction(id, command.script);
+        try {
+          if (command.rolls_back) return await this.#rollBack(id, command.script);
+          return await this.#runTransaction(id, command.script);
+        } catch (error) {
+          if (isConstraintError(error)) return { rejected: { ticket: null } };
+          throw error;
+        }
+      case "burst":
+        return { burst: await this.#runBurst(command.calls, command.is_required) };
+      case "barrier":
+        await db.ticket();
+        return "done";
       case "read":
         return this.#runTransaction(id, command.script);
       case "vacuum": {
-        const head = await db.transaction(() => runScript(db, { schema: null, statements: [] }));
+        const head = await callScript(db, { schema: null, statements: [] }, () => undefined);
         const gated = await db.execute("VACUUM");
         this.#pendingIds.add(id);
         this.#gate.send(String(id));
@@ -145,9 +140,8 @@ class Room implements GateSocket {
     const usesGate = !SKIPS_WAIT && Math.random() < 0.5;
     if (usesGate) this.#pendingIds.add(id);
     try {
-      const gated = await this.db.transaction(() => {
+      const gated = await callScript(this.db, script, () => {
         if (usesGate) this.#gate.send(String(id));
-        return runScript(this.db, script);
       });
       if (!usesGate) {
         (SKIPS_WAIT ? Promise.resolve() : gated.durable()).then(
@@ -162,12 +156,23 @@ class Room implements GateSocket {
     }
   }
 
+  async #runBurst(calls: BurstCall[], required: boolean): Promise<unknown> {
+    const results = calls.map(async ({ script, is_dropped: isDropped }) => {
+      const call = callScript(this.db, script, () => undefined, { required });
+      if (!isDropped) return call.durable().then(() => "durable", describeFailedCall);
+      call.catch(() => undefined);
+      return "dropped";
+    });
+    const barrier = await this.db.ticket().then(() => null, convertError);
+    return { results: await Promise.all(results), barrier };
+  }
+
   /** The body's message must never leave, and its error arrives only once it is durable. */
   async #rollBack(id: number, script: Script): Promise<unknown> {
     try {
-      return await this.db.transaction(() => {
+      return await callScript(this.db, script, (result) => {
         this.#gate.send(String(id));
-        throw new RollbackRequest(runScript(this.db, script));
+        throw new RollbackRequest(result);
       });
     } catch (error) {
       if (!(error instanceof RollbackRequest)) throw error;
@@ -212,7 +217,10 @@ async function runCommand(id: number, command: Command): Promise<unknown> {
 
 const rooms = new Map<number, Room>();
 const host = await Host.connect();
-printLine({ name: "node", capabilities: ["catalog", "confirm_ownership", "get_peak_backlog"] });
+printLine({
+  name: "node",
+  capabilities: ["catalog", "confirm_ownership", "get_peak_backlog", "statement_modes", "calls"],
+});
 // The host may exit before it has read every reply.
 process.stdout.on("error", () => process.exit());
 for await (const line of createInterface(process.stdin)) {

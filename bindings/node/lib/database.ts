@@ -1,18 +1,51 @@
 import { EventEmitter } from "node:events";
-import { awaitNative, StoppedError, translateError, UsageError } from "./errors.js";
-import { executeScript } from "./native.js";
+import { AsynchronousBody } from "./asynchronous-body.js";
+import { Batch, type BatchEntry, QueryList } from "./batch.js";
+import { Call } from "./call.js";
+import {
+  awaitNative,
+  checkFunction,
+  checkInteger,
+  MAX_TIMEOUT_MS,
+  StoppedError,
+  translateError,
+  UsageError,
+} from "./errors.js";
+import { RUN_AUTOCOMMIT, RUN_BATCH } from "./native.js";
 import { type GateSocket, OutputGate, type OutputGateOptions } from "./output-gate.js";
-import { checkNoActiveCall, getActiveCall, runSynchronousBody, type Session } from "./session.js";
-import { Statement, StatementCache } from "./statement.js";
-import { type Gated, Ticket } from "./ticket.js";
-import type { Outcome, SqlArgument, SqlValue } from "./types.js";
+import { MODE_ALL, type Operation, Script, writeSharedRequest } from "./query.js";
+import { getCurrentScope } from "./scope.js";
+import type { Session, Task } from "./session.js";
+import { Statement } from "./statement.js";
+import { getSynchronousBody, SynchronousBody as SynchronousTask } from "./synchronous-body.js";
+import { Ticket } from "./ticket.js";
+import { createScopeFunction, type TransactionBody } from "./transaction.js";
+import type { Outcome, QueryResult, SqlArgument, SqlRow } from "./types.js";
 
 /** Rejects an async function at compile time. */
 export type SynchronousBody<T> = () => T extends PromiseLike<unknown> ? never : T;
 
-function checkSql(sql: string): string {
-  if (typeof sql !== "string") throw new UsageError(`sql must be a string, not ${typeof sql}`);
-  return sql;
+export interface CallOptions {
+  /**
+   * Whether the generation stops unless this call commits. Set it if the program's memory already
+   * holds the change, so that no later call becomes durable without this one.
+   */
+  required?: boolean;
+}
+
+export interface TransactionOptions extends CallOptions {
+  /**
+   * How long an asynchronous body may await anything but a statement before it is rolled back.
+   * Default: the host's `durability_timeout`.
+   */
+  idleTimeoutMs?: number;
+}
+
+type CallTask = Task & { readonly call: Call<unknown> };
+
+/** A bound function has the prototype of its target, so the tag also covers a bound async one. */
+function isAsynchronous(body: TransactionBody<unknown>): boolean {
+  return body.length > 0 || Symbol.toStringTag in body;
 }
 
 /**
@@ -21,21 +54,22 @@ function checkSql(sql: string): string {
  */
 export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
   readonly #session: Session;
-  readonly #statements: StatementCache;
   #closing: Promise<void> | undefined;
 
-  /** @internal */
-  constructor(session: Session) {
+  /** @internal `recordUnnoticedLoss` is called if commits are lost and nothing is told. */
+  constructor(session: Session, recordUnnoticedLoss: () => void) {
     super();
     this.#session = session;
-    this.#statements = new StatementCache(session);
     session.stopListeners.add((error) => {
+      const hasLoss = this.committed > this.flushed;
+      if (hasLoss && !this.#closing && this.listenerCount("stop") === 0) {
+        recordUnnoticedLoss();
+        this.#warnOfLoss(error);
+      }
       // On its own tick, an exception from a listener does not affect other databases.
-      process.nextTick(() => {
-        this.#reportStop(error);
-      });
+      process.nextTick(() => this.emit("stop", error));
     });
-    session.poll();
+    session.pollStop();
   }
 
   get name(): string {
@@ -43,7 +77,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
   }
 
   get generation(): string {
-    return this.#session.generation;
+    return this.#session.native.getGeneration();
   }
 
   /** The number of local commits, counted over all generations. */
@@ -61,81 +95,146 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     return this.#session.stopError;
   }
 
-  prepare<Row = Record<string, SqlValue>>(sql: string): Statement<Row> {
-    return new Statement(this.#statements, checkSql(sql));
+  /** @internal Set once `close()` has been called. */
+  get closing(): Promise<void> | undefined {
+    return this.#closing;
+  }
+
+  /** @internal Whether a call that was made so far is queued, unflushed or lost. */
+  get hasUnflushedCalls(): boolean {
+    const session = this.#session;
+    const flushed = session.stopError ? session.flushed : session.native.getFlushed();
+    return session.hasCalls || session.hasInterruptedCall || flushed < session.committed;
+  }
+
+  prepare<Row = SqlRow>(sql: string): Statement<Row> {
+    return new Statement(this.#session, sql);
   }
 
   /**
-   * Runs `body` in a transaction, and resolves when that is committed locally. Calls run in the
-   * order in which they are made.
+   * Runs `body` in a transaction, at most once. Calls run in the order in which they are made.
    *
-   * If the transaction needs a remote page or backlog space, it is rolled back and **`body` runs
-   * again** after the wait. It should have no effects other than SQL and `OutputGate.send`.
-   *
-   * If `body` throws, the transaction is rolled back, and the promise rejects with that error once
-   * everything that `body` could have read is durable. Nothing is applied after any rejection.
+   * If `body` throws, the transaction is rolled back, and the call rejects with that error once
+   * everything that `body` could have read is durable. A function that is not `async` and has no
+   * parameter runs as in `synchronousTransaction`.
    */
-  transaction<T>(body: SynchronousBody<T>): Promise<Gated<T>> {
-    checkNoActiveCall("transaction()");
-    return this.#session.startCall(body, false) as Promise<Gated<T>>;
+  transaction<T>(body: TransactionBody<T>, options?: TransactionOptions): Call<T> {
+    return this.#startCall("transaction()", options, (isRequired) => {
+      const session = this.#session;
+      if (!isAsynchronous(checkFunction("body", body)))
+        return new SynchronousTask(session, body as () => unknown, isRequired);
+      const timeoutMs = options?.idleTimeoutMs ?? session.durabilityTimeoutMs;
+      checkInteger("idleTimeoutMs", timeoutMs, 1, MAX_TIMEOUT_MS);
+      return new AsynchronousBody(session, createScopeFunction(body), isRequired, timeoutMs);
+    });
   }
 
-  /** Inside a body: runs `body`, and undoes only its statements and messages if it throws. */
-  savepoint<T>(body: SynchronousBody<T>): T {
-    const call = getActiveCall(this.#session, "savepoint()");
-    const effectCount = call.effects?.length ?? 0;
-    this.prepare("SAVEPOINT pagegate").run();
-    try {
-      const value = runSynchronousBody(body);
-      this.prepare("RELEASE pagegate").run();
-      return value;
-    } catch (error) {
-      call.effects?.splice(effectCount);
-      try {
-        this.exec("ROLLBACK TO pagegate; RELEASE pagegate");
-      } catch {
-        // The error has rolled back the whole transaction, and the core refuses to commit it.
-      }
-      throw error;
-    }
+  /**
+   * As `transaction`, for a body that calls the methods of `Statement`, `exec` and `savepoint`. It
+   * first waits until every page of the database is on this host, and rejects if they do not fit.
+   */
+  synchronousTransaction<T>(body: SynchronousBody<T>, options?: CallOptions): Call<T> {
+    return this.#startCall("synchronousTransaction()", options, (isRequired) => {
+      return new SynchronousTask(this.#session, checkFunction("body", body), isRequired);
+    });
   }
 
-  /** Inside a body: runs any number of statements that have no parameters. */
+  /** Runs `entries` in one transaction on a library thread. It costs the event loop least. */
+  batch(entries: readonly BatchEntry[], options?: CallOptions): Call<QueryResult[]> {
+    return this.#startCall("batch()", options, (isRequired) =>
+      this.#createBatch(new QueryList(this.#session, entries), RUN_BATCH, isRequired),
+    );
+  }
+
+  /** Runs one statement outside a transaction, as `VACUUM` and some pragmas require. */
+  execute<Row = SqlRow>(sql: Statement<Row> | string, ...parameters: SqlArgument[]): Call<Row[]> {
+    return this.#startCall("execute()", undefined, () => {
+      const query = Statement.createQuery(this.#session, sql, MODE_ALL, parameters);
+      return this.#createBatch(query, RUN_AUTOCOMMIT, false);
+    });
+  }
+
+  /**
+   * Runs a script that may have its own `BEGIN`, `COMMIT` and pragmas, such as a migration. Either
+   * all of its transactions are applied or none.
+   */
+  executeScript(sql: string): Call<void> {
+    return this.#startCall("executeScript()", undefined, () =>
+      this.#createBatch(new Script(sql), RUN_AUTOCOMMIT, false),
+    );
+  }
+
+  /** Inside a synchronous body: runs any number of statements that have no parameters. */
   exec(sql: string): void {
-    getActiveCall(this.#session, "exec()");
-    checkSql(sql);
+    getSynchronousBody(this.#session, "exec()").runOperation(new Script(sql));
+  }
+
+  /** Inside a synchronous body: runs `body`, and undoes only its statements and messages if it throws. */
+  savepoint<T>(body: SynchronousBody<T>): T {
+    return getSynchronousBody(this.#session, "savepoint()").runSavepoint<T>(body);
+  }
+
+  #createBatch(operation: Operation, nativeOperation: number, isRequired: boolean): Batch {
+    writeSharedRequest(operation);
+    return new Batch(this.#session, operation, nativeOperation, isRequired);
+  }
+
+  /** Queues the task of `createTask`, or refuses the call if that throws or the queue is full. */
+  #startCall<T>(
+    operation: string,
+    options: CallOptions | undefined,
+    createTask: (isRequired: boolean) => CallTask,
+  ): Call<T> {
+    const [session, isRequired] = [this.#session, Boolean(options?.required)];
+    const nestingError = this.#findNestingError(operation);
+    let task;
     try {
-      executeScript(sql);
+      const refusal = nestingError ?? session.getRefusal();
+      if (refusal) throw refusal;
+      task = createTask(isRequired);
     } catch (error) {
-      throw translateError(error);
+      if (isRequired) session.stopForRefusal(error);
+      if (nestingError) throw nestingError;
+      const call = new Call<T>(session, false);
+      call.reject(error);
+      return call;
     }
+    session.enqueueTask(task);
+    return task.call as Call<T>;
+  }
+
+  #findNestingError(operation: string): UsageError | undefined {
+    const owner = getCurrentScope()?.owner;
+    if (owner?.session === this.#session) {
+      const reason = "it would wait for that body; use savepoint() for a nested transaction";
+      return new UsageError(
+        `${operation} cannot be called inside a body of its database: ${reason}`,
+      );
+    }
+    if (!owner?.isSynchronous) return undefined;
+    return new UsageError(`${operation} cannot be called inside a synchronous body`);
+  }
+
+  #checkNotNested(operation: string): void {
+    const error = this.#findNestingError(operation);
+    if (error) throw error;
   }
 
   /**
-   * Runs one statement outside a transaction, as `VACUUM` and some pragmas require, and resolves
-   * with its rows. It waits and fails as `transaction` does.
-   */
-  execute<Row = Record<string, SqlValue>>(
-    sql: string,
-    ...parameters: SqlArgument[]
-  ): Promise<Gated<Row[]>> {
-    checkNoActiveCall("execute()");
-    const statement = this.prepare<Row>(sql);
-    return this.#session.startCall(() => statement.all(...parameters), true) as Promise<
-      Gated<Row[]>
-    >;
-  }
-
-  /**
-   * Returns a ticket for the commits of every call made so far, including calls that are waiting.
+   * Returns a ticket for the commits of every call made so far, including those that are queued.
    * After a stop it fails, even if all were durable.
    */
   ticket(): Ticket {
-    checkNoActiveCall("ticket()");
+    this.#checkNotNested("ticket()");
     const session = this.#session;
     const ticket = new Ticket(session);
-    session.runAfterCalls(() => {
-      ticket.assignSequence(session.committed, session.getStopError() !== undefined);
+    session.runAfterCalls((isInterrupted) => {
+      let stopError = session.getStopError();
+      if (isInterrupted)
+        stopError ??=
+          session.closingError ??
+          new StoppedError("STOPPED_INTERNAL_FAILURE", "an earlier call was not applied");
+      ticket.assignSequence(session.committed, stopError, !isInterrupted);
     });
     return ticket;
   }
@@ -145,11 +244,13 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     return new OutputGate(this.#session, socket, options);
   }
 
-  /** Returns what became of a ticket of this or an earlier generation. */
-  getOutcome(ticket: Ticket | string): Outcome {
+  /** Returns what became of a ticket, or of the call of an error, of this or an earlier generation. */
+  getOutcome(ticket: Ticket | StoppedError | string): Outcome {
     if (this.stopError) throw this.stopError;
+    const id = ticket instanceof StoppedError ? ticket.ticketId : String(ticket);
+    if (id === undefined) throw new UsageError("the error is not that of a call or a ticket");
     try {
-      return this.#session.native.getOutcome(String(ticket));
+      return this.#session.native.getOutcome(id);
     } catch (error) {
       throw translateError(error);
     }
@@ -166,31 +267,25 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
    * Rejects with `StoppedError` if it stopped for another reason.
    */
   close(): Promise<void> {
-    checkNoActiveCall("close()");
+    this.#checkNotNested("close()");
     return (this.#closing ??= this.#flushAndClose());
   }
 
   async #flushAndClose(): Promise<void> {
     const session = this.#session;
-    session.closingError =
-      this.stopError ?? new StoppedError("STOPPED_CLOSED", "the database was closed");
-    await new Promise((resolve) => {
-      session.runAfterCalls(resolve);
-    });
-    if (this.stopError?.code === "STOPPED_CLOSED" && this.flushed === this.committed) return;
+    session.closingError ??= new StoppedError("STOPPED_CLOSED", "the database was closed");
+    await new Promise((resolve) => session.runAfterCalls(resolve));
     if (this.stopError) throw this.stopError;
     try {
       await awaitNative(() => session.native.close());
     } finally {
-      session.poll();
+      session.pollStop();
     }
   }
 
-  #reportStop(error: StoppedError): void {
-    const unknownCount = this.committed - this.flushed;
-    if (this.emit("stop", error) || unknownCount === 0 || this.#closing) return;
-    const name = JSON.stringify(this.name);
-    const message = `${unknownCount} commit(s) of database ${name} may be lost: ${error.message}`;
+  #warnOfLoss(error: StoppedError): void {
+    const [count, name] = [this.committed - this.flushed, JSON.stringify(this.name)];
+    const message = `${count} commit(s) of database ${name} may be lost: ${error.message}`;
     process.emitWarning(message, { type: "PagegateWarning", code: error.code });
   }
 }

@@ -3,6 +3,7 @@ export type StopCode =
   | "STOPPED_DURABILITY_TIMEOUT"
   | "STOPPED_CONTRADICTION"
   | "STOPPED_INTERNAL_FAILURE"
+  | "STOPPED_REQUIRED_CALL"
   | "STOPPED_CLOSED";
 
 export type ErrorCode =
@@ -13,7 +14,9 @@ export type ErrorCode =
   | "TOO_LARGE"
   | "FILE_TOO_LARGE"
   | "UNSUPPORTED"
-  | "PARTIALLY_APPLIED"
+  | "ROW_COUNT_MISMATCH"
+  | "BODY_TIMEOUT"
+  | "INTERRUPTED"
   | "NOT_FOUND"
   | "ALREADY_EXISTS"
   | "STALE_EPOCH"
@@ -29,6 +32,8 @@ export type ErrorCode =
 /** The base class of the package's errors. A direct instance is a permanent refusal. */
 export class PagegateError<Code extends ErrorCode = ErrorCode> extends Error {
   override name = this.constructor.name;
+  /** The index of the entry that failed, if the error is that of a batch. */
+  declare readonly statementIndex?: number;
 
   constructor(
     readonly code: Code,
@@ -38,11 +43,22 @@ export class PagegateError<Code extends ErrorCode = ErrorCode> extends Error {
   }
 }
 
-/** The backlog is full or the store did not answer. A transaction was not applied. */
+/** The backlog or the queue is full, or the store did not answer. A transaction was not applied. */
 export class RetryableError extends PagegateError<"REFUSED" | "UNAVAILABLE"> {}
 
-/** The generation has stopped for good. The outcome of its pending commits is unknown. */
-export class StoppedError extends PagegateError<StopCode> {}
+/** The generation has stopped for good. */
+export class StoppedError extends PagegateError<StopCode> {
+  constructor(
+    code: StopCode,
+    message: string,
+    /** What is known of the call or the ticket that failed. It is undefined for any other error. */
+    readonly outcome?: "unknown" | "not-applied",
+    /** The identifier that a later generation's `getOutcome` resolves for that call or ticket. */
+    readonly ticketId?: string,
+  ) {
+    super(code, message);
+  }
+}
 
 /** SQLite rejected a statement or a commit. */
 export class SqliteError extends PagegateError<`SQLITE_${string}`> {}
@@ -57,7 +73,10 @@ export class UsageError extends PagegateError<"USAGE"> {
 /** Converts an error of the addon to its class. */
 export function translateError(error: unknown): Error {
   const { code, message } = error as { code: unknown; message: string };
-  if (typeof code !== "string") return error as Error;
+  return typeof code === "string" ? createError(code, message) : (error as Error);
+}
+
+export function createError(code: string, message: string): PagegateError {
   if (code.startsWith("SQLITE_")) return new SqliteError(code as `SQLITE_${string}`, message);
   if (code.startsWith("STOPPED_")) return new StoppedError(code as StopCode, message);
   if (code === "REFUSED" || code === "UNAVAILABLE") return new RetryableError(code, message);
@@ -72,6 +91,14 @@ export async function awaitNative<T>(call: () => Promise<T>): Promise<T> {
   } catch (error) {
     throw translateError(error);
   }
+}
+
+/** The longest delay of `setTimeout`. */
+export const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+
+export function checkFunction<T>(name: string, value: T): T {
+  if (typeof value === "function") return value;
+  throw new UsageError(`${name} must be a function, not ${typeof value}`);
 }
 
 export function checkInteger(name: string, value: number, min: number, max: number): number {

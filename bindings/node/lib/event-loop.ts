@@ -1,15 +1,15 @@
 /** Delivers the addon's events, and keeps the process alive while a database has work left. */
 
 import { writeSync } from "node:fs";
-import { EVENT_POLL } from "./native.js";
+import { EVENT_POLL, EVENT_STOP } from "./native.js";
 
 export interface ProgressListener {
   readonly name: string;
   /** Whether commits are unflushed or a call is waiting. */
   readonly isBusy: boolean;
   handleFlushed(flushed: number): void;
-  /** Looks for a stop, and continues a waiting call. */
-  poll(): void;
+  pollSteps(): void;
+  pollStop(): void;
 }
 
 const listeners = new Map<number, ProgressListener>();
@@ -35,7 +35,8 @@ export function dispatchEvents(events: number[]): void {
   for (let index = 0; index < events.length; index += 2) {
     const listener = listeners.get(events[index] ?? 0);
     const value = events[index + 1] ?? EVENT_POLL;
-    if (value === EVENT_POLL) listener?.poll();
+    if (value === EVENT_POLL) listener?.pollSteps();
+    else if (value === EVENT_STOP) listener?.pollStop();
     else listener?.handleFlushed(value);
   }
 }
@@ -43,7 +44,7 @@ export function dispatchEvents(events: number[]): void {
 export function updateBusyCount(change: 1 | -1): void {
   busyCount += change;
   if (busyCount === 0) keepAliveTimer.unref();
-  else keepAliveTimer.ref();
+  else if (busyCount === 1) keepAliveTimer.ref();
 }
 
 // Reached with busy databases only through `process.exit()` or an uncaught exception.

@@ -1,8 +1,9 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Database } from "./database.js";
-import { awaitNative, checkInteger, UsageError } from "./errors.js";
+import { awaitNative, checkInteger, MAX_TIMEOUT_MS, StoppedError, UsageError } from "./errors.js";
 import { allocateDatabaseId, dispatchEvents } from "./event-loop.js";
 import { connect, type NativeHost } from "./native.js";
+import { getCurrentScope } from "./scope.js";
 import { Session } from "./session.js";
 import type { DatabaseInfo, HostStatistics } from "./types.js";
 
@@ -11,22 +12,58 @@ export interface OpenOptions {
   create?: boolean;
   /** The scheduler's epoch. An open with a lower one than the database's fails, and fences nobody. */
   epoch?: number | bigint;
+  /** The settings of every connection that runs the database's calls: `{ foreign_keys: false }`. */
+  pragmas?: Readonly<Record<string, string | number | boolean>>;
 }
 
-function convertEpoch(epoch: number | bigint): bigint {
+export interface DeleteOptions {
+  /** The scheduler's epoch. A delete with a lower one than the database's fails. */
+  epoch?: number | bigint;
+}
+
+function convertEpoch(epoch: number | bigint | undefined): bigint | undefined {
+  if (epoch === undefined) return undefined;
   if (typeof epoch !== "bigint")
     return BigInt(checkInteger("epoch", epoch, 0, Number.MAX_SAFE_INTEGER));
   if (BigInt.asUintN(64, epoch) === epoch) return epoch;
   throw new UsageError(`epoch is ${epoch}; it must fit 64 unsigned bits`);
 }
 
+function convertPragmas(pragmas: Readonly<Record<string, unknown>>): string[][] {
+  return Object.entries(pragmas).map(([name, value]) => {
+    if (typeof value === "string") return [name, value];
+    if (typeof value === "boolean" || Number.isFinite(value)) return [name, String(Number(value))];
+    throw new UsageError(`pragma ${name} must be a string, a finite number or a boolean`);
+  });
+}
+
+async function waitForSettlement(promises: Promise<unknown>[], timeoutMs: number): Promise<void> {
+  const timer = new AbortController();
+  await Promise.race([Promise.allSettled(promises), sleep(timeoutMs, undefined, timer)]);
+  timer.abort();
+}
+
+function createDrainError(): StoppedError {
+  return new StoppedError("STOPPED_CLOSED", "the host was drained during the open");
+}
+
+/** The bound of `#unnoticedLossNames`. */
+const MAX_LOSS_NAME_COUNT = 1 << 16;
+
 /** The threads, connections, page cache and backlog that the databases of a process share. */
 export class Host {
   readonly #native: NativeHost;
-  readonly #databases = new Set<Database>();
+  readonly #durabilityTimeoutMs: number;
+  /** The generations that have not stopped, by name. */
+  readonly #databases = new Map<string, Set<Database>>();
+  /** The databases that lost a commit with no `stop` listener and no `close()`, for `drain`. */
+  readonly #unnoticedLossNames = new Set<string>();
+  #startedDrainCount = 0;
+  #finishedDrainCount = 0;
 
   private constructor(native: NativeHost) {
     this.#native = native;
+    this.#durabilityTimeoutMs = native.getDurabilityTimeoutMs();
   }
 
   /** Starts a host from `cluster.toml`, whose optional `[host]` table sets its limits. */
@@ -35,17 +72,39 @@ export class Host {
     return new Host(await awaitNative(() => connect(configPath, dispatchEvents)));
   }
 
-  /** Starts a new generation, which fences the previous one on any host, this one included. */
-  async open(name: string, { create = false, epoch }: OpenOptions = {}): Promise<Database> {
-    const id = allocateDatabaseId();
-    const nativeEpoch = epoch === undefined ? undefined : convertEpoch(epoch);
-    const native = await awaitNative(() => this.#native.open(id, name, create, nativeEpoch));
-    const session = new Session(id, name, native);
-    const database = new Database(session);
+  /**
+   * Starts a new generation, which fences the previous one on any host, this one included. It fails
+   * if it overlaps a `drain`.
+   */
+  async open(name: string, options: OpenOptions = {}): Promise<Database> {
+    const { create = false } = options;
+    const [epoch, pragmas] = [convertEpoch(options.epoch), convertPragmas(options.pragmas ?? {})];
+    const [id, drainCount] = [allocateDatabaseId(), this.#finishedDrainCount];
+    if (this.#databases.has(name)) await this.#waitForCloses(name);
+    if (this.#startedDrainCount !== drainCount) throw createDrainError();
+    const native = await awaitNative(() => this.#native.open(id, name, create, epoch, pragmas));
+    if (this.#startedDrainCount !== drainCount) {
+      native.release();
+      throw createDrainError();
+    }
+    const session = new Session(id, name, native, this.#durabilityTimeoutMs);
+    const database = new Database(session, () => {
+      if (this.#unnoticedLossNames.size < MAX_LOSS_NAME_COUNT) this.#unnoticedLossNames.add(name);
+    });
     if (database.stopError) throw database.stopError;
-    this.#databases.add(database);
-    session.stopListeners.add(() => this.#databases.delete(database));
+    const generations = this.#databases.get(name) ?? new Set();
+    this.#databases.set(name, generations.add(database));
+    session.stopListeners.add(() => {
+      generations.delete(database);
+      if (generations.size === 0) this.#databases.delete(name);
+    });
     return database;
+  }
+
+  /** An open or a delete would fence the calls that a closing generation has yet to finish. */
+  async #waitForCloses(name: string): Promise<void> {
+    const closes = [...(this.#databases.get(name) ?? [])].flatMap(({ closing }) => closing ?? []);
+    await waitForSettlement(closes, this.#durabilityTimeoutMs);
   }
 
   openOrCreate(name: string): Promise<Database> {
@@ -58,8 +117,10 @@ export class Host {
   }
 
   /** Fences the owner and deletes the database. After `RetryableError` the outcome is unknown. */
-  delete(name: string): Promise<void> {
-    return awaitNative(() => this.#native.delete(name));
+  async delete(name: string, options: DeleteOptions = {}): Promise<void> {
+    const epoch = convertEpoch(options.epoch);
+    await this.#waitForCloses(name);
+    await awaitNative(() => this.#native.delete(name, epoch));
   }
 
   /** Creates database `name` from an SQLite file, atomically and durably. */
@@ -73,19 +134,24 @@ export class Host {
   }
 
   /**
-   * Closes every open database. Resolves with the sorted names of those whose calls or commits
-   * were not all durable within `timeoutMs`; their flush continues in the background.
+   * Closes every open database, and fails the opens in flight. Resolves with the sorted names of
+   * those whose calls were not all durable within `timeoutMs`, whose flush continues in the
+   * background, and of those that lost a commit earlier with no `stop` listener.
    */
   async drain(timeoutMs: number): Promise<string[]> {
-    checkInteger("timeoutMs", timeoutMs, 0, 2 ** 31 - 1);
-    const unfinished = new Set(this.#databases);
-    const closes = [...unfinished].map((database) =>
-      database.close().then(() => unfinished.delete(database)),
+    checkInteger("timeoutMs", timeoutMs, 0, MAX_TIMEOUT_MS);
+    if (getCurrentScope()) throw new UsageError("drain() cannot be called inside a body");
+    const databases = [...this.#databases.values()].flatMap((generations) => [...generations]);
+    this.#startedDrainCount++;
+    await waitForSettlement(
+      databases.map((database) => database.close()),
+      timeoutMs,
     );
-    const timer = new AbortController();
-    await Promise.race([Promise.allSettled(closes), sleep(timeoutMs, undefined, timer)]);
-    timer.abort();
-    return [...new Set([...unfinished].map(({ name }) => name))].sort();
+    this.#finishedDrainCount++;
+    const names = new Set(this.#unnoticedLossNames);
+    this.#unnoticedLossNames.clear();
+    for (const database of databases) if (database.hasUnflushedCalls) names.add(database.name);
+    return [...names].sort();
   }
 
   getStatistics(): HostStatistics {

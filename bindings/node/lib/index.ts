@@ -1,4 +1,11 @@
-export { Database, type SynchronousBody } from "./database.js";
+export type { BatchEntry } from "./batch.js";
+export { Call } from "./call.js";
+export {
+  type CallOptions,
+  Database,
+  type SynchronousBody,
+  type TransactionOptions,
+} from "./database.js";
 export {
   type ErrorCode,
   PagegateError,
@@ -8,7 +15,7 @@ export {
   StoppedError,
   UsageError,
 } from "./errors.js";
-export { Host, type OpenOptions } from "./host.js";
+export { type DeleteOptions, Host, type OpenOptions } from "./host.js";
 export {
   CLOSE_CODE_OVERFLOW,
   CLOSE_CODE_STOPPED,
@@ -19,4 +26,5 @@ export {
 export { getPlacementKey, selectHost } from "./placement.js";
 export { Statement } from "./statement.js";
 export { Gated, Ticket } from "./ticket.js";
+export { Transaction, type TransactionBody } from "./transaction.js";
 export type * from "./types.js";

@@ -2,16 +2,32 @@
 
 import { createRequire } from "node:module";
 import type { StopCode } from "./errors.js";
-import type { DatabaseInfo, HostStatistics, Outcome, SqlValue } from "./types.js";
+import type { DatabaseInfo, HostStatistics, Outcome } from "./types.js";
 
-export const CALL_WAITING = -1;
-export const CALL_BODY_FAILED = -2;
+/** The operations of `submit`, and their flags. See `native/runner.rs`. */
+export const BEGIN = 0;
+export const RUN_STATEMENT = 1;
+export const COMMIT = 2;
+export const ROLL_BACK = 3;
+export const RUN_BATCH = 4;
+export const RUN_AUTOCOMMIT = 5;
+export const POLL = 6;
+export const IS_REQUIRED = 8;
+export const NEEDS_LOCAL = 16;
 
+/** See `native/response.rs`. */
+export const STATUS_OK = 0;
+export const STATUS_FAILED = 2;
+
+/** See `native/notifier.rs`. */
 export const EVENT_POLL = -1;
+export const EVENT_STOP = -2;
 
+/** See `native/statement.rs`. */
 export const READS_FIRST_ROW = 1;
 export const READS_ALL_ROWS = 2;
 export const PREFERS_BIGINT = 4;
+export const IS_SCRIPT = 8;
 
 export interface NativeStop {
   code: StopCode;
@@ -20,39 +36,46 @@ export interface NativeStop {
 }
 
 export interface NativeDatabase {
-  takeStop(): NativeStop | null;
+  getStop(): NativeStop | null;
+  release(): void;
+  stopAfterCalls(): void;
   checkRunning(): void;
   getGeneration(): string;
-  getCommitted(): number;
+  getFlushed(): number;
+  formatTicketId(sequence: number, isApplied: boolean): string;
   getOutcome(ticketId: string): Outcome;
   confirmOwnership(): Promise<void>;
   close(): Promise<void>;
 }
 
 export interface NativeHost {
-  open(databaseId: number, name: string, create: boolean, epoch?: bigint): Promise<NativeDatabase>;
+  open(
+    databaseId: number,
+    name: string,
+    create: boolean,
+    epoch: bigint | undefined,
+    pragmas: string[][],
+  ): Promise<NativeDatabase>;
   list(): Promise<DatabaseInfo[]>;
-  delete(name: string): Promise<void>;
+  delete(name: string, epoch?: bigint): Promise<void>;
   import(path: string, name: string): Promise<void>;
   export(name: string, path: string): Promise<void>;
+  getDurabilityTimeoutMs(): number;
   getStatistics(): HostStatistics;
 }
 
 interface Addon {
-  /** Each event is two numbers: a database's identifier, and its flushed sequence or `EVENT_POLL`. */
+  /** Each event is two numbers: a database's identifier, and its flushed sequence or an `EVENT_`. */
   connect: (path: string, handleEvents: (events: number[]) => void) => Promise<NativeHost>;
-  /** `runBody` returns whether to commit. The result is a sequence or a `CALL_` constant. */
-  startCall: (databaseId: number, runBody: () => boolean, isAutocommit: boolean) => number;
-  resumeCall: (databaseId: number, runBody: () => boolean) => number;
-  compile: (slot: number, sql: string, receiveNames: (...names: string[]) => string[]) => string[];
-  execute: (
-    slot: number,
-    flags: number,
-    receiveColumnNames: (...names: string[]) => void,
-    receive: (...values: SqlValue[]) => unknown,
-    ...parameters: unknown[]
-  ) => unknown;
-  executeScript: (sql: string) => void;
+  /** See `native/exports.rs` for these three. */
+  submit: (
+    databaseId: number,
+    operation: number,
+    words: Float64Array,
+    wordCount: number,
+  ) => boolean | ArrayBuffer;
+  invokeBody: (callFunction: () => void) => void;
+  isInsideBody: () => boolean;
   getPlacementKey: (name: string) => number;
   selectHost: (name: string, hostCount: number) => number;
 }
@@ -67,13 +90,5 @@ function loadAddon(): Addon {
   }
 }
 
-export const {
-  connect,
-  startCall,
-  resumeCall,
-  compile,
-  execute,
-  executeScript,
-  getPlacementKey,
-  selectHost,
-} = loadAddon();
+export const { connect, submit, invokeBody, isInsideBody, getPlacementKey, selectHost } =
+  loadAddon();

@@ -1,5 +1,7 @@
+import { isUint8Array } from "node:util/types";
 import { checkInteger, UsageError } from "./errors.js";
-import { activeCall, getActiveCall, type Session } from "./session.js";
+import { getCurrentScope } from "./scope.js";
+import type { Session } from "./session.js";
 
 /** The close code after a stop: the outcome of unanswered requests is unknown. */
 export const CLOSE_CODE_STOPPED = 4001;
@@ -69,10 +71,10 @@ export class OutputGate {
 
   /**
    * Queues `data` behind every transaction that was started before. Inside a body, it is queued
-   * only if that run commits, so a rollback or a second run sends nothing extra.
+   * only if that transaction commits.
    */
   send(data: string | Uint8Array): void {
-    if (typeof data !== "string" && !(data instanceof Uint8Array)) {
+    if (typeof data !== "string" && !isUint8Array(data)) {
       throw new UsageError("data must be a string or a Uint8Array");
     }
     // The caller may reuse its buffer before the ticket resolves.
@@ -92,15 +94,17 @@ export class OutputGate {
 
   #schedule(byteCount: number, release: () => void): void {
     const message = { release, byteCount };
-    if (activeCall) {
-      const call = getActiveCall(this.#session, "a gate's send() or close() in a body");
-      (call.effects ??= []).push(() => {
+    const scope = getCurrentScope();
+    if (scope) {
+      if (scope.owner.session !== this.#session)
+        throw new UsageError("a body cannot use the gate of another database");
+      scope.owner.addEffect(scope, () => {
         if (this.#admitMessage(message)) this.#awaitCommits(message);
       });
     } else if (this.#admitMessage(message)) {
       this.#session.runAfterCalls((isInterrupted) => {
-        if (isInterrupted) this.#handleStop();
-        else this.#awaitCommits(message);
+        // After an interrupted call the generation stops, which closes the socket.
+        if (!isInterrupted) this.#awaitCommits(message);
       });
     }
   }

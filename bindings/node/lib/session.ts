@@ -1,204 +1,241 @@
-/** Runs the calls of one generation in order, and follows its progress. Not part of the API. */
+/**
+ * Runs the calls of one generation in order, and follows its progress. Not part of the API.
+ *
+ * Invariants:
+ * 1. Tasks start in the order of `enqueueTask`. A body or a barrier starts only once every earlier
+ *    call has ended. A batch needs only every earlier task to have started and no body to be
+ *    running, because the library's queue keeps batches in order.
+ * 2. `#steps` has one handler for each step of the addon, in the same order.
+ * 3. After a stop, the addon's database is released only once every step that may have committed
+ *    has responded, so each call learns whether it was applied.
+ */
 
-import { SqliteError, StoppedError, translateError, UsageError } from "./errors.js";
+import { type PagegateError, RetryableError, StoppedError } from "./errors.js";
 import { addListener, removeListener, updateBusyCount } from "./event-loop.js";
-import {
-  CALL_BODY_FAILED,
-  CALL_WAITING,
-  type NativeDatabase,
-  type NativeStop,
-  resumeCall,
-  startCall,
-} from "./native.js";
-import { Gated, Progress } from "./ticket.js";
+import { type NativeDatabase, type NativeStop, POLL, submit } from "./native.js";
+import { Progress } from "./progress.js";
+import { Queue } from "./queue.js";
+import { addReadySession, canStartBody } from "./scheduler.js";
+import { sharedWords, WordBuffer } from "./words.js";
 
-interface Call {
-  readonly session: Session;
-  readonly body: () => unknown;
-  readonly isAutocommit: boolean;
-  /** What the last run of `body` returned or threw. */
-  result: unknown;
-  /** The effects of the last run, to be applied if it commits. */
-  effects: (() => void)[] | undefined;
+/** The bound of the library's own queue. */
+const MAX_QUEUED_CALL_COUNT = 1 << 16;
+
+export interface Task {
+  readonly kind: "synchronous" | "asynchronous" | "batch" | "barrier";
+  /** Called if the task cannot start at once. */
+  handleQueued?(): void;
+  /** Must not throw. A body holds the session until it calls `endBody`. */
+  start(): void;
 }
 
-/** Returns false if it has to wait. It is then called again after each wake-up. */
-type QueuedStep = () => boolean;
-
-type CallResult = Gated<unknown> | Promise<never>;
-
-/** The call whose body is running. */
-export let activeCall: Call | undefined;
-
-function runActiveBody(): boolean {
-  const call = activeCall;
-  if (!call) return false;
-  call.effects = undefined;
-  try {
-    call.result = runSynchronousBody(call.body);
-    return true;
-  } catch (error) {
-    call.result = error;
-    return false;
-  }
+export interface StepHandler {
+  /** Must not throw. `response` is valid until the next request. */
+  handleResponse(response: WordBuffer): void;
 }
 
-export function runSynchronousBody<T>(body: () => T): T {
-  const value = body();
-  if (typeof (value as Partial<PromiseLike<unknown>> | undefined)?.then !== "function")
-    return value;
-  // The rest of an async body fails at its next statement; the error below reports the cause.
-  if (value instanceof Promise) value.catch(() => undefined);
-  throw new UsageError("the body returned a promise; it must be synchronous, and was rolled back");
-}
-
-/** Throws unless a body of `session` is running. */
-export function getActiveCall(session: Session, operation: string): Call {
-  if (activeCall?.session === session) return activeCall;
-  throw new UsageError(`${operation} must be called inside transaction() of its own database`);
-}
-
-export function checkNoActiveCall(operation: string): void {
-  if (activeCall) throw new UsageError(`${operation} cannot be called inside a transaction's body`);
+export interface ActiveBody {
+  /** Returns whether its step, if it has one, can be dropped. */
+  handleStop(error: StoppedError): boolean;
 }
 
 export class Session extends Progress {
   isBusy = false;
-  /** Set when `close()` is called, before its turn in the queue. */
-  closingError: Error | undefined;
+  /** Why new calls are refused although the generation has not stopped yet. */
+  closingError: StoppedError | undefined;
   /** Each is called once, when the generation stops, and must not throw. */
   readonly stopListeners = new Set<(error: StoppedError) => void>();
-  /** The first step is waiting in the addon; the others have not started. It is never empty. */
-  #queue: QueuedStep[] | undefined;
+  /** Whether a call that had its turn was lost to a stop, or caused one. */
+  hasInterruptedCall = false;
+  /** Whether a call was refused for `closingError`. Earlier calls may still be queued. */
+  #hasRefusedCall = false;
+  readonly #tasks = new Queue<Task>();
+  readonly #steps = new Queue<StepHandler>();
+  #queuedBarrierCount = 0;
+  #activeBody: ActiveBody | undefined;
+  #isReady = false;
+  #isReleased = false;
 
   constructor(
     readonly id: number,
     readonly name: string,
-    readonly native: NativeDatabase,
+    native: NativeDatabase,
+    readonly durabilityTimeoutMs: number,
   ) {
-    super(native.getGeneration(), native.getCommitted());
+    super(native);
     addListener(id, this);
   }
 
-  /** Returns the error that a new call would fail with. */
-  getStopError(): Error | undefined {
+  get hasCalls(): boolean {
+    return this.#tasks.length > this.#queuedBarrierCount || !this.#isIdle;
+  }
+
+  get #isIdle(): boolean {
+    return this.#steps.length === 0 && !this.#activeBody;
+  }
+
+  /** Returns the error that a new call would fail with. It may precede the `stop` event. */
+  getStopError(): StoppedError | undefined {
     try {
       if (!this.stopError) this.native.checkRunning();
       return this.stopError;
     } catch (error) {
-      return translateError(error);
+      const { code, message } = error as NativeStop;
+      return new StoppedError(code, message);
     }
   }
 
-  startCall(body: () => unknown, isAutocommit: boolean): Promise<Gated<unknown>> {
-    if (this.closingError) return Promise.reject(this.closingError);
-    const call: Call = { session: this, body, isAutocommit, result: undefined, effects: undefined };
-    const isStarted = !this.#queue;
-    const result = isStarted ? this.#pollCall(call, false) : undefined;
-    return result ? Promise.resolve(result) : this.#enqueueCall(call, isStarted);
+  /** Returns why a new call cannot be admitted. */
+  getRefusal(): PagegateError | undefined {
+    const stopError = this.stopError ?? this.closingError;
+    if (stopError) {
+      this.#hasRefusedCall = true;
+      return this.describeStop(stopError, this.committed, false);
+    }
+    const limit = MAX_QUEUED_CALL_COUNT;
+    if (this.#tasks.length - this.#queuedBarrierCount + this.#steps.length < limit)
+      return undefined;
+    const message = `the database has ${limit} queued calls, the limit; nothing was applied`;
+    return new RetryableError("REFUSED", message);
   }
 
-  #enqueueCall(call: Call, isStarted: boolean): Promise<Gated<unknown>> {
-    return new Promise((resolve) => {
-      (this.#queue ??= []).push(() => {
-        const result = this.#pollCall(call, isStarted);
-        isStarted = true;
-        if (result) resolve(result);
-        return result !== undefined;
-      });
-      this.#updateBusy();
+  /** Stops the generation after the calls made so far, because a required call was refused. */
+  stopForRefusal(error: unknown): void {
+    this.#hasRefusedCall = true;
+    if (this.stopError ?? this.closingError) return;
+    const message = `the generation stopped: a required call was refused: ${String(error)}`;
+    this.closingError = new StoppedError("STOPPED_REQUIRED_CALL", message);
+    this.runAfterCalls(() => {
+      this.hasInterruptedCall = true;
+      this.native.stopAfterCalls();
     });
   }
 
-  /** Runs `action`, which must not throw, once every earlier call has ended or a stop has failed it. */
-  runAfterCalls(action: (isInterrupted: boolean) => void): void {
-    if (!this.#queue) {
-      action(false);
-      return;
+  enqueueTask(task: Task): void {
+    const isFirst = this.#tasks.length === 0;
+    if (isFirst && this.#isTurnOf(task) && this.#isSchedulable(task)) {
+      task.start();
+    } else {
+      task.handleQueued?.();
+      this.#tasks.push(task);
+      if (task.kind === "barrier") this.#queuedBarrierCount++;
+      if (isFirst && this.#isTurnOf(task)) this.#requestRound();
     }
-    this.#queue.push(() => {
-      action(this.getStopError() !== undefined);
-      return true;
-    });
-  }
-
-  /** Returns `undefined` if the call has to wait. */
-  #pollCall(call: Call, isStarted: boolean): CallResult | undefined {
-    if (this.stopError) return Promise.reject(this.stopError);
-    let sequence;
-    activeCall = call;
-    try {
-      sequence = isStarted
-        ? resumeCall(this.id, runActiveBody)
-        : startCall(this.id, runActiveBody, call.isAutocommit);
-    } catch (nativeError) {
-      const error = translateError(nativeError);
-      this.#updateCommitted(this.native.getCommitted());
-      return error instanceof SqliteError ? this.#rejectWhenDurable(error) : Promise.reject(error);
-    } finally {
-      activeCall = undefined;
-    }
-    if (sequence === CALL_WAITING) return undefined;
-    if (sequence === CALL_BODY_FAILED) {
-      // A failed statement in autocommit mode can keep some changes, as with `OR FAIL`.
-      this.#updateCommitted(this.native.getCommitted());
-      return this.#rejectWhenDurable(call.result);
-    }
-    this.#updateCommitted(sequence);
-    if (call.effects) for (const applyEffect of call.effects) applyEffect();
-    return new Gated(this, sequence, call.result);
-  }
-
-  /** An error can reveal a commit that is not durable, so it is gated like a value. */
-  async #rejectWhenDurable(error: unknown): Promise<never> {
-    await this.waitFor(this.committed, undefined);
-    throw error;
-  }
-
-  #updateCommitted(sequence: number): void {
-    this.committed = sequence;
     this.#updateBusy();
   }
 
+  /**
+   * Runs `action`, which must not throw, once every earlier call has ended. `isInterrupted` tells
+   * whether the stop of the generation kept one of them from being applied.
+   */
+  runAfterCalls(action: (isInterrupted: boolean) => void): void {
+    const followsRefusal = this.#hasRefusedCall;
+    const start = () => action(followsRefusal || this.hasInterruptedCall);
+    this.enqueueTask({ kind: "barrier", start });
+  }
+
+  #isTurnOf({ kind }: Task): boolean {
+    return kind === "batch" ? !this.#activeBody : this.#isIdle;
+  }
+
+  #isSchedulable({ kind }: Task): boolean {
+    if (kind === "batch" || kind === "barrier" || this.stopError) return true;
+    return canStartBody(kind === "synchronous");
+  }
+
+  #requestRound(): void {
+    if (this.#isReady) return;
+    this.#isReady = true;
+    addReadySession(this);
+  }
+
+  handleRound(): void {
+    this.#isReady = false;
+    this.#startTasks();
+  }
+
+  #startTasks(): void {
+    for (let task; (task = this.#tasks.first) && this.#isTurnOf(task);) {
+      if (!this.#isSchedulable(task)) {
+        this.#requestRound();
+        break;
+      }
+      this.#tasks.shift();
+      if (task.kind === "barrier") this.#queuedBarrierCount--;
+      task.start();
+    }
+    this.#updateBusy();
+  }
+
+  beginBody(body: ActiveBody): void {
+    this.#activeBody = body;
+    this.#updateBusy();
+  }
+
+  endBody(): void {
+    this.#activeBody = undefined;
+    if (this.#tasks.length > 0) this.#requestRound();
+    this.#updateBusy();
+  }
+
+  /**
+   * Runs `operation` with the request in `sharedWords`. Returns its response, or `undefined` if
+   * that will arrive at `handler` instead.
+   */
+  submitOperation(operation: number, handler: StepHandler): WordBuffer | undefined {
+    const response = this.#callAddon(operation);
+    if (!response) this.#steps.push(handler);
+    return response;
+  }
+
+  #callAddon(operation: number): WordBuffer | undefined {
+    const result = submit(this.id, operation, sharedWords.numbers, sharedWords.index);
+    sharedWords.index = 0;
+    if (typeof result !== "boolean") return new WordBuffer(result);
+    return result ? sharedWords : undefined;
+  }
+
+  recordCommitted(sequence: number): void {
+    if (sequence > this.committed) this.committed = sequence;
+  }
+
   #updateBusy(): void {
-    const { committed, flushed, stopError } = this;
-    const isBusy = !stopError && (flushed < committed || this.#queue !== undefined);
+    const hasWork = this.#tasks.length > 0 || !this.#isIdle;
+    const isBusy = hasWork || (this.flushed < this.committed && !this.stopError);
     if (isBusy === this.isBusy) return;
     this.isBusy = isBusy;
     updateBusyCount(isBusy ? 1 : -1);
   }
 
   handleFlushed(flushed: number): void {
+    // A batch's acknowledgement can overtake its response.
+    this.recordCommitted(flushed);
     this.advance(flushed);
     this.#updateBusy();
   }
 
-  poll(): void {
-    if (this.stopError) return;
-    const stop = this.native.takeStop();
-    if (stop) this.#handleStop(stop);
-    else this.#runQueue();
+  pollSteps(): void {
+    for (let response; this.#steps.length > 0 && (response = this.#callAddon(POLL));)
+      this.#steps.shift()?.handleResponse(response);
+    this.#startTasks();
+    if (this.stopError && this.#isIdle) this.#release(this.stopError);
   }
 
-  #runQueue(): void {
-    const queue = this.#queue;
-    if (queue) {
-      // A step stays queued while it runs, so that a call from one of its effects keeps its turn.
-      let count = 0;
-      while (queue[count]?.()) count++;
-      queue.splice(0, count);
-      if (queue.length === 0) this.#queue = undefined;
-    }
-    this.#updateBusy();
-  }
-
-  #handleStop(stop: NativeStop): void {
-    removeListener(this.id);
+  pollStop(): void {
+    const stop = this.stopError ? null : this.native.getStop();
+    if (!stop) return;
     const error = new StoppedError(stop.code, stop.message);
-    this.stopError = error;
-    this.advance(stop.flushed);
+    this.handleFlushed(stop.flushed);
     this.stop(error);
-    this.#runQueue();
+    if (this.#activeBody?.handleStop(error)) this.#steps.shift();
+    this.pollSteps();
+  }
+
+  #release(error: StoppedError): void {
+    if (this.#isReleased) return;
+    this.#isReleased = true;
+    removeListener(this.id);
+    this.native.release();
     for (const listener of this.stopListeners) listener(error);
     this.stopListeners.clear();
   }

@@ -1,114 +1,63 @@
 import { type StoppedError, UsageError } from "./errors.js";
+import type { Progress } from "./progress.js";
 
-/** A sequence that is never flushed. */
-const UNREACHABLE_SEQUENCE = Infinity;
+/** A promise that creates its native promise on the first `then`. */
+export abstract class LazyPromise<T> implements Promise<T> {
+  /** @internal */
+  protected abstract getPromise(): Promise<T>;
 
-interface Waiter {
-  sequence: number;
-  value: unknown;
-  resolve: (value: never) => void;
-  reject: (error: StoppedError) => void;
-  next: Waiter | undefined;
-}
-
-/** The event loop's copy of one generation's counters, and the callbacks that wait for them. */
-export class Progress {
-  committed: number;
-  flushed: number;
-  stopError: StoppedError | undefined;
-  /** A linked list, ordered by sequence and then by arrival. An array takes two more cache misses. */
-  #firstWaiter: Waiter | undefined;
-  #lastWaiter: Waiter | undefined;
-
-  constructor(
-    readonly generation: string,
-    sequence: number,
-  ) {
-    this.committed = this.flushed = sequence;
+  then<Value = T, Alternative = never>(
+    onFulfilled?: ((value: T) => Value | PromiseLike<Value>) | null,
+    onRejected?: ((error: unknown) => Alternative | PromiseLike<Alternative>) | null,
+  ): Promise<Value | Alternative> {
+    return this.getPromise().then(onFulfilled, onRejected);
   }
 
-  /** Calls `resolve(value)` or `reject`, at once if the result is known. Neither may throw. */
-  addWaiter<T>(
-    sequence: number,
-    value: T,
-    resolve: (value: T) => void,
-    reject: (error: StoppedError) => void,
-  ): void {
-    if (sequence <= this.flushed) {
-      resolve(value);
-    } else if (this.stopError) {
-      reject(this.stopError);
-    } else {
-      this.#insertWaiter({ sequence, value, resolve, reject, next: undefined });
-    }
+  catch<Alternative = never>(
+    onRejected?: ((error: unknown) => Alternative | PromiseLike<Alternative>) | null,
+  ): Promise<T | Alternative> {
+    return this.getPromise().catch(onRejected);
   }
 
-  #insertWaiter(waiter: Waiter): void {
-    let previous = this.#lastWaiter;
-    if (previous && previous.sequence > waiter.sequence) {
-      previous = undefined;
-      waiter.next = this.#firstWaiter;
-      while (waiter.next && waiter.next.sequence <= waiter.sequence) {
-        previous = waiter.next;
-        waiter.next = previous.next;
-      }
-    }
-    if (previous) previous.next = waiter;
-    else this.#firstWaiter = waiter;
-    if (!waiter.next) this.#lastWaiter = waiter;
+  finally(onSettled?: (() => void) | null): Promise<T> {
+    return this.getPromise().finally(onSettled);
   }
 
-  /** Removes the first waiter, if its sequence is at most `maxSequence`. */
-  #takeWaiter(maxSequence: number): Waiter | undefined {
-    const waiter = this.#firstWaiter;
-    if (!waiter || waiter.sequence > maxSequence) return undefined;
-    this.#firstWaiter = waiter.next;
-    if (!waiter.next) this.#lastWaiter = undefined;
-    // A promoted waiter would otherwise keep its successors alive until a full collection.
-    waiter.next = undefined;
-    return waiter;
-  }
-
-  waitFor<T>(sequence: number, value: T): Promise<T> {
-    return new Promise((resolve, reject) => {
-      this.addWaiter(sequence, value, resolve, reject);
-    });
-  }
-
-  advance(flushed: number): void {
-    this.flushed = flushed;
-    for (let waiter; (waiter = this.#takeWaiter(flushed));) waiter.resolve(waiter.value as never);
-  }
-
-  stop(error: StoppedError): void {
-    this.stopError = error;
-    for (let waiter; (waiter = this.#takeWaiter(Infinity));) waiter.reject(error);
+  get [Symbol.toStringTag](): string {
+    return this.constructor.name;
   }
 }
 
 /**
  * Resolves once a commit, and every commit before it, is stored on two of three nodes. Rejects with
- * `StoppedError` if the generation stops first; the outcome is then unknown. It creates its promise
- * on the first `then`, so a ticket that nobody awaits causes no unhandled rejection.
+ * `StoppedError` if the generation stops first. A ticket that nobody awaits causes no unhandled
+ * rejection.
  */
-export class Ticket implements Promise<void> {
+export class Ticket extends LazyPromise<void> {
   readonly #progress: Progress;
-  /** Undefined while an earlier call is waiting. */
+  /** Undefined until every earlier call has ended. */
   #sequence: number | undefined;
-  #awaitedSequence = UNREACHABLE_SEQUENCE;
+  /** The stop that preceded the ticket's turn. */
+  #stopError: StoppedError | undefined;
+  #isApplied = true;
   #promise: Promise<void> | undefined;
   /** Starts the wait of `#promise`, if that was created before the sequence was known. */
   #startWait: (() => void) | undefined;
 
   /** @internal */
   constructor(progress: Progress) {
+    super();
     this.#progress = progress;
   }
 
-  /** @internal Called once. After a stop the ticket fails, even if `sequence` is durable. */
-  assignSequence(sequence: number, isStopped: boolean): this {
+  /**
+   * @internal Called once. With `stopError` the ticket fails, even if `sequence` is durable.
+   * `isApplied` is false if that stop kept one of the ticket's calls from being applied.
+   */
+  assignSequence(sequence: number, stopError?: StoppedError, isApplied = true): this {
     this.#sequence = sequence;
-    if (!isStopped) this.#awaitedSequence = sequence;
+    this.#stopError = stopError;
+    this.#isApplied = isApplied;
     this.#startWait?.();
     return this;
   }
@@ -119,45 +68,32 @@ export class Ticket implements Promise<void> {
    */
   get sequence(): number {
     if (this.#sequence !== undefined) return this.#sequence;
-    throw new UsageError("the ticket follows a call that is still waiting; await that call first");
+    throw new UsageError("the ticket follows a call that has not ended; await that call first");
   }
 
   /** An identifier that outlives the process, for `Database.getOutcome`. */
   get id(): string {
-    return `${this.#progress.generation}:${this.sequence}`;
+    return this.#progress.native.formatTicketId(this.sequence, this.#isApplied);
   }
 
   get isDurable(): boolean {
-    return this.#awaitedSequence <= this.#progress.flushed;
+    return !this.#stopError && (this.#sequence ?? Infinity) <= this.#progress.flushed;
   }
 
-  then<T = void, E = never>(
-    onDurable?: ((value: undefined) => T | PromiseLike<T>) | null,
-    onStopped?: ((error: unknown) => E | PromiseLike<E>) | null,
-  ): Promise<T | E> {
-    this.#promise ??= new Promise((resolve, reject) => {
+  /** @internal */
+  protected getPromise(): Promise<void> {
+    return (this.#promise ??= new Promise((resolve, reject) => {
       this.#startWait = () => {
-        this.#progress.addWaiter(this.#awaitedSequence, undefined, resolve, reject);
+        const [progress, stopError] = [this.#progress, this.#stopError];
+        if (stopError) reject(progress.describeStop(stopError, this.sequence, this.#isApplied));
+        else progress.addWaiter(this.sequence, undefined, resolve, reject);
       };
       if (this.#sequence !== undefined) this.#startWait();
-    });
-    return (this.#promise as Promise<undefined>).then(onDurable, onStopped);
+    }));
   }
 
-  catch<E = never>(onStopped?: ((error: unknown) => E | PromiseLike<E>) | null) {
-    return this.then<undefined, E>(undefined, onStopped);
-  }
-
-  finally(onSettled?: (() => void) | null): Promise<void> {
-    return this.then().finally(onSettled);
-  }
-
-  toString(): string {
+  override toString(): string {
     return this.id;
-  }
-
-  get [Symbol.toStringTag](): string {
-    return this.constructor.name;
   }
 }
 
@@ -165,33 +101,40 @@ export class Ticket implements Promise<void> {
 export class Gated<T> {
   readonly #progress: Progress;
   readonly #sequence: number;
-  readonly #value: T;
+  #value: T | undefined;
+  /** Set until the transformation of `map` has run. */
+  #computeValue: (() => T) | undefined;
 
   /** @internal */
-  constructor(progress: Progress, sequence: number, value: T) {
+  constructor(progress: Progress, sequence: number, value?: T, computeValue?: () => T) {
     this.#progress = progress;
     this.#sequence = sequence;
     this.#value = value;
+    this.#computeValue = computeValue;
   }
 
   /** The ticket that releases the value. */
   get ticket(): Ticket {
-    return new Ticket(this.#progress).assignSequence(this.#sequence, false);
+    return new Ticket(this.#progress).assignSequence(this.#sequence);
   }
 
   /** Resolves with the value once it is durable, or rejects with `StoppedError`. */
   durable(): Promise<T> {
-    return this.#progress.waitFor(this.#sequence, this.#value);
+    const promise = this.#progress.waitFor(this.#sequence, this.#value as T);
+    return this.#computeValue ? promise.then(() => this.getValueWithoutDurability()) : promise;
   }
 
-  /** Transforms the value at once and keeps the gate. `transform` must not publish the value. */
+  /** Returns a gated value whose `durable()` runs `transform`, once this value is durable. */
   map<U>(transform: (value: T) => U): Gated<U> {
-    return new Gated(this.#progress, this.#sequence, transform(this.#value));
+    const computeValue = () => transform(this.getValueWithoutDurability());
+    return new Gated<U>(this.#progress, this.#sequence, undefined, computeValue);
   }
 
   /** Returns the value without waiting. It may describe a commit that is later lost. */
   getValueWithoutDurability(): T {
-    return this.#value;
+    if (this.#computeValue) this.#value = this.#computeValue();
+    this.#computeValue = undefined;
+    return this.#value as T;
   }
 
   /** Fails, so that a gated value is not sent as `{}` by mistake. */

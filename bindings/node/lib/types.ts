@@ -7,10 +7,16 @@ export type SqlParameter = number | bigint | string | Uint8Array | null;
 export type SqlArgument =
   SqlParameter | readonly SqlParameter[] | Readonly<Record<string, SqlParameter>>;
 
+export type SqlRow = Record<string, SqlValue>;
+
 export interface RunResult {
   /** The number of rows that the statement inserted, updated or deleted. */
   changes: number;
   lastInsertRowid: number | bigint;
+}
+
+export interface QueryResult<Row = SqlRow> extends RunResult {
+  rows: Row[];
 }
 
 /**

@@ -1,17 +1,26 @@
 //! The JavaScript object that owns a database, and its methods that are not on the hot path.
 
 use std::cell::RefCell;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use napi::bindgen_prelude::PromiseRaw;
 use napi::{Env, Result};
 use napi_derive::napi;
-use pagegate::{Database, Outcome, StopReason};
+use pagegate::{Database, Error, Outcome, StopReason, TicketId, binding};
+use rustc_hash::FxHashMap;
 
-use crate::call::CallRunner;
-use crate::error::{CodedResult, convert_error, spawn_promise};
-use crate::notifier::Notifier;
+use crate::error::{CodedResult, Failure, convert_error, spawn_promise};
+use crate::notifier::{CallWaker, Notifier};
+use crate::runner::Runner;
+
+thread_local! {
+    static RUNNERS: RefCell<FxHashMap<u32, Weak<RefCell<Runner>>>> = RefCell::default();
+}
+
+pub fn find_runner(database_id: u32) -> Option<Rc<RefCell<Runner>>> {
+    RUNNERS.with_borrow(|runners| runners.get(&database_id)?.upgrade())
+}
 
 #[napi(object)]
 pub struct Stop {
@@ -22,68 +31,98 @@ pub struct Stop {
 
 #[napi]
 pub struct NativeDatabase {
-    /// `None` after `take_stop` has reported the stop.
-    runner: RefCell<Option<Rc<CallRunner>>>,
+    database_id: u32,
+    /// Any identifier of this generation.
+    ticket_id: TicketId,
+    /// `None` after `release`.
+    runner: RefCell<Option<Rc<RefCell<Runner>>>>,
 }
 
 impl NativeDatabase {
     pub fn new(database: Database, database_id: u32, notifier: Arc<Notifier>) -> Self {
-        Self { runner: RefCell::new(Some(CallRunner::new(database, database_id, notifier))) }
+        binding::observe_progress(&database, notifier.clone(), database_id);
+        let ticket_id = database.ticket().id();
+        let waker = Arc::new(CallWaker { notifier, database_id }).into();
+        let runner = Rc::new(RefCell::new(Runner::new(database, waker)));
+        RUNNERS.with_borrow_mut(|runners| runners.insert(database_id, Rc::downgrade(&runner)));
+        Self { database_id, ticket_id, runner: RefCell::new(Some(runner)) }
     }
 
-    fn get_runner(&self) -> CodedResult<Rc<CallRunner>> {
-        self.runner.borrow().clone().ok_or_else(|| convert_error(StopReason::Closed.into()))
+    fn read_database<T>(&self, read: impl FnOnce(&Database) -> T) -> CodedResult<T> {
+        let runner = self.runner.borrow();
+        let runner = runner.as_ref().ok_or_else(|| convert_error(StopReason::Closed.into()))?;
+        Ok(read(&runner.borrow().database))
     }
 
-    fn get_runner_for_promise(&self) -> Result<Rc<CallRunner>> {
-        self.get_runner().map_err(|error| napi::Error::from_reason(&error.reason))
+    fn spawn_operation<
+        'env,
+        F: Future<Output = std::result::Result<(), Error>> + Send + 'static,
+    >(
+        &self,
+        env: &'env Env,
+        start: impl FnOnce(&Database) -> F,
+    ) -> Result<PromiseRaw<'env, ()>> {
+        let future = self.read_database(start).ok();
+        spawn_promise(env, async { future.ok_or(StopReason::Closed)?.await }, drop)
     }
 }
 
 impl Drop for NativeDatabase {
     fn drop(&mut self) {
-        self.runner.take().inspect(|runner| runner.cancel_call());
+        self.release();
     }
 }
 
 #[napi]
 impl NativeDatabase {
-    /// If the generation has stopped, returns why and its final `flushed`, and frees the connection.
-    #[napi]
-    pub fn take_stop(&self) -> Option<Stop> {
-        let runner = self.get_runner().ok()?;
-        let (reason, flushed) = runner.database.get_final_state()?;
-        self.runner.take();
-        runner.cancel_call();
-        let error = convert_error(reason.into());
-        Some(Stop {
-            code: error.status.into(),
-            message: error.reason.clone(),
-            flushed: flushed as f64,
-        })
+    /// If the generation has stopped, returns why and its final `flushed`.
+    #[napi(catch_unwind)]
+    pub fn get_stop(&self) -> Option<Stop> {
+        let (reason, flushed) = self.read_database(binding::get_final_state).ok()??;
+        let Failure { code, message, .. } = Error::from(reason).into();
+        Some(Stop { code: code.into(), message, flushed: flushed as f64 })
+    }
+
+    /// Frees the database and its connection.
+    #[napi(catch_unwind)]
+    pub fn release(&self) {
+        if self.runner.take().is_some() {
+            let _ = RUNNERS.try_with(|runners| runners.borrow_mut().remove(&self.database_id));
+        }
+    }
+
+    /// Stops the generation, after a flush, because a required call was refused.
+    #[napi(catch_unwind)]
+    pub fn stop_after_calls(&self) {
+        let _ = self.read_database(binding::stop_after_calls);
     }
 
     /// Throws if the generation has stopped or is being closed.
     #[napi]
     pub fn check_running(&self) -> Result<(), &'static str> {
-        let reason = self.get_runner()?.database.get_stop_reason();
+        let reason = self.read_database(Database::get_stop_reason)?;
         reason.map_or(Ok(()), |reason| Err(convert_error(reason.into())))
     }
 
     #[napi]
-    pub fn get_generation(&self) -> Result<String, &'static str> {
-        Ok(self.get_runner()?.database.generation().to_string())
+    pub fn get_generation(&self) -> String {
+        self.ticket_id.generation.to_string()
     }
 
     #[napi]
-    pub fn get_committed(&self) -> Result<f64, &'static str> {
-        Ok(self.get_runner()?.database.committed() as f64)
+    pub fn get_flushed(&self) -> Result<f64, &'static str> {
+        Ok(self.read_database(Database::flushed)? as f64)
+    }
+
+    #[napi]
+    pub fn format_ticket_id(&self, sequence: f64, is_applied: bool) -> String {
+        let id = self.ticket_id.with_sequence(sequence as u64);
+        if is_applied { id } else { id.to_not_applied() }.to_string()
     }
 
     #[napi]
     pub fn get_outcome(&self, ticket_id: String) -> Result<&'static str, &'static str> {
-        let runner = self.get_runner()?;
-        let outcome = ticket_id.parse().and_then(|id| runner.database.get_outcome(id));
+        let outcome = self.read_database(|database| database.get_outcome(ticket_id.parse()?))?;
         Ok(match outcome.map_err(convert_error)? {
             Outcome::Survived => "survived",
             Outcome::Lost => "lost",
@@ -94,11 +133,11 @@ impl NativeDatabase {
 
     #[napi]
     pub fn confirm_ownership<'env>(&self, env: &'env Env) -> Result<PromiseRaw<'env, ()>> {
-        spawn_promise(env, self.get_runner_for_promise()?.database.confirm_ownership(), drop)
+        self.spawn_operation(env, binding::confirm_ownership)
     }
 
     #[napi]
     pub fn close<'env>(&self, env: &'env Env) -> Result<PromiseRaw<'env, ()>> {
-        spawn_promise(env, self.get_runner_for_promise()?.database.close(), drop)
+        self.spawn_operation(env, binding::start_close)
     }
 }

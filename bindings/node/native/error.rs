@@ -10,49 +10,63 @@ use pagegate::{Error, StopReason};
 pub type CodedError = napi::Error<&'static str>;
 pub type CodedResult<T> = Result<T, CodedError>;
 
-pub fn build_usage_error(message: impl ToString) -> CodedError {
-    CodedError::new("USAGE", message)
+/// An error that can cross threads and be written into a response.
+pub struct Failure {
+    pub code: &'static str,
+    pub message: String,
+    pub statement_index: Option<u32>,
 }
 
-pub fn build_arity_error() -> CodedError {
-    build_usage_error("wrong number of arguments")
+impl Failure {
+    pub fn new(code: &'static str, message: impl ToString) -> Self {
+        Self { code, message: message.to_string(), statement_index: None }
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let code = match error {
+            Error::Sql(error) => return error.into(),
+            Error::Stopped(StopReason::Fenced(_)) => "STOPPED_FENCED",
+            Error::Stopped(StopReason::Contradiction { .. }) => "STOPPED_CONTRADICTION",
+            Error::Stopped(StopReason::DurabilityTimeout) => "STOPPED_DURABILITY_TIMEOUT",
+            Error::Stopped(StopReason::Closed) => "STOPPED_CLOSED",
+            Error::Stopped(StopReason::RequiredCallFailed) => "STOPPED_REQUIRED_CALL",
+            Error::Stopped(_) => "STOPPED_INTERNAL_FAILURE",
+            Error::Refused => "REFUSED",
+            Error::Unavailable(_) => "UNAVAILABLE",
+            Error::TooLarge { .. } => "TOO_LARGE",
+            Error::FileTooLarge => "FILE_TOO_LARGE",
+            Error::Unsupported(_) => "UNSUPPORTED",
+            Error::NotFound(_) => "NOT_FOUND",
+            Error::AlreadyExists(_) => "ALREADY_EXISTS",
+            Error::StaleEpoch { .. } => "STALE_EPOCH",
+            Error::InvalidName(_) => "INVALID_NAME",
+            Error::InvalidTicket(_) => "INVALID_TICKET",
+            Error::InvalidFile { .. } => "INVALID_FILE",
+            Error::Config(_) => "CONFIG",
+            Error::Connect(_) => "CONNECT",
+            Error::Io { .. } => "IO",
+            _ => "INTERNAL",
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<rusqlite::Error> for Failure {
+    fn from(error: rusqlite::Error) -> Self {
+        let code = error.sqlite_error().map(|error| error.extended_code.get());
+        Self::new(get_sqlite_code_name(code.unwrap_or(ffi::SQLITE_ERROR)), error)
+    }
 }
 
 pub fn convert_error(error: Error) -> CodedError {
-    let code = match error {
-        Error::Sql(error) => return convert_sql_error(error),
-        Error::Stopped(StopReason::Fenced(_)) => "STOPPED_FENCED",
-        Error::Stopped(StopReason::Contradiction { .. }) => "STOPPED_CONTRADICTION",
-        Error::Stopped(StopReason::DurabilityTimeout) => "STOPPED_DURABILITY_TIMEOUT",
-        Error::Stopped(StopReason::Closed) => "STOPPED_CLOSED",
-        Error::Stopped(_) => "STOPPED_INTERNAL_FAILURE",
-        Error::Refused => "REFUSED",
-        Error::Unavailable(_) => "UNAVAILABLE",
-        Error::TooLarge { .. } => "TOO_LARGE",
-        Error::FileTooLarge => "FILE_TOO_LARGE",
-        Error::Unsupported(_) => "UNSUPPORTED",
-        Error::PartiallyApplied { .. } => "PARTIALLY_APPLIED",
-        Error::NotFound(_) => "NOT_FOUND",
-        Error::AlreadyExists(_) => "ALREADY_EXISTS",
-        Error::StaleEpoch { .. } => "STALE_EPOCH",
-        Error::InvalidName(_) => "INVALID_NAME",
-        Error::InvalidTicket(_) => "INVALID_TICKET",
-        Error::InvalidFile { .. } => "INVALID_FILE",
-        Error::Config(_) => "CONFIG",
-        Error::Connect(_) => "CONNECT",
-        Error::Io { .. } => "IO",
-        _ => "INTERNAL",
-    };
-    CodedError::new(code, error)
+    let Failure { code, message, .. } = error.into();
+    CodedError::new(code, message)
 }
 
-pub fn convert_sql_error(error: rusqlite::Error) -> CodedError {
-    let code = error.sqlite_error().map_or(ffi::SQLITE_ERROR, |error| error.extended_code.get());
-    CodedError::new(get_sqlite_code_name(code), error)
-}
-
-/// Returns the name of an extended constraint code, or else that of the primary code.
-pub fn get_sqlite_code_name(code: c_int) -> &'static str {
+/// Returns the name of an extended code that SQL can cause, or else that of the primary code.
+fn get_sqlite_code_name(code: c_int) -> &'static str {
     macro_rules! list_codes {
         ($($name:ident)*) => { [$((ffi::$name, stringify!($name))),*] };
     }
@@ -60,6 +74,9 @@ pub fn get_sqlite_code_name(code: c_int) -> &'static str {
         SQLITE_CONSTRAINT_CHECK SQLITE_CONSTRAINT_COMMITHOOK SQLITE_CONSTRAINT_DATATYPE
         SQLITE_CONSTRAINT_FOREIGNKEY SQLITE_CONSTRAINT_NOTNULL SQLITE_CONSTRAINT_PRIMARYKEY
         SQLITE_CONSTRAINT_ROWID SQLITE_CONSTRAINT_TRIGGER SQLITE_CONSTRAINT_UNIQUE
+        SQLITE_CONSTRAINT_FUNCTION SQLITE_CONSTRAINT_PINNED SQLITE_CONSTRAINT_VTAB
+        SQLITE_CORRUPT_INDEX SQLITE_CORRUPT_SEQUENCE SQLITE_CORRUPT_VTAB
+        SQLITE_ERROR_MISSING_COLLSEQ SQLITE_LOCKED_VTAB
         SQLITE_ABORT SQLITE_AUTH SQLITE_BUSY SQLITE_CANTOPEN SQLITE_CONSTRAINT SQLITE_CORRUPT
         SQLITE_FULL SQLITE_IOERR SQLITE_LOCKED SQLITE_MISMATCH SQLITE_MISUSE SQLITE_NOMEM
         SQLITE_NOTADB SQLITE_RANGE SQLITE_READONLY SQLITE_TOOBIG

@@ -1,21 +1,33 @@
 //! The calls of [`pagegate::Host`], as promises.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use napi::bindgen_prelude::{BigInt, Function, PromiseRaw};
 use napi::{Env, Result};
 use napi_derive::napi;
-use pagegate::extension::load_config;
-use pagegate::{DatabaseInfo, Host, OpenOptions};
+use pagegate::binding::load_config;
+use pagegate::rusqlite::{self, Connection, ffi};
+use pagegate::{ConnectionSetup, DatabaseInfo, Host, OpenOptions};
 
 use crate::database::NativeDatabase;
 use crate::error::spawn_promise;
 use crate::notifier::Notifier;
 
+const MAX_SETUP_COUNT: usize = 1024;
+
+/// Names and values.
+type Pragmas = Vec<(String, String)>;
+
 #[napi]
 pub struct NativeHost {
     host: Host,
     notifier: Arc<Notifier>,
+    durability_timeout: Duration,
+    /// Only databases with the same setup object share connections, so each list has one.
+    setups: RefCell<HashMap<Pragmas, ConnectionSetup>>,
 }
 
 #[napi(object)]
@@ -43,8 +55,52 @@ pub fn connect<'env>(
     handle_events: Function<'_, Vec<f64>, ()>,
 ) -> Result<PromiseRaw<'env, NativeHost>> {
     let notifier = Notifier::new(handle_events)?;
-    let future = async move { Host::connect(load_config(config_path.as_ref())?).await };
-    spawn_promise(env, future, |host| NativeHost { host, notifier })
+    let future = async move {
+        let config = load_config(config_path.as_ref())?;
+        let durability_timeout = config.durability_timeout;
+        Ok((Host::connect(config).await?, durability_timeout))
+    };
+    spawn_promise(env, future, |(host, durability_timeout)| NativeHost {
+        host,
+        notifier,
+        durability_timeout,
+        setups: RefCell::default(),
+    })
+}
+
+/// Refuses an unknown name, which SQLite would ignore.
+fn apply_pragmas(connection: &Connection, pragmas: &Pragmas) -> rusqlite::Result<()> {
+    let mut known_names = Vec::new();
+    connection.pragma_query(None, "pragma_list", |row| {
+        row.get(0).map(|name: String| known_names.push(name))
+    })?;
+    for (name, value) in pragmas {
+        if !known_names.iter().any(|known| known.eq_ignore_ascii_case(name)) {
+            let (code, message) =
+                (ffi::Error::new(ffi::SQLITE_ERROR), format!("no such pragma: {name}"));
+            return Err(rusqlite::Error::SqliteFailure(code, Some(message)));
+        }
+        connection.pragma_update(None, name, value)?;
+    }
+    Ok(())
+}
+
+fn convert_epoch(epoch: Option<BigInt>) -> Option<u64> {
+    epoch.map(|epoch| epoch.get_u64().1)
+}
+
+impl NativeHost {
+    fn get_setup(&self, pragmas: Pragmas) -> ConnectionSetup {
+        let mut setups = self.setups.borrow_mut();
+        if setups.len() >= MAX_SETUP_COUNT {
+            setups.clear();
+        }
+        let setup = setups.entry(pragmas).or_insert_with_key(|pragmas| {
+            let pragmas = pragmas.clone();
+            ConnectionSetup::new(move |connection| apply_pragmas(connection, &pragmas))
+        });
+        setup.clone()
+    }
 }
 
 #[napi]
@@ -57,10 +113,17 @@ impl NativeHost {
         name: String,
         create: bool,
         epoch: Option<BigInt>,
+        pragmas: Pragmas,
     ) -> Result<PromiseRaw<'env, NativeDatabase>> {
         let (host, notifier) = (self.host.clone(), self.notifier.clone());
-        let options = OpenOptions { create, epoch: epoch.map(|epoch| epoch.get_u64().1) };
-        let future = async move { host.open_with(&name, options).await };
+        let options = OpenOptions { create, epoch: convert_epoch(epoch) };
+        let setup = (!pragmas.is_empty()).then(|| self.get_setup(pragmas));
+        let future = async move {
+            match setup {
+                Some(setup) => host.open_with(&name, options.connection_setup(&setup)).await,
+                None => host.open_with(&name, options).await,
+            }
+        };
         spawn_promise(env, future, move |database| {
             NativeDatabase::new(database, database_id, notifier)
         })
@@ -78,9 +141,20 @@ impl NativeHost {
     }
 
     #[napi]
-    pub fn delete<'env>(&self, env: &'env Env, name: String) -> Result<PromiseRaw<'env, ()>> {
-        let host = self.host.clone();
-        spawn_promise(env, async move { host.delete(&name).await }, drop)
+    pub fn delete<'env>(
+        &self,
+        env: &'env Env,
+        name: String,
+        epoch: Option<BigInt>,
+    ) -> Result<PromiseRaw<'env, ()>> {
+        let (host, epoch) = (self.host.clone(), convert_epoch(epoch));
+        let future = async move {
+            match epoch {
+                Some(epoch) => host.delete_with_epoch(&name, epoch).await,
+                None => host.delete(&name).await,
+            }
+        };
+        spawn_promise(env, future, drop)
     }
 
     #[napi]
@@ -103,6 +177,11 @@ impl NativeHost {
     ) -> Result<PromiseRaw<'env, ()>> {
         let host = self.host.clone();
         spawn_promise(env, async move { host.export(&name, path).await }, drop)
+    }
+
+    #[napi]
+    pub fn get_durability_timeout_ms(&self) -> f64 {
+        self.durability_timeout.as_millis().clamp(1, i32::MAX as u128) as f64
     }
 
     #[napi]

@@ -1,15 +1,17 @@
 //! The native addon of the Node.js package. `lib/native.ts` declares its exports, and only the
 //! package's own TypeScript calls them.
 
-mod call;
 mod database;
 mod error;
 mod exports;
 mod host;
 mod notifier;
 mod placement;
+mod response;
+mod runner;
 mod statement;
-mod values;
+mod statement_cache;
+mod words;
 
 pub use exports::export_functions;
 pub use host::connect;

@@ -6,12 +6,13 @@ use std::task::Wake;
 use napi::Status;
 use napi::bindgen_prelude::Function;
 use napi::threadsafe_function::{ThreadsafeFunction, ThreadsafeFunctionCallMode};
-use pagegate::ProgressObserver;
+use pagegate::binding::ProgressObserver;
 use parking_lot::Mutex;
 
-/// The value of an event that is not a flushed sequence: the generation has stopped, or its waiting
-/// call can continue. `lib/native.ts` repeats it.
+/// The values of an event that are not a flushed sequence: the database's first step can continue,
+/// or its generation has stopped. `lib/native.ts` repeats them.
 const EVENT_POLL: f64 = -1.0;
+const EVENT_STOP: f64 = -2.0;
 
 /// Weak: `lib/event-loop.ts` decides whether the process may exit.
 type Callback = ThreadsafeFunction<(), (), Vec<f64>, Status, false, true>;
@@ -52,11 +53,11 @@ impl ProgressObserver for Notifier {
     }
 
     fn handle_stop(&self, database_id: u32) {
-        self.push_event(database_id, EVENT_POLL);
+        self.push_event(database_id, EVENT_STOP);
     }
 }
 
-/// The waker of one database's waiting call.
+/// The waker of one database's steps.
 pub struct CallWaker {
     pub notifier: Arc<Notifier>,
     pub database_id: u32,

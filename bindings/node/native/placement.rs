@@ -6,7 +6,7 @@ use napi::Result;
 use napi_derive::napi;
 use pagegate::{DatabaseName, NameError};
 
-use crate::error::{CodedResult, build_usage_error, convert_error};
+use crate::error::{CodedError, CodedResult, convert_error};
 
 fn parse_name(name: &str) -> CodedResult<DatabaseName> {
     name.parse().map_err(|error: NameError| convert_error(error.into()))
@@ -19,6 +19,7 @@ pub fn get_placement_key(name: String) -> Result<u32, &'static str> {
 
 #[napi]
 pub fn select_host(name: String, host_count: u32) -> Result<u32, &'static str> {
-    let host_count = NonZeroU32::new(host_count).ok_or(build_usage_error("hostCount is 0"))?;
+    let host_count =
+        NonZeroU32::new(host_count).ok_or(CodedError::new("USAGE", "hostCount is 0"))?;
     Ok(parse_name(&name)?.select_host(host_count))
 }

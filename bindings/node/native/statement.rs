@@ -1,281 +1,285 @@
-//! Prepared statements. They run only inside a body, while the core holds the connection's lock.
+//! Runs the encoded statements of a request on a leased connection, on any thread.
 //!
-//! These functions are the hot path. They take SQL parameters as variadic arguments and deliver
-//! each row by calling a JavaScript function, because Node-API is slow at building objects.
+//! A statement is its flags, its expected row count or -1, its SQL, the column names that
+//! JavaScript knows, its parameter count and its parameters. Its result is its column count, its
+//! row count, the column names if they differ or else null, the values of its rows, its change
+//! count and the last rowid. A script has the flag `IS_SCRIPT`, only its SQL, and no result.
+//!
+//! Invariant: every statement is reset before this module returns, and the result of that reset
+//! is reported, because a statement that was stopped at its first row completes there.
 
-use std::cell::{Cell, RefCell};
-use std::ffi::{CStr, CString, c_char, c_int};
+use std::cell::RefCell;
+use std::ffi::{CStr, CString, c_int};
 use std::ptr::{null, null_mut};
 
-use napi::sys::napi_value;
-use pagegate::rusqlite::Connection;
 use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_stmt};
-use smallvec::SmallVec;
+use pagegate::{Transaction, binding, rusqlite};
 
-use crate::error::{
-    CodedError, CodedResult, build_arity_error, build_usage_error, get_sqlite_code_name,
-};
-use crate::values::{Scope, Values};
+use crate::error::Failure;
+use crate::statement_cache::{CompiledStatement, StatementCache, skip_separators};
+use crate::words::{Reader, Value, Word, Writer};
 
-/// The flags of `execute`. `lib/native.ts` repeats them.
-const READS_FIRST_ROW: u32 = 1;
-const READS_ALL_ROWS: u32 = 2;
-const PREFERS_BIGINT: u32 = 4;
+/// The flags of a statement. `lib/native.ts` repeats them.
+const READS_FIRST_ROW: i64 = 1;
+const READS_ALL_ROWS: i64 = 2;
+const PREFERS_BIGINT: i64 = 4;
+const IS_SCRIPT: i64 = 8;
 
-const INLINE_SLOT_COUNT: usize = 8;
+/// The length of V8's longest string. A longer text would fail only after its call had committed.
+const MAX_TEXT_BYTES: usize = (1 << 29) - 24;
 
-thread_local! {
-    /// The database whose body is running.
-    static ACTIVE: Cell<Option<(*const Statements, *mut sqlite3)>> = const { Cell::new(None) };
+/// Runs every statement of `request`, until one fails, and appends their results to `response`.
+pub fn run_statements(
+    transaction: &Transaction<'_>,
+    request: &[Word],
+    response: &mut Writer,
+) -> Result<(), Failure> {
+    // SAFETY: the handle only runs statements, and each is reset before this function returns.
+    let handle = unsafe { binding::get_raw_handle(transaction) };
+    let (connection, mut request) = (Connection { transaction, handle }, Reader(request));
+    binding::with_connection_state(transaction, |cache: &RefCell<StatementCache>| {
+        let (mut cache, mut index) = (cache.borrow_mut(), 0);
+        while !request.is_empty() {
+            let result = connection.run_statement(&mut cache, &mut request, response);
+            result.map_err(|failure| Failure { statement_index: Some(index), ..failure })?;
+            index += 1;
+        }
+        Ok(())
+    })
 }
 
-#[derive(Clone, Copy)]
-struct Slot {
-    statement: *mut sqlite3_stmt,
-    /// The statement's count of recompilations when its column names were last reported.
-    reported_version: Option<c_int>,
+/// A connection that this thread holds.
+struct Connection<'a> {
+    transaction: &'a Transaction<'a>,
+    handle: *mut sqlite3,
 }
 
-const EMPTY_SLOT: Slot = Slot { statement: null_mut(), reported_version: None };
-
-/// The compiled statements of one database. JavaScript assigns the slots.
-#[derive(Default)]
-pub struct Statements(RefCell<SmallVec<[Slot; INLINE_SLOT_COUNT]>>);
-
-impl Statements {
-    /// Makes these statements the target of this module's functions while `closure` runs.
-    pub fn activate<T>(&self, connection: &Connection, closure: impl FnOnce() -> T) -> T {
-        // SAFETY: the handle is used only while `connection` is borrowed.
-        let previous = ACTIVE.replace(Some((self, unsafe { connection.handle() })));
-        let result = closure();
-        ACTIVE.set(previous);
-        result
-    }
-
-    /// The caller holds the connection's lock.
-    pub fn finalize_all(&self) {
-        for slot in self.0.take() {
-            // SAFETY: the statement is valid or null, and is not used again.
-            unsafe { ffi::sqlite3_finalize(slot.statement) };
+impl Connection<'_> {
+    fn check_code(&self, code: c_int) -> Result<c_int, Failure> {
+        match code {
+            ffi::SQLITE_OK | ffi::SQLITE_ROW | ffi::SQLITE_DONE => Ok(code),
+            _ => Err(self.read_failure()),
         }
     }
-}
 
-/// One native call from inside a body.
-struct Call<'a> {
-    scope: Scope,
-    statements: &'a Statements,
-    connection: *mut sqlite3,
-}
-
-impl Call<'_> {
-    fn check_code(&self, code: c_int) -> CodedResult<c_int> {
-        if matches!(code, ffi::SQLITE_OK | ffi::SQLITE_ROW | ffi::SQLITE_DONE) {
-            return Ok(code);
-        }
+    #[cold]
+    fn read_failure(&self) -> Failure {
         // SAFETY: this thread holds the connection, and the message is copied at once.
-        let (code, message) = unsafe {
-            let message = CStr::from_ptr(ffi::sqlite3_errmsg(self.connection));
-            (ffi::sqlite3_extended_errcode(self.connection), message.to_string_lossy())
+        let error = unsafe {
+            let message = CStr::from_ptr(ffi::sqlite3_errmsg(self.handle)).to_string_lossy();
+            let code = ffi::sqlite3_extended_errcode(self.handle);
+            rusqlite::Error::SqliteFailure(ffi::Error::new(code), Some(message.into_owned()))
         };
-        Err(CodedError::new(get_sqlite_code_name(code), message))
+        binding::explain_error(self.transaction, error).into()
     }
 
-    fn read_sql(&self, value: napi_value) -> CodedResult<CString> {
-        let sql = self.scope.read_string(value, |sql| CString::new(sql))?;
-        sql.map_err(|_| build_usage_error("sql contains a NUL character"))
-    }
-
-    /// Calls `function` with `count` names. A null name becomes an empty string.
-    fn report_names(
+    fn run_statement(
         &self,
-        function: napi_value,
-        count: c_int,
-        get_name: impl Fn(c_int) -> *const c_char,
-    ) -> CodedResult<napi_value> {
-        let create_name = |index| match get_name(index) {
-            name if name.is_null() => self.scope.create_string(b""),
-            // SAFETY: SQLite returns a C string.
-            name => self.scope.create_string(unsafe { CStr::from_ptr(name) }.to_bytes()),
+        cache: &mut StatementCache,
+        request: &mut Reader<'_>,
+        response: &mut Writer,
+    ) -> Result<(), Failure> {
+        let flags = request.read_integer()?;
+        if flags & IS_SCRIPT != 0 {
+            return self.run_script(request.read_bytes()?);
+        }
+        let (expected_row_count, sql) = (request.read_integer()?, request.read_bytes()?);
+        let row_count = if let Some(statement) = cache.find_statement(sql) {
+            self.run_compiled(statement, flags, request, response)?
+        } else {
+            let mut statement = self.compile_statement(sql)?;
+            let result = self.run_compiled(&mut statement, flags, request, response);
+            cache.offer_statement(sql, statement);
+            result?
         };
-        self.scope.call(function, &(0..count).map(create_name).collect::<CodedResult<Values>>()?)
+        if expected_row_count < 0 || row_count == expected_row_count {
+            return Ok(());
+        }
+        let message =
+            format!("the row count is {row_count}, not the expected {expected_row_count}");
+        Err(Failure::new("ROW_COUNT_MISMATCH", message))
     }
 
-    /// Returns the first statement of `sql`, or null if it has none, and advances `sql` past it.
-    fn compile_next(&self, sql: &mut &CStr) -> CodedResult<*mut sqlite3_stmt> {
-        let (mut statement, mut tail) = (null_mut(), null());
-        // SAFETY: this thread holds the connection, and `tail` points into `sql`.
+    fn run_script(&self, sql: &[u8]) -> Result<(), Failure> {
+        let sql = terminate_sql(sql)?;
+        // SAFETY: this thread holds the connection.
+        let code =
+            unsafe { ffi::sqlite3_exec(self.handle, sql.as_ptr(), None, null_mut(), null_mut()) };
+        self.check_code(code).map(drop)
+    }
+
+    fn compile_statement(&self, sql: &[u8]) -> Result<CompiledStatement, Failure> {
+        let (sql, mut handle, mut tail) = (terminate_sql(sql)?, null_mut(), null());
+        // SAFETY: this thread holds the connection, and `tail` points into `sql`. The cache is
+        // dropped before its connection closes.
         unsafe {
-            let (connection, text) = (self.connection, sql.as_ptr());
+            let text = sql.as_ptr();
             self.check_code(ffi::sqlite3_prepare_v2(
-                connection,
+                self.handle,
                 text,
                 -1,
-                &mut statement,
+                &mut handle,
                 &mut tail,
             ))?;
-            *sql = CStr::from_ptr(tail);
-        }
-        Ok(statement)
-    }
-
-    /// `compile(slot, sql, receiveParameterNames)` replaces the statement in `slot`.
-    fn compile(&self, arguments: &[napi_value]) -> CodedResult<napi_value> {
-        let &[slot_index, sql, receive_names] = arguments else { return Err(build_arity_error()) };
-        let (slot_index, sql) = (self.scope.read_u32(slot_index)? as usize, self.read_sql(sql)?);
-        let mut sql = sql.as_c_str();
-        let statement = self.compile_next(&mut sql)?;
-        if statement.is_null() {
-            return Err(build_usage_error("sql contains no statement"));
-        }
-        let second = self.compile_next(&mut sql);
-        if !second.as_ref().is_ok_and(|second| second.is_null()) {
-            // SAFETY: both are valid or null, and are not used again.
-            unsafe {
-                ffi::sqlite3_finalize(statement);
-                ffi::sqlite3_finalize(second.unwrap_or(null_mut()));
+            if handle.is_null() {
+                return Err(Failure::new("USAGE", "sql contains no statement"));
             }
-            return Err(build_usage_error("sql contains more than one statement; use exec()"));
-        }
-        let mut slots = self.statements.0.borrow_mut();
-        if slots.len() <= slot_index {
-            slots.resize(slot_index + 1, EMPTY_SLOT);
-        }
-        let replaced = std::mem::replace(&mut slots[slot_index], Slot { statement, ..EMPTY_SLOT });
-        drop(slots);
-        // SAFETY: both are valid or null. No statement is running, since rows reach no user code.
-        unsafe {
-            ffi::sqlite3_finalize(replaced.statement);
-            let count = ffi::sqlite3_bind_parameter_count(statement);
-            self.report_names(receive_names, count, |index| {
-                ffi::sqlite3_bind_parameter_name(statement, index + 1)
-            })
+            let statement = CompiledStatement::new(handle);
+            match skip_separators(CStr::from_ptr(tail).to_bytes()) {
+                [] => Ok(statement),
+                _ => Err(Failure::new("USAGE", "sql contains more than one statement; use exec()")),
+            }
         }
     }
 
-    /// `execute(slot, flags, receiveColumnNames, receive, ...parameters)` calls `receive` with the
-    /// values of each row, and returns its result for `READS_FIRST_ROW`. If `flags` ask for no rows,
-    /// it returns the last rowid if one row changed, and otherwise `receive(changes, rowid)`.
-    fn execute(&self, arguments: &[napi_value]) -> CodedResult<napi_value> {
-        let &[slot_index, flags, receive_names, receive, ref parameters @ ..] = arguments else {
-            return Err(build_arity_error());
-        };
-        let scope = self.scope;
-        let (slot_index, flags) = (scope.read_u32(slot_index)? as usize, scope.read_u32(flags)?);
-        let slot = self.statements.0.borrow().get(slot_index).map(|slot| slot.statement);
-        let statement = slot.filter(|statement| !statement.is_null());
-        let statement = statement.ok_or_else(|| build_usage_error("the slot has no statement"))?;
-        let prefers_bigint = flags & PREFERS_BIGINT != 0;
-        // SAFETY: the statement is valid, and this thread holds its connection.
+    /// Returns the number of rows that the statement returned, or changed if it has no columns.
+    fn run_compiled(
+        &self,
+        statement: &mut CompiledStatement,
+        flags: i64,
+        request: &mut Reader<'_>,
+        response: &mut Writer,
+    ) -> Result<i64, Failure> {
+        let handle = statement.handle;
+        // SAFETY: the statement is valid and belongs to this connection. Its bindings, which refer
+        // to `request`, are cleared before this function returns.
         unsafe {
-            let total_changes = ffi::sqlite3_total_changes64(self.connection);
-            let step_rows = || {
-                for (index, value) in (1..).zip(parameters) {
-                    self.check_code(scope.bind_parameter(statement, index, *value)?)?;
+            let total_changes = ffi::sqlite3_total_changes64(self.handle);
+            let result = self.step_rows(statement, flags, request, response);
+            let reset_result = result.and_then(|row_count| {
+                self.check_code(ffi::sqlite3_reset(handle)).map(|_| row_count)
+            });
+            if reset_result.is_err() {
+                ffi::sqlite3_reset(handle);
+            }
+            ffi::sqlite3_clear_bindings(handle);
+            let returned_row_count = reset_result?;
+            // SQLite keeps its change count across statements that change nothing.
+            let has_changes = ffi::sqlite3_total_changes64(self.handle) != total_changes;
+            let change_count = if has_changes { self.transaction.changes() as i64 } else { 0 };
+            response.write_integer(change_count, false);
+            let rowid = self.transaction.last_insert_rowid();
+            response.write_integer(rowid, flags & PREFERS_BIGINT != 0);
+            Ok(returned_row_count.unwrap_or(change_count))
+        }
+    }
+
+    /// Returns the number of rows, or `None` if the statement has no columns.
+    ///
+    /// # Safety
+    /// The statement belongs to this connection, and the caller then clears its bindings.
+    unsafe fn step_rows(
+        &self,
+        statement: &mut CompiledStatement,
+        flags: i64,
+        request: &mut Reader<'_>,
+        response: &mut Writer,
+    ) -> Result<Option<i64>, Failure> {
+        let (handle, known_names) = (statement.handle, request.read_bytes()?);
+        // SAFETY: the caller's contract. The columns are read only while the statement is on a row.
+        unsafe {
+            self.bind_parameters(handle, request)?;
+            let mut has_row = self.check_code(ffi::sqlite3_step(handle))? == ffi::SQLITE_ROW;
+            let column_count = ffi::sqlite3_column_count(handle);
+            let reads_rows = flags & (READS_FIRST_ROW | READS_ALL_ROWS) != 0;
+            response.write_number(column_count.into());
+            let row_count_index = response.write_number(0.0);
+            match (has_row && reads_rows).then(|| statement.get_column_names()) {
+                Some(names) if names != known_names => response.write_blob(names),
+                _ => response.write_null(),
+            }
+            let mut row_count = 0;
+            while has_row {
+                row_count += 1;
+                if reads_rows {
+                    for index in 0..column_count {
+                        write_column(handle, index, flags & PREFERS_BIGINT != 0, response)?;
+                    }
+                    response.replace_number(row_count_index, row_count as f64);
                 }
-                let mut is_first_row = true;
-                while self.check_code(ffi::sqlite3_step(statement))? == ffi::SQLITE_ROW {
-                    if flags & (READS_FIRST_ROW | READS_ALL_ROWS) == 0 {
-                        continue;
-                    }
-                    if std::mem::take(&mut is_first_row) {
-                        self.report_changed_columns(slot_index, receive_names)?;
-                    }
-                    if flags & READS_FIRST_ROW != 0 {
-                        return self.report_row(statement, receive, prefers_bigint);
-                    }
-                    scope.release_values_after(|| {
-                        self.report_row(statement, receive, prefers_bigint).map(drop)
-                    })?;
-                }
-                Ok(null_mut())
-            };
-            let result = step_rows();
-            // A statement that was stopped after its first row completes, and may fail, here.
-            let reset_result = self.check_code(ffi::sqlite3_reset(statement));
-            ffi::sqlite3_clear_bindings(statement);
-            let first_row = result?;
-            reset_result?;
-            if flags & (READS_FIRST_ROW | READS_ALL_ROWS) != 0 {
-                return Ok(first_row);
+                has_row = flags & READS_FIRST_ROW == 0
+                    && self.check_code(ffi::sqlite3_step(handle))? == ffi::SQLITE_ROW;
             }
-            // `sqlite3_changes64` keeps its value across statements that change nothing.
-            let has_changes = ffi::sqlite3_total_changes64(self.connection) != total_changes;
-            let changes = if has_changes { ffi::sqlite3_changes64(self.connection) } else { 0 };
-            let rowid = ffi::sqlite3_last_insert_rowid(self.connection);
-            let rowid = scope.create_integer(rowid, prefers_bigint)?;
-            match changes {
-                1 => Ok(rowid),
-                _ => scope.call(receive, &[scope.create_integer(changes, false)?, rowid]),
-            }
+            Ok((column_count > 0).then_some(row_count))
         }
     }
 
-    /// Reports the column names on first use, and after a schema change has recompiled the statement.
-    fn report_changed_columns(&self, slot_index: usize, receive: napi_value) -> CodedResult<()> {
-        let Slot { statement, reported_version } = self.statements.0.borrow()[slot_index];
-        // SAFETY: the statement is valid, and this thread holds its connection.
+    /// # Safety
+    /// As for [`Self::step_rows`].
+    unsafe fn bind_parameters(
+        &self,
+        handle: *mut sqlite3_stmt,
+        request: &mut Reader<'_>,
+    ) -> Result<(), Failure> {
+        let count = request.read_integer()?;
+        // SAFETY: the caller's contract. The pointer of an empty slice is not null, which would
+        // bind NULL.
         unsafe {
-            let version = ffi::sqlite3_stmt_status(statement, ffi::SQLITE_STMTSTATUS_REPREPARE, 0);
-            if reported_version != Some(version) {
-                let count = ffi::sqlite3_column_count(statement);
-                self.report_names(receive, count, |index| {
-                    ffi::sqlite3_column_name(statement, index)
+            let expected_count = ffi::sqlite3_bind_parameter_count(handle);
+            if count != i64::from(expected_count) {
+                let message = format!("expected {expected_count} parameter(s), got {count}");
+                return Err(Failure::new("USAGE", message));
+            }
+            for index in 1..=expected_count {
+                let (borrowed, encoding) = (ffi::SQLITE_STATIC(), ffi::SQLITE_UTF8 as u8);
+                self.check_code(match request.read_value()? {
+                    Value::Null => ffi::sqlite3_bind_null(handle, index),
+                    Value::Integer(integer) => ffi::sqlite3_bind_int64(handle, index, integer),
+                    Value::Real(number) => ffi::sqlite3_bind_double(handle, index, number),
+                    Value::Text(text) => {
+                        let (pointer, length) = (text.as_ptr().cast(), text.len() as u64);
+                        ffi::sqlite3_bind_text64(handle, index, pointer, length, borrowed, encoding)
+                    }
+                    Value::Blob(blob) => {
+                        let (pointer, length) = (blob.as_ptr().cast(), blob.len() as u64);
+                        ffi::sqlite3_bind_blob64(handle, index, pointer, length, borrowed)
+                    }
                 })?;
-                self.statements.0.borrow_mut()[slot_index].reported_version = Some(version);
             }
         }
         Ok(())
     }
+}
 
-    /// # Safety
-    /// `statement` belongs to this connection and is on a row.
-    unsafe fn report_row(
-        &self,
-        statement: *mut sqlite3_stmt,
-        receive: napi_value,
-        prefers_bigint: bool,
-    ) -> CodedResult<napi_value> {
-        let mut values = Values::new();
-        // SAFETY: the caller's contract.
-        unsafe {
-            for index in 0..ffi::sqlite3_column_count(statement) {
-                values.push(self.scope.read_column(statement, index, prefers_bigint)?);
-            }
-        }
-        self.scope.call(receive, &values)
-    }
+fn terminate_sql(sql: &[u8]) -> Result<CString, Failure> {
+    CString::new(sql).map_err(|_| Failure::new("USAGE", "sql contains a NUL character"))
+}
 
-    /// `executeScript(sql)` runs any number of statements and discards their rows.
-    fn execute_script(&self, arguments: &[napi_value]) -> CodedResult<napi_value> {
-        let &[sql] = arguments else { return Err(build_arity_error()) };
-        let sql = self.read_sql(sql)?;
-        // SAFETY: this thread holds the connection.
-        let code = unsafe {
-            ffi::sqlite3_exec(self.connection, sql.as_ptr(), None, null_mut(), null_mut())
+/// # Safety
+/// `statement` is on a row that has column `index`, and this thread holds its connection.
+unsafe fn write_column(
+    statement: *mut sqlite3_stmt,
+    index: c_int,
+    prefers_bigint: bool,
+    response: &mut Writer,
+) -> Result<(), Failure> {
+    // SAFETY: the caller's contract. The bytes are copied before the next call to SQLite.
+    unsafe {
+        let get_bytes = |pointer: *const u8| match ffi::sqlite3_column_bytes(statement, index) {
+            0 => Ok(&[][..]),
+            _ if pointer.is_null() => Err(Failure::new("SQLITE_NOMEM", "out of memory")),
+            length => Ok(std::slice::from_raw_parts(pointer, length as usize)),
         };
-        self.check_code(code).map(|_| null_mut())
+        match ffi::sqlite3_column_type(statement, index) {
+            ffi::SQLITE_INTEGER => {
+                response.write_integer(ffi::sqlite3_column_int64(statement, index), prefers_bigint);
+            }
+            ffi::SQLITE_FLOAT => {
+                response.write_number(ffi::sqlite3_column_double(statement, index));
+            }
+            ffi::SQLITE_TEXT => {
+                let text = get_bytes(ffi::sqlite3_column_text(statement, index))?;
+                if text.len() > MAX_TEXT_BYTES {
+                    let message = format!("column {index} exceeds {MAX_TEXT_BYTES} bytes of text");
+                    return Err(Failure::new("SQLITE_TOOBIG", message));
+                }
+                response.write_text(text);
+            }
+            ffi::SQLITE_BLOB => {
+                response.write_blob(get_bytes(ffi::sqlite3_column_blob(statement, index).cast())?);
+            }
+            _ => response.write_null(),
+        }
     }
-}
-
-fn run_in_body<T>(
-    scope: Scope,
-    operation: impl FnOnce(Call<'_>) -> CodedResult<T>,
-) -> CodedResult<T> {
-    let (statements, connection) =
-        ACTIVE.get().ok_or_else(|| build_usage_error("no transaction is running"))?;
-    // SAFETY: `activate` borrows the statements until it returns.
-    operation(Call { scope, statements: unsafe { &*statements }, connection })
-}
-
-pub fn compile(scope: Scope, arguments: &[napi_value]) -> CodedResult<napi_value> {
-    run_in_body(scope, |call| call.compile(arguments))
-}
-
-pub fn execute(scope: Scope, arguments: &[napi_value]) -> CodedResult<napi_value> {
-    run_in_body(scope, |call| call.execute(arguments))
-}
-
-pub fn execute_script(scope: Scope, arguments: &[napi_value]) -> CodedResult<napi_value> {
-    run_in_body(scope, |call| call.execute_script(arguments))
+    Ok(())
 }

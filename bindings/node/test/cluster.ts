@@ -1,7 +1,7 @@
 /** A real `pagegate cluster up` in a temporary directory. */
 
 import assert from "node:assert/strict";
-import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { type ChildProcess, execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -9,10 +9,18 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
-import { Host } from "pagegate";
+import { type Database, type GateSocket, Host, type OpenOptions } from "pagegate";
 
 const BINARY = process.env.PAGEGATE_BINARY ?? "pagegate";
 export const runProgram = promisify(execFile);
+
+/** A host that fetches pages only on demand, and cannot keep those of `PADDING_SQL`. */
+export const REMOTE_HOST_TABLE =
+  "prefetch_mib_per_s = 0\npage_cache_mib = 1\nlocal_file_limit_mib = 0";
+export const PADDING_SQL = `
+  CREATE TABLE padding (id INTEGER PRIMARY KEY, data);
+  WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 1500)
+  INSERT INTO padding SELECT i, printf('%.3000c', 'x') FROM n;`;
 
 export class Cluster {
   readonly configPath: string;
@@ -45,6 +53,15 @@ export class Cluster {
     const path = join(this.directory, `host-${this.#configCount++}.toml`);
     writeFileSync(path, `${readFileSync(this.configPath, "utf8")}\n[host]\n${hostTable}\n`);
     return Host.connect(path);
+  }
+
+  /** Opens `name` on a new host on which it can never be local. It must have `PADDING_SQL`. */
+  async openRemote(name: string, options?: OpenOptions): Promise<Database> {
+    return (await this.connectHost(REMOTE_HOST_TABLE)).open(name, options);
+  }
+
+  runCommandSynchronously(...commandArguments: string[]): void {
+    execFileSync(BINARY, [...commandArguments, "--cluster", this.configPath]);
   }
 
   async injectFault(...faultArguments: string[]): Promise<void> {
@@ -80,4 +97,24 @@ export async function waitUntil(condition: () => boolean): Promise<void> {
 export async function isPending(promise: PromiseLike<unknown>): Promise<boolean> {
   const isSettled = () => false;
   return Promise.race([promise.then(isSettled, isSettled), sleep(200, true)]);
+}
+
+/** An open socket that keeps what a gate sends. */
+export class RecordingSocket implements GateSocket {
+  readonly readyState = 1;
+  readonly bufferedAmount = 0;
+  readonly messages: string[] = [];
+  closeCode: number | undefined;
+
+  send(data: string | Uint8Array): void {
+    this.messages.push(String(data));
+  }
+
+  close(code?: number): void {
+    this.closeCode = code;
+  }
+
+  addEventListener(): void {
+    // Only the gate closes this socket.
+  }
 }

@@ -53,10 +53,10 @@ test("messages wait for their commits, keep their order and are sent once", asyn
       gate.send("rolled back");
       assert.fail("refused");
     });
-    const repeated = db.transaction(() => {
+    const delayed = db.transaction(() => {
       runCount++;
       writeBytes(db, 700_000);
-      gate.send("second run");
+      gate.send("delayed");
       const sendAndThrow = () => {
         gate.send("savepoint");
         assert.fail();
@@ -65,14 +65,14 @@ test("messages wait for their commits, keep their order and are sent once", asyn
     });
     gate.send("after the waiting call");
     gate.close();
-    assert(await isPending(repeated));
+    assert(await isPending(delayed));
     assert.deepEqual(messages, ["at once"]);
-    return { calls: [assert.rejects(rolledBack, /refused/), repeated] };
+    return { calls: [assert.rejects(rolledBack, /refused/), delayed] };
   });
   await Promise.all(calls);
   assert.equal(await closeCode, 1000);
-  assert(runCount > 1);
-  assert.deepEqual(messages, ["at once", "binary", "second run", "after the waiting call"]);
+  assert.equal(runCount, 1);
+  assert.deepEqual(messages, ["at once", "binary", "delayed", "after the waiting call"]);
 });
 
 test("a failed ticket closes the socket and sends nothing", async () => {

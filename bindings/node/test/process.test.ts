@@ -62,6 +62,19 @@ test("process.exit() reports unflushed commits", async () => {
   assert.match(stderr, /commits that may be lost in 1 database\(s\): \["abrupt"\]/);
 });
 
+test("the error of a discarded call is an unhandled rejection", async () => {
+  const calls = [
+    'db.transaction((tx) => tx.run("SELECT missing"));',
+    'db.transaction(async (tx) => { tx.run("SELECT missing"); });',
+    'db.batch([["SELECT missing"]]);',
+  ];
+  for (const [index, call] of calls.entries())
+    await assert.rejects(
+      runNode(writeProgram(`discarded-${index}`, call)),
+      /no such column: missing/,
+    );
+});
+
 test("it works in worker threads, and one can be terminated with a commit in flight", async () => {
   const ending = '(await import("node:worker_threads")).parentPort.postMessage(0);';
   const source = `

@@ -14,7 +14,7 @@ after(async () => {
 });
 
 async function runDurably<T>(body: SynchronousBody<T>): Promise<T> {
-  return (await db.transaction(body)).durable();
+  return (await db.transaction<T>(body)).durable();
 }
 
 const echoValue = (value: unknown) =>
@@ -115,7 +115,7 @@ test("run, get and all follow schema changes", async () => {
 
 test("a statement survives its eviction from the cache", async () => {
   await runDurably(() => {
-    const statements = Array.from({ length: 600 }, (_, index) =>
+    const statements = Array.from({ length: 2500 }, (_, index) =>
       db.prepare(`SELECT ${index} AS c${index}`),
     );
     for (const [index, statement] of [...statements.entries(), ...statements.entries()]) {
@@ -151,7 +151,7 @@ test("a failed body is rolled back, and a savepoint only in part", async () => {
     insert.run(6);
   };
   // @ts-expect-error: an async body is a type error too.
-  await assert.rejects(db.transaction(asyncBody), /must be synchronous/);
+  await assert.rejects(db.synchronousTransaction(asyncBody), /must be synchronous/);
   assert.equal(await countRows("log"), 1);
 });
 
@@ -169,12 +169,56 @@ test("a deferred constraint fails the commit", async () => {
   assert.equal(await countRows("tree"), 0);
 });
 
-test("execute runs VACUUM, and refuses what would have to block", async () => {
+test("pluck(false) and raw(false) restore objects", async () => {
+  const select = db.prepare("SELECT 1 AS a, 2 AS b");
+  const rows = await runDurably(() => [
+    select.pluck().pluck(false).get(),
+    select.raw().raw(false).get(),
+    select.raw().pluck(false).get(),
+    select.pluck().raw(false).get(),
+  ]);
+  assert.deepEqual(rows, [{ a: 1, b: 2 }, { a: 1, b: 2 }, [1, 2], 1]);
+});
+
+test("a transaction statement in a body gets a message that names the cause", async () => {
+  await db.executeScript("BEGIN; COMMIT");
+  for (const sql of ["BEGIN", "COMMIT", "ROLLBACK"]) {
+    await assert.rejects(
+      runDurably(() => db.exec(`${sql}; SELECT 1`)),
+      /transaction/,
+    );
+    await assert.rejects(db.batch([[sql]]), /transaction/);
+  }
+});
+
+test("a table rebuild keeps its child rows, or fails", async () => {
+  const schema = `CREATE TABLE team (id INTEGER PRIMARY KEY); INSERT INTO team VALUES (1);
+    CREATE TABLE member (team REFERENCES team ON DELETE CASCADE); INSERT INTO member VALUES (1);`;
+  const rebuild = `CREATE TABLE rebuilt (id INTEGER PRIMARY KEY); INSERT INTO rebuilt SELECT * FROM team;
+    DROP TABLE team; ALTER TABLE rebuilt RENAME TO team;`;
+  await runDurably(() => db.exec(schema));
+  const migrateInBody = runDurably(() => db.exec(`PRAGMA foreign_keys=OFF; ${rebuild}`));
+  await assert.rejects(migrateInBody, /foreign_keys/);
+  const script = `PRAGMA foreign_keys=OFF; BEGIN; ${rebuild} COMMIT; PRAGMA foreign_keys=ON`;
+  await db.executeScript(script).durable();
+  assert.equal(await countRows("member"), 1);
+  await assert.rejects(db.executeScript("DELETE FROM member; SELECT missing"), /no such column/);
+  assert.equal(await countRows("member"), 1);
+});
+
+test("pragmas that are declared at open hold for that database only", async () => {
+  const pragmas = { case_sensitive_like: true, foreign_keys: "OFF" };
+  const declared = await host.open("pragmas", { create: true, pragmas });
+  const plain = await host.openOrCreate("no-pragmas");
+  const sql = "SELECT 'a' LIKE 'A' AS isLike, foreign_keys AS hasKeys FROM pragma_foreign_keys";
+  assert.deepEqual(await declared.execute(sql).durable(), [{ isLike: 0, hasKeys: 0 }]);
+  assert.deepEqual(await plain.execute(sql).durable(), [{ isLike: 1, hasKeys: 1 }]);
+  await assert.rejects(host.open("pragmas", { pragmas: { foreign_key: 1 } }), /no such pragma/);
+});
+
+test("execute runs one statement outside a transaction", async () => {
   await (await db.execute("VACUUM")).durable();
-  const path = join(cluster.directory, "other.db");
-  await assert.rejects(db.execute("ATTACH ? AS other", path), { code: "UNSUPPORTED" });
-  await assert.rejects(db.execute("VACUUM INTO ?", path), { code: "UNSUPPORTED" });
-  await assert.rejects(db.execute("BEGIN"), SqliteError);
+  await assert.rejects(db.execute("BEGIN"), /transaction/);
   assert.deepEqual(await (await db.execute("SELECT ? AS n", 4)).durable(), [{ n: 4 }]);
 });
 
@@ -211,6 +255,8 @@ test("the host's catalog calls and their errors", async () => {
   assert((await host.list()).some(({ name, fileSize }) => name === "copy" && fileSize > 0));
   await host.open("copy", { epoch: 5 });
   await assert.rejects(host.open("copy", { epoch: 4n }), { code: "STALE_EPOCH" });
+  await assert.rejects(host.delete("copy", { epoch: 4 }), { code: "STALE_EPOCH" });
+  await host.delete("copy", { epoch: 5 });
   await host.import(path, "missing");
   await host.delete("missing");
   await assert.rejects(host.open("missing"), { name: "PagegateError", code: "NOT_FOUND" });

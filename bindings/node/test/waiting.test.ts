@@ -117,7 +117,7 @@ test("a refusal is retryable and applies nothing", async () => {
   assert.deepEqual(await readStoredRows("refusal"), [0, 2]);
 });
 
-test("a remote page runs the body again, even one that swallows errors", async () => {
+test("a synchronous body runs once, when its database is local, or is refused", async () => {
   const writer = await createDatabase(host, "cold");
   for (const n of listIntegers(24)) await appendRow(writer, n, 1_000_000);
   await writer.close();
@@ -137,12 +137,18 @@ test("a remote page runs the body again, even one that swallows errors", async (
     return { call };
   });
   assert.equal(await (await call).durable(), 48_000_000);
-  assert(runCount > 1);
+  assert.equal(runCount, 1);
   assert.deepEqual(await readStoredRows("cold"), listIntegers(25));
 
   const tinyHost = await cluster.connectHost("page_cache_mib = 1\nlocal_file_limit_mib = 0");
   const starved = await tinyHost.open("cold");
-  await assert.rejects(starved.execute("SELECT sum(length(hex(data))) FROM log"), /page_cache_mib/);
+  await assert.rejects(
+    starved.synchronousTransaction(() => runCount++),
+    /page_cache_mib/,
+  );
+  assert.equal(runCount, 1);
+  const rows = await starved.execute("SELECT sum(length(hex(data))) AS size FROM log").durable();
+  assert.deepEqual(rows, [{ size: 48_000_000 }]);
 });
 
 test("a fenced generation emits stop, and the next one knows each ticket's outcome", async () => {

@@ -1,6 +1,6 @@
-/** The rules of the game. Every method runs inside a transaction's body. */
+/** The rules of the game. Every function that takes `tx` runs inside a transaction's body. */
 
-import type { Database } from "pagegate";
+import type { Transaction } from "pagegate";
 import type { Action, Offer, Request, Result, RoomState } from "./protocol.js";
 
 const ITEMS = ["wheat", "timber", "iron", "gems"];
@@ -20,113 +20,100 @@ const SCHEMA = `
 /** A move that the rules forbid. */
 class RuleError extends Error {}
 
-export class Market {
-  constructor(private readonly db: Database) {}
+export async function addPlayer(tx: Transaction, name: string): Promise<void> {
+  await tx.exec(SCHEMA);
+  const { changes } = await tx.run(
+    "INSERT OR IGNORE INTO player VALUES (?, ?)",
+    name,
+    STARTING_GOLD,
+  );
+  if (changes === 0) return;
+  for (const item of ITEMS)
+    await tx.run("INSERT INTO holding VALUES (?, ?, ?)", name, item, STARTING_ITEM_COUNT);
+}
 
-  createSchema(): void {
-    this.db.exec(SCHEMA);
+/**
+ * Applies `request` exactly once. Its result is stored in the same transaction, so after a failure
+ * either both survived and a retry reads the result, or neither did and it runs anew.
+ */
+export async function applyRequest(
+  tx: Transaction,
+  player: string,
+  request: Request,
+): Promise<Result> {
+  const select = "SELECT result FROM request WHERE player = ? AND id = ?";
+  const stored = await tx.get<{ result: string }>(select, player, request.id);
+  if (stored) return JSON.parse(stored.result) as Result;
+  let result: Result;
+  try {
+    result = { isAccepted: true, text: await tx.savepoint(() => applyAction(tx, player, request)) };
+  } catch (error) {
+    if (!(error instanceof RuleError)) throw error;
+    result = { isAccepted: false, text: error.message };
   }
+  await tx.run("INSERT INTO request VALUES (?, ?, ?)", player, request.id, JSON.stringify(result));
+  return result;
+}
 
-  addPlayer(name: string): void {
-    const insert = this.db.prepare("INSERT OR IGNORE INTO player VALUES (?, ?)");
-    if (insert.run(name, STARTING_GOLD).changes === 0) return;
-    for (const item of ITEMS) {
-      this.db.prepare("INSERT INTO holding VALUES (?, ?, ?)").run(name, item, STARTING_ITEM_COUNT);
+export async function readState(tx: Transaction): Promise<RoomState> {
+  const players = await tx.all<{ name: string; gold: number; items: string }>(`
+    SELECT name, gold, (SELECT json_group_object(item, count ORDER BY rowid)
+      FROM holding WHERE player = name) AS items
+    FROM player ORDER BY gold DESC, name`);
+  return {
+    players: players.map((player) => ({
+      ...player,
+      items: JSON.parse(player.items) as Record<string, number>,
+    })),
+    offers: await tx.all("SELECT * FROM offer ORDER BY item, price, id"),
+    trades: await tx.all("SELECT * FROM trade ORDER BY id DESC LIMIT 12"),
+  };
+}
+
+async function applyAction(tx: Transaction, player: string, action: Action): Promise<string> {
+  switch (action.type) {
+    case "sell": {
+      await changeHolding(tx, player, action.item, -1);
+      await tx.run("INSERT INTO offer VALUES (NULL, ?, ?, ?)", player, action.item, action.price);
+      return `You offered ${action.item} for ${action.price} gold.`;
+    }
+    case "cancel": {
+      const take = "DELETE FROM offer WHERE id = ? AND seller = ? RETURNING *";
+      const offer = await tx.get<Offer>(take, action.offerId, player);
+      if (!offer) throw new RuleError("That offer is gone.");
+      await changeHolding(tx, player, offer.item, 1);
+      return `You withdrew your ${offer.item}.`;
+    }
+    case "buy": {
+      // AUTOINCREMENT never reuses an identifier, so it names one seller, item and price.
+      const take = "DELETE FROM offer WHERE id = ? AND seller != ? RETURNING *";
+      const offer = await tx.get<Offer>(take, action.offerId, player);
+      if (!offer) throw new RuleError("Somebody else was faster.");
+      await changeGold(tx, player, -offer.price);
+      await changeGold(tx, offer.seller, offer.price);
+      await changeHolding(tx, player, offer.item, 1);
+      const insert = "INSERT INTO trade VALUES (NULL, :seller, :buyer, :item, :price)";
+      await tx.run(insert, { ...offer, buyer: player });
+      return `You bought ${offer.item} from ${offer.seller} for ${offer.price} gold.`;
     }
   }
+}
 
-  /**
-   * Applies `request` exactly once. Its result is stored in the same transaction, so after a
-   * failure either both survived and a retry reads the result, or neither did and it runs anew.
-   */
-  applyRequest(player: string, request: Request): Result {
-    const { db } = this;
-    const select = db.prepare("SELECT result FROM request WHERE player = ? AND id = ?");
-    const stored = select.pluck<string>().get(player, request.id);
-    if (stored !== undefined) return JSON.parse(stored) as Result;
-    let result: Result;
-    try {
-      result = { isAccepted: true, text: db.savepoint(() => this.applyAction(player, request)) };
-    } catch (error) {
-      if (!(error instanceof RuleError)) throw error;
-      result = { isAccepted: false, text: error.message };
-    }
-    db.prepare("INSERT INTO request VALUES (?, ?, ?)").run(
-      player,
-      request.id,
-      JSON.stringify(result),
-    );
-    return result;
-  }
+async function changeGold(tx: Transaction, player: string, amount: number): Promise<void> {
+  const update = "UPDATE OR IGNORE player SET gold = gold + ? WHERE name = ?";
+  const { changes } = await tx.run(update, amount, player);
+  if (changes === 0) throw new RuleError("You cannot afford that.");
+}
 
-  readState(): RoomState {
-    const { db } = this;
-    const holdings = db
-      .prepare("SELECT item, count FROM holding WHERE player = ? ORDER BY rowid")
-      .raw<[string, number]>();
-    const players = db.prepare<{ name: string; gold: number }>(
-      "SELECT * FROM player ORDER BY gold DESC, name",
-    );
-    return {
-      players: players
-        .all()
-        .map((player) => ({ ...player, items: Object.fromEntries(holdings.all(player.name)) })),
-      offers: db.prepare<Offer>("SELECT * FROM offer ORDER BY item, price, id").all(),
-      trades: db
-        .prepare<Offer & { buyer: string }>("SELECT * FROM trade ORDER BY id DESC LIMIT 12")
-        .all(),
-    };
-  }
-
-  private applyAction(player: string, action: Action): string {
-    const { db } = this;
-    switch (action.type) {
-      case "sell": {
-        this.changeHolding(player, action.item, -1);
-        db.prepare("INSERT INTO offer VALUES (NULL, ?, ?, ?)").run(
-          player,
-          action.item,
-          action.price,
-        );
-        return `You offered ${action.item} for ${action.price} gold.`;
-      }
-      case "cancel": {
-        const take = db.prepare<Offer>("DELETE FROM offer WHERE id = ? AND seller = ? RETURNING *");
-        const offer = take.get(action.offerId, player);
-        if (!offer) throw new RuleError("That offer is gone.");
-        this.changeHolding(player, offer.item, 1);
-        return `You withdrew your ${offer.item}.`;
-      }
-      case "buy": {
-        // AUTOINCREMENT never reuses an identifier, so it names one seller, item and price.
-        const take = db.prepare<Offer>(
-          "DELETE FROM offer WHERE id = ? AND seller != ? RETURNING *",
-        );
-        const offer = take.get(action.offerId, player);
-        if (!offer) throw new RuleError("Somebody else was faster.");
-        this.changeGold(player, -offer.price);
-        this.changeGold(offer.seller, offer.price);
-        this.changeHolding(player, offer.item, 1);
-        db.prepare("INSERT INTO trade VALUES (NULL, :seller, :buyer, :item, :price)").run({
-          ...offer,
-          buyer: player,
-        });
-        return `You bought ${offer.item} from ${offer.seller} for ${offer.price} gold.`;
-      }
-    }
-  }
-
-  private changeGold(player: string, amount: number): void {
-    const update = this.db.prepare("UPDATE OR IGNORE player SET gold = gold + ? WHERE name = ?");
-    if (update.run(amount, player).changes === 0) throw new RuleError("You cannot afford that.");
-  }
-
-  private changeHolding(player: string, item: string, count: number): void {
-    const update = this.db.prepare(
-      "UPDATE OR IGNORE holding SET count = count + ? WHERE player = ? AND item = ?",
-    );
-    if (update.run(count, player, item).changes === 0) throw new RuleError(`You have no ${item}.`);
-  }
+async function changeHolding(
+  tx: Transaction,
+  player: string,
+  item: string,
+  count: number,
+): Promise<void> {
+  const update = "UPDATE OR IGNORE holding SET count = count + ? WHERE player = ? AND item = ?";
+  const { changes } = await tx.run(update, count, player, item);
+  if (changes === 0) throw new RuleError(`You have no ${item}.`);
 }
 
 /** Returns `undefined` unless `text` is a well-formed request. */

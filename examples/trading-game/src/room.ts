@@ -1,8 +1,8 @@
 /** One room: a database and its players' sockets. Everything that it sends goes through a gate. */
 
-import type { Database, OutputGate } from "pagegate";
+import type { Database, OutputGate, Transaction } from "pagegate";
 import type { WebSocket } from "ws";
-import { Market, parseRequest } from "./market.js";
+import { addPlayer, applyRequest, parseRequest, readState } from "./market.js";
 import type { ServerMessage } from "./protocol.js";
 
 const CLOSE_CODE_INVALID_MESSAGE = 1008;
@@ -13,12 +13,9 @@ function encodeMessage(message: ServerMessage): string {
 }
 
 export class Room {
-  private readonly market: Market;
   private readonly gates = new Set<OutputGate>();
 
-  constructor(private readonly db: Database) {
-    this.market = new Market(db);
-  }
+  constructor(private readonly db: Database) {}
 
   addPlayer(name: string, socket: WebSocket): void {
     const gate = this.db.gate(socket);
@@ -31,26 +28,23 @@ export class Room {
         gate.close(CLOSE_CODE_INVALID_MESSAGE, "invalid request");
         return;
       }
-      this.updateRoom(gate, () => {
-        const result = this.market.applyRequest(name, request);
+      this.updateRoom(gate, async (tx) => {
+        const result = await applyRequest(tx, name, request);
         gate.send(encodeMessage({ type: "reply", id: request.id, ...result }));
       });
     });
-    this.updateRoom(gate, () => {
-      this.market.createSchema();
-      this.market.addPlayer(name);
-    });
+    this.updateRoom(gate, (tx) => addPlayer(tx, name));
   }
 
   /** Commits `update` and broadcasts the new state. The gates withhold it until it is durable. */
-  private updateRoom(requester: OutputGate, update: () => void): void {
+  private updateRoom(requester: OutputGate, update: (tx: Transaction) => Promise<void>): void {
     this.db
-      .transaction(() => {
-        update();
-        const message = encodeMessage({ type: "state", state: this.market.readState() });
+      .transaction(async (tx) => {
+        await update(tx);
+        const message = encodeMessage({ type: "state", state: await readState(tx) });
         for (const gate of this.gates) gate.send(message);
       })
-      .catch((error: unknown) => {
+      .catch((error) => {
         // Nothing was applied. The page reconnects and repeats its request.
         console.error(`${this.db.name}: ${String(error)}`);
         requester.close(CLOSE_CODE_TRY_AGAIN, "try again");

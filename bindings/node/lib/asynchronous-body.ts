@@ -1,0 +1,267 @@
+/**
+ * A body that awaits each statement. Its statements run on the event loop if the database is local
+ * and on library threads otherwise, and it cannot tell which, even if it forgets an `await`:
+ *
+ * 1. Statements run, and their promises settle, in the order of the calls.
+ * 2. The transaction ends in a round of the scheduler in which the function has settled and no
+ *    statement is pending. So a chain of statements that the function did not await is part of it.
+ * 3. A failure is delivered in a round. If the function has settled by then, or never subscribes to
+ *    that promise, it cannot have handled the failure, and the transaction is rolled back with it.
+ */
+
+import { Body } from "./body.js";
+import { PagegateError, type StoppedError, UsageError } from "./errors.js";
+import { RUN_STATEMENT, STATUS_OK } from "./native.js";
+import {
+  BEGIN_SAVEPOINT,
+  type Operation,
+  RELEASE_SAVEPOINT,
+  ROLL_BACK_SAVEPOINT,
+  writeSharedRequest,
+} from "./query.js";
+import { Queue } from "./queue.js";
+import { addChangedBody } from "./scheduler.js";
+import { getCurrentScope, installPromiseHooks, runInScope, Scope } from "./scope.js";
+import type { Session } from "./session.js";
+import { TrackedPromise } from "./tracked-promise.js";
+import { sharedWords, type WordBuffer } from "./words.js";
+
+/** Creates the argument of a body or a savepoint, and calls its function. */
+export type ScopeFunction = (body: AsynchronousBody, scope: Scope) => unknown;
+
+/** A statement whose promise has not settled. It is queued, in flight or failed. */
+interface PendingStatement {
+  readonly promise: TrackedPromise;
+  readonly operation: Operation | undefined;
+  /** Set while it is queued. */
+  request: Uint8Array | undefined;
+  error: unknown;
+}
+
+export class AsynchronousBody extends Body {
+  #innermostScope = this.scope;
+  #hasUsedSavepoint = false;
+  #pendingStatements: Queue<PendingStatement> | undefined;
+  #failedPromises: TrackedPromise[] | undefined;
+  #isRoundRequested = false;
+  /** Runs while the function awaits something other than a statement. */
+  #timer: NodeJS.Timeout | undefined;
+  /** Why the transaction ended before the function did. */
+  #abortError: Error | undefined;
+
+  constructor(
+    session: Session,
+    private readonly body: ScopeFunction,
+    isRequired: boolean,
+    private readonly timeoutMs: number,
+  ) {
+    super(session, "asynchronous", isRequired);
+    installPromiseHooks();
+  }
+
+  callFunction(): void {
+    try {
+      Promise.resolve(this.body(this, this.scope)).then(
+        (value) => this.#handleSettlement(false, value),
+        (error: unknown) => this.#handleSettlement(true, error),
+      );
+    } catch (error) {
+      this.#handleSettlement(true, error);
+    }
+  }
+
+  #handleSettlement(hasFailed: boolean, result: unknown): void {
+    this.hasSettled = true;
+    if (this.state !== "open") return;
+    if (hasFailed) this.recordFailure(result);
+    else this.recordValue(result);
+    this.#requestRound();
+  }
+
+  protected handleReturn(): void {
+    this.#requestRound();
+  }
+
+  #requestRound(): void {
+    if (this.#isRoundRequested) return;
+    this.#isRoundRequested = true;
+    addChangedBody(this);
+  }
+
+  handleRound(): void {
+    this.#isRoundRequested = false;
+    if (this.state !== "open") return;
+    const statement = this.#pendingStatements?.first;
+    if (statement) {
+      if (statement.error === undefined) return;
+      this.#pendingStatements?.shift();
+      this.#deliverFailure(statement.promise, statement.error);
+      this.#startQueuedStatements();
+    } else if (this.hasSettled) {
+      this.#finishTransaction();
+    } else {
+      this.#timer = this.#timer?.refresh() ?? setTimeout(() => this.#expire(), this.timeoutMs);
+    }
+  }
+
+  #deliverFailure(promise: TrackedPromise, error: unknown): void {
+    if (this.hasSettled && this.state === "open") this.recordFailure(error);
+    (this.#failedPromises ??= []).push(promise);
+    promise.rejectSilently(error);
+  }
+
+  #finishTransaction(): void {
+    const ignored = this.#failedPromises?.find(({ isSubscribed }) => !isSubscribed);
+    if (ignored) this.recordFailure(ignored.error);
+    if (this.#innermostScope !== this.scope)
+      this.recordFailure(new UsageError("the body ended before its savepoint; await savepoint()"));
+    if (this.#timer) clearTimeout(this.#timer);
+    this.endTransaction();
+  }
+
+  #expire(): void {
+    if (this.#pendingStatements?.first || this.state !== "open") return;
+    this.#abortError = new PagegateError(
+      "BODY_TIMEOUT",
+      `the body awaited something other than a statement for ${this.timeoutMs} ms, and was ` +
+        "rolled back; it may be waiting for a call that is queued behind it",
+    );
+    this.recordFailure(this.#abortError);
+    this.endTransaction();
+  }
+
+  override handleStop(error: StoppedError): boolean {
+    if (!super.handleStop(error)) return false;
+    this.#abortError = error;
+    clearTimeout(this.#timer);
+    for (let statement; (statement = this.#pendingStatements?.shift());)
+      statement.promise.rejectSilently(error);
+    return true;
+  }
+
+  /** Throws unless a call through the `tx` of `scope` would belong to the innermost savepoint. */
+  checkScope(scope: Scope): void {
+    if (this.state !== "open")
+      throw (
+        this.#abortError ?? new UsageError("the body of this tx has ended; is an await missing?")
+      );
+    if (!this.#hasUsedSavepoint) return;
+    const current = getCurrentScope();
+    const effective = current?.owner === this && current.depth > scope.depth ? current : scope;
+    if (effective === this.#innermostScope) return;
+    throw new UsageError(
+      "a statement ran beside a savepoint, or after its own; await each in turn",
+    );
+  }
+
+  /** Returns the promise of a statement that could not be submitted. */
+  failStatement(error: unknown): Promise<unknown> {
+    // eslint-disable-next-line @typescript-eslint/prefer-promise-reject-errors -- it is rethrown
+    if (this.state !== "open") return Promise.reject(error);
+    this.#requestRound();
+    const reason = error ?? new UsageError("a parameter's getter threw undefined");
+    return this.#addPendingStatement(undefined, undefined, reason);
+  }
+
+  #addPendingStatement(
+    operation: Operation | undefined,
+    request: Uint8Array | undefined,
+    error: unknown,
+  ): Promise<unknown> {
+    const promise = TrackedPromise.create();
+    (this.#pendingStatements ??= new Queue()).push({ promise, operation, request, error });
+    return promise;
+  }
+
+  /** The caller has checked the scope. Throws if a parameter is invalid. */
+  runOperation(operation: Operation): Promise<unknown> {
+    writeSharedRequest(operation);
+    if (this.#pendingStatements?.first)
+      return this.#addPendingStatement(operation, sharedWords.copyWords(), undefined);
+    this.#requestRound();
+    const response = this.session.submitOperation(RUN_STATEMENT, this);
+    const error = response && this.#readStatus(response);
+    if (response && !error) return Promise.resolve(operation.readResult(response));
+    return this.#addPendingStatement(operation, undefined, error);
+  }
+
+  #readStatus(response: WordBuffer): Error | undefined {
+    const status = response.readNumber();
+    response.readNumber();
+    return status === STATUS_OK ? undefined : this.readStatementError(response);
+  }
+
+  override handleResponse(response: WordBuffer): void {
+    if (this.state !== "open") {
+      super.handleResponse(response);
+      return;
+    }
+    this.#completeFirstStatement(response);
+    this.#startQueuedStatements();
+  }
+
+  #completeFirstStatement(response: WordBuffer): void {
+    const statement = this.#pendingStatements?.first;
+    if (!statement) return;
+    statement.error = this.#readStatus(response);
+    if (statement.error) return;
+    this.#pendingStatements?.shift();
+    statement.promise.resolve(statement.operation?.readResult(response));
+  }
+
+  #startQueuedStatements(): void {
+    for (let statement; (statement = this.#pendingStatements?.first)?.request;) {
+      sharedWords.clear().writeWords(statement.request);
+      statement.request = undefined;
+      const response = this.session.submitOperation(RUN_STATEMENT, this);
+      if (response) this.#completeFirstStatement(response);
+    }
+    this.#requestRound();
+  }
+
+  /** The caller has checked the scope. */
+  runSavepoint(body: ScopeFunction): Promise<unknown> {
+    const promise = TrackedPromise.create();
+    const parent = this.#innermostScope;
+    const scope = (this.#innermostScope = new Scope(this, parent));
+    this.#hasUsedSavepoint = true;
+    void this.#runInSavepoint(scope, body).then(
+      (value) => {
+        this.#leaveScope(scope);
+        promise.resolve(value);
+      },
+      (error: unknown) => {
+        this.#leaveScope(scope);
+        this.#deliverFailure(promise, error);
+      },
+    );
+    return promise;
+  }
+
+  #leaveScope(scope: Scope): void {
+    if (this.#innermostScope === scope) this.#innermostScope = scope.parent ?? this.scope;
+    this.#requestRound();
+  }
+
+  async #runInSavepoint(scope: Scope, body: ScopeFunction): Promise<unknown> {
+    const runOwnOperation = (operation: Operation) => {
+      this.checkScope(scope);
+      return this.runOperation(operation);
+    };
+    await runOwnOperation(BEGIN_SAVEPOINT);
+    try {
+      const value = await runInScope(scope, () => body(this, scope));
+      await runOwnOperation(RELEASE_SAVEPOINT);
+      return value;
+    } catch (error) {
+      scope.markRolledBack();
+      try {
+        await runOwnOperation(ROLL_BACK_SAVEPOINT);
+      } catch {
+        // The savepoint's changes cannot be undone alone, so the whole call must fail.
+        if (this.state === "open") this.recordFailure(error);
+      }
+      throw error;
+    }
+  }
+}

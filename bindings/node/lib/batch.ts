@@ -1,0 +1,95 @@
+/** A call whose statements are all known, so that it runs on a library thread in one step. */
+
+import { Call, readError } from "./call.js";
+import { checkInteger, UsageError } from "./errors.js";
+import { IS_REQUIRED, RUN_BATCH, STATUS_OK } from "./native.js";
+import { MODE_QUERY, type Operation } from "./query.js";
+import type { Session, StepHandler, Task } from "./session.js";
+import { Statement } from "./statement.js";
+import type { SqlArgument } from "./types.js";
+import { sharedWords, type WordBuffer } from "./words.js";
+
+/**
+ * A statement, its parameters, and the number of rows that it must return. For a statement without
+ * result columns, that is the number of rows that it must change.
+ */
+export type BatchEntry = readonly [
+  statement: Statement<unknown> | string,
+  parameters?: SqlArgument,
+  expectedRowCount?: number,
+];
+
+/** Unlike `Array.isArray`, it does not narrow the type to `any[]`. */
+const isArray: (value: unknown) => boolean = Array.isArray;
+
+/** The statements of `Database.batch`. Its result is an array of theirs. */
+export class QueryList implements Operation {
+  readonly #queries: Operation[] = [];
+
+  constructor(session: Session, entries: readonly BatchEntry[]) {
+    if (!isArray(entries)) throw new UsageError("entries must be an array");
+    for (const entry of entries) {
+      if (!isArray(entry) || entry.length > 3)
+        throw new UsageError("each entry must be [statement, parameters?, expectedRowCount?]");
+      const [statement, parameters, count] = [entry[0], entry[1], entry[2]];
+      if (count !== undefined) checkInteger("expectedRowCount", count, 0, Number.MAX_SAFE_INTEGER);
+      const sqlArguments = parameters === undefined ? [] : [parameters];
+      this.#queries.push(
+        Statement.createQuery(session, statement, MODE_QUERY, sqlArguments, count),
+      );
+    }
+  }
+
+  writeRequest(words: WordBuffer): void {
+    for (const query of this.#queries) query.writeRequest(words);
+  }
+
+  readResult(response: WordBuffer): unknown[] {
+    return this.#queries.map((query) => query.readResult(response));
+  }
+}
+
+export class Batch implements Task, StepHandler {
+  readonly kind = "batch";
+  readonly call: Call<unknown>;
+  /** Set while the batch is queued. Otherwise its request is in `sharedWords` when it starts. */
+  #request: Uint8Array | undefined;
+
+  /** `nativeOperation` is `RUN_BATCH` or `RUN_AUTOCOMMIT`. */
+  constructor(
+    private readonly session: Session,
+    private readonly operation: Operation,
+    private readonly nativeOperation: number,
+    private readonly isRequired: boolean,
+  ) {
+    this.call = new Call(session, isRequired);
+  }
+
+  handleQueued(): void {
+    this.#request = sharedWords.copyWords();
+  }
+
+  start(): void {
+    const { session } = this;
+    if (session.stopError) {
+      this.call.fail(session.stopError);
+      return;
+    }
+    if (this.#request) sharedWords.clear().writeWords(this.#request);
+    this.#request = undefined;
+    const flags = this.isRequired ? IS_REQUIRED : 0;
+    const response = session.submitOperation(this.nativeOperation | flags, this);
+    if (response) this.handleResponse(response);
+  }
+
+  handleResponse(response: WordBuffer): void {
+    const [status, sequence] = [response.readNumber(), response.readNumber()];
+    if (status === STATUS_OK) {
+      this.session.recordCommitted(sequence);
+      this.call.complete(sequence, this.operation.readResult(response));
+    } else {
+      const error = readError(response, this.nativeOperation === RUN_BATCH);
+      this.call.handleFailure(status, sequence, error);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+/**
+ * The life of a call whose statements come from a JavaScript function.
+ *
+ * Its states are queued, beginning (waiting for the lease, or for the pages), open, ending (waiting
+ * for the backlog) and ended. The function is called at most once, when the call becomes open.
+ */
+
+import { AsyncResource } from "node:async_hooks";
+import { Call, readError } from "./call.js";
+import { PagegateError, type StoppedError } from "./errors.js";
+import { BEGIN, COMMIT, IS_REQUIRED, NEEDS_LOCAL, ROLL_BACK, STATUS_OK } from "./native.js";
+import { recordBodyStart } from "./scheduler.js";
+import { invokeOwner, Scope, type ScopeOwner } from "./scope.js";
+import type { ActiveBody, Session, StepHandler, Task } from "./session.js";
+import { sharedWords, type WordBuffer } from "./words.js";
+
+export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler {
+  readonly call: Call<unknown>;
+  readonly scope: Scope = new Scope(this);
+  protected state: "queued" | "beginning" | "open" | "ending" | "ended" = "queued";
+  /** Whether the function has returned or thrown, and any promise of it has settled. */
+  protected hasSettled = false;
+  protected hasFailed = false;
+  /** The function's value, or the error that rolls the call back. */
+  protected result: unknown;
+  #effects: { scope: Scope; apply: () => void }[] | undefined;
+  /** Gives a body that starts later the `AsyncLocalStorage` contexts of its caller. */
+  #callerContext: AsyncResource | undefined;
+
+  constructor(
+    readonly session: Session,
+    readonly kind: "synchronous" | "asynchronous",
+    private readonly isRequired: boolean,
+  ) {
+    this.call = new Call(session, isRequired);
+  }
+
+  abstract callFunction(): void;
+
+  /** Called when `callFunction` has returned. */
+  protected abstract handleReturn(): void;
+
+  get isSynchronous(): boolean {
+    return this.kind === "synchronous";
+  }
+
+  get isRunning(): boolean {
+    return this.state === "open" || !this.hasSettled;
+  }
+
+  addEffect(scope: Scope, apply: () => void): void {
+    (this.#effects ??= []).push({ scope, apply });
+  }
+
+  handleQueued(): void {
+    this.#callerContext ??= new AsyncResource("pagegate");
+  }
+
+  start(): void {
+    const { session } = this;
+    if (session.stopError) {
+      this.call.fail(session.stopError);
+      return;
+    }
+    session.beginBody(this);
+    this.state = "beginning";
+    const flags = (this.isRequired ? IS_REQUIRED : 0) | (this.isSynchronous ? NEEDS_LOCAL : 0);
+    this.#submitOperation(BEGIN | flags);
+  }
+
+  #submitOperation(operation: number): void {
+    sharedWords.clear();
+    const response = this.session.submitOperation(operation, this);
+    if (response) this.handleResponse(response);
+    else if (this.state === "beginning") this.handleQueued();
+  }
+
+  handleResponse(response: WordBuffer): void {
+    const [status, sequence] = [response.readNumber(), response.readNumber()];
+    const { call, session } = this;
+    if (status === STATUS_OK && this.state === "beginning") {
+      this.state = "open";
+      recordBodyStart(this.isSynchronous);
+      if (this.#callerContext) this.#callerContext.runInAsyncScope(invokeOwner, null, this.scope);
+      else invokeOwner(this.scope);
+      this.handleReturn();
+      return;
+    }
+    this.state = "ended";
+    if (status !== STATUS_OK) {
+      call.handleFailure(status, sequence, readError(response));
+    } else if (this.hasFailed) {
+      call.failWhenDurable(sequence, this.result);
+    } else {
+      session.recordCommitted(sequence);
+      if (this.#effects)
+        for (const { scope, apply } of this.#effects) if (!scope.isRolledBack) apply();
+      call.complete(sequence, this.result);
+    }
+    this.#effects = this.result = undefined;
+    session.endBody();
+  }
+
+  protected recordValue(value: unknown): void {
+    if (!this.hasFailed) this.result = value;
+  }
+
+  /** The first error is the one that the call reports. */
+  protected recordFailure(error: unknown): void {
+    if (this.hasFailed) return;
+    this.hasFailed = true;
+    this.result = error;
+  }
+
+  /** Commits, or rolls back after `recordFailure`. No statement is in flight. */
+  protected endTransaction(): void {
+    this.state = "ending";
+    this.#submitOperation(this.hasFailed ? ROLL_BACK : COMMIT);
+  }
+
+  /** Returns the error of a statement. If a stop caused it, SQLite's message would mislead. */
+  protected readStatementError(response: WordBuffer): Error {
+    const error = readError(response);
+    return this.session.getStopError() ?? error;
+  }
+
+  handleTermination(): void {
+    // The caller has received the termination's error, and usually not this call.
+    this.call.catch(() => undefined);
+    this.hasSettled = true;
+    this.recordFailure(new PagegateError("INTERRUPTED", "the body was terminated and rolled back"));
+    this.handleReturn();
+  }
+
+  /** A call that is ending may have committed, so only its response can tell its outcome. */
+  handleStop(error: StoppedError): boolean {
+    if (this.state === "ending") return false;
+    this.state = "ended";
+    this.call.fail(error);
+    this.session.endBody();
+    return true;
+  }
+}

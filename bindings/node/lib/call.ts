@@ -1,0 +1,117 @@
+import { createError, StoppedError } from "./errors.js";
+import { STATUS_FAILED } from "./native.js";
+import type { Session } from "./session.js";
+import { Gated, LazyPromise } from "./ticket.js";
+import type { WordBuffer } from "./words.js";
+
+interface Deferred<T> {
+  readonly promise: Promise<T>;
+  readonly resolve: (value: T) => void;
+  readonly reject: (error: unknown) => void;
+}
+
+function createDeferred<T>(): Deferred<T> {
+  let resolve!: Deferred<T>["resolve"], reject!: Deferred<T>["reject"];
+  const promise = new Promise<T>((resolvePromise, rejectPromise) => {
+    resolve = resolvePromise;
+    reject = rejectPromise;
+  });
+  return { promise, resolve, reject };
+}
+
+/** Reads the rest of a response whose status is not `STATUS_OK`. */
+export function readError(response: WordBuffer, namesStatement = false): Error {
+  const [code, message] = [response.readValue() as string, response.readValue() as string];
+  const index = response.readNumber();
+  if (!namesStatement || index < 0) return createError(code, message);
+  return Object.assign(createError(code, `statement ${index}: ${message}`), {
+    statementIndex: index,
+  });
+}
+
+/**
+ * A call that has been queued or refused. Discarding it cancels nothing, and its failure is then an
+ * unhandled rejection. Awaiting it waits for the local commit; `durable()` waits for the store.
+ *
+ * Every rejection means that the call was not applied, except for a `StoppedError` whose `outcome`
+ * is `"unknown"`.
+ */
+export class Call<T> extends LazyPromise<Gated<T>> {
+  readonly #session: Session;
+  readonly #isRequired: boolean;
+  /** Set once the call has committed locally. */
+  #sequence: number | undefined;
+  #value: T | undefined;
+  #local: Deferred<Gated<T>> | undefined;
+  #durable: Deferred<T> | undefined;
+
+  /** @internal */
+  constructor(session: Session, isRequired: boolean) {
+    super();
+    this.#session = session;
+    this.#isRequired = isRequired;
+  }
+
+  /** Resolves with the call's value once its commit, and everything that it read, is durable. */
+  durable(): Promise<T> {
+    if (this.#sequence !== undefined)
+      return this.#session.waitFor(this.#sequence, this.#value as T);
+    if (this.#local) return this.#local.promise.then((gated) => gated.durable());
+    return (this.#durable ??= createDeferred()).promise;
+  }
+
+  /** @internal */
+  protected getPromise(): Promise<Gated<T>> {
+    if (!this.#local) {
+      this.#local = createDeferred();
+      if (this.#sequence !== undefined) this.#resolveLocal(this.#sequence);
+    }
+    return this.#local.promise;
+  }
+
+  #resolveLocal(sequence: number): void {
+    this.#local?.resolve(new Gated(this.#session, sequence, this.#value));
+  }
+
+  /** @internal The call has committed locally. */
+  complete(sequence: number, value: T): void {
+    const durable = this.#durable;
+    this.#sequence = sequence;
+    this.#value = value;
+    this.#resolveLocal(sequence);
+    if (durable) this.#session.addWaiter(sequence, value, durable.resolve, durable.reject);
+  }
+
+  /** @internal Handles a response whose status is not `STATUS_OK`. */
+  handleFailure(status: number, sequence: number, error: Error): void {
+    if (status === STATUS_FAILED) this.fail(error);
+    else this.failWhenDurable(sequence, error);
+  }
+
+  /** @internal The call had its turn and was not applied. `error` reveals nothing that it read. */
+  fail(error: Error): void {
+    const session = this.#session;
+    const isStop = error instanceof StoppedError;
+    session.hasInterruptedCall ||= isStop || this.#isRequired;
+    this.reject(isStop ? session.describeStop(error, session.committed, false) : error);
+  }
+
+  /** @internal An error can reveal a commit that is not durable, so it is gated like a value. */
+  failWhenDurable(sequence: number, error: unknown): void {
+    const session = this.#session;
+    session.hasInterruptedCall ||= this.#isRequired;
+    session.recordCommitted(sequence);
+    const rejectStopped = (stop: StoppedError) => {
+      this.reject(session.describeStop(stop, sequence, false));
+    };
+    session.addWaiter(sequence, error, (error) => this.reject(error), rejectStopped);
+  }
+
+  /** @internal Leaves an unhandled rejection unless the caller has subscribed, in either way. */
+  reject(error: unknown): void {
+    const isReportedElsewhere = this.#durable && !this.#local;
+    this.#durable?.reject(error);
+    (this.#local ??= createDeferred()).reject(error);
+    if (isReportedElsewhere) this.#local.promise.catch(() => undefined);
+  }
+}

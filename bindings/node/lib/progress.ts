@@ -1,0 +1,89 @@
+import { StoppedError } from "./errors.js";
+import type { NativeDatabase } from "./native.js";
+
+interface Waiter {
+  sequence: number;
+  value: unknown;
+  resolve: (value: never) => void;
+  reject: (error: StoppedError) => void;
+  next: Waiter | undefined;
+}
+
+/** The event loop's copy of one generation's counters, and the callbacks that wait for them. */
+export class Progress {
+  committed: number;
+  flushed: number;
+  stopError: StoppedError | undefined;
+  /** A linked list, ordered by sequence and then by arrival. An array takes two more cache misses. */
+  #firstWaiter: Waiter | undefined;
+  #lastWaiter: Waiter | undefined;
+
+  constructor(readonly native: NativeDatabase) {
+    this.committed = this.flushed = native.getFlushed();
+  }
+
+  /** Returns the error of one call. If it was applied locally, `sequence` is that of its ticket. */
+  describeStop({ code, message }: StoppedError, sequence: number, isApplied: boolean) {
+    const ticketId = this.native.formatTicketId(sequence, isApplied);
+    return new StoppedError(code, message, isApplied ? "unknown" : "not-applied", ticketId);
+  }
+
+  /** Calls `resolve(value)` or `reject`, at once if the result is known. Neither may throw. */
+  addWaiter<T>(
+    sequence: number,
+    value: T,
+    resolve: (value: T) => void,
+    reject: (error: StoppedError) => void,
+  ): void {
+    if (sequence <= this.flushed) {
+      resolve(value);
+    } else if (this.stopError) {
+      reject(this.describeStop(this.stopError, sequence, true));
+    } else {
+      this.#insertWaiter({ sequence, value, resolve, reject, next: undefined });
+    }
+  }
+
+  #insertWaiter(waiter: Waiter): void {
+    let previous = this.#lastWaiter;
+    if (previous && previous.sequence > waiter.sequence) {
+      previous = undefined;
+      waiter.next = this.#firstWaiter;
+      while (waiter.next && waiter.next.sequence <= waiter.sequence) {
+        previous = waiter.next;
+        waiter.next = previous.next;
+      }
+    }
+    if (previous) previous.next = waiter;
+    else this.#firstWaiter = waiter;
+    if (!waiter.next) this.#lastWaiter = waiter;
+  }
+
+  /** Removes the first waiter, if its sequence is at most `maxSequence`. */
+  #takeWaiter(maxSequence: number): Waiter | undefined {
+    const waiter = this.#firstWaiter;
+    if (!waiter || waiter.sequence > maxSequence) return undefined;
+    this.#firstWaiter = waiter.next;
+    if (!waiter.next) this.#lastWaiter = undefined;
+    // A promoted waiter would otherwise keep its successors alive until a full collection.
+    waiter.next = undefined;
+    return waiter;
+  }
+
+  waitFor<T>(sequence: number, value: T): Promise<T> {
+    return new Promise((resolve, reject) => {
+      this.addWaiter(sequence, value, resolve, reject);
+    });
+  }
+
+  advance(flushed: number): void {
+    this.flushed = flushed;
+    for (let waiter; (waiter = this.#takeWaiter(flushed));) waiter.resolve(waiter.value as never);
+  }
+
+  stop(error: StoppedError): void {
+    this.stopError = error;
+    for (let waiter; (waiter = this.#takeWaiter(Infinity));)
+      waiter.reject(this.describeStop(error, waiter.sequence, true));
+  }
+}

@@ -1,0 +1,117 @@
+/**
+ * Tells which body, if any, the running code belongs to.
+ *
+ * A scope follows its body through `await` and `then`, but not into a timer or another callback.
+ * `AsyncLocalStorage` would also follow those, so a timer that a body had set would be refused its
+ * own transaction whenever the body had to wait for a page. See journal/node-transactions.md.
+ */
+
+import { promiseHooks } from "node:v8";
+import { invokeBody, isInsideBody } from "./native.js";
+
+export interface ScopeOwner {
+  readonly session: object;
+  readonly isSynchronous: boolean;
+  /** Whether the body's function has not finished, or its transaction has not ended. */
+  readonly isRunning: boolean;
+  /** Runs `apply` if the transaction commits and `scope` was not rolled back. */
+  addEffect(scope: Scope, apply: () => void): void;
+  /** Calls the body's function. It catches every exception. */
+  callFunction(): void;
+  /** V8 terminated `callFunction`, as it does at a `vm` timeout. */
+  handleTermination(): void;
+}
+
+/** A body, or one of its savepoints. */
+export class Scope {
+  #isRolledBack = false;
+  readonly depth: number;
+
+  constructor(
+    readonly owner: ScopeOwner,
+    readonly parent?: Scope,
+  ) {
+    this.depth = parent ? parent.depth + 1 : 0;
+  }
+
+  get isRolledBack(): boolean {
+    return this.#isRolledBack || (this.parent?.isRolledBack ?? false);
+  }
+
+  markRolledBack(): void {
+    this.#isRolledBack = true;
+  }
+}
+
+let currentScope: Scope | undefined;
+/** The body whose function is on the stack, unless it was terminated. Bodies never nest there. */
+let invokedOwner: ScopeOwner | undefined;
+let hasPromiseHooks = false;
+
+/** A constructor that returns its argument lets a subclass add a private field to that object. */
+const ReturnArgument = function (target: object) {
+  return target;
+} as unknown as new (target: object) => object;
+
+class ScopeField extends ReturnArgument {
+  readonly #scope = currentScope;
+
+  static getScope(promise: object): Scope | undefined {
+    return #scope in promise ? promise.#scope : undefined;
+  }
+}
+
+/** Programs without an asynchronous body do not pay for the hooks. */
+export function installPromiseHooks(): void {
+  if (hasPromiseHooks) return;
+  hasPromiseHooks = true;
+  promiseHooks.createHook({
+    init(promise) {
+      if (currentScope?.owner.isRunning) new ScopeField(promise);
+    },
+    before(promise) {
+      currentScope = ScopeField.getScope(promise);
+    },
+    after() {
+      currentScope = undefined;
+    },
+  });
+}
+
+/** Returns whether a body's function is on the stack. It first fails one that was terminated. */
+export function isBodyOnStack(): boolean {
+  const owner = invokedOwner;
+  if (!owner) return false;
+  if (isInsideBody()) return true;
+  invokedOwner = undefined;
+  if (currentScope?.owner === owner) currentScope = undefined;
+  owner.handleTermination();
+  return false;
+}
+
+export function getCurrentScope(): Scope | undefined {
+  isBodyOnStack();
+  return currentScope?.owner.isRunning ? currentScope : undefined;
+}
+
+function callInvokedFunction(): void {
+  invokedOwner?.callFunction();
+}
+
+/** Calls the function of the body that owns `scope`. No other body is on the stack. */
+export function invokeOwner(scope: Scope): void {
+  const outerScope = currentScope;
+  [invokedOwner, currentScope] = [scope.owner, scope];
+  invokeBody(callInvokedFunction);
+  [invokedOwner, currentScope] = [undefined, outerScope];
+}
+
+export function runInScope<T>(scope: Scope, action: () => T): T {
+  const outerScope = currentScope;
+  currentScope = scope;
+  try {
+    return action();
+  } finally {
+    currentScope = outerScope;
+  }
+}

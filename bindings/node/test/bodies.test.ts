@@ -1,0 +1,311 @@
+/** Asynchronous bodies and batches. Each case runs on the event loop and on library threads. */
+
+import assert from "node:assert/strict";
+import { AsyncLocalStorage } from "node:async_hooks";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { runInNewContext } from "node:vm";
+import { type Database, type Transaction, UsageError } from "pagegate";
+import { Cluster, isPending, PADDING_SQL, RecordingSocket } from "./cluster.js";
+
+const cluster = await Cluster.start();
+const host = await cluster.connectHost();
+after(() => cluster.stop());
+
+const INSERT = "INSERT INTO log VALUES (?)";
+const FAILING_INSERT = "INSERT INTO log VALUES (-1)";
+const CHECK_ERROR = { code: "SQLITE_CONSTRAINT_CHECK" };
+let databaseCount = 0;
+
+async function createDatabase(isLocal = true): Promise<Database> {
+  const db = await host.openOrCreate(`bodies/${databaseCount++}`);
+  const schema = `CREATE TABLE log (n CHECK (n >= 0)); ${isLocal ? "" : PADDING_SQL}`;
+  await db.transaction(() => db.exec(schema));
+  if (isLocal) return db;
+  await db.close();
+  return cluster.openRemote(db.name);
+}
+
+function testBothPaths(name: string, runCase: (db: Database) => Promise<void>): void {
+  for (const isLocal of [true, false]) {
+    test(`${name} (${isLocal ? "local" : "remote"})`, async () => {
+      const db = await createDatabase(isLocal);
+      await runCase(db);
+      await db.close();
+    });
+  }
+}
+
+function readLog(db: Database): Promise<number[]> {
+  return db.execute(db.prepare("SELECT n FROM log").pluck<number>()).durable();
+}
+
+/** Forgets to await `promise`. */
+function discard(promise: Promise<unknown>): void {
+  void promise;
+}
+
+testBothPaths(
+  "a body awaits statements and other promises, and calls keep their order",
+  async (db) => {
+    const first = db.transaction(async (tx) => {
+      assert.deepEqual(await tx.run(INSERT, 1), { changes: 1, lastInsertRowid: 1 });
+      await sleep(20);
+      await tx.exec("INSERT INTO log VALUES (2); INSERT INTO log VALUES (3)");
+      assert.deepEqual(await tx.get("SELECT n FROM log WHERE n > :low", { low: 1 }), { n: 2 });
+      const result = await tx.query("DELETE FROM log WHERE n = 3 RETURNING n");
+      assert.deepEqual(result, { rows: [{ n: 3 }], changes: 1, lastInsertRowid: 3 });
+      return tx.all(db.prepare("SELECT n FROM log").raw());
+    });
+    const parameters = [3];
+    void db.batch([[INSERT, parameters]]);
+    parameters[0] = 99;
+    void db.transaction((tx) => tx.run(INSERT, 4));
+    void db.execute(INSERT, 5);
+    await db.ticket();
+    assert.deepEqual(await first.durable(), [[1], [2]]);
+    assert.deepEqual(await readLog(db), [1, 2, 3, 4, 5]);
+  },
+);
+
+testBothPaths("an error that the body did not await rolls it back", async (db) => {
+  const bodies: ((tx: Transaction) => unknown)[] = [
+    (tx) => discard(tx.run(FAILING_INSERT)),
+    async (tx) => {
+      discard(tx.run(FAILING_INSERT));
+      await tx.run(INSERT, 2);
+      await sleep(5);
+    },
+    (tx) => discard(tx.savepoint(() => tx.run(FAILING_INSERT))),
+    (tx) => {
+      const insertInTurn = async () => {
+        for (const n of [2, 3, -1]) await tx.run(INSERT, n);
+      };
+      insertInTurn().catch(() => undefined);
+    },
+  ];
+  for (const body of bodies) {
+    const call = db.transaction(async (tx) => {
+      await tx.run(INSERT, 1);
+      await body(tx);
+    });
+    await assert.rejects(call, CHECK_ERROR);
+  }
+  await assert.rejects(
+    db.transaction((tx) => discard(tx.run(INSERT, NaN))),
+    UsageError,
+  );
+  assert.deepEqual(await readLog(db), []);
+});
+
+testBothPaths("statements that the body did not await are part of it", async (db) => {
+  await db.transaction((tx) => {
+    const insertInTurn = async () => {
+      for (let n = 0; n < 20; n++) await tx.run(INSERT, n);
+    };
+    discard(insertInTurn());
+  });
+  assert.equal((await readLog(db)).length, 20);
+});
+
+testBothPaths("a handled error and a failed savepoint undo only their own part", async (db) => {
+  const socket = new RecordingSocket();
+  const gate = db.gate(socket);
+  await db.transaction(async (tx) => {
+    await assert.rejects(tx.run(FAILING_INSERT), CHECK_ERROR);
+    await tx.savepoint(async (inner) => {
+      await inner.run(INSERT, 1);
+      gate.send("kept");
+      const failing = tx.savepoint(async () => {
+        await tx.run(INSERT, 2);
+        gate.send("undone");
+        await tx.run(FAILING_INSERT);
+      });
+      await assert.rejects(failing, CHECK_ERROR);
+    });
+    const [first, second] = await Promise.allSettled([
+      tx.savepoint(() => tx.run(INSERT, 3)),
+      tx.savepoint(() => tx.run(INSERT, 4)),
+    ]);
+    assert.deepEqual([first.status, second.status], ["fulfilled", "rejected"]);
+  });
+  assert.deepEqual(await readLog(db), [1, 3]);
+  assert.deepEqual(socket.messages, ["kept"]);
+});
+
+testBothPaths("a message leaves only if the body that sent it commits", async (db) => {
+  const socket = new RecordingSocket();
+  const gate = db.gate(socket);
+  const failing = db.transaction(async (tx) => {
+    await tx.run(INSERT, 1);
+    await sleep(30);
+    gate.send("rolled back");
+    await tx.run(FAILING_INSERT);
+  });
+  await sleep(5);
+  gate.send("from another handler");
+  await assert.rejects(failing, CHECK_ERROR);
+  await db.ticket();
+  assert.deepEqual(socket.messages, ["from another handler"]);
+});
+
+testBothPaths("a body that never finishes is rolled back, and stays without effect", async (db) => {
+  const socket = new RecordingSocket();
+  const gate = db.gate(socket);
+  let resume!: () => void;
+  let lateStatement!: Promise<unknown>;
+  const body = async (tx: Transaction) => {
+    await tx.run(INSERT, 1);
+    await new Promise<void>((resolve) => (resume = resolve));
+    gate.send("late");
+    await (lateStatement = tx.run(INSERT, 2));
+  };
+  const stuck = db.transaction(body, { idleTimeoutMs: 50 });
+  const next = db.batch([[INSERT, [3]]]);
+  await assert.rejects(stuck, { code: "BODY_TIMEOUT" });
+  await next;
+  resume();
+  await sleep(5);
+  await assert.rejects(lateStatement, { code: "BODY_TIMEOUT" });
+  assert.deepEqual([await readLog(db), socket.messages], [[3], []]);
+});
+
+testBothPaths("calls that would wait for their own body are refused", async (db) => {
+  const other = await createDatabase();
+  const misuses: (() => unknown)[] = [
+    () => db.transaction((tx) => tx.run(INSERT, 1)),
+    () => db.batch([]),
+    () => db.execute("SELECT 1"),
+    () => db.ticket(),
+    () => db.close(),
+    () => db.prepare(INSERT).run(1),
+    () => db.exec("SELECT 1"),
+    () => host.drain(0),
+    () => other.gate(new RecordingSocket()).send("wrong database"),
+  ];
+  for (const misuse of misuses) {
+    const call = db.transaction(async (tx) => {
+      await tx.run(INSERT, 1);
+      await sleep(1);
+      await misuse();
+    });
+    await assert.rejects(call, UsageError);
+  }
+  await assert.rejects(
+    db.transaction((tx) => tx.run(other.prepare(INSERT), 1)),
+    UsageError,
+  );
+  const ended = await db.transaction((tx) => ({ tx })).durable();
+  await db.transaction(async () => assert.rejects(ended.tx.run(INSERT, 1), /has ended/));
+  assert.deepEqual(await readLog(db), []);
+});
+
+testBothPaths("a body may use another database, and its timers may use its own", async (db) => {
+  const other = await createDatabase();
+  await db.transaction(async (tx) => {
+    await other.transaction((otherTx) => otherTx.run(INSERT, 7)).durable();
+    setTimeout(() => void db.batch([[INSERT, [2]]]));
+    await sleep(20);
+    await tx.run(INSERT, 1);
+  });
+  assert.deepEqual([await readLog(db), await readLog(other)], [[1, 2], [7]]);
+});
+
+testBothPaths("a batch is atomic, and checks its row counts", async (db) => {
+  const results = await db
+    .batch([
+      [INSERT, 1, 1],
+      ["SELECT n FROM log WHERE n = :n", { n: 1 }, 1],
+      ["DELETE FROM log WHERE 0"],
+    ])
+    .durable();
+  assert.deepEqual(results, [
+    { rows: [], changes: 1, lastInsertRowid: 1 },
+    { rows: [{ n: 1 }], changes: 0, lastInsertRowid: 1 },
+    { rows: [], changes: 0, lastInsertRowid: 1 },
+  ]);
+  const mismatch = db.batch([
+    [INSERT, [2]],
+    ["UPDATE log SET n = 5", [], 1],
+  ]);
+  await assert.rejects(mismatch, { code: "ROW_COUNT_MISMATCH", statementIndex: 1 });
+  await assert.rejects(db.batch([[INSERT, [2]], [FAILING_INSERT]]), CHECK_ERROR);
+  await assert.rejects(
+    db.batch([
+      [INSERT, [2]],
+      [INSERT, [NaN]],
+    ]),
+    UsageError,
+  );
+  await assert.rejects(db.batch([INSERT, [2]] as never), UsageError);
+  assert.deepEqual(await readLog(db), [1]);
+});
+
+testBothPaths("large values make a round trip", async (db) => {
+  const [text, blob] = ["é".repeat(700_001), Buffer.alloc(2_000_003, 7)];
+  const select = db.prepare("SELECT ?, ?").raw();
+  assert.deepEqual(await db.transaction((tx) => tx.get(select, text, blob)).durable(), [
+    text,
+    blob,
+  ]);
+  assert.deepEqual(await db.execute(select, text, blob).durable(), [[text, blob]]);
+});
+
+test("a body on cold pages runs once, and delays no other database", async () => {
+  const db = await createDatabase(false);
+  const other = await createDatabase();
+  let gold = 100;
+  const { call } = await cluster.runStalled(async () => {
+    const call = db.transaction(async (tx) => {
+      gold -= 10;
+      await tx.run("INSERT INTO log SELECT ? + 0 * sum(length(data)) FROM padding", gold);
+    });
+    assert(await isPending(call));
+    await other.transaction((tx) => tx.run(INSERT, 1));
+    await other.batch([[INSERT, [2]]]);
+    return { call };
+  });
+  await call;
+  assert.deepEqual(await readLog(db), [90]);
+});
+
+test("bodies start one at a time, and the next when one awaits anything else", async () => {
+  const databases = await Promise.all([0, 1, 2].map(() => createDatabase()));
+  const events: string[] = [];
+  const calls = databases.map((db, index) =>
+    db.transaction(async (tx) => {
+      events.push(`begin ${index}`);
+      for (const n of [1, 2]) await tx.run(INSERT, n);
+      if (index === 1) await sleep(10);
+      events.push(`end ${index}`);
+    }),
+  );
+  await Promise.all(calls);
+  assert.deepEqual(events, ["begin 0", "end 0", "begin 1", "begin 2", "end 2", "end 1"]);
+});
+
+test("a queued body keeps the asynchronous context of its caller", async () => {
+  const [db, storage] = [await createDatabase(), new AsyncLocalStorage<number>()];
+  const readStore = async (tx: Transaction) => tx.get("SELECT 1").then(() => storage.getStore());
+  const calls = [1, 2, 3].map((id) => storage.run(id, () => db.transaction(readStore).durable()));
+  assert.deepEqual(await Promise.all(calls), [1, 2, 3]);
+  storage.disable();
+});
+
+test("a vm timeout fails only the body that it interrupts", async () => {
+  const [db, other] = [await createDatabase(), await createDatabase()];
+  const sources = [
+    "db.transaction(() => { db.prepare(INSERT).run(1); for (;;); })",
+    "db.transaction(async (tx) => { tx.run(INSERT, 1); for (;;); })",
+  ];
+  for (const source of sources) {
+    await sleep(1);
+    const runScript = () => void runInNewContext(source, { db, INSERT }, { timeout: 200 });
+    assert.throws(runScript, { code: "ERR_SCRIPT_EXECUTION_TIMEOUT" });
+    await other.transaction(() => other.prepare(INSERT).run(2));
+    assert.throws(() => db.prepare(INSERT).run(3), UsageError);
+    await db.transaction(() => db.prepare(INSERT).run(4));
+  }
+  assert.deepEqual(await readLog(db), [4, 4]);
+  assert.deepEqual(await host.drain(60_000), []);
+});

@@ -1,0 +1,205 @@
+/** Each result describes its own call, also when the generation stops. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { after, test } from "node:test";
+import { type Database, type Host, RetryableError, StoppedError } from "pagegate";
+import { Cluster, RecordingSocket, waitUntil } from "./cluster.js";
+
+const cluster = await Cluster.start();
+const host = await cluster.connectHost();
+after(() => cluster.stop());
+
+const INSERT = "INSERT INTO log VALUES (?, randomblob(?))";
+const SHORT_TIMEOUT_HOST_TABLE = 'durability_timeout = "2s"\ndatabase_backlog_mib = 1';
+
+async function createDatabase(owner: Host, name: string): Promise<Database> {
+  const db = await owner.openOrCreate(name);
+  await db.transaction(() => db.exec("CREATE TABLE log (n CHECK (n >= 0), data)"));
+  await db.ticket();
+  return db;
+}
+
+function appendRow(db: Database, n: number, byteCount = 0) {
+  return db.transaction(() => db.prepare(INSERT).run(n, byteCount));
+}
+
+async function readLog(db: Database): Promise<number[]> {
+  return (
+    await db.transaction(() => db.prepare("SELECT n FROM log").pluck<number>().all())
+  ).durable();
+}
+
+async function getStoppedError(promise: PromiseLike<unknown>): Promise<StoppedError> {
+  const error = await promise.then(
+    () => "no error",
+    (error: unknown) => error,
+  );
+  assert(error instanceof StoppedError, String(error));
+  return error;
+}
+
+test("the next generation resolves each failed call from its error alone", async () => {
+  const db = await createDatabase(await cluster.connectHost(SHORT_TIMEOUT_HOST_TABLE), "outcomes");
+  db.on("stop", () => undefined);
+  await cluster.injectFault("drop-acks", "10m");
+  const calls = [
+    appendRow(db, 0, 700_000).durable(),
+    db.batch([[INSERT, [1, 0]]]).durable(),
+    // This call fails its CHECK behind the pending commits, and the next waits for the backlog.
+    appendRow(db, -1).durable(),
+    appendRow(db, 3, 700_000).durable(),
+    db.transaction((tx) => tx.run(INSERT, 4, 0)).durable(),
+    db.batch([[INSERT, [5, 0]]]).durable(),
+  ];
+  const errors = await Promise.all(calls.map(getStoppedError));
+  errors.push(await getStoppedError(appendRow(db, 6)));
+  await cluster.injectFault("clear");
+  const notApplied = Array<string>(5).fill("not-applied");
+  assert.deepEqual(
+    errors.map(({ outcome }) => outcome),
+    ["unknown", "unknown", ...notApplied],
+  );
+  const successor = await host.open("outcomes");
+  const survivors = errors.flatMap((error, n) =>
+    successor.getOutcome(error) === "survived" ? n : [],
+  );
+  assert.equal(survivors[0], 0);
+  assert.deepEqual(survivors, await readLog(successor));
+});
+
+test("a ticket behind an interrupted call never resolves as survived", async () => {
+  const db = await createDatabase(
+    await cluster.connectHost(SHORT_TIMEOUT_HOST_TABLE),
+    "interrupted",
+  );
+  db.on("stop", () => undefined);
+  await cluster.injectFault("drop-acks", "10m");
+  await appendRow(db, 0, 700_000);
+  const before = db.ticket();
+  const call = appendRow(db, 1, 700_000);
+  const behind = db.ticket();
+  await Promise.all([before, call, behind].map(getStoppedError));
+  await cluster.injectFault("clear");
+  const successor = await host.open("interrupted");
+  assert.deepEqual(await readLog(successor), [0]);
+  const outcomes = [before, behind, db.ticket()].map(({ id }) => successor.getOutcome(id));
+  assert.deepEqual(outcomes, ["survived", "lost", "lost"]);
+});
+
+test("a message behind a call that a stop refused is not sent", async () => {
+  const db = await createDatabase(host, "refused-message");
+  const socket = new RecordingSocket();
+  const gate = db.gate(socket);
+  // The event loop is blocked meanwhile, so it has not seen the stop when it makes the call.
+  cluster.runCommandSynchronously("delete", "refused-message");
+  while (db.ticket().isDurable);
+  const call = appendRow(db, 1);
+  gate.send("done");
+  await getStoppedError(call);
+  await waitUntil(() => socket.closeCode !== undefined);
+  assert.deepEqual(socket.messages, []);
+});
+
+test("a stop fails a running body and its later statements", async () => {
+  const db = await createDatabase(host, "running");
+  let lateStatement!: Promise<unknown>;
+  const call = db.transaction(async (tx) => {
+    await tx.run(INSERT, 1, 0);
+    await once(db, "stop");
+    await (lateStatement = tx.run(INSERT, 2, 0));
+  });
+  const failure = getStoppedError(call);
+  const successor = await (await cluster.connectHost()).open("running");
+  assert.equal(successor.getOutcome(await failure), "lost");
+  await waitUntil(() => Boolean(lateStatement));
+  await assert.rejects(lateStatement, { code: "STOPPED_FENCED" });
+  assert.deepEqual(await readLog(successor), []);
+});
+
+test("a required call that fails, in any way, stops the generation before the next call", async () => {
+  const required = { required: true };
+  const failingCalls: ((db: Database) => Promise<unknown>)[] = [
+    (db) => db.transaction((tx) => tx.run(INSERT, -1, 0), required),
+    (db) => db.synchronousTransaction(() => assert.fail(), required),
+    (db) => db.batch([[INSERT, [-1, 0]]], required),
+    (db) => db.batch([[INSERT, [NaN, 0]]], required),
+  ];
+  for (const [index, makeFailingCall] of failingCalls.entries()) {
+    const db = await createDatabase(host, `required/${index}`);
+    const socket = new RecordingSocket();
+    const gate = db.gate(socket);
+    const stop = once(db, "stop");
+    const first = db.batch([[INSERT, [5, 0]]], required).durable();
+    const failure = assert.rejects(makeFailingCall(db));
+    gate.send("tick 6");
+    const later = [db.ticket(), db.batch([[INSERT, [7, 0]]]), appendRow(db, 8)];
+    for (const error of await Promise.all(later.map(getStoppedError)))
+      assert.deepEqual([error.code, error.outcome], ["STOPPED_REQUIRED_CALL", "not-applied"]);
+    await Promise.all([first, failure, stop]);
+    assert.deepEqual([await readLog(await host.open(db.name)), socket.messages], [[5], []]);
+  }
+});
+
+test("a full queue refuses a call at once, and keeps the earlier ones", async () => {
+  const db = await createDatabase(host, "queue");
+  const calls = [db.transaction((tx) => tx.run(INSERT, 1, 0))];
+  while (calls.length <= 2 ** 16) calls.push(db.transaction((tx) => tx.run("SELECT 1")));
+  await assert.rejects(db.batch([[INSERT, [2, 0]]]), RetryableError);
+  await Promise.all(calls);
+  assert.deepEqual(await readLog(db), [1]);
+});
+
+test("map runs its function only once the value is durable", async () => {
+  const db = await createDatabase(host, "map");
+  const published: unknown[] = [];
+  const { durable } = await cluster.runStalled(async () => {
+    const durable = (await appendRow(db, 1))
+      .map(({ changes }) => published.push(changes))
+      .durable();
+    await appendRow(db, 2);
+    assert.deepEqual(published, []);
+    return { durable };
+  });
+  await durable;
+  assert.deepEqual(published, [1]);
+});
+
+test("drain fails an open in flight", async () => {
+  const drainedHost = await cluster.connectHost();
+  const opening = assert.rejects(drainedHost.openOrCreate("late"), { code: "STOPPED_CLOSED" });
+  assert.deepEqual(await drainedHost.drain(5000), []);
+  await opening;
+  await waitUntil(() => drainedHost.getStatistics().openDatabaseCount === 0);
+});
+
+test("drain lists a database only if a call of it is not durable", async () => {
+  const drainedHost = await cluster.connectHost();
+  await createDatabase(drainedHost, "drain/durable");
+  const pending = await createDatabase(drainedHost, "drain/pending");
+  await cluster.runStalled(async () => {
+    await appendRow(pending, 1);
+    assert.deepEqual(await drainedHost.drain(0), ["drain/pending"]);
+  });
+  await pending.close();
+});
+
+test("drain lists a database that lost a commit unnoticed", async () => {
+  const drainedHost = await cluster.connectHost(SHORT_TIMEOUT_HOST_TABLE);
+  const db = await createDatabase(drainedHost, "drain/lost");
+  await cluster.runStalled(async () => {
+    await appendRow(db, 1);
+    await once(process, "warning");
+  });
+  assert.deepEqual([await drainedHost.drain(0), await drainedHost.drain(0)], [["drain/lost"], []]);
+});
+
+test("an open waits for the queued calls of a database that is closing", async () => {
+  const db = await createDatabase(host, "reopen");
+  const call = db.transaction(async (tx) => {
+    await new Promise((resolve) => setTimeout(resolve, 100));
+    await tx.run(INSERT, 1, 0);
+  });
+  const [, successor] = await Promise.all([db.close(), host.open("reopen"), call]);
+  assert.deepEqual(await readLog(successor), [1]);
+});
