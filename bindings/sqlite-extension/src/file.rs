@@ -4,17 +4,14 @@
 //! The locking mode is always NORMAL: each transaction then begins with a lock, which checks that
 //! the generation is running, and ends with an unlock, which drops whatever it did not commit.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{c_int, c_void};
 use std::ptr::{null, null_mut};
 use std::sync::Arc;
 
-use pagegate::extension::{
-    MainFile, SharedFile, SqliteHeader, finish_read, is_unsupported_journal_mode,
-};
-use pagegate::rusqlite::ffi::{self, SQLITE_LOCK_NONE, SQLITE_OK, sqlite3};
+use pagegate::binding::{MainFile, SharedFile, SqliteHeader, finish_read};
+use pagegate::rusqlite::ffi::{self, SQLITE_OK, sqlite3};
 use pagegate::{Error, Generation, TicketId};
 
-use crate::change_counter::{FirstPage, VERSION_RANGE};
 use crate::error::SqlError;
 use crate::generation::SharedGeneration;
 use crate::registry::{self, ClusterId};
@@ -56,11 +53,6 @@ pub struct Binding {
     /// Set when a failure made SQLite roll back a transaction that the application may believe to
     /// be open. Its next statement must not commit alone, so the connection fails for good.
     failure: Option<SqlError>,
-    /// Whether SQLite has validated its cache under the current lock.
-    is_cache_validated: bool,
-    /// The commit that SQLite's cache reflects.
-    cached_sequence: Option<u64>,
-    first_page: FirstPage,
     refusal: Refusal,
 }
 
@@ -107,9 +99,6 @@ impl ConnectionFile {
             generation,
             write_transaction: None,
             failure: None,
-            is_cache_validated: false,
-            cached_sequence: None,
-            first_page: FirstPage::default(),
             refusal: Refusal::None,
         });
         Ok(())
@@ -222,21 +211,8 @@ impl Binding {
 
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<c_int, Error> {
         self.generation.database.check_running()?;
-        if (offset, buffer.len()) == (VERSION_RANGE.start as u64, VERSION_RANGE.len()) {
-            self.is_cache_validated = true;
-            if self.cached_sequence == Some(self.generation.database.get_committed()) {
-                buffer.copy_from_slice(&self.first_page.version);
-            } else {
-                // No header has these bytes, because the page count would exceed the limit.
-                buffer.fill(0xfe);
-                self.first_page.invalidate();
-            }
-            return Ok(SQLITE_OK);
-        }
         let length = self.file.read(offset, buffer)?;
-        let code = finish_read(buffer, length);
-        self.first_page.record_read(offset, &buffer[..length]);
-        Ok(code)
+        Ok(finish_read(buffer, length))
     }
 
     fn sync(
@@ -247,10 +223,7 @@ impl Binding {
     ) -> Result<c_int, Error> {
         // A refusal of a returned result would stop the generation, so that commit waits instead.
         let result = if self.has_returned_result(connection) {
-            self.file.sync(writes_other_database, || {
-                std::thread::sleep(std::time::Duration::from_millis(1));
-                true
-            })
+            self.file.sync_without_refusal(writes_other_database)
         } else {
             self.file.sync(writes_other_database, || call_busy_handler(busy_handler))
         };
@@ -265,8 +238,7 @@ impl Binding {
 
     /// Returns whether the header's page count is below the size of the file.
     fn is_truncation_pending(&mut self) -> Result<bool, Error> {
-        let mut header = [0; SqliteHeader::SIZE];
-        self.file.read(0, &mut header)?;
+        let header = self.file.read_header()?;
         Ok(SqliteHeader(&header).get_database_size() < self.file.peek_size())
     }
 }
@@ -285,13 +257,12 @@ impl MainFile for ConnectionFile {
             if binding.refusal == Refusal::Truncated {
                 binding.refusal = Refusal::WrittenAfterTruncation;
             }
-            binding.first_page.write(&mut binding.file, offset, bytes).map(|()| SQLITE_OK)
+            binding.file.write(offset, bytes).map(|()| SQLITE_OK)
         })
     }
 
     fn truncate(&mut self, file_size: u64) -> c_int {
         self.run_operation(ffi::SQLITE_IOERR_TRUNCATE, |binding, _| {
-            binding.first_page.record_change(file_size);
             binding.file.truncate(file_size).map(|()| SQLITE_OK)
         })
     }
@@ -313,13 +284,7 @@ impl MainFile for ConnectionFile {
         let Ok(binding) = self.get_usable_binding() else { return };
         // SAFETY: the pointer of a bound file is valid until the file is closed.
         binding.end_write_transaction(binding.has_returned_result(unsafe { *connection }));
-        if level == SQLITE_LOCK_NONE && std::mem::take(&mut binding.is_cache_validated) {
-            let was_refused =
-                std::mem::replace(&mut binding.refusal, Refusal::None) != Refusal::None;
-            binding.cached_sequence =
-                (!was_refused).then(|| binding.generation.database.get_committed());
-        }
-        binding.first_page.end_transaction(false);
+        binding.refusal = Refusal::None;
         binding.file.unlock(level);
     }
 
@@ -337,9 +302,7 @@ impl MainFile for ConnectionFile {
             if binding.refusal == Refusal::WrittenAfterTruncation {
                 return Err(Error::Unsupported("a write after a refused COMMIT with auto_vacuum"));
             }
-            let result = binding.file.commit();
-            binding.first_page.end_transaction(result.is_ok());
-            result?;
+            binding.file.commit()?;
             binding.end_write_transaction(false);
             Ok(SQLITE_OK)
         });
@@ -357,7 +320,6 @@ impl MainFile for ConnectionFile {
                 FCNTL_GET_FILE => *argument.cast::<*mut Self>() = self,
                 ffi::SQLITE_FCNTL_PDB => self.connection = argument.cast(),
                 ffi::SQLITE_FCNTL_BUSYHANDLER => self.busy_handler = Some(*argument.cast()),
-                ffi::SQLITE_FCNTL_PRAGMA => decline_pragma(*argument.cast()),
                 _ => {}
             }
         }
@@ -375,26 +337,6 @@ impl Drop for ConnectionFile {
     fn drop(&mut self) {
         if process::is_forked() {
             std::mem::forget(self.binding.take());
-        }
-    }
-}
-
-/// Turns a pragma that selects an unsupported mode into a query. SQLite answers a mode that it does
-/// not know with the current one, as it answers a mode that it cannot enter.
-///
-/// # Safety
-/// `name` is a C string, and `value` is null or SQLite's writable copy of the pragma's value.
-unsafe fn decline_pragma([_, name, value]: [*mut c_char; 3]) {
-    if value.is_null() {
-        return;
-    }
-    // SAFETY: the caller's contract. A declined value is not empty.
-    unsafe {
-        let (name, mode) = (CStr::from_ptr(name), CStr::from_ptr(value));
-        let is_exclusive_locking = name.to_bytes().eq_ignore_ascii_case(b"locking_mode")
-            && mode.to_bytes().eq_ignore_ascii_case(b"exclusive");
-        if is_exclusive_locking || is_unsupported_journal_mode(name, mode) {
-            *value = b'?' as c_char;
         }
     }
 }

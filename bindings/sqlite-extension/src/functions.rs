@@ -7,7 +7,7 @@ use std::ptr::null;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate::extension::SharedDatabase;
+use pagegate::binding::SharedDatabase;
 use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_context, sqlite3_value};
 use pagegate::{DatabaseName, Error, NameError, Outcome, TicketId};
 

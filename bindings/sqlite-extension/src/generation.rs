@@ -10,7 +10,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
-use pagegate::extension::SharedDatabase;
+use pagegate::binding::SharedDatabase;
 use pagegate::rusqlite::ffi;
 use pagegate::{Generation, Outcome, StopReason, TicketId};
 

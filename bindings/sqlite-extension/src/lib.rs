@@ -6,7 +6,6 @@
 //! and it can report an error message, which a VFS cannot.
 
 mod api;
-mod change_counter;
 mod error;
 mod file;
 mod functions;
@@ -21,7 +20,7 @@ use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{null, null_mut};
 use std::sync::atomic::{AtomicPtr, Ordering};
 
-use pagegate::extension::build_vfs;
+use pagegate::binding::build_vfs;
 use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_vfs};
 
 use crate::api::Routines;

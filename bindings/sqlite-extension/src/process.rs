@@ -6,7 +6,7 @@ use std::sync::Once;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use pagegate::extension::{connect_host, drain_host};
+use pagegate::binding::{connect_host, drain_host};
 use pagegate::rusqlite::ffi;
 use pagegate::{Error, Host, HostConfig};
 

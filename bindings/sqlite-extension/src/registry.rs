@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use pagegate::extension::{SharedDatabase, load_cluster_id, load_config};
+use pagegate::binding::{SharedDatabase, load_cluster_id, load_config};
 use pagegate::{DatabaseName, Error, Host, HostConfig, OpenOptions, TicketId, Timeline};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxBuildHasher, FxHashMap};

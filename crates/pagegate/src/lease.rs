@@ -293,7 +293,7 @@ impl Drop for Lease {
 }
 
 /// Waits for as long as the database's own commits make progress.
-async fn wait_for_backlog(
+pub(crate) async fn wait_for_backlog(
     generation: &LocalGeneration,
     commit: &mut PendingCommit,
 ) -> Result<(), Error> {

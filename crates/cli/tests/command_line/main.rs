@@ -5,5 +5,6 @@ mod databases;
 mod file_transfer;
 mod operations;
 mod sql;
+mod sql_differential;
 #[path = "../support/mod.rs"]
 mod support;

@@ -64,6 +64,11 @@ pub fn explain_error(transaction: &Transaction<'_>, error: rusqlite::Error) -> r
     transaction.explain_error(error)
 }
 
+/// Keeps `changes()` across the database's calls, for a front end that makes a call of each statement.
+pub fn keep_change_count(transaction: &Transaction<'_>) {
+    transaction.keep_change_count();
+}
+
 /// Reports each later flush and stop of `database` to `observer`, with `key`.
 pub fn observe_progress(database: &Database, observer: Arc<dyn ProgressObserver>, key: u32) {
     database.queue.generation.get_progress().set_observer(observer, key);

@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 
 use super::shared_file::SharedFile;
 use crate::{
-    DatabaseName, Error, Generation, Host, HostConfig, OpenOptions, Outcome, StopReason, TicketId,
+    BacklogPolicy, DatabaseName, Error, Generation, Host, HostConfig, OpenOptions, Outcome,
+    StopReason, TicketId,
 };
 
 /// As [`HostConfig::from_file`], with defaults for a process that runs SQL on about one core. At
@@ -19,7 +20,10 @@ use crate::{
 /// journal/sqlite-extension.md.
 pub fn load_config(path: &Path) -> Result<HostConfig, Error> {
     let defaults = [("flusher_thread_count", "1"), ("frame_delay", "'1ms'")];
-    HostConfig::from_file_with_defaults(path, &defaults)
+    let mut config = HostConfig::from_file_with_defaults(path, &defaults)?;
+    // The driver's busy timeout decides when a commit is refused.
+    config.backlog_policy = BacklogPolicy::Wait;
+    Ok(config)
 }
 
 /// As [`Host::connect`].

@@ -9,6 +9,8 @@ use pagegate_vfs::{DatabaseFile, Failure, LockTable, MissPolicy, SqliteHeader};
 use parking_lot::Mutex;
 use rusqlite::ffi::SQLITE_LOCK_NONE;
 
+use crate::lease::wait_for_backlog;
+
 /// One connection's view of a [`SharedDatabase`](super::SharedDatabase). The methods are those of
 /// [`MainFile`](super::MainFile). It keeps the change counter out of the commits, and tells SQLite
 /// when its cache is stale.
@@ -74,13 +76,7 @@ impl SharedFile {
         writes_other_database: bool,
         mut wait_for_retry: impl FnMut() -> bool,
     ) -> Result<(), Error> {
-        if self.file.is_rollback() {
-            return Ok(());
-        }
-        if writes_other_database {
-            return Err(Error::Unsupported("a transaction that writes to two databases"));
-        }
-        while !self.file.admit().map_err(Failure::into_error)? {
+        while !self.try_admit(writes_other_database)? {
             if !wait_for_retry() {
                 return Err(self.file.get_generation().record_refusal());
             }
@@ -88,16 +84,32 @@ impl SharedFile {
         Ok(())
     }
 
-    /// Publishes the commit. One that [`Self::sync`] has not admitted waits here, as far as
-    /// `backlog_policy` allows. After a failure SQLite drops its own cache.
+    /// As [`Self::sync`], but leaves the wait for the backlog to [`Self::commit`].
+    pub fn sync_without_refusal(&mut self, writes_other_database: bool) -> Result<(), Error> {
+        self.try_admit(writes_other_database).map(drop)
+    }
+
+    /// Returns false if the backlog is full.
+    fn try_admit(&mut self, writes_other_database: bool) -> Result<bool, Error> {
+        if self.file.is_rollback() {
+            return Ok(true);
+        }
+        if writes_other_database {
+            return Err(Error::Unsupported("a transaction that writes to two databases"));
+        }
+        self.file.admit().map_err(Failure::into_error)
+    }
+
+    /// Publishes the commit. One that has not been admitted waits here, until the generation stops.
+    /// After a failure SQLite drops its own cache.
     pub fn commit(&mut self) -> Result<(), Error> {
         self.file.confirm();
         let Some(mut commit) = self.file.take_commit().map_err(Failure::into_error)? else {
             return Ok(());
         };
         let generation = self.file.get_generation();
-        if !block_on(commit.reserve(generation))? {
-            return Err(generation.record_refusal());
+        if !commit.is_reserved() {
+            block_on(wait_for_backlog(generation, &mut commit))?;
         }
         commit.publish(generation)?;
         self.file.record_published();

@@ -208,7 +208,7 @@ impl SqlConnection {
         counts: RowCounts,
     ) -> Result<(), Failure> {
         let state = &*self.state;
-        let result = self.handles.begin_call(mode);
+        let result = self.handles.begin_call(mode, state.keeps_change_count.get());
         self.check_failure()?;
         result?;
         // SAFETY: the connection is open.
@@ -373,11 +373,11 @@ impl Handles {
         Ok(Self { transaction, begin, commit, reset_changes })
     }
 
-    fn begin_call(&mut self, mode: CallMode) -> rusqlite::Result<()> {
+    fn begin_call(&mut self, mode: CallMode, keeps_change_count: bool) -> rusqlite::Result<()> {
         if mode == CallMode::Transaction {
             self.begin.raw_execute()?;
         }
-        if self.transaction.changes() != 0 {
+        if self.transaction.changes() != 0 && !keeps_change_count {
             self.reset_changes.raw_query().next()?;
             assert_eq!(self.transaction.changes(), 0, "SQLite kept the last call's row count");
         }

@@ -38,6 +38,8 @@ pub(super) struct ConnectionState {
     pub has_discarded_rows: Cell<bool>,
     /// The closure may run again, so it must not change the connection.
     pub is_repeatable: Cell<bool>,
+    /// The private connection keeps `changes()` from one call to the next.
+    pub keeps_change_count: Cell<bool>,
     /// Why the authorizer denied the last statement that it denied.
     pub denial: Cell<Option<&'static str>>,
     /// The number of `Statement`s that exist.

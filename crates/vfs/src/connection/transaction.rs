@@ -115,6 +115,13 @@ impl<'a> Transaction<'a> {
         self.raw
     }
 
+    /// Makes the connection private, and keeps its `changes()` from one call to the next.
+    #[doc(hidden)]
+    pub fn keep_change_count(&self) {
+        self.state.is_private.set(true);
+        self.state.keeps_change_count.set(true);
+    }
+
     /// Returns the one value that a binding keeps with this connection.
     #[doc(hidden)]
     pub fn get_attachment<S: Default + Send + 'static>(&self) -> &'a S {

@@ -1,26 +1,34 @@
 //! Executes the shell's input, and decides which ticket guards each row.
+//!
+//! Each statement outside a transaction is one call of the library, and so is each transaction.
 
 use std::io::{BufRead, ErrorKind};
 use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use pagegate::Database;
-use pagegate::rusqlite::{self, Connection, TransactionState};
+use pagegate::binding::{CallMode, Lease, keep_change_count, request_lease};
+use pagegate::{Database, Ticket};
+use tokio::runtime::Handle;
 
 use super::printer::{Output, OutputSender};
-use super::rows::execute_sql;
+use super::rows::{execute_sql, is_in_write_transaction};
 use super::splitter::{Splitter, Statement};
 use crate::commands::output::format_error;
 
-const TABLES_QUERY: &str = "SELECT name FROM sqlite_schema
+const TABLES_QUERY: &[u8] = b"SELECT name FROM sqlite_schema
     WHERE type IN ('table', 'view') AND name NOT GLOB 'sqlite_*' ORDER BY name";
-const SCHEMA_QUERY: &str = "SELECT sql || ';' FROM sqlite_schema WHERE sql NOT NULL ORDER BY rowid";
+const SCHEMA_QUERY: &[u8] =
+    b"SELECT sql || ';' FROM sqlite_schema WHERE sql NOT NULL ORDER BY rowid";
 
 pub struct Executor {
     database: Database,
     output: OutputSender,
     /// An interactive shell prints prompts, and continues after an SQL error.
     is_interactive: bool,
+    /// Held while a transaction is open.
+    lease: Option<Lease>,
+    /// Covers every call that has ended. A new ticket of the database would wait for `lease`.
+    ticket: Ticket,
     is_in_write_transaction: bool,
     /// The rows read in the open write transaction. No ticket covers them until it ends.
     held_rows: Vec<u8>,
@@ -28,11 +36,19 @@ pub struct Executor {
 
 impl Executor {
     pub fn new(database: Database, output: OutputSender, is_interactive: bool) -> Self {
-        let held_rows = Vec::new();
-        Self { database, output, is_interactive, is_in_write_transaction: false, held_rows }
+        let (ticket, held_rows) = (database.ticket(), Vec::new());
+        Self {
+            database,
+            output,
+            is_interactive,
+            lease: None,
+            ticket,
+            is_in_write_transaction: false,
+            held_rows,
+        }
     }
 
-    /// Closes the output queue.
+    /// Closes the output queue, and rolls back an open transaction.
     pub fn into_database(self) -> Database {
         self.database
     }
@@ -72,11 +88,12 @@ impl Executor {
 
     fn run_statements(&mut self, splitter: &mut Splitter) -> Result<ControlFlow<()>> {
         while let Some(Statement { line_number, text }) = splitter.pop_statement()? {
-            let result = match text.trim_end() {
-                ".quit" | ".exit" => return Ok(ControlFlow::Break(())),
-                ".tables" => self.run_sql(TABLES_QUERY),
-                ".schema" => self.run_sql(SCHEMA_QUERY),
-                command if command.starts_with('.') => {
+            let result = match text.trim_ascii_end() {
+                b".quit" | b".exit" => return Ok(ControlFlow::Break(())),
+                b".tables" => self.run_sql(TABLES_QUERY),
+                b".schema" => self.run_sql(SCHEMA_QUERY),
+                command @ [b'.', ..] => {
+                    let command = String::from_utf8_lossy(command);
                     Err(anyhow!("unknown command {command:?}; expected .tables, .schema or .quit"))
                 }
                 _ => self.run_sql(&text),
@@ -92,38 +109,47 @@ impl Executor {
         Ok(ControlFlow::Continue(()))
     }
 
-    fn run_sql(&mut self, sql: &str) -> Result<()> {
-        let mut is_writing = false;
-        let execution = self.database.execute_blocking(|connection| {
-            let result = execute_sql(connection, sql);
-            is_writing = is_in_write_transaction(connection);
+    fn run_sql(&mut self, sql: &[u8]) -> Result<()> {
+        let mut lease = self.lease.take().map_or_else(|| self.begin_call(), Ok)?;
+        let (held_length, was_writing) = (self.held_rows.len(), self.is_in_write_transaction);
+        let mut result = lease.run(|transaction| {
+            let result = execute_sql(transaction, sql, &mut self.held_rows);
+            self.is_in_write_transaction = is_in_write_transaction(transaction);
             result
         });
-        // A refused COMMIT leaves the transaction open in the closure; the library rolls it back.
-        is_writing &= self.database.is_in_transaction();
-        self.is_in_write_transaction = is_writing;
-        // The output queue gates the rows, and the shell awaits a ticket before it prints an error.
-        let outcome = execution.map_err(anyhow::Error::from).and_then(|gated| {
-            let ticket = gated.ticket();
-            Ok((ticket, gated.into_value_without_durability().map_err(describe_sql_error)?))
-        });
-        let (ticket, rows) = outcome.inspect_err(|_| {
-            if !is_writing {
+        if lease.is_in_transaction() {
+            self.lease = Some(lease);
+        } else {
+            // A failed statement commits too, because SQLite keeps the earlier changes of OR FAIL.
+            let commit = self.commit_call(lease);
+            if commit.is_err() || was_writing && result.is_err() {
                 self.held_rows.clear();
             }
-        })?;
-        let has_rows = !rows.is_empty();
-        if self.held_rows.is_empty() {
-            self.held_rows = rows;
-        } else {
-            self.held_rows.extend(rows);
+            // The library's error is the cause of an I/O error of SQLite's.
+            let commit = commit?;
+            result = result.and(commit.inspect_err(|_| self.held_rows.clear()).map_err(Into::into));
         }
-        if is_writing && has_rows {
+        if self.is_in_write_transaction && self.held_rows.len() > held_length {
             self.print_interactive("(the rows are printed when this transaction has ended)\n")?;
-        } else if !is_writing && !self.held_rows.is_empty() {
-            self.output.send(ticket, Output::Rows(std::mem::take(&mut self.held_rows)))?;
+        } else if !self.is_in_write_transaction && !self.held_rows.is_empty() {
+            let rows = Output::Rows(std::mem::take(&mut self.held_rows));
+            self.output.send(self.ticket.clone(), rows)?;
         }
-        Ok(())
+        result
+    }
+
+    fn begin_call(&self) -> Result<Lease> {
+        let mut lease = Handle::current().block_on(request_lease(&self.database))?;
+        lease.begin(CallMode::Autocommit)?;
+        lease.run(keep_change_count);
+        Ok(lease)
+    }
+
+    fn commit_call(&mut self, lease: Lease) -> Result<pagegate::rusqlite::Result<()>> {
+        let commit = Handle::current().block_on(lease.commit());
+        self.ticket = self.database.ticket();
+        // The output queue gates the rows, and the shell awaits a ticket before it prints an error.
+        Ok(commit?.into_value_without_durability())
     }
 
     /// Prints `text` in an interactive shell, once every earlier commit is durable.
@@ -131,21 +157,6 @@ impl Executor {
         if !self.is_interactive {
             return Ok(());
         }
-        self.output.send(self.database.ticket(), Output::Diagnostic(text.to_owned()))
-    }
-}
-
-fn is_in_write_transaction(connection: &Connection) -> bool {
-    !matches!(
-        connection.transaction_state(None::<&str>),
-        Ok(TransactionState::None | TransactionState::Read)
-    )
-}
-
-/// Keeps SQLite's message without the statement's text, which can be megabytes long.
-fn describe_sql_error(error: rusqlite::Error) -> anyhow::Error {
-    match error {
-        rusqlite::Error::SqlInputError { msg, .. } => anyhow!(msg),
-        error => anyhow!(error.to_string()),
+        self.output.send(self.ticket.clone(), Output::Diagnostic(text.to_owned()))
     }
 }

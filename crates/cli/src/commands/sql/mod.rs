@@ -12,7 +12,7 @@ use std::io::{self, IsTerminal};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use pagegate::Host;
+use pagegate::{ConnectionSetup, Host, OpenOptions};
 use pagegate_protocol::DatabaseName;
 
 use self::executor::Executor;
@@ -21,7 +21,13 @@ use super::load_host_config;
 pub async fn run_shell(config_path: &Path, name: &DatabaseName, create: bool) -> Result<()> {
     let host = Host::connect(load_host_config(config_path)?).await?;
     let name = name.as_str();
-    let database = if create { host.open_or_create(name).await } else { host.open(name).await };
+    // These are the default and the table-valued function of the `sqlite3` shell.
+    let setup = ConnectionSetup::new(|connection| {
+        connection.pragma_update(None, "foreign_keys", false)?;
+        rusqlite::vtab::series::load_module(connection)
+    });
+    let options = OpenOptions { create, epoch: None }.connection_setup(&setup);
+    let database = host.open_with(name, options).await;
     let database = database.with_context(|| format!("cannot open {name:?}"))?;
     let stopped = database.stopped();
     let (sender, receiver) = printer::create_output_queue();

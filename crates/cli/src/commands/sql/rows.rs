@@ -1,46 +1,81 @@
 //! Runs SQL and formats its rows as the list mode of the `sqlite3` shell does.
+//!
+//! It calls SQLite directly, because rusqlite accepts only UTF-8, and `.dump` writes text values as
+//! the bytes that they are.
 
-use pagegate::rusqlite::fallible_iterator::FallibleIterator;
-use pagegate::rusqlite::types::ValueRef;
-use pagegate::rusqlite::{Batch, Connection, Result, Statement};
+use std::ffi::{CStr, c_int};
+use std::ptr::null_mut;
 
-/// Runs `sql` and returns one line for each row, with columns joined by `|` and NULL as nothing.
-pub fn execute_sql(connection: &Connection, sql: &str) -> Result<Vec<u8>> {
-    let mut output = Vec::new();
-    let mut real_formatter = RealFormatter { connection, cast: None };
-    let mut batch = Batch::new(connection, sql);
-    while let Some(mut statement) = batch.next()? {
-        let mut rows = statement.raw_query();
-        while let Some(row) = rows.next()? {
-            for index in 0..row.as_ref().column_count() {
-                if index > 0 {
-                    output.push(b'|');
+use anyhow::{Result, anyhow};
+use pagegate::Transaction;
+use pagegate::binding::{explain_error, get_raw_handle};
+use pagegate::rusqlite::{self, ffi};
+
+/// Runs the statements of `sql`, and appends one line for each row to `output`, with columns joined
+/// by `|` and NULL as nothing. A write that fails appends nothing.
+pub fn execute_sql(
+    transaction: &Transaction<'_>,
+    mut sql: &[u8],
+    output: &mut Vec<u8>,
+) -> Result<()> {
+    // SAFETY: each statement is finalized here. SQLite reads at most `length` bytes of `sql`, and
+    // `tail` points into it.
+    unsafe {
+        let handle = get_raw_handle(transaction);
+        while !sql.is_empty() {
+            let (mut statement, mut tail) = (null_mut(), std::ptr::null());
+            let length =
+                c_int::try_from(sql.len()).map_err(|_| anyhow!("the statement is too long"))?;
+            let text = sql.as_ptr().cast();
+            let mut code =
+                ffi::sqlite3_prepare_v2(handle, text, length, &raw mut statement, &raw mut tail);
+            if !statement.is_null() {
+                let (start, is_write) = (output.len(), ffi::sqlite3_stmt_readonly(statement) == 0);
+                while ffi::sqlite3_step(statement) == ffi::SQLITE_ROW {
+                    append_row(statement, output);
                 }
-                match row.get_ref(index)? {
-                    ValueRef::Null => {}
-                    ValueRef::Integer(value) => output.extend(value.to_string().bytes()),
-                    ValueRef::Real(value) => output.extend(real_formatter.format(value)?.bytes()),
-                    ValueRef::Text(bytes) | ValueRef::Blob(bytes) => output.extend(bytes),
+                code = ffi::sqlite3_finalize(statement);
+                if code != ffi::SQLITE_OK && is_write {
+                    output.truncate(start);
                 }
             }
-            output.push(b'\n');
+            if code != ffi::SQLITE_OK {
+                let message = CStr::from_ptr(ffi::sqlite3_errmsg(handle)).to_string_lossy();
+                let error =
+                    rusqlite::Error::SqliteFailure(ffi::Error::new(code), Some(message.into()));
+                return Err(anyhow!(explain_error(transaction, error).to_string()));
+            }
+            sql = &sql[tail.offset_from_unsigned(text)..];
         }
     }
-    Ok(output)
+    Ok(())
 }
 
-/// Lets SQLite convert a real to text, since its format differs from Rust's.
-struct RealFormatter<'a> {
-    connection: &'a Connection,
-    cast: Option<Statement<'a>>,
-}
-
-impl RealFormatter<'_> {
-    fn format(&mut self, value: f64) -> Result<String> {
-        let cast = match &mut self.cast {
-            Some(cast) => cast,
-            None => self.cast.insert(self.connection.prepare("SELECT CAST(?1 AS TEXT)")?),
-        };
-        cast.query_row([value], |row| row.get(0))
+/// # Safety
+/// `statement` has a row.
+unsafe fn append_row(statement: *mut ffi::sqlite3_stmt, output: &mut Vec<u8>) {
+    // SAFETY: the caller's contract. A column is null, or has that many bytes until the next step.
+    unsafe {
+        for index in 0..ffi::sqlite3_column_count(statement) {
+            if index > 0 {
+                output.push(b'|');
+            }
+            let bytes = match ffi::sqlite3_column_type(statement, index) {
+                ffi::SQLITE_BLOB => ffi::sqlite3_column_blob(statement, index).cast(),
+                _ => ffi::sqlite3_column_text(statement, index),
+            };
+            if !bytes.is_null() {
+                let length = ffi::sqlite3_column_bytes(statement, index) as usize;
+                output.extend_from_slice(std::slice::from_raw_parts(bytes, length));
+            }
+        }
     }
+    output.push(b'\n');
+}
+
+/// Returns whether any database of the connection is in a write transaction.
+pub fn is_in_write_transaction(transaction: &Transaction<'_>) -> bool {
+    // SAFETY: this only inspects the connection. Null names every schema.
+    let state = unsafe { ffi::sqlite3_txn_state(get_raw_handle(transaction), std::ptr::null()) };
+    state == ffi::SQLITE_TXN_WRITE
 }

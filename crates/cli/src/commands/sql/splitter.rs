@@ -2,7 +2,7 @@
 
 use std::ffi::CString;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use pagegate::rusqlite::ffi::sqlite3_complete;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
@@ -12,7 +12,7 @@ const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 pub struct Statement {
     /// The line on which the statement starts, counted from 1.
     pub line_number: usize,
-    pub text: String,
+    pub text: Vec<u8>,
 }
 
 /// The lexical context of the next byte.
@@ -132,9 +132,7 @@ impl Splitter {
         let Some((start, line_number)) = self.start.take() else { return Ok(None) };
         let bytes = &self.buffer[start..self.offset];
         ensure!(!bytes.contains(&0), "line {line_number}: the statement contains a NUL byte");
-        let text = str::from_utf8(bytes)
-            .map_err(|error| anyhow!("line {line_number}: the statement is not UTF-8: {error}"))?;
-        Ok(Some(Statement { line_number, text: text.to_owned() }))
+        Ok(Some(Statement { line_number, text: bytes.to_vec() }))
     }
 }
 

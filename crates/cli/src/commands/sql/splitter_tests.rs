@@ -29,7 +29,7 @@ fn statements_and_line_numbers_are_independent_of_chunk_boundaries() {
             let text = STATEMENTS.choose(&mut random).unwrap().to_string();
             let line_number = input.matches('\n').count() + 1;
             input += &text;
-            expected.push(Statement { line_number, text });
+            expected.push(Statement { line_number, text: text.into_bytes() });
         }
         let (mut splitter, mut actual) = (Splitter::default(), Vec::new());
         for chunk in input.as_bytes().chunks(random.random_range(1..20)) {
@@ -48,17 +48,16 @@ fn end_of_input_completes_a_statement_but_not_a_comment() {
         assert_eq!(drain_statements(&mut splitter), []);
         splitter.finish();
         let statements = drain_statements(&mut splitter);
-        assert_eq!(statements.iter().map(|s| &s.text).collect::<Vec<_>>(), expected);
+        let texts = statements.iter().map(|statement| str::from_utf8(&statement.text).unwrap());
+        assert_eq!(texts.collect::<Vec<_>>(), expected);
     }
 }
 
 #[test]
 fn invalid_bytes_are_reported_with_their_line() {
-    for (input, expected) in [
-        (&b"\nSELECT '\0';"[..], "NUL"),
-        (b"\nSELECT '\xff';", "UTF-8"),
-        (b"-- a\r\r\n-- b\rSELECT 1;\r", "CR alone"),
-    ] {
+    for (input, expected) in
+        [(&b"\nSELECT '\0';"[..], "NUL"), (b"-- a\r\r\n-- b\rSELECT 1;\r", "CR alone")]
+    {
         let mut splitter = Splitter::default();
         splitter.append(input);
         let message = splitter.pop_statement().unwrap_err().to_string();
