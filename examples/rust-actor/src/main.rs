@@ -1,11 +1,11 @@
-//! A room actor. It commits each request locally and takes the next one; only the replies wait.
+//! A room actor. It queues each request's transaction and takes the next; only the replies wait.
 //!
 //! ```sh
 //! cargo run -p pagegate-actor-example -- DIR/cluster.toml
 //! ```
 
 use anyhow::{Context, Result};
-use pagegate::{Database, Gated, Host, HostConfig, rusqlite};
+use pagegate::{CallError, Database, Host, HostConfig, OutputGate, rusqlite};
 use tokio::sync::{mpsc, oneshot};
 
 const ADD_POINTS: &str = "INSERT INTO score VALUES (?1, ?2)
@@ -14,18 +14,27 @@ const ADD_POINTS: &str = "INSERT INTO score VALUES (?1, ?2)
 struct AddPoints {
     player: &'static str,
     points: i64,
-    /// Receives the player's total, which the gate withholds until it is durable.
-    reply: oneshot::Sender<Result<Gated<rusqlite::Result<i64>>, pagegate::Error>>,
+    /// Receives the player's total once it is durable.
+    reply: Reply,
 }
 
-async fn run_room(mut db: Database, mut mailbox: mpsc::Receiver<AddPoints>) -> Result<()> {
+type Reply = oneshot::Sender<Result<i64, CallError<rusqlite::Error>>>;
+
+async fn run_room(db: Database, mut mailbox: mpsc::Receiver<AddPoints>) -> Result<()> {
+    let (gate, mut receiver) = OutputGate::<_, (Reply, _)>::with_default_capacity();
+    let replies = tokio::spawn(async move {
+        while let Some((reply, total)) = receiver.receive().await {
+            // The requester may have gone. The commit stands either way.
+            let _ = reply.send(total);
+        }
+    });
     while let Some(AddPoints { player, points, reply }) = mailbox.recv().await {
-        let total = db.transaction(|tx| {
-            tx.prepare_cached(ADD_POINTS)?.query_row((player, points), |row| row.get(0))
-        });
-        // The requester may have gone. The commit stands either way.
-        let _ = reply.send(total.await);
+        let call =
+            db.transaction(move |tx| tx.query_row(ADD_POINTS, (player, points), |row| row.get(0)));
+        gate.push((reply, call)).await?;
     }
+    drop(gate);
+    replies.await?;
     Ok(db.close().await?)
 }
 
@@ -33,9 +42,9 @@ async fn run_room(mut db: Database, mut mailbox: mpsc::Receiver<AddPoints>) -> R
 async fn main() -> Result<()> {
     let config_path = std::env::args_os().nth(1).context("pass the path of cluster.toml")?;
     let host = Host::connect(HostConfig::from_file(config_path)?).await?;
-    let mut db = host.open_or_create("example/scores").await?;
+    let db = host.open_or_create("example/scores").await?;
     let schema = "CREATE TABLE IF NOT EXISTS score (player TEXT PRIMARY KEY, points INTEGER)";
-    db.transaction(|tx| tx.execute_batch(schema)).await?.durable().await??;
+    db.transaction(|tx| tx.execute_batch(schema)).durable().await?;
 
     let (sender, mailbox) = mpsc::channel(64);
     let room = tokio::spawn(run_room(db, mailbox));
@@ -48,7 +57,7 @@ async fn main() -> Result<()> {
         replies.push((player, receiver));
     }
     for (player, receiver) in replies {
-        let total = receiver.await??.durable().await??;
+        let total = receiver.await??;
         println!("{player} has {total} points");
     }
     drop(sender);

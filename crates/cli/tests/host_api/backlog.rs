@@ -4,7 +4,7 @@ use pagegate::{BacklogPolicy, Database, Error, HostConfig, StopReason};
 use pagegate_protocol::admin::Fault;
 
 use crate::support::{TestCluster, UNTIL_CLEARED, await_with_timeout, wait_until};
-use crate::{assert_store_matches, build_seed_sql, query_value, run_durably, try_sql};
+use crate::{assert_store_matches, build_seed_sql, query_value, run_durably, submit_sql, try_sql};
 
 /// Changes 2 MB, which exceeds `database_backlog_mib` and spills SQLite's cache.
 const REWRITE_ALL: &str = "UPDATE item SET payload = randomblob(1000)";
@@ -45,8 +45,8 @@ async fn refused_commits_leave_no_trace_in_any_journal_or_locking_mode() {
             for sql in [SHORTEN_ROW, "UPDATE item SET payload = x''", grow, "DROP TABLE item"] {
                 let errors = [
                     try_sql(&mut db, sql).await.unwrap_err(),
-                    db.transaction(|tx| tx.execute_batch(sql)).await.unwrap_err(),
-                    db.execute_blocking(|connection| connection.execute_batch(sql)).unwrap_err(),
+                    submit_sql(&db, sql).await.unwrap_err(),
+                    db.repeatable_transaction(|tx| tx.execute_batch(sql)).await.unwrap_err(),
                 ];
                 assert!(errors.iter().all(|error| matches!(error, Error::Refused)), "{errors:?}");
                 assert_eq!(query_value::<i64>(&mut db, COUNT_SHORT_ROWS).await, 0);
@@ -69,16 +69,17 @@ async fn refused_commits_leave_no_trace_in_any_journal_or_locking_mode() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn waiting_commit_can_be_cancelled_and_completes_after_the_stall() {
+async fn waiting_commit_is_not_cancelled_and_completes_after_the_stall() {
     let cluster = TestCluster::start().await;
     let (_host, mut db) = open_with_full_backlog(&cluster, |_| {}).await;
-    let cancelled = db.transaction(|tx| tx.execute_batch("UPDATE item SET payload = x''"));
-    assert!(tokio::time::timeout(Duration::from_millis(100), cancelled).await.is_err());
-    assert!(!db.is_in_transaction());
+    let committed = db.committed();
+    let dropped = submit_sql(&db, "UPDATE item SET payload = x'' WHERE id > 1990");
+    assert!(tokio::time::timeout(Duration::from_millis(100), dropped).await.is_err());
+    assert_eq!(db.committed(), committed);
 
     let (gated, ()) = tokio::join!(biased; try_sql(&mut db, SHORTEN_ROW), cluster.inject_fault(None, Fault::Clear));
     gated.unwrap().durable().await.unwrap().unwrap();
-    assert_eq!(query_value::<i64>(&mut db, COUNT_SHORT_ROWS).await, 1);
+    assert_eq!(query_value::<i64>(&mut db, COUNT_SHORT_ROWS).await, 11);
     assert_store_matches(&cluster, db).await;
 }
 
@@ -87,12 +88,10 @@ async fn blocked_writer_fails_when_the_generation_stops() {
     let cluster = TestCluster::start().await;
     let shorten_timeout =
         |config: &mut HostConfig| config.durability_timeout = Duration::from_secs(5);
-    let (_host, mut db) = open_with_full_backlog(&cluster, shorten_timeout).await;
+    let (_host, db) = open_with_full_backlog(&cluster, shorten_timeout).await;
     // The generation's timeout then expires well before the writer's own.
     tokio::time::sleep(Duration::from_secs(3)).await;
-    let write = move || db.execute_blocking(|connection| connection.execute_batch(SHORTEN_ROW));
-    let result =
-        await_with_timeout("the writer", tokio::task::spawn_blocking(write)).await.unwrap();
+    let result = await_with_timeout("the writer", submit_sql(&db, SHORTEN_ROW)).await;
     assert!(matches!(result, Err(Error::Stopped(StopReason::DurabilityTimeout))), "{result:?}");
 }
 
@@ -107,9 +106,8 @@ async fn commit_that_can_never_fit_is_a_permanent_error() {
     assert!(matches!(error, Error::TooLarge { .. }) && !error.is_retryable(), "{error}");
 
     let error = try_sql(&mut db, &format!("{SHORTEN_ROW}; {oversized}")).await.unwrap_err();
-    let Error::PartiallyApplied { cause, ticket } = error else { panic!("{error}") };
-    assert!(matches!(*cause, Error::TooLarge { .. }));
-    ticket.await.unwrap();
+    assert!(matches!(error, Error::TooLarge { .. }), "{error}");
+    assert_eq!(query_value::<i64>(&mut db, COUNT_SHORT_ROWS).await, 0);
     assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM item").await, 10);
     assert_store_matches(&cluster, db).await;
 }

@@ -4,28 +4,45 @@ mod backlog;
 mod files;
 mod lifecycle;
 mod pages;
-mod pooled;
+mod results;
+mod settings;
+mod sharing;
 mod sql;
 #[path = "../support/mod.rs"]
 mod support;
 
 use pagegate::rusqlite::types::FromSql;
 use pagegate::rusqlite::{self, Connection};
-use pagegate::{Database, Error, Gated};
+use pagegate::{Call, Database, Error, Gated};
 
 use crate::support::TestCluster;
 
 /// Commits `sql` locally, and returns its gate.
 async fn try_sql(db: &mut Database, sql: &str) -> Result<Gated<rusqlite::Result<()>>, Error> {
-    db.execute(|connection| connection.execute_batch(sql)).await
+    let sql = sql.to_owned();
+    db.execute(move |tx| tx.execute_batch(&sql)).await
+}
+
+/// Queues `sql` as a transaction.
+fn submit_sql(db: &Database, sql: &str) -> Call<()> {
+    let sql = sql.to_owned();
+    db.transaction(move |tx| tx.execute_batch(&sql))
+}
+
+/// Queues a call that ends when the result is dropped.
+fn block_queue(db: &Database) -> std::sync::mpsc::Sender<()> {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    drop(db.transaction(move |_| Ok::<_, Error>(receiver.recv().is_ok())));
+    sender
 }
 
 async fn run_durably(db: &mut Database, sql: &str) {
     try_sql(db, sql).await.unwrap().durable().await.unwrap().unwrap();
 }
 
-async fn query_value<T: FromSql>(db: &mut Database, sql: &str) -> T {
-    let gated = db.execute(|connection| connection.query_row(sql, [], |row| row.get(0))).await;
+async fn query_value<T: FromSql + Send + 'static>(db: &mut Database, sql: &str) -> T {
+    let sql = sql.to_owned();
+    let gated = db.execute(move |tx| tx.query_row(&sql, [], |row| row.get(0))).await;
     gated.unwrap().into_value_without_durability().unwrap()
 }
 
@@ -51,7 +68,7 @@ fn read_items(connection: &Connection) -> rusqlite::Result<Items> {
 }
 
 async fn load_items(db: &mut Database) -> Items {
-    db.execute(read_items).await.unwrap().durable().await.unwrap().unwrap()
+    db.execute(|tx| read_items(tx)).durable().await.unwrap()
 }
 
 /// Closes `db`, and asserts that a host without local state reads the same rows.

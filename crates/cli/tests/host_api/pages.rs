@@ -2,11 +2,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use pagegate::rusqlite;
-use pagegate::{Database, HostConfig};
+use pagegate::{Database, Error, HostConfig, StopReason};
+use pagegate_protocol::admin::Fault;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TestCluster, UNTIL_CLEARED, wait_until};
 use crate::{Items, assert_store_matches, build_seed_sql, load_items, query_value, run_durably};
 
 /// Creates "room" with `row_count` rows, and opens it on a host without local state.
@@ -23,13 +24,13 @@ async fn open_cold(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn closure_that_ignores_a_miss_commits_exactly_once() {
+async fn repeatable_closure_that_ignores_a_miss_commits_exactly_once() {
     let cluster = TestCluster::start().await;
     let (host, mut db, _) =
         open_cold(&cluster, 20_000, |config| config.prefetch_mib_per_s = 0).await;
     assert!(host.get_statistics().fetched_page_count < 1000);
     let run_count = AtomicUsize::new(0);
-    let gated = db.transaction(|tx| {
+    let gated = db.repeatable_transaction(|tx| {
         run_count.fetch_add(1, Relaxed);
         let _ = tx.execute("INSERT INTO item (payload) VALUES (x'01')", []);
         let sum =
@@ -41,6 +42,35 @@ async fn closure_that_ignores_a_miss_commits_exactly_once() {
     assert!((2..20).contains(&run_count.load(Relaxed)), "{run_count:?} runs");
     assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM item").await, 20_002);
     assert_store_matches(&cluster, db).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn closure_runs_once_and_sees_no_miss_while_other_databases_proceed() {
+    let cluster = TestCluster::start().await;
+    let (host, db, _) = open_cold(&cluster, 20_000, |config| config.prefetch_mib_per_s = 0).await;
+    let mut other = host.open_or_create("other").await.unwrap();
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    let call = db.transaction(|tx| {
+        let sql = "SELECT sum(unicode(hex(payload)) > 0) FROM item";
+        Ok::<i64, rusqlite::Error>(tx.query_row(sql, [], |row| row.get(0)).expect("no miss"))
+    });
+    assert_eq!(query_value::<i64>(&mut other, "SELECT 1").await, 1);
+    cluster.inject_fault(None, Fault::Clear).await;
+    assert_eq!(call.durable().await.unwrap(), 20_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn page_that_never_arrives_stops_the_generation() {
+    let cluster = TestCluster::start().await;
+    let (_host, db, _) = open_cold(&cluster, 20_000, |config| {
+        (config.prefetch_mib_per_s, config.durability_timeout) = (0, Duration::from_secs(2));
+    })
+    .await;
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    let calls = ["UPDATE item SET payload = x''", "CREATE TABLE note (id)"];
+    for call in calls.map(|sql| crate::submit_sql(&db, sql)) {
+        assert!(matches!(call.await, Err(Error::Stopped(StopReason::DurabilityTimeout))));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -65,7 +95,8 @@ async fn vacuum_into_a_local_path_works_on_a_cold_database() {
     let (host, mut db, items) =
         open_cold(&cluster, 3000, |config| config.prefetch_mib_per_s = 0).await;
     let path = cluster.get_scratch_path("copy.db");
-    let gated = db.execute(|connection| connection.execute("VACUUM INTO ?", [path.to_str()])).await;
+    let target = path.clone();
+    let gated = db.execute(move |tx| tx.execute("VACUUM INTO ?", [target.to_str()])).await;
     gated.unwrap().durable().await.unwrap().unwrap();
     assert!(crate::read_items(&rusqlite::Connection::open(&path).unwrap()).unwrap() == items);
     assert_eq!(host.list().await.unwrap().len(), 1);
@@ -89,10 +120,10 @@ async fn random_updates_survive_tiny_caches() {
             let (id, payload) = &mut expected[random.random_range(0..2000)];
             *payload = vec![random.random(); random.random_range(1..9000)];
             let sql = "UPDATE item SET payload = ? WHERE id = ?";
-            let parameters = (&*payload, *id);
+            let parameters = (payload.clone(), *id);
             let gated = match step % 2 {
-                0 => db.transaction(|tx| tx.execute(sql, parameters)).await,
-                _ => db.execute_blocking(|connection| connection.execute(sql, parameters)),
+                0 => db.repeatable_transaction(|tx| tx.execute(sql, parameters.clone())).await,
+                _ => db.transaction(move |tx| tx.execute(sql, parameters)).await,
             };
             assert_eq!(gated.unwrap().into_value_without_durability(), Ok(1));
         }

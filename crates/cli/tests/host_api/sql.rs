@@ -14,12 +14,6 @@ async fn open_seeded(cluster: &TestCluster, row_count: usize) -> Database {
     db
 }
 
-fn run_blocking(db: &mut Database, sql: &str) -> rusqlite::Result<()> {
-    db.execute_blocking(|connection| connection.execute_batch(sql))
-        .unwrap()
-        .into_value_without_durability()
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn statement_after_an_ignored_rollback_cannot_commit() {
     let cluster = TestCluster::start().await;
@@ -32,28 +26,32 @@ async fn statement_after_an_ignored_rollback_cannot_commit() {
     for statements in
         [[FORCE_ROLLBACK, INSERT_ROW, ""], [FORCE_ROLLBACK, "SAVEPOINT s", INSERT_ROW]]
     {
-        let gated = db.transaction(|tx| ignore_errors(tx, &statements)).await.unwrap();
+        let gated = db.transaction(move |tx| ignore_errors(tx, &statements)).await.unwrap();
         assert!(gated.into_value_without_durability().is_err());
     }
     let gated = db.transaction(|tx| tx.execute_batch(&format!("{INSERT_ROW}; COMMIT"))).await;
     assert!(gated.unwrap().into_value_without_durability().is_err());
     let statements = ["BEGIN", FORCE_ROLLBACK, INSERT_ROW];
-    drop(db.execute(|connection| ignore_errors(connection, &statements)).await.unwrap());
+    drop(db.execute(move |connection| ignore_errors(connection, &statements)).await.unwrap());
     let left_open = try_sql(&mut db, &format!("BEGIN; {INSERT_ROW}")).await.unwrap();
     assert!(left_open.into_value_without_durability().is_err());
 
-    run_blocking(&mut db, "BEGIN").unwrap();
-    assert!(matches!(try_sql(&mut db, INSERT_ROW).await, Err(Error::TransactionOpen)));
-    for sql in [FORCE_ROLLBACK, INSERT_ROW, INSERT_ROW, "ROLLBACK"] {
-        assert!(run_blocking(&mut db, sql).is_err(), "{sql}");
-    }
     assert_eq!(db.committed(), committed);
 
-    for sql in
-        [INSERT_ROW, "BEGIN", INSERT_ROW, "ROLLBACK", INSERT_ROW, "BEGIN", INSERT_ROW, "COMMIT"]
-    {
-        run_blocking(&mut db, sql).unwrap();
-    }
+    // The second round finds BEGIN in the statement cache.
+    let call = db.execute(|tx| {
+        for acknowledgement in ["BEGIN", "BEGIN", "ROLLBACK"] {
+            tx.execute("BEGIN", [])?;
+            for sql in [FORCE_ROLLBACK, INSERT_ROW, INSERT_ROW] {
+                tx.execute(sql, []).unwrap_err();
+            }
+            let is_open = tx.execute(acknowledgement, []).is_ok();
+            tx.execute(INSERT_ROW, [])?;
+            tx.execute_batch(if is_open { "COMMIT" } else { "" })?;
+        }
+        tx.execute_batch(&format!("BEGIN; {INSERT_ROW}; ROLLBACK"))
+    });
+    call.durable().await.unwrap();
     assert_eq!(query_value::<i64>(&mut db, COUNT_ROWS).await, 4);
     assert_store_matches(&cluster, db).await;
 }
@@ -62,15 +60,11 @@ async fn statement_after_an_ignored_rollback_cannot_commit() {
 async fn panic_and_failed_commit_roll_back() {
     let cluster = TestCluster::start().await;
     let mut db = open_seeded(&cluster, 1000).await;
-    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-        db.execute_blocking(|connection| -> rusqlite::Result<()> {
-            connection.execute_batch(
-                "BEGIN; UPDATE item SET payload = zeroblob(2000); DELETE FROM item",
-            )?;
-            panic!("expected by the test");
-        })
-    }));
-    assert!(result.is_err() && !db.is_in_transaction());
+    let call = db.execute(|tx| -> rusqlite::Result<()> {
+        tx.execute_batch("UPDATE item SET payload = zeroblob(2000); BEGIN; DELETE FROM item")?;
+        panic!("expected by the test");
+    });
+    assert!(matches!(call.await, Err(Error::Panicked)));
 
     let schema = "PRAGMA foreign_keys = ON; CREATE TABLE owner (id REFERENCES item DEFERRABLE INITIALLY DEFERRED)";
     run_durably(&mut db, schema).await;
@@ -129,8 +123,8 @@ async fn unsafe_modes_and_writes_to_two_databases_are_refused() {
     let cluster = TestCluster::start().await;
     let mut db = open_seeded(&cluster, 1).await;
     for mode in ["WAL", "'wal'", "w", "OFF", "o"] {
-        let error = run_blocking(&mut db, &format!("PRAGMA journal_mode = {mode}")).unwrap_err();
-        assert!(error.to_string().contains("does not support"), "{error}");
+        let sql = format!("PRAGMA journal_mode = {mode}");
+        assert_eq!(query_value::<String>(&mut db, &sql).await, "memory");
     }
     let path = cluster.get_scratch_path("attached.db");
     run_durably(
@@ -150,22 +144,3 @@ async fn unsafe_modes_and_writes_to_two_databases_are_refused() {
     assert_store_matches(&cluster, db).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn write_in_an_open_transaction_is_not_reported_as_durable() {
-    let cluster = TestCluster::start().await;
-    let mut db = open_seeded(&cluster, 1).await;
-    let mut run_gated = |sql: &str| {
-        let gated = db.execute_blocking(|connection| connection.execute_batch(sql)).unwrap();
-        assert_eq!(gated.ticket().wait_blocking().is_ok(), gated.ticket().is_durable());
-        gated.durable_blocking()
-    };
-    assert!(matches!(run_gated("BEGIN; SELECT * FROM item"), Ok(Ok(()))));
-    // The error skips the COMMIT, so the next statement joins the open transaction.
-    for sql in [&format!("{INSERT_ROW}; SELECT missing; COMMIT"), INSERT_ROW] {
-        let result = run_gated(sql);
-        assert!(matches!(result, Err(Error::TransactionOpen)), "{result:?}");
-    }
-    assert!(matches!(run_gated("COMMIT"), Ok(Ok(()))));
-    assert_eq!(query_value::<i64>(&mut db, COUNT_ROWS).await, 3);
-    assert_store_matches(&cluster, db).await;
-}

@@ -46,7 +46,7 @@ pub struct Ledger {
 impl Ledger {
     /// Creates the database, and waits until its schema is durable.
     pub async fn create(host: &Host, name: &str) -> Self {
-        let mut database = host.open_or_create(name).await.unwrap();
+        let database = host.open_or_create(name).await.unwrap();
         let gated = database.transaction(|tx| tx.execute_batch(SCHEMA)).await.unwrap();
         gated.durable().await.unwrap().unwrap();
         Self { name: name.to_owned(), database, commit_count: 0 }
@@ -54,7 +54,7 @@ impl Ledger {
 
     /// Opens the database, and calls [`assert_prefix`] on its contents.
     pub async fn recover(host: &Host, name: &str, expected_counts: RangeInclusive<u64>) -> Self {
-        let mut database = host.open(name).await.unwrap();
+        let database = host.open(name).await.unwrap();
         let gated = database.transaction(|tx| read_contents(tx)).await.unwrap();
         let contents = gated.durable().await.unwrap().unwrap();
         let commit_count = assert_prefix(name, &contents, expected_counts);
@@ -64,7 +64,7 @@ impl Ledger {
     /// Makes the next commit locally, and returns its ticket.
     pub async fn commit_next(&mut self) -> Result<Ticket, pagegate::Error> {
         let sql = build_commit_sql(&self.name, self.commit_count + 1);
-        let transaction = self.database.transaction(|tx| tx.execute_batch(&sql));
+        let transaction = self.database.transaction(move |tx| tx.execute_batch(&sql));
         let gated = await_with_timeout("a commit", transaction).await?;
         let ticket = gated.ticket();
         gated.into_value_without_durability().unwrap();

@@ -3,8 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use pagegate::rusqlite::{self, Transaction};
-use pagegate::{Database, Host, Ticket};
+use pagegate::{Database, Host, Ticket, Transaction, rusqlite};
 use tokio::task::JoinSet;
 
 const TRADE_INTERVAL: Duration = Duration::from_millis(20);
@@ -29,16 +28,16 @@ pub struct Room {
 
 impl Room {
     pub async fn create(host: &Host, name: String) -> Result<Self> {
-        let mut database = host.open_or_create(&name).await?;
-        database.transaction(|tx| tx.execute_batch(SCHEMA)).await?.durable().await??;
+        let database = host.open_or_create(&name).await?;
+        database.transaction(|tx| tx.execute_batch(SCHEMA)).durable().await?;
         Ok(Self { name, database, trade_count: 0 })
     }
 
     /// Opens the room on `host`, and checks that it holds exactly its first `trade_count` trades.
     pub async fn recover(host: &Host, name: String) -> Result<Self> {
-        let mut database = host.open(&name).await?;
+        let database = host.open(&name).await?;
         let (trades, balances, integrity) =
-            database.transaction(read_contents).await?.durable().await??;
+            database.transaction(read_contents).durable().await?;
         let trade_count = trades.len() as i64;
         let expected_trades: Vec<_> = (1..=trade_count).map(build_trade).collect();
         let mut expected_balances = [0; PLAYER_COUNT as usize];
@@ -56,7 +55,7 @@ impl Room {
     /// Commits the next trade locally, and returns its ticket.
     pub async fn commit_trade(&mut self) -> Result<Ticket> {
         let trade = build_trade(self.trade_count + 1);
-        let gated = self.database.transaction(|tx| insert_trade(tx, trade)).await?;
+        let gated = self.database.transaction(move |tx| insert_trade(tx, trade)).await?;
         let ticket = gated.ticket();
         // Only the demo sees this result; a player's reply would wait for the ticket.
         gated.into_value_without_durability()?;
@@ -90,7 +89,7 @@ fn build_trade(id: i64) -> Trade {
     [id, id % PLAYER_COUNT, id * 37 % 101]
 }
 
-fn insert_trade(tx: &Transaction, trade: Trade) -> rusqlite::Result<usize> {
+fn insert_trade(tx: &Transaction<'_>, trade: Trade) -> rusqlite::Result<usize> {
     tx.execute("INSERT INTO trades VALUES (?1, ?2, ?3)", trade)?;
     tx.execute(
         "INSERT INTO balances VALUES (?1, ?2) ON CONFLICT DO UPDATE SET gold = gold + ?2",
@@ -98,7 +97,7 @@ fn insert_trade(tx: &Transaction, trade: Trade) -> rusqlite::Result<usize> {
     )
 }
 
-fn read_contents(tx: &Transaction) -> rusqlite::Result<(Vec<Trade>, Vec<i64>, String)> {
+fn read_contents(tx: &Transaction<'_>) -> rusqlite::Result<(Vec<Trade>, Vec<i64>, String)> {
     let trades = tx
         .prepare("SELECT id, player, gold FROM trades ORDER BY id")?
         .query_map([], |row| Ok([row.get(0)?, row.get(1)?, row.get(2)?]))?

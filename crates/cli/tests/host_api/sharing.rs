@@ -1,12 +1,15 @@
+//! Databases with one schema share connections, and nothing passes between them. These tests use
+//! `repeatable_transaction`, so that consecutive calls run on one thread and get one connection.
+
 use std::panic::AssertUnwindSafe;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use pagegate::rusqlite::types::FromSql;
 use pagegate::rusqlite::{self, StatementStatus};
-use pagegate::{BacklogPolicy, Database, Error, Host, PooledTransaction, StopReason};
+use pagegate::{BacklogPolicy, Database, Error, Host, StopReason, Transaction};
 use pagegate_protocol::admin::Fault;
+use tokio::sync::oneshot;
 
 use crate::support::{TestCluster, UNTIL_CLEARED, wait_until};
 use crate::{assert_store_matches, build_seed_sql, query_value, run_durably};
@@ -23,15 +26,20 @@ async fn create_database(host: &Host, name: &str, sql: &str) -> Database {
 
 /// Returns two databases of one pool, with `row_count` rows and with 3.
 async fn create_pair(host: &Host, row_count: usize) -> (Database, Database) {
-    let first = create_database(host, "first", &build_seed_sql(row_count)).await;
-    (first, create_database(host, "second", &build_seed_sql(3)).await)
+    let mut first = create_database(host, "first", &build_seed_sql(row_count)).await;
+    let mut second = create_database(host, "second", &build_seed_sql(3)).await;
+    for _ in 0..2 {
+        count_connection_uses(&mut first).await;
+        count_connection_uses(&mut second).await;
+    }
+    (first, second)
 }
 
 async fn run_pooled<T>(
     db: &mut Database,
-    closure: impl Fn(PooledTransaction<'_>) -> rusqlite::Result<T>,
+    closure: impl Fn(&Transaction<'_>) -> rusqlite::Result<T>,
 ) -> rusqlite::Result<T> {
-    db.pooled_transaction(closure).await.unwrap().into_value_without_durability()
+    db.repeatable_transaction(closure).await.unwrap().into_value_without_durability()
 }
 
 async fn query_pooled<T: FromSql>(db: &mut Database, sql: &str) -> T {
@@ -40,7 +48,7 @@ async fn query_pooled<T: FromSql>(db: &mut Database, sql: &str) -> T {
 
 /// Returns how often this function has run on the connection that `db` borrows.
 async fn count_connection_uses(db: &mut Database) -> i32 {
-    let count_runs = |tx: PooledTransaction<'_>| {
+    let count_runs = |tx: &Transaction<'_>| {
         let mut statement = tx.prepare_cached("SELECT 'use count'")?;
         statement.exists([])?;
         Ok(statement.get_status(StatementStatus::Run))
@@ -70,117 +78,30 @@ async fn databases_share_a_connection_only_if_it_keeps_nothing_that_differs() {
     ];
     let mut databases = Vec::new();
     for (sql, is_shared) in cases {
-        for expected in [1, 1 + i32::from(is_shared)] {
-            let mut db = create_database(&host, &databases.len().to_string(), &sql).await;
-            assert_eq!(count_connection_uses(&mut db).await, expected, "{sql}");
-            databases.push(db);
-        }
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn pool_is_freed_with_its_last_database() {
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host().await;
-    let (mut first, mut second) = create_pair(&host, 50).await;
-    assert_eq!(count_connection_uses(&mut second).await, 1);
-    assert_eq!(count_connection_uses(&mut first).await, 2);
-    run_pooled(&mut first, |tx| tx.execute(INSERT_ROW, [])).await.unwrap();
-    first.close().await.unwrap();
-    assert_eq!(host.get_statistics().open_database_count, 1);
-
-    // The idle connection still refers to the closed generation.
-    let mut first = host.open("first").await.unwrap();
-    assert_eq!(count_connection_uses(&mut second).await, 3);
-    assert_eq!(host.get_statistics().open_database_count, 2);
-    second.close().await.unwrap();
-    assert_eq!(count_connection_uses(&mut first).await, 1);
-    assert_eq!(query_pooled::<i64>(&mut first, COUNT_ROWS).await, 51);
-    run_durably(&mut first, "CREATE TABLE other (id)").await;
-    assert_eq!(count_connection_uses(&mut first).await, 1);
-    first.close().await.unwrap();
-    assert_eq!(count_connection_uses(&mut host.open("second").await.unwrap()).await, 1);
-    wait_until("the host holds no pages and no backlog", async || {
-        let statistics = host.get_statistics();
-        (statistics.open_database_count, statistics.cached_bytes, statistics.backlog_bytes)
-            == (0, 0, 0)
-    })
-    .await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn refused_statements_apply_nothing_even_if_their_error_is_ignored() {
-    let cluster = TestCluster::start().await;
-    let schema = "CREATE INDEX by_payload ON item (payload);
-        CREATE VIEW counter AS SELECT total_changes();
-        CREATE TABLE with_default (id, count DEFAULT (total_changes()));
-        CREATE TABLE with_check (id CHECK (id <> changes()));
-        CREATE TRIGGER count AFTER DELETE ON item BEGIN SELECT changes(); END;";
-    let sql = build_seed_sql(3) + schema;
-    let mut db = create_database(&cluster.connect_host().await, "room", &sql).await;
-    let committed = db.committed();
-    let attach = format!("ATTACH {:?} AS other", cluster.get_scratch_path("attached.db"));
-    for sql in [
-        "CREATE TABLE other (id)",
-        "CREATE TABLE other AS SELECT * FROM item",
-        "CREATE TEMP TABLE other (id)",
-        "CREATE TABLE temp.other (id)",
-        "CREATE INDEX other ON item (id)",
-        "CREATE TEMP VIEW other AS SELECT 1",
-        "CREATE TEMP TRIGGER other AFTER INSERT ON item BEGIN SELECT 1; END",
-        "CREATE VIRTUAL TABLE other USING fts5(body)",
-        "ALTER TABLE item ADD COLUMN other",
-        "ALTER TABLE item RENAME TO other",
-        "ALTER TABLE item RENAME COLUMN payload TO other",
-        "ALTER TABLE with_default DROP COLUMN id",
-        "ALTER TABLE item ALTER COLUMN payload SET NOT NULL",
-        "DROP TABLE item",
-        "DROP INDEX by_payload",
-        "DROP VIEW counter",
-        "DROP TRIGGER count",
-        "ANALYZE",
-        "REINDEX",
-        "PRAGMA foreign_keys = OFF",
-        "PRAGMA page_size = 512",
-        "PRAGMA user_version = 1",
-        "EXPLAIN PRAGMA recursive_triggers = ON",
-        "SELECT * FROM pragma_optimize",
-        &attach,
-        "DETACH other",
-        "SELECT changes()",
-        "SELECT TOTAL_CHANGES()",
-        "SELECT fts3_tokenizer('simple')",
-        "SELECT * FROM counter",
-        "DELETE FROM item",
-        "INSERT INTO with_default (id) VALUES (1)",
-        "INSERT INTO with_check VALUES (-1)",
-    ] {
-        // The second run would find the statement in the cache.
         for _ in 0..2 {
-            let result = db.pooled_transaction(|tx| {
-                tx.execute(INSERT_ROW, [])?;
-                let _ = tx.prepare_cached(sql).and_then(|mut statement| statement.exists([]));
-                Ok::<_, rusqlite::Error>(())
-            });
-            let result = result.await;
-            assert!(matches!(result, Err(Error::Unsupported(_))), "{sql}: {result:?}");
+            databases.push(create_database(&host, &databases.len().to_string(), &sql).await);
         }
+        let [.., first, second] = databases.as_mut_slice() else { unreachable!() };
+        // Each database first gives up the connection that created its schema.
+        for _ in 0..2 {
+            count_connection_uses(first).await;
+            count_connection_uses(second).await;
+        }
+        let before = count_connection_uses(first).await;
+        count_connection_uses(second).await;
+        let expected = before + 1 + i32::from(is_shared);
+        assert_eq!(count_connection_uses(first).await, expected, "{sql}");
     }
-    let vacuum_into = format!("VACUUM INTO {:?}", cluster.get_scratch_path("copy.db"));
-    for sql in ["VACUUM", &vacuum_into, "BEGIN", "COMMIT", "END", "ROLLBACK"] {
-        let run = |tx: PooledTransaction<'_>| tx.execute(INSERT_ROW, []).and(tx.execute(sql, []));
-        assert!(run_pooled(&mut db, run).await.is_err(), "{sql}");
-    }
-    assert_eq!((db.committed(), query_pooled::<i64>(&mut db, COUNT_ROWS).await), (committed, 3));
-    assert_store_matches(&cluster, db).await;
 }
+
+
 
 #[tokio::test(flavor = "multi_thread")]
 async fn failed_transaction_leaves_nothing_for_the_next_database() {
     let cluster = TestCluster::start().await;
     let (mut first, mut second) = create_pair(&cluster.connect_host().await, 2000).await;
     let committed = first.committed();
-    let endings: [fn(PooledTransaction<'_>) -> rusqlite::Result<()>; 4] = [
+    let endings: [fn(&Transaction<'_>) -> rusqlite::Result<()>; 4] = [
         |_| Err(rusqlite::Error::InvalidQuery),
         |_| panic!("a panic in the closure"),
         |tx| {
@@ -210,7 +131,7 @@ async fn failed_transaction_leaves_nothing_for_the_next_database() {
             let before = (tx.last_insert_rowid(), tx.execute("SAVEPOINT a", [])?);
             Ok((before, tx.execute(INSERT_ROW, [])?, tx.last_insert_rowid()))
         });
-        assert_eq!(observed.await, Ok(((0, 0), 1, 4 + index)));
+        assert_eq!(observed.await, Ok(((3 + index, 0), 1, 4 + index)));
         assert_eq!(query_pooled::<i64>(&mut first, COUNT_ROWS).await, 2000);
     }
     assert_eq!(first.committed(), committed);
@@ -225,7 +146,7 @@ async fn leaked_rows_do_not_reach_the_next_database() {
     // The second statement reads no table, so SQLite has no transaction for it.
     for sql in ["SELECT id FROM item", "VALUES (1), (2), (3)"] {
         for leaks_statement in [false, true] {
-            let leak = |tx: PooledTransaction<'_>| {
+            let leak = |tx: &Transaction<'_>| {
                 let mut statement = tx.prepare_cached(sql)?;
                 let mut rows = statement.raw_query();
                 rows.next()?;
@@ -265,20 +186,10 @@ async fn own_connection_sees_pooled_commits_in_every_journal_and_locking_mode() 
                 run_durably(&mut db, "UPDATE item SET payload = x'' WHERE id = 1").await;
             }
             let sql = "PRAGMA main.locking_mode";
-            assert_eq!(query_value::<String>(&mut db, sql).await, locking_mode);
+            assert_eq!(query_value::<String>(&mut db, sql).await, "normal");
         }
     }
 
-    let run = |db: &mut Database, sql: &str| {
-        let gated = db.execute_blocking(|connection| connection.execute_batch(sql));
-        gated.unwrap().into_value_without_durability().unwrap();
-    };
-    run(&mut db, "BEGIN; DELETE FROM item");
-    let result = db.pooled_transaction(|tx| tx.execute(INSERT_ROW, [])).await;
-    assert!(matches!(result, Err(Error::TransactionOpen)), "{result:?}");
-    run(&mut db, "COMMIT; CREATE TEMP TABLE item (id); INSERT INTO item VALUES (1)");
-    assert_eq!(query_pooled::<i64>(&mut db, COUNT_ROWS).await, 0);
-    run(&mut db, "DROP TABLE temp.item");
     assert_store_matches(&cluster, db).await;
 }
 
@@ -310,7 +221,7 @@ async fn commit_of_one_row_leaves_the_first_page_unchanged() {
         };
         let before = export().await;
         let sql = "UPDATE item SET payload = randomblob(1000) WHERE id = 30";
-        let gated = db.pooled_transaction(|tx| tx.execute(sql, [])).await.unwrap();
+        let gated = db.transaction(|tx| tx.execute(sql, [])).await.unwrap();
         assert_eq!(gated.durable().await.unwrap(), Ok(1));
         let after = export().await;
         assert!(after[..page_size] == before[..page_size] && after != before);
@@ -333,7 +244,7 @@ async fn full_backlog_of_one_database_does_not_affect_the_next() {
         let grow = "INSERT INTO item (payload) VALUES (zeroblob(900000))";
         let shorten = "UPDATE item SET payload = x'' WHERE id = 2";
         for sql in [shorten, REWRITE_ALL, grow, "DELETE FROM item"] {
-            let call = first.pooled_transaction(|tx| tx.execute(sql, []));
+            let call = first.repeatable_transaction(|tx| tx.execute(sql, []));
             match (policy, tokio::time::timeout(Duration::from_millis(50), call).await) {
                 (BacklogPolicy::Refuse, Ok(Err(Error::Refused)))
                 | (BacklogPolicy::Wait, Err(_)) => {}
@@ -354,30 +265,26 @@ async fn full_backlog_of_one_database_does_not_affect_the_next() {
     }
 }
 
+
+
 #[tokio::test(flavor = "multi_thread")]
-async fn page_miss_can_be_cancelled_or_ignored_and_commits_at_most_once() {
+async fn schema_change_reaches_no_other_database() {
     let cluster = TestCluster::start().await;
-    drop(create_pair(&cluster.connect_host().await, 10_000).await);
-    let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
-    let (mut first, mut second) =
-        (host.open("first").await.unwrap(), host.open("second").await.unwrap());
-    assert_eq!(query_pooled::<i64>(&mut second, COUNT_ROWS).await, 3);
-    run_pooled(&mut first, |tx| tx.execute(INSERT_ROW, [])).await.unwrap();
-    let run_count = AtomicUsize::new(0);
-    let run = |tx: PooledTransaction<'_>| {
-        run_count.fetch_add(1, Relaxed);
-        let _ = tx.execute(INSERT_ROW, []);
-        let sum = tx.query_row("SELECT sum(length(payload) > 0) FROM item", [], |row| row.get(0));
-        let _ = tx.execute(INSERT_ROW, []);
-        Ok(sum.unwrap_or(-1))
+    let (mut first, mut second) = create_pair(&cluster.connect_host().await, 50).await;
+    let select_all = |tx: &Transaction<'_>| {
+        tx.query_row("SELECT * FROM item", [], |row| Ok(row.as_ref().column_count()))
     };
-    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
-    assert_eq!(run_pooled(&mut first, run).now_or_never(), None);
-    assert_eq!(query_pooled::<i64>(&mut second, COUNT_ROWS).await, 3);
-    cluster.inject_fault(None, Fault::Clear).await;
-    assert_eq!(run_pooled(&mut first, run).await, Ok(10_002));
-    assert!(run_count.load(Relaxed) > 2, "{run_count:?} runs");
-    assert_eq!(query_value::<i64>(&mut first, COUNT_ROWS).await, 10_003);
+    let add_column = |tx: &Transaction<'_>| tx.execute("ALTER TABLE item ADD COLUMN added", []);
+    let roll_back = |tx: &Transaction<'_>| add_column(tx).and(tx.execute("SELECT missing", []));
+    run_pooled(&mut first, roll_back).await.unwrap_err();
+    assert_eq!(run_pooled(&mut second, select_all).await, Ok(2));
+    run_pooled(&mut first, add_column).await.unwrap();
+    // Both schemas now have the same cookie.
+    run_pooled(&mut second, |tx| tx.execute("CREATE TABLE other (id)", [])).await.unwrap();
+    for _ in 0..3 {
+        assert_eq!(run_pooled(&mut first, select_all).await, Ok(3));
+        assert_eq!(run_pooled(&mut second, select_all).await, Ok(2));
+    }
     assert_store_matches(&cluster, first).await;
 }
 
@@ -385,26 +292,27 @@ async fn page_miss_can_be_cancelled_or_ignored_and_commits_at_most_once() {
 async fn fenced_generation_does_not_affect_the_others_of_its_pool() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;
-    let (mut old, mut second) = create_pair(&host, 50).await;
-    assert_eq!(query_pooled::<i64>(&mut second, COUNT_ROWS).await, 3);
-    let (runtime, new) = (tokio::runtime::Handle::current(), std::sync::OnceLock::new());
-    let stopped = old.stopped().shared();
-    let fence_before_commit = |tx: PooledTransaction<'_>| {
-        tx.execute(REWRITE_ALL, [])?;
-        tokio::task::block_in_place(|| {
-            new.get_or_init(|| runtime.block_on(host.open("first")).unwrap());
-            runtime.block_on(stopped.clone());
-        });
+    let (old, mut second) = create_pair(&host, 50).await;
+    let ((written, has_written), (resume, resumed)) = (oneshot::channel(), oneshot::channel::<()>());
+    let call = old.transaction(|tx| {
+        let _ = written.send(tx.execute(REWRITE_ALL, [])?);
+        let _ = resumed.blocking_recv();
         tx.execute(INSERT_ROW, [])
-    };
-    for _ in 0..2 {
-        let result = old.pooled_transaction(fence_before_commit).await;
-        assert!(matches!(result, Err(Error::Stopped(StopReason::Fenced(_)))), "{result:?}");
-        run_pooled(&mut second, |tx| tx.execute(INSERT_ROW, [])).await.unwrap();
-    }
-    let mut new = new.into_inner().unwrap();
+    });
+    assert_eq!(has_written.await, Ok(50));
+    let mut new = host.open("first").await.unwrap();
+    old.stopped().await;
+    drop(resume);
+    assert!(matches!(call.await, Err(Error::Stopped(StopReason::Fenced(_)))));
+    run_pooled(&mut second, |tx| tx.execute(INSERT_ROW, [])).await.unwrap();
     assert_eq!(query_pooled::<i64>(&mut new, COUNT_ROWS).await, 50);
-    assert_eq!(query_pooled::<i64>(&mut second, COUNT_ROWS).await, 5);
     assert_store_matches(&cluster, new).await;
     assert_store_matches(&cluster, second).await;
+    drop(old);
+    wait_until("the host holds no pages and no backlog", async || {
+        let statistics = host.get_statistics();
+        (statistics.open_database_count, statistics.cached_bytes, statistics.backlog_bytes)
+            == (0, 0, 0)
+    })
+    .await;
 }

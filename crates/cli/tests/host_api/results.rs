@@ -1,0 +1,284 @@
+//! A result describes its own call, and a barrier covers every call before it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use pagegate::{
+    Call, CallError, Database, Error, OpenOptions, Outcome, OutputGate, StopReason, TicketKind,
+    rusqlite,
+};
+use pagegate_protocol::admin::Fault;
+
+use crate::support::{TIMEOUT, TestCluster, UNTIL_CLEARED, await_with_timeout};
+use crate::{block_queue, query_value, run_durably, submit_sql};
+
+const SCHEMA: &str = "CREATE TABLE item (id INTEGER PRIMARY KEY, gold CHECK (gold >= 0));
+    CREATE TABLE owner (item REFERENCES item DEFERRABLE INITIALLY DEFERRED)";
+const INSERT_ROW: &str = "INSERT INTO item (gold) VALUES (1)";
+const VIOLATE_CHECK: &str = "INSERT INTO item (gold) VALUES (-1)";
+const COUNT_ROWS: &str = "SELECT count(*) FROM item";
+
+async fn create_room(cluster: &TestCluster) -> (pagegate::Host, Database) {
+    let host = cluster.connect_host().await;
+    let mut db = host.open_or_create("room").await.unwrap();
+    run_durably(&mut db, SCHEMA).await;
+    (host, db)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rolled_back_call_has_no_successful_ticket_and_never_survives() {
+    let cluster = TestCluster::start().await;
+    let (host, db) = create_room(&cluster).await;
+    let committed = submit_sql(&db, INSERT_ROW).await.unwrap();
+    let failed = submit_sql(&db, VIOLATE_CHECK).await.unwrap();
+    assert!(committed.is_committed() && !failed.is_committed());
+    assert!(matches!(failed.ticket().await, Err(Error::RolledBack)));
+    let id = failed.ticket().to_string().parse().unwrap();
+    assert_eq!(db.get_outcome(id).unwrap(), Outcome::Lost);
+    assert!(failed.durable().await.unwrap().is_err());
+
+    let next = host.open("room").await.unwrap();
+    assert_eq!(next.get_outcome(committed.ticket().id()).unwrap(), Outcome::Survived);
+    assert_eq!(next.get_outcome(id).unwrap(), Outcome::Lost);
+    let other = host.open_or_create("other").await.unwrap();
+    assert_eq!(other.get_outcome(committed.ticket().id()).unwrap(), Outcome::Expired);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_that_fails_after_returning_its_row_is_an_error() {
+    let cluster = TestCluster::start().await;
+    let (_host, mut db) = create_room(&cluster).await;
+    let sql = "INSERT INTO owner VALUES (7) RETURNING item";
+    let read_item = |row: &rusqlite::Row<'_>| row.get::<_, i64>(0);
+    let calls = [
+        db.execute(move |tx| tx.query_row(sql, [], read_item)),
+        db.execute(move |tx| rusqlite::Connection::query_row(tx, sql, [], read_item)),
+        db.transaction(move |tx| tx.query_row(sql, [], read_item)),
+    ];
+    for call in calls {
+        let result = call.durable().await;
+        assert!(matches!(result, Err(CallError::RolledBack(_))), "{result:?}");
+    }
+    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM owner").await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn execute_is_applied_as_a_whole_or_not_at_all() {
+    let cluster = TestCluster::start().await;
+    let (_host, mut db) = create_room(&cluster).await;
+    let committed = db.committed();
+    let script = format!("{INSERT_ROW}; CREATE TABLE note (id); VACUUM; BEGIN; {INSERT_ROW}; COMMIT");
+    let failing_script = format!("{script}; {VIOLATE_CHECK}");
+    db.execute(move |tx| tx.execute_batch(&failing_script)).durable().await.unwrap_err();
+    assert_eq!((db.committed(), query_value::<i64>(&mut db, COUNT_ROWS).await), (committed, 0));
+
+    let call = db.execute(move |tx| {
+        tx.execute_batch(&script)?;
+        tx.execute(VIOLATE_CHECK, []).unwrap_err();
+        tx.execute_batch("BEGIN; DELETE FROM item; ROLLBACK")
+    });
+    call.durable().await.unwrap();
+    assert_eq!((db.committed(), query_value::<i64>(&mut db, COUNT_ROWS).await), (committed + 1, 2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn barrier_waits_for_queued_calls_and_has_no_outcome_before() {
+    let cluster = TestCluster::start().await;
+    let (_host, db) = create_room(&cluster).await;
+    let release = block_queue(&db);
+    drop(submit_sql(&db, INSERT_ROW));
+    let (mut ticket, value) = (db.ticket(), db.gate_value::<_, Error>("done"));
+    assert!(!ticket.is_durable() && ticket.id().kind == TicketKind::Undetermined);
+    assert!(matches!(db.get_outcome(ticket.id()), Err(Error::InvalidTicket(_))));
+    assert!(tokio::time::timeout(Duration::from_millis(100), &mut ticket).await.is_err());
+
+    let committed = db.committed();
+    drop(release);
+    assert_eq!(value.durable().await.unwrap(), "done");
+    assert!(ticket.is_durable() && ticket.sequence() == committed + 1);
+    assert_eq!(db.get_outcome(ticket.id()).unwrap(), Outcome::Survived);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn barrier_behind_a_call_that_never_ran_does_not_survive() {
+    let cluster = TestCluster::start().await;
+    let (host, db) = create_room(&cluster).await;
+    let release = block_queue(&db);
+    let (call, ticket) = (submit_sql(&db, INSERT_ROW), db.ticket());
+    let next = host.open("room").await.unwrap();
+    db.stopped().await;
+    drop(release);
+    assert!(matches!(call.durable().await, Err(CallError::NotApplied(Error::Stopped(_)))));
+    assert!(matches!(ticket.clone().await, Err(Error::Stopped(_))));
+    assert_eq!(next.get_outcome(ticket.id()).unwrap(), Outcome::Lost);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn discarded_failure_fails_the_next_barrier_or_the_close() {
+    let cluster = TestCluster::start().await;
+    let (_host, db) = create_room(&cluster).await;
+    drop(submit_sql(&db, VIOLATE_CHECK));
+    let error = db.ticket().await.unwrap_err();
+    assert!(matches!(&error, Error::DiscardedCall(cause) if cause.contains("CHECK")), "{error}");
+    db.ticket().await.unwrap();
+
+    let ended = submit_sql(&db, "INSERT INTO missing VALUES (1)");
+    db.ticket().await.unwrap();
+    drop(ended);
+    let error = db.close().await.unwrap_err();
+    assert!(matches!(&error, Error::DiscardedCall(cause) if cause.contains("missing")), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_result_resolves_after_a_thousand_clean_reopens() {
+    let mut cluster = TestCluster::start().await;
+    drop(create_room(&cluster).await);
+    let timeout = Duration::from_secs(2);
+    let host = cluster.connect_host_with(|config| config.durability_timeout = timeout).await;
+    let db = host.open("room").await.unwrap();
+    (0..3).for_each(|index| cluster.kill_node(index).unwrap());
+    let (write, read) = (submit_sql(&db, INSERT_ROW), submit_sql(&db, "SELECT 1"));
+    let Err(CallError::Unknown { ticket, .. }) = write.durable().await else { panic!("no outcome") };
+    assert!(matches!(read.durable().await, Err(CallError::NotApplied(Error::Stopped(_)))));
+    drop((db, host));
+
+    (0..3).for_each(|index| cluster.start_node(index).unwrap());
+    let host = cluster.connect_host().await;
+    for _ in 0..1000 {
+        let db = host.open("room").await.unwrap();
+        drop(submit_sql(&db, INSERT_ROW));
+        db.close().await.unwrap();
+    }
+    let mut db = host.open("room").await.unwrap();
+    assert_eq!(query_value::<i64>(&mut db, COUNT_ROWS).await, 1000);
+    assert_eq!(db.get_outcome(ticket.to_string().parse().unwrap()).unwrap(), Outcome::Lost);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_required_call_stops_the_generation_before_the_next_call() {
+    let cluster = TestCluster::start().await;
+    let (host, db) = create_room(&cluster).await;
+    let release = block_queue(&db);
+    let [first, failed, last] = [INSERT_ROW, VIOLATE_CHECK, INSERT_ROW]
+        .map(|sql| db.required_transaction(move |tx| tx.execute(sql, [])));
+    let ticket = db.ticket();
+    drop(release);
+    assert_eq!(first.durable().await.unwrap(), 1);
+    assert!(matches!(failed.durable().await, Err(CallError::RolledBack(_))));
+    let stopped = Error::Stopped(StopReason::RequiredCallFailed).to_string();
+    assert_eq!(last.durable().await.unwrap_err().to_string(), stopped);
+    assert_eq!(ticket.await.unwrap_err().to_string(), stopped);
+    assert_eq!(query_value::<i64>(&mut host.open("room").await.unwrap(), COUNT_ROWS).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_queue_refuses_calls_and_a_refused_required_call_stops_the_generation() {
+    let cluster = TestCluster::start().await;
+    let (host, db) = create_room(&cluster).await;
+    let release = block_queue(&db);
+    let submit_insert = || db.transaction(|tx| tx.execute(INSERT_ROW, []));
+    let mut calls = vec![submit_insert()];
+    while calls.last().is_some_and(Call::is_admitted) {
+        calls.push(submit_insert());
+    }
+    let refused = calls.pop().unwrap().durable().await;
+    assert!(matches!(refused, Err(CallError::NotApplied(Error::Refused))));
+    let required = db.required_transaction(|tx| tx.execute(INSERT_ROW, [])).await;
+    assert!(matches!(required, Err(Error::Refused)));
+    drop(release);
+    let call_count = calls.len() as i64;
+    for call in calls {
+        call.durable().await.unwrap();
+    }
+    assert_eq!(db.stopped().await, StopReason::RequiredCallFailed);
+    let mut next = host.open("room").await.unwrap();
+    assert_eq!(query_value::<i64>(&mut next, COUNT_ROWS).await, call_count);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn map_runs_only_once_the_value_is_durable() {
+    let cluster = TestCluster::start().await;
+    let (_host, db) = create_room(&cluster).await;
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    let is_published = Arc::new(AtomicBool::new(false));
+    let flag = is_published.clone();
+    let gated = submit_sql(&db, INSERT_ROW).await.unwrap().map(move |_| flag.store(true, Relaxed));
+    let mut durable = std::pin::pin!(gated.durable());
+    assert!(tokio::time::timeout(Duration::from_millis(100), &mut durable).await.is_err());
+    assert!(!is_published.load(Relaxed));
+    cluster.inject_fault(None, Fault::Clear).await;
+    durable.await.unwrap();
+    assert!(is_published.load(Relaxed));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn output_gate_returns_the_key_of_each_result_in_order() {
+    let cluster = TestCluster::start().await;
+    let (_host, db) = create_room(&cluster).await;
+    let (gate, mut receiver) = OutputGate::with_default_capacity();
+    for (player, sql) in [("ada", INSERT_ROW), ("grace", VIOLATE_CHECK)] {
+        gate.try_push((player, submit_sql(&db, sql))).unwrap();
+    }
+    gate.try_push(("all", db.gate_value(()))).unwrap();
+    for expected in [("ada", true), ("grace", false), ("all", true)] {
+        let (player, result) = receiver.receive().await.unwrap();
+        assert_eq!((player, result.is_ok()), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drain_runs_queued_calls_fails_opens_and_lists_a_dropped_loss() {
+    let cluster = TestCluster::start().await;
+    let (host, db) = create_room(&cluster).await;
+    let release = block_queue(&db);
+    let call = submit_sql(&db, INSERT_ROW);
+    assert_eq!(host.drain(Duration::from_millis(50)).await, [db.name().clone()]);
+    drop(release);
+    call.durable().await.unwrap();
+    assert_eq!(host.drain(TIMEOUT).await, []);
+
+    let timeout = Duration::from_secs(1);
+    let host = cluster.connect_host_with(|config| config.durability_timeout = timeout).await;
+    let db = host.open("room").await.unwrap();
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    let (name, stopped) = (db.name().clone(), db.stopped());
+    drop((submit_sql(&db, INSERT_ROW), db));
+    assert_eq!(await_with_timeout("the stop", stopped).await, StopReason::DurabilityTimeout);
+    let (open, names) = tokio::join!(biased; host.open_or_create("late"), host.drain(TIMEOUT));
+    assert!(matches!(open, Err(Error::Stopped(StopReason::Closed))), "{open:?}");
+    assert_eq!(names, [name]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn previous_owner_cannot_delete_the_database() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let mut db = host.open_with("room", OpenOptions::new().create().epoch(9)).await.unwrap();
+    let error = host.delete_with_epoch("room", 8).await.unwrap_err();
+    assert!(matches!(error, Error::StaleEpoch { requested: 8, current: 9 }), "{error}");
+    run_durably(&mut db, SCHEMA).await;
+    host.delete_with_epoch("room", 9).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forked_child_gets_errors() {
+    let cluster = TestCluster::start().await;
+    let (host, db) = create_room(&cluster).await;
+    let is_forked = |error| matches!(error, Some(Error::Stopped(StopReason::Forked)));
+    // SAFETY: the child only makes calls that fail without a lock, and exits.
+    let pid = unsafe { libc::fork() };
+    if pid == 0 {
+        use futures_util::FutureExt;
+        let has_errors = is_forked(submit_sql(&db, INSERT_ROW).now_or_never().and_then(Result::err))
+            && is_forked(db.ticket().now_or_never().and_then(Result::err))
+            && is_forked(host.open("room").now_or_never().and_then(Result::err))
+            && is_forked(db.close().now_or_never().and_then(Result::err));
+        // SAFETY: it has no preconditions.
+        unsafe { libc::_exit(i32::from(!has_errors)) };
+    }
+    let mut status = -1;
+    // SAFETY: `pid` is a child of this process, and `status` is writable.
+    assert_eq!((unsafe { libc::waitpid(pid, &raw mut status, 0) }, status), (pid, 0));
+    submit_sql(&db, INSERT_ROW).durable().await.unwrap();
+}

@@ -1,0 +1,186 @@
+//! A connection's settings apply to its own database, and to no other.
+
+use pagegate::rusqlite::functions::FunctionFlags;
+use pagegate::rusqlite::{self, Connection};
+use pagegate::{ConnectionSetup, Database, Error, Host, OpenOptions};
+
+use crate::support::TestCluster;
+use crate::{query_value, run_durably, submit_sql};
+
+const SCHEMA: &str = "
+    CREATE TABLE team (id INTEGER PRIMARY KEY, name TEXT);
+    CREATE UNIQUE INDEX by_name ON team (lower(name));
+    CREATE TABLE member (team REFERENCES team ON DELETE CASCADE);
+    CREATE TABLE counter (value);
+    CREATE TRIGGER count AFTER INSERT ON counter WHEN new.value < 3
+    BEGIN INSERT INTO counter VALUES (new.value + 1); END;
+    INSERT INTO team VALUES (1, 'Red'); INSERT INTO member VALUES (1);";
+
+type Configure = fn(&Connection) -> rusqlite::Result<()>;
+
+/// Each setting changes the result of its script, whose last statement is a query.
+const CASES: [(Configure, &str, &str); 7] = [
+    (
+        |it| it.execute_batch("PRAGMA foreign_keys = OFF"),
+        "DELETE FROM team",
+        "SELECT count(*) FROM member",
+    ),
+    (
+        |it| it.execute_batch("PRAGMA recursive_triggers = ON"),
+        "INSERT INTO counter VALUES (0)",
+        "SELECT count(*) FROM counter",
+    ),
+    (|it| it.execute_batch("PRAGMA case_sensitive_like = ON"), "", "SELECT 'a' LIKE 'A'"),
+    (|it| it.execute_batch("PRAGMA query_only = ON"), "DELETE FROM member", "SELECT 1"),
+    (
+        |it| it.execute_batch("PRAGMA max_page_count = 8"),
+        "INSERT INTO counter VALUES (zeroblob(100000))",
+        "SELECT 1",
+    ),
+    (
+        |it| it.execute_batch("CREATE TEMP TRIGGER keep AFTER DELETE ON member BEGIN INSERT INTO counter VALUES (9); END"),
+        "DELETE FROM member",
+        "SELECT count(*) FROM counter",
+    ),
+    (
+        |it| {
+            let flags = FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;
+            it.create_scalar_function("lower", 1, flags, |call| {
+                call.get::<String>(0).map(|text| text.to_lowercase())
+            })
+        },
+        "INSERT INTO team (name) VALUES ('É'), ('é')",
+        "SELECT count(*) FROM team",
+    ),
+];
+
+fn run_on_stock_sqlite(configure: Configure, script: &str, query: &str) -> Option<i64> {
+    let connection = Connection::open_in_memory().unwrap();
+    connection.execute_batch(&format!("PRAGMA foreign_keys = ON; {SCHEMA}")).unwrap();
+    configure(&connection).unwrap();
+    connection.execute_batch(script).ok()?;
+    connection.query_row(query, [], |row| row.get(0)).ok()
+}
+
+async fn run_case(db: &Database, script: &'static str, query: &'static str) -> Option<i64> {
+    let call = db.transaction(|tx| {
+        tx.execute_batch(script)?;
+        tx.query_row(query, [], |row| row.get(0))
+    });
+    call.durable().await.ok()
+}
+
+async fn create_database(host: &Host, name: &str) -> Database {
+    let mut db = host.open_or_create(name).await.unwrap();
+    run_durably(&mut db, SCHEMA).await;
+    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM team").await, 1);
+    db
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn setting_applies_to_its_database_only() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    for (index, (configure, script, query)) in CASES.into_iter().enumerate() {
+        let expected = run_on_stock_sqlite(configure, script, query);
+        let default = run_on_stock_sqlite(|_| Ok(()), script, query);
+        assert_ne!(expected, default, "{script}");
+        let mut databases = Vec::new();
+        for kind in ["closure", "setup", "second setup", "default"] {
+            databases.push(create_database(&host, &format!("{index}/{kind}")).await);
+        }
+        databases[0].execute(move |tx| configure(tx)).durable().await.unwrap();
+        let settings = OpenOptions::new().connection_setup(&ConnectionSetup::new(configure));
+        for db in &mut databases[1..3] {
+            *db = host.open_with(db.name().as_str(), settings.clone()).await.unwrap();
+        }
+        for (db, expected) in databases.iter().zip([expected, expected, expected, default]) {
+            assert_eq!(run_case(db, script, query).await, expected, "{db:?}: {script}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pragma_in_a_statement_applies_to_its_database_only() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let (mut first, mut second) =
+        (create_database(&host, "first").await, create_database(&host, "second").await);
+    let sql = "PRAGMA recursive_triggers = ON; CREATE TEMP TABLE team (id); ATTACH '' AS other";
+    for statement in sql.split(';') {
+        let mut db = create_database(&host, statement).await;
+        submit_sql(&db, statement).durable().await.unwrap();
+        let sql = "SELECT recursive_triggers + 1 - (SELECT count(*) FROM team)
+            + (SELECT count(*) FROM pragma_database_list WHERE name = 'other')
+            FROM pragma_recursive_triggers";
+        for (db, expected) in [(&mut first, 0), (&mut db, 1), (&mut second, 0)] {
+            assert_eq!(query_value::<i64>(db, sql).await, expected, "{statement}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pragma_that_sqlite_would_ignore_is_an_error() {
+    let cluster = TestCluster::start().await;
+    let mut db = create_database(&cluster.connect_host().await, "room").await;
+    let rebuild = "PRAGMA foreign_keys = OFF;
+        CREATE TABLE rebuilt (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO rebuilt SELECT * FROM team;
+        DROP TABLE team; ALTER TABLE rebuilt RENAME TO team; PRAGMA foreign_keys = ON";
+    for (sql, cause) in [(rebuild, "foreign_keys"), ("COMMIT", "savepoint")] {
+        let error = submit_sql(&db, sql).durable().await.unwrap_err();
+        assert!(error.to_string().contains(cause), "{error}");
+    }
+    run_durably(&mut db, rebuild).await;
+    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM member").await, 1);
+
+    // Another test may have initialized SQLite first, and the limit then works.
+    let limit = "PRAGMA hard_heap_limit = 8000000000";
+    match submit_sql(&db, limit).durable().await {
+        Err(error) => assert!(error.to_string().contains("heap limit"), "{error}"),
+        // SAFETY: it has no preconditions.
+        Ok(()) => assert!(unsafe { rusqlite::ffi::sqlite3_memory_used() } > 0),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn setup_that_fails_or_writes_fails_the_open() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let open = async |configure: Configure| {
+        let options = OpenOptions::new().create().connection_setup(&ConnectionSetup::new(configure));
+        host.open_with("room", options).await
+    };
+    assert!(matches!(open(|it| it.execute_batch("SELECT missing")).await, Err(Error::Sql(_))));
+    let invalid: [Configure; 3] = [
+        |it| it.execute_batch("CREATE TABLE item (id)"),
+        |it| it.execute_batch("BEGIN"),
+        |_| panic!("expected by the test"),
+    ];
+    for configure in invalid {
+        assert!(matches!(open(configure).await, Err(Error::Config(_))));
+    }
+    let db = open(|it| it.pragma_update(None, "journal_mode", "WAL")).await.unwrap();
+    assert_eq!(db.committed(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn row_counts_belong_to_their_database() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let (first, second) =
+        (create_database(&host, "first").await, create_database(&host, "second").await);
+    for uses_raw_connection in [false, true] {
+        submit_sql(&first, "INSERT INTO counter VALUES (7), (8), (9)").durable().await.unwrap();
+        let counts = second.transaction(move |tx| {
+            let sql = "DROP TABLE IF EXISTS absent";
+            let row_count = match uses_raw_connection {
+                true => Connection::execute(tx, sql, [])?,
+                false => tx.execute(sql, [])?,
+            };
+            let sql = "SELECT changes(), total_changes(), last_insert_rowid()";
+            let counts: (i64, i64, i64) = tx.query_row(sql, [], |row| row.try_into())?;
+            Ok::<_, rusqlite::Error>((row_count, tx.total_changes(), counts))
+        });
+        assert_eq!(counts.durable().await.unwrap(), (0, 2, (0, 2, 1)));
+    }
+}
