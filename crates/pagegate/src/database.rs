@@ -76,7 +76,7 @@ impl Database {
     ///
     /// If it needs a page from the store, the statement fails, the transaction is rolled back, and
     /// **the closure runs again** after the fetch; only its last run counts. A long statement
-    /// occupies the caller's thread.
+    /// occupies the caller's thread. Dropping the future leaves nothing applied.
     ///
     /// # Errors
     /// The reason for which the library did not apply the call.

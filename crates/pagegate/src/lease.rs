@@ -40,6 +40,7 @@ pub struct Lease {
     pub(crate) is_repeatable: bool,
     is_required: bool,
     is_pinned: bool,
+    has_unpublished_commit: bool,
     /// Whether the call has been applied, or its failure has been accounted for.
     is_settled: bool,
     turn: Turn,
@@ -54,6 +55,7 @@ impl Lease {
             is_repeatable: false,
             is_required: false,
             is_pinned: false,
+            has_unpublished_commit: false,
             is_settled: false,
             turn,
         }
@@ -144,15 +146,9 @@ impl Lease {
     /// not cancel the commit. Its outer error means that nothing was applied.
     pub fn commit(mut self) -> Commit {
         match self.try_commit() {
-            Ok(step) => self.finish_commit(step),
             Err(failure) => Commit::Ready(Some(Err(self.convert_failure(failure)))),
-        }
-    }
-
-    pub(crate) fn finish_commit(self, step: CommitStep) -> Commit {
-        match step {
-            CommitStep::Ended(end) => Commit::Ready(Some(Ok(end))),
-            CommitStep::Waiting(commit) => {
+            Ok(CommitStep::Ended(end)) => Commit::Ready(Some(Ok(end))),
+            Ok(CommitStep::Waiting(commit)) => {
                 let (sender, receiver) = result_channel::channel();
                 self.publish_later(commit, |lease, result| {
                     drop(lease);
@@ -190,6 +186,15 @@ impl Lease {
         commit.publish(self.get_generation())?;
         self.is_settled = true;
         Ok((Ok(()), self.issue_ticket(Verdict::Commit)))
+    }
+
+    /// Publishes `commit` once the backlog has space. Dropping the future discards it.
+    #[cold]
+    pub(crate) async fn wait_and_publish(&mut self, mut commit: PendingCommit) -> Result<CallEnd, Error> {
+        self.has_unpublished_commit = true;
+        wait_for_backlog(&self.turn.queue.generation, &mut commit).await?;
+        self.has_unpublished_commit = false;
+        Ok(self.publish(commit)?)
     }
 
     /// Publishes `commit` once the backlog has space, and calls `finish`, on a library thread.
@@ -270,6 +275,9 @@ impl Lease {
             self.convert_failure(failure);
         }
         let generation = &self.turn.queue.generation;
+        if std::mem::take(&mut self.has_unpublished_commit) {
+            self.turn.connections.forget_schema();
+        }
         if std::mem::take(&mut self.is_pinned) {
             generation.cache.lock().unpin();
         }

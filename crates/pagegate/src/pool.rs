@@ -147,6 +147,12 @@ impl ConnectionSource {
         }
     }
 
+    /// Drops what the connection has derived from a commit that was never published.
+    pub fn forget_schema(&self) {
+        // This fails only when memory is exhausted.
+        let _ = self.kept.as_ref().map(|connection| connection.reset_schema());
+    }
+
     /// Frees what an idle database does not need.
     pub fn release_memory(&mut self) {
         if let Sharing::Pool(pool) = &self.sharing

@@ -55,8 +55,11 @@ pub(crate) async fn run_repeatable<T, E: From<rusqlite::Error>>(
             lease.miss_policy = MissPolicy::Block;
         }
     };
-    let gated = lease.finish_commit(step).await?;
-    Ok(gate_result(value, gated.into_parts_without_durability()))
+    let end = match step {
+        CommitStep::Ended(end) => end,
+        CommitStep::Waiting(commit) => Box::pin(lease.wait_and_publish(commit)).await?,
+    };
+    Ok(gate_result(value, end))
 }
 
 fn run_once<T, E>(

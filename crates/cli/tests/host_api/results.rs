@@ -68,7 +68,8 @@ async fn execute_is_applied_as_a_whole_or_not_at_all() {
     let cluster = TestCluster::start().await;
     let (_host, mut db) = create_room(&cluster).await;
     let committed = db.committed();
-    let script = format!("{INSERT_ROW}; CREATE TABLE note (id); VACUUM; BEGIN; {INSERT_ROW}; COMMIT");
+    let script =
+        format!("{INSERT_ROW}; CREATE TABLE note (id); VACUUM; BEGIN; {INSERT_ROW}; COMMIT");
     let failing_script = format!("{script}; {VIOLATE_CHECK}");
     db.execute(move |tx| tx.execute_batch(&failing_script)).durable().await.unwrap_err();
     assert_eq!((db.committed(), query_value::<i64>(&mut db, COUNT_ROWS).await), (committed, 0));
@@ -139,7 +140,9 @@ async fn failed_result_resolves_after_a_thousand_clean_reopens() {
     let db = host.open("room").await.unwrap();
     (0..3).for_each(|index| cluster.kill_node(index).unwrap());
     let (write, read) = (submit_sql(&db, INSERT_ROW), submit_sql(&db, "SELECT 1"));
-    let Err(CallError::Unknown { ticket, .. }) = write.durable().await else { panic!("no outcome") };
+    let Err(CallError::Unknown { ticket, .. }) = write.durable().await else {
+        panic!("no outcome")
+    };
     assert!(matches!(read.durable().await, Err(CallError::NotApplied(Error::Stopped(_)))));
     drop((db, host));
 
@@ -270,10 +273,11 @@ async fn forked_child_gets_errors() {
     let pid = unsafe { libc::fork() };
     if pid == 0 {
         use futures_util::FutureExt;
-        let has_errors = is_forked(submit_sql(&db, INSERT_ROW).now_or_never().and_then(Result::err))
-            && is_forked(db.ticket().now_or_never().and_then(Result::err))
-            && is_forked(host.open("room").now_or_never().and_then(Result::err))
-            && is_forked(db.close().now_or_never().and_then(Result::err));
+        let has_errors =
+            is_forked(submit_sql(&db, INSERT_ROW).now_or_never().and_then(Result::err))
+                && is_forked(db.ticket().now_or_never().and_then(Result::err))
+                && is_forked(host.open("room").now_or_never().and_then(Result::err))
+                && is_forked(db.close().now_or_never().and_then(Result::err));
         // SAFETY: it has no preconditions.
         unsafe { libc::_exit(i32::from(!has_errors)) };
     }

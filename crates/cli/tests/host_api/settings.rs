@@ -38,7 +38,9 @@ const CASES: [(Configure, &str, &str); 7] = [
         "SELECT 1",
     ),
     (
-        |it| it.execute_batch("CREATE TEMP TRIGGER keep AFTER DELETE ON member BEGIN INSERT INTO counter VALUES (9); END"),
+        |it| {
+            it.execute_batch("CREATE TEMP TRIGGER keep AFTER DELETE ON member BEGIN INSERT INTO counter VALUES (9); END")
+        },
         "DELETE FROM member",
         "SELECT count(*) FROM counter",
     ),
@@ -147,7 +149,8 @@ async fn setup_that_fails_or_writes_fails_the_open() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;
     let open = async |configure: Configure| {
-        let options = OpenOptions::new().create().connection_setup(&ConnectionSetup::new(configure));
+        let options =
+            OpenOptions::new().create().connection_setup(&ConnectionSetup::new(configure));
         host.open_with("room", options).await
     };
     assert!(matches!(open(|it| it.execute_batch("SELECT missing")).await, Err(Error::Sql(_))));

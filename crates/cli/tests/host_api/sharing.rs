@@ -94,8 +94,6 @@ async fn databases_share_a_connection_only_if_it_keeps_nothing_that_differs() {
     }
 }
 
-
-
 #[tokio::test(flavor = "multi_thread")]
 async fn failed_transaction_leaves_nothing_for_the_next_database() {
     let cluster = TestCluster::start().await;
@@ -265,8 +263,6 @@ async fn full_backlog_of_one_database_does_not_affect_the_next() {
     }
 }
 
-
-
 #[tokio::test(flavor = "multi_thread")]
 async fn schema_change_reaches_no_other_database() {
     let cluster = TestCluster::start().await;
@@ -293,7 +289,8 @@ async fn fenced_generation_does_not_affect_the_others_of_its_pool() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;
     let (old, mut second) = create_pair(&host, 50).await;
-    let ((written, has_written), (resume, resumed)) = (oneshot::channel(), oneshot::channel::<()>());
+    let ((written, has_written), (resume, resumed)) =
+        (oneshot::channel(), oneshot::channel::<()>());
     let call = old.transaction(|tx| {
         let _ = written.send(tx.execute(REWRITE_ALL, [])?);
         let _ = resumed.blocking_recv();

@@ -143,4 +143,3 @@ async fn unsafe_modes_and_writes_to_two_databases_are_refused() {
     assert!(path.exists());
     assert_store_matches(&cluster, db).await;
 }
-

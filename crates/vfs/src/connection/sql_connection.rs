@@ -311,7 +311,8 @@ impl SqlConnection {
         self.state.failure.take();
     }
 
-    fn reset_schema(&self) -> rusqlite::Result<()> {
+    /// Drops the parsed schema, and the state of the virtual tables. It reads no page.
+    pub fn reset_schema(&self) -> rusqlite::Result<()> {
         let (connection, option) =
             (self.get_connection(), DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA);
         let is_writable = connection.db_config(option)?;

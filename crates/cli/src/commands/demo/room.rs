@@ -36,8 +36,7 @@ impl Room {
     /// Opens the room on `host`, and checks that it holds exactly its first `trade_count` trades.
     pub async fn recover(host: &Host, name: String) -> Result<Self> {
         let database = host.open(&name).await?;
-        let (trades, balances, integrity) =
-            database.transaction(read_contents).durable().await?;
+        let (trades, balances, integrity) = database.transaction(read_contents).durable().await?;
         let trade_count = trades.len() as i64;
         let expected_trades: Vec<_> = (1..=trade_count).map(build_trade).collect();
         let mut expected_balances = [0; PLAYER_COUNT as usize];
