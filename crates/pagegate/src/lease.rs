@@ -190,7 +190,10 @@ impl Lease {
 
     /// Publishes `commit` once the backlog has space. Dropping the future discards it.
     #[cold]
-    pub(crate) async fn wait_and_publish(&mut self, mut commit: PendingCommit) -> Result<CallEnd, Error> {
+    pub(crate) async fn wait_and_publish(
+        &mut self,
+        mut commit: PendingCommit,
+    ) -> Result<CallEnd, Error> {
         self.has_unpublished_commit = true;
         wait_for_backlog(&self.turn.queue.generation, &mut commit).await?;
         self.has_unpublished_commit = false;

@@ -45,7 +45,8 @@ fn fill_disk(disk: &Tmpfs, free_bytes: u64) -> PathBuf {
 }
 
 async fn commit_sql(database: &mut Database, sql: &str) -> Ticket {
-    let gated = database.transaction(|transaction| transaction.execute_batch(sql)).await.unwrap();
+    let sql = sql.to_owned();
+    let gated = database.transaction(move |tx| tx.execute_batch(&sql)).await.unwrap();
     let (result, ticket) = gated.into_parts_without_durability();
     result.unwrap();
     ticket

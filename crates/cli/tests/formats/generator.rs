@@ -24,7 +24,8 @@ struct Scripts(BTreeMap<String, String>);
 impl Scripts {
     async fn commit(&mut self, database: &mut Database, sql: &str) -> TicketId {
         *self.0.entry(database.name().to_string()).or_default() += &format!("{sql}\n");
-        let gated = database.transaction(|tx| tx.execute_batch(sql)).await.unwrap();
+        let sql = sql.to_owned();
+        let gated = database.transaction(move |tx| tx.execute_batch(&sql)).await.unwrap();
         let ticket = gated.ticket().id();
         gated.into_value_without_durability().unwrap();
         ticket

@@ -116,7 +116,8 @@ async fn assert_expected_contents(cluster: &TestCluster) {
         let model = Connection::open_in_memory().unwrap();
         model.execute_batch(str::from_utf8(script).unwrap()).unwrap();
         let mut database = host.open(name).await.unwrap();
-        let found = database.execute(read_contents).await.unwrap().durable().await.unwrap();
+        let found =
+            database.execute(|tx| read_contents(tx)).await.unwrap().durable().await.unwrap();
         assert!(found.unwrap() == read_contents(&model).unwrap(), "{name} has other contents");
         if name == TICKET_NAME {
             assert_eq!(database.get_outcome(ticket.parse().unwrap()).unwrap(), Outcome::Survived);

@@ -3,7 +3,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::Duration;
 
-use pagegate::extension::SharedDatabase;
+use pagegate::binding::SharedDatabase;
 use pagegate::rusqlite::Connection;
 use pagegate::{Error, OpenOptions};
 use pagegate_protocol::NodeId;

@@ -19,7 +19,8 @@ async fn writes_reads_and_errors_stay_gated_until_the_store_answers() {
     let (gate, mut receiver) = OutputGate::new(8);
     for sql in [INSERT_ROW, "SELECT 1 FROM item WHERE 0", "INSERT INTO item VALUES (1, NULL)"] {
         let gated = try_sql(&mut db, sql).await.unwrap();
-        assert_eq!(db.get_outcome(gated.ticket().id()).unwrap(), Outcome::Pending);
+        let expected = if gated.is_committed() { Outcome::Pending } else { Outcome::Lost };
+        assert_eq!(db.get_outcome(gated.ticket().id()).unwrap(), expected);
         gate.push(gated.map(|result| result.is_ok())).await.unwrap();
     }
     assert!(tokio::time::timeout(Duration::from_millis(200), receiver.receive()).await.is_err());

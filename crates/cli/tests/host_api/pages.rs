@@ -92,8 +92,7 @@ async fn execute_does_not_repeat_what_it_has_committed() {
 #[tokio::test(flavor = "multi_thread")]
 async fn vacuum_into_a_local_path_works_on_a_cold_database() {
     let cluster = TestCluster::start().await;
-    let (host, mut db, items) =
-        open_cold(&cluster, 3000, |config| config.prefetch_mib_per_s = 0).await;
+    let (host, db, items) = open_cold(&cluster, 3000, |config| config.prefetch_mib_per_s = 0).await;
     let path = cluster.get_scratch_path("copy.db");
     let target = path.clone();
     let gated = db.execute(move |tx| tx.execute("VACUUM INTO ?", [target.to_str()])).await;

@@ -79,10 +79,13 @@ async fn databases_share_a_connection_only_if_it_keeps_nothing_that_differs() {
     let mut databases = Vec::new();
     for (sql, is_shared) in cases {
         for _ in 0..2 {
-            databases.push(create_database(&host, &databases.len().to_string(), &sql).await);
+            // A pragma keeps the connection of its generation private.
+            let name = databases.len().to_string();
+            drop(create_database(&host, &name, &sql).await);
+            databases.push(host.open(&name).await.unwrap());
         }
         let [.., first, second] = databases.as_mut_slice() else { unreachable!() };
-        // Each database first gives up the connection that created its schema.
+        // Each database first gives up the connection with which it was opened.
         for _ in 0..2 {
             count_connection_uses(first).await;
             count_connection_uses(second).await;
@@ -113,7 +116,8 @@ async fn failed_transaction_leaves_nothing_for_the_next_database() {
             let mut rows = statement.raw_query();
             rows.next()?;
             std::mem::forget(rows);
-            Ok(())
+            std::mem::forget(statement);
+            Err(rusqlite::Error::InvalidQuery)
         },
     ];
     for (index, end) in (0..).zip(endings) {
@@ -212,7 +216,7 @@ async fn commit_of_one_row_leaves_the_first_page_unchanged() {
     for page_size in [512, 4096] {
         let (name, path) = (page_size.to_string(), cluster.get_scratch_path("export.db"));
         let sql = format!("PRAGMA page_size = {page_size}; {}", build_seed_sql(50));
-        let mut db = create_database(&host, &name, &sql).await;
+        let db = create_database(&host, &name, &sql).await;
         let export = async || {
             host.export(&name, &path).await.unwrap();
             std::fs::read(&path).unwrap()
@@ -222,7 +226,10 @@ async fn commit_of_one_row_leaves_the_first_page_unchanged() {
         let gated = db.transaction(|tx| tx.execute(sql, [])).await.unwrap();
         assert_eq!(gated.durable().await.unwrap(), Ok(1));
         let after = export().await;
-        assert!(after[..page_size] == before[..page_size] && after != before);
+        // An export has a change counter of its own.
+        let first_page = [0..24, 28..92, 96..page_size];
+        assert!(first_page.into_iter().all(|range| after[range.clone()] == before[range]));
+        assert!(after[page_size..] != before[page_size..]);
         assert_store_matches(&cluster, db).await;
     }
 }

@@ -70,7 +70,7 @@ async fn host_reports_the_age_backlog_and_refusals_of_a_stall() {
     };
     let host = cluster.connect_host_with(configure).await;
     let mut room = Ledger::create(&host, "room").await;
-    let mut large = host.open_or_create("large").await.unwrap();
+    let large = host.open_or_create("large").await.unwrap();
     cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
     let (start_time, mut tickets) = (Instant::now(), Vec::new());
     wait_until("the age grows despite newer commits", async || {
