@@ -268,7 +268,7 @@ def main() -> None:
     with contextlib.closing(sqlite3.connect(":memory:")) as loader:
         loader.enable_load_extension(True)
         loader.load_extension(os.environ["PAGEGATE_EXTENSION"])
-    print_line({"name": "extension", "capabilities": []})
+    print_line({"name": "extension", "capabilities": ["statement_modes"]})
     databases: dict[str, Database] = defaultdict(Database)
     names: dict[int, str] = {}
     for line in sys.stdin:

@@ -3,14 +3,16 @@
 
 use pagegate_bench::chaos::checker::{Promise, check_history};
 use pagegate_bench::chaos::contents::{EMPTY_STATE, Model, Snapshot, Write, WriteId, WriteSize};
+use pagegate_bench::chaos::history::CallResult::{Dropped, Durable, NotApplied, Unknown};
 use pagegate_bench::chaos::history::{
-    Call, Failure, Generation, Outcome, Process, Request, Response, Timestamp,
+    Call, CallResult, Failure, Generation, Outcome, Process, Request, Response, Timestamp,
 };
 
 const FIRST: Generation = Generation(0, 1, 0);
 const SECOND: Generation = Generation(1, 2, 0);
 const THIRD: Generation = Generation(1, 3, 0);
 const FOURTH: Generation = Generation(1, 4, 0);
+const FIFTH: Generation = Generation(1, 5, 0);
 const FENCED: Failure = Failure::Fenced(SECOND);
 
 /// Write 2 is large, and every other one is small.
@@ -23,11 +25,26 @@ fn build_snapshot(ids: &[WriteId]) -> Snapshot {
     let mut model = Model::default();
     ids.iter().for_each(|id| model.apply_write(build_write(*id)));
     let state = ids.last().copied().unwrap_or(EMPTY_STATE);
-    Snapshot { state, digests: model.compute_digests().map(Some), integrity_error: None }
+    Snapshot {
+        state,
+        digests: model.compute_digests().map(Some),
+        run_count: Some(1),
+        ..Snapshot::default()
+    }
 }
 
 fn build_gated(sequence: u64, ids: &[WriteId]) -> Response {
     Response::Gated { sequence, snapshot: build_snapshot(ids) }
+}
+
+fn build_setting(is_case_sensitive: bool) -> Response {
+    let snapshot = Snapshot { is_case_sensitive: Some(is_case_sensitive), ..build_snapshot(&[10]) };
+    Response::Gated { sequence: 1, snapshot }
+}
+
+fn build_burst(results: &[CallResult], is_stopped: bool) -> Response {
+    let barrier = if is_stopped { Err(Failure::RequiredCallFailed) } else { Ok(()) };
+    Response::Burst { results: results.to_vec(), barrier }
 }
 
 /// One process whose calls are sequential, and are found by their labels.
@@ -67,6 +84,23 @@ impl History {
         );
     }
 
+    fn add_burst(
+        &mut self,
+        label: &str,
+        ids: &[WriteId],
+        violating_index: Option<usize>,
+        response: Response,
+    ) {
+        let writes = ids.iter().copied().map(build_write).collect();
+        let is_required = violating_index.is_some();
+        self.add_call(
+            label,
+            Some("fourth"),
+            Request::Burst { writes, is_required, violating_index },
+            response,
+        );
+    }
+
     fn find_index(&self, label: &str) -> usize {
         self.0.calls.iter().position(|call| call.location == label).expect(label)
     }
@@ -99,7 +133,9 @@ impl History {
     }
 }
 
-/// Writes 1 and 2 are durable, 3 fails but survives, 4 is lost, 5 is refused and 6 is rolled back.
+/// Writes 1 and 2 are durable, 3 fails but survives, 4 is lost, 5 is refused, and 6 and 12 are
+/// rolled back. Of the bursts, 20 and 22 are durable, 21 is refused, 23 is lost, and 24 stops the
+/// generation before 25.
 fn build_correct_history() -> History {
     let process =
         Process { backlog_samples: vec![(4, 4)], is_finished: true, ..Process::default() };
@@ -114,6 +150,7 @@ fn build_correct_history() -> History {
     history.add_call("list", None, Request::List, Response::Done);
     history.add_write("first", 5, Response::Failed(Failure::Refused));
     history.add_call("rollback", first, Request::RollBack(build_write(6)), build_gated(2, &[1, 2]));
+    history.add_call("violation", first, Request::Violate(build_write(12)), Response::Rejected);
     history.add_call("own read", first, Request::Read, build_gated(2, &[1, 2]));
     history.add_write("first", 3, build_gated(3, &[1, 2]));
     history.add_write("first", 4, build_gated(4, &[1, 2, 3]));
@@ -122,9 +159,11 @@ fn build_correct_history() -> History {
     history.set_ticket("write 4", "second", Err(FENCED));
     history.add_write("first", 7, Response::Failed(FENCED));
     history.add_call("confirm", first, Request::ConfirmOwnership, Response::Failed(FENCED));
-    for (label, write_id, outcome) in
-        [("survived", 3, Outcome::Survived), ("lost", 4, Outcome::Lost)]
-    {
+    for (label, write_id, outcome) in [
+        ("survived", 3, Outcome::Survived),
+        ("lost", 4, Outcome::Lost),
+        ("not applied", 12, Outcome::Lost),
+    ] {
         let request = Request::GetOutcome { generation: FIRST, write_id };
         history.add_call(label, second, request, Response::Outcome(outcome));
     }
@@ -140,7 +179,21 @@ fn build_correct_history() -> History {
     let exported = Response::Exported(build_snapshot(&[9]));
     history.add_call("export of import", None, Request::Export, exported);
     history.add_open("fourth", FOURTH, 1, &[10]);
+    let (fourth, configure) = (Some("fourth"), Request::Configure { is_case_sensitive: true });
+    history.add_call("configure", fourth, configure, build_setting(true));
+    history.add_call("configured read", fourth, Request::Read, build_setting(true));
     history.add_write("fourth", 11, build_gated(2, &[10]));
+    history.add_burst(
+        "burst",
+        &[20, 21, 22],
+        None,
+        build_burst(&[Durable, NotApplied, Dropped], false),
+    );
+    let response = build_burst(&[Unknown(String::new()), Dropped, NotApplied], true);
+    history.add_burst("required", &[23, 24, 25], Some(1), response);
+    let stop = Response::Failed(Failure::RequiredCallFailed);
+    history.add_call("barrier", fourth, Request::Barrier, stop);
+    history.add_open("fifth", FIFTH, 4, &[10, 11, 20, 22]);
     history
 }
 
@@ -201,6 +254,30 @@ const MUTATIONS: &[Mutation] = &[
     (Promise::LostOutcome, |h| h.set_response("lost", Response::Outcome(Outcome::Survived))),
     (Promise::RefusalLeavesNoTrace, |h| h.set_response("own read", build_gated(2, &[1, 2, 5]))),
     (Promise::RollbackLeavesNoTrace, |h| h.set_response("second read", build_gated(3, &[1, 2, 6]))),
+    (Promise::RollbackLeavesNoTrace, |h| h.set_response("own read", build_gated(2, &[1, 2, 12]))),
+    // Only the barrier covers the dropped write 22, and the unknown write 23.
+    (Promise::Durability, |h| h.set_response("fifth read", build_gated(4, &[10, 11, 20]))),
+    (Promise::Durability, |h| h.set_response("barrier", Response::Done)),
+    (Promise::Durability, |h| h.set_response("required", build_burst(&[Durable, Dropped, NotApplied], true))),
+    (Promise::RefusalLeavesNoTrace, |h| h.set_response("fifth read", build_gated(4, &[10, 11, 20, 21]))),
+    (Promise::ExactContents, |h| h.set_response("fifth read", build_gated(4, &[10, 11, 20, 21, 22]))),
+    (Promise::ReportedViolation, |h| h.set_response("violation", build_gated(2, &[1, 2]))),
+    (Promise::ExpectedErrors, |h| h.set_response("own read", Response::Rejected)),
+    (Promise::NotAppliedOutcome, |h| h.set_response("not applied", Response::Outcome(Outcome::Survived))),
+    (Promise::QueueOrder, |h| h.set_response("burst", build_burst(&[Unknown(String::new()), NotApplied, Dropped], false))),
+    (Promise::QueueOrder, |h| h.set_response("burst", build_burst(&[Unknown(String::new()), NotApplied, Durable], true))),
+    (Promise::QueueOrder, |h| h.set_response("burst", build_burst(&[Durable, NotApplied], false))),
+    (Promise::RequiredCall, |h| h.set_response("required", build_burst(&[Dropped, Dropped, Dropped], false))),
+    (Promise::RequiredCall, |h| h.set_response("required", build_burst(&[Dropped, Dropped, Durable], true))),
+    (Promise::RequiredCall, |h| h.set_response("fifth read", build_gated(4, &[10, 11, 20, 22, 23, 25]))),
+    (Promise::RequiredCall, |h| h.set_failure("write 10", Failure::RequiredCallFailed)),
+    (Promise::SingleRun, |h| {
+        let snapshot = Snapshot { run_count: Some(2), ..build_snapshot(&[1, 2]) };
+        h.set_response("own read", Response::Gated { sequence: 2, snapshot });
+    }),
+    (Promise::ConnectionSetting, |h| h.set_response("configured read", build_setting(false))),
+    // The setting of another handle shows on a shared connection.
+    (Promise::ConnectionSetting, |h| h.set_response("fourth read", build_setting(true))),
     (Promise::BoundedBacklog, |h| h.0.backlog_samples.push((5, 4))),
     (Promise::LargeTransaction, |h| h.set_failure("write 2", Failure::TooLarge)),
     (Promise::FreshExport, |h| h.set_response("export", Response::Exported(build_snapshot(&[1])))),

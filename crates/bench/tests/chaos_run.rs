@@ -65,9 +65,9 @@ async fn check_finds_a_change_that_no_history_records() {
     let host = host.await.unwrap();
     let entries = host.list().await.unwrap();
     let entry = entries.iter().find(|entry| entry.name.as_str().contains("probe")).unwrap();
-    let mut database = host.open(entry.name.as_str()).await.unwrap();
-    let gated = database.execute(|connection| connection.execute("DELETE FROM small", [])).await;
-    assert!(gated.unwrap().durable().await.unwrap().unwrap() > 0);
+    let database = host.open(entry.name.as_str()).await.unwrap();
+    let call = database.transaction(|transaction| transaction.execute("DELETE FROM small", []));
+    assert!(call.durable().await.unwrap() > 0);
     let output = run_chaos(directory.path(), &format!("check {flags} h"));
     let text = format_output(&output);
     assert!(!output.status.success() && text.contains("ExactContents is violated"), "{text}");

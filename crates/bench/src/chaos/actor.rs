@@ -11,14 +11,18 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
 
-use super::client::{Client, Handle};
+use super::client::Client;
 use super::contents::{TABLE_COUNT, Write, WriteId, WriteSize};
+use super::handle::{Ending, Handle};
 use super::options::LoadOptions;
+use super::script::Violation;
 
 pub(super) const ACTORS_PER_HOST: u32 = 6;
 
 /// The most recent tickets of a database whose outcome its next generation is asked for.
 const RETAINED_TICKET_COUNT: usize = 6;
+
+const MAX_BURST_LENGTH: usize = 48;
 
 /// Only every fourth database is ever deleted, so no delete can excuse a loss in the others.
 const DELETABLE_INTERVAL: u32 = 4;
@@ -27,6 +31,12 @@ const DELETABLE_INTERVAL: u32 = 4;
 enum Operation {
     Write(WriteSize),
     RollBack(WriteSize),
+    Violate(WriteSize),
+    Burst,
+    /// A burst of required calls, one of which fails.
+    FailingBurst,
+    Barrier,
+    Configure,
     Read,
     Vacuum,
     ConfirmOwnership,
@@ -40,13 +50,21 @@ enum Operation {
 }
 
 /// The weights sum to 10,000.
-const OPERATION_WEIGHTS: [(Operation, u32); 16] = [
-    (Operation::Write(WriteSize::Small), 8300),
+const OPERATION_WEIGHTS: [(Operation, u32); 24] = [
+    (Operation::Write(WriteSize::Small), 7300),
+    (Operation::Write(WriteSize::HeadOnly), 500),
     (Operation::Write(WriteSize::Chunked), 40),
     (Operation::Write(WriteSize::AboveDatabaseLimit), 20),
     (Operation::Write(WriteSize::AboveHostLimit), 3),
     (Operation::RollBack(WriteSize::Small), 400),
     (Operation::RollBack(WriteSize::Chunked), 30),
+    (Operation::Violate(WriteSize::Small), 180),
+    (Operation::Violate(WriteSize::HeadOnly), 150),
+    (Operation::Violate(WriteSize::Chunked), 10),
+    (Operation::Burst, 80),
+    (Operation::FailingBurst, 10),
+    (Operation::Barrier, 40),
+    (Operation::Configure, 30),
     (Operation::Read, 950),
     (Operation::Vacuum, 7),
     (Operation::ConfirmOwnership, 100),
@@ -72,6 +90,8 @@ pub(super) struct Actor {
     /// The database that the actor opens most often.
     home_index: u32,
     interval: Duration,
+    /// Whether the host refuses a commit at a full backlog.
+    may_refuse: bool,
     is_stopping: Arc<AtomicBool>,
     databases: HashMap<String, DatabaseState>,
 }
@@ -82,6 +102,7 @@ impl Actor {
         options: LoadOptions,
         (host_index, actor_index): (u32, u32),
         random: Xoshiro256PlusPlus,
+        may_refuse: bool,
         is_stopping: Arc<AtomicBool>,
     ) -> Self {
         let position = host_index.wrapping_mul(ACTORS_PER_HOST).wrapping_add(actor_index);
@@ -91,6 +112,7 @@ impl Actor {
             home_index: options.databases - 1 - position % options.databases,
             interval: Duration::from_secs(u64::from(actor_index) + 1) / options.rate,
             options,
+            may_refuse,
             is_stopping,
             databases: HashMap::new(),
         }
@@ -142,15 +164,24 @@ impl Actor {
         let end = Instant::now() + Duration::from_millis(100 << self.random.random_range(0..8));
         while Instant::now() < end && !self.is_stopping.load(Ordering::Relaxed) {
             if handle.is_stopped() {
+                // A request may take its ticket only after another one has reopened the database.
+                if self.random.random_bool(0.3) {
+                    self.open_database(name).await;
+                }
                 self.use_superseded_handle(name, &mut handle).await;
                 break;
             }
             let entry = OPERATION_WEIGHTS.choose_weighted(&mut self.random, |entry| entry.1);
             match entry.expect("the weights are positive").0 {
-                Operation::Write(size) => self.run_write(name, &mut handle, size).await,
-                Operation::RollBack(size) => {
-                    handle.run_write(Write::generate(size), true).await;
+                Operation::Write(size) => _ = handle.run_write(size, Ending::Commit).await,
+                Operation::RollBack(size) => _ = handle.run_write(size, Ending::RollBack).await,
+                Operation::Violate(size) => {
+                    handle.run_write(size, Ending::Violate(self.choose_violation())).await;
                 }
+                Operation::Burst => self.run_burst(&mut handle, false).await,
+                Operation::FailingBurst => self.run_burst(&mut handle, true).await,
+                Operation::Barrier => handle.await_barrier().await,
+                Operation::Configure => handle.configure_connection(self.random.random()).await,
                 Operation::Read => _ = self.run_read(&mut handle).await,
                 Operation::Vacuum => handle.run_vacuum().await,
                 Operation::ConfirmOwnership => handle.confirm_ownership().await,
@@ -183,6 +214,7 @@ impl Actor {
                 }
                 Operation::Delete => {}
             }
+            self.retain_tickets(name, &mut handle);
             sleep(self.interval.mul_f64(self.random.random_range(0.0..2.0))).await;
         }
         if self.random.random_bool(0.7) {
@@ -192,10 +224,15 @@ impl Actor {
 
     /// Makes the calls that a generation must not complete once it has stopped or been fenced.
     async fn use_superseded_handle(&mut self, name: &str, handle: &mut Handle) {
-        self.run_write(name, handle, WriteSize::Small).await;
+        if self.random.random() {
+            handle.await_barrier().await;
+        }
+        handle.run_write(WriteSize::Small, Ending::Commit).await;
         self.run_read(handle).await;
         handle.confirm_ownership().await;
-        self.run_write(name, handle, WriteSize::Small).await;
+        handle.run_write(WriteSize::Small, Ending::Commit).await;
+        handle.await_barrier().await;
+        self.retain_tickets(name, handle);
     }
 
     async fn run_read(&mut self, handle: &mut Handle) -> bool {
@@ -204,12 +241,22 @@ impl Actor {
         handle.run_read(selection).await
     }
 
-    async fn run_write(&mut self, name: &str, handle: &mut Handle, size: WriteSize) {
-        let write = Write::generate(size);
-        if let Some(ticket) = handle.run_write(write, false).await {
-            let tickets = &mut self.databases.entry(name.into()).or_default().tickets;
-            tickets.push((ticket, write.id));
-            tickets.drain(..tickets.len().saturating_sub(RETAINED_TICKET_COUNT));
-        }
+    fn choose_violation(&mut self) -> Violation {
+        if self.random.random() { Violation::Statement } else { Violation::Commit }
+    }
+
+    async fn run_burst(&mut self, handle: &mut Handle, has_violation: bool) {
+        let length = self.random.random_range(1..=MAX_BURST_LENGTH);
+        let dropped_flags = (0..length).map(|_| self.random.random_bool(0.3)).collect();
+        let violation = (self.random.random_range(0..length), self.choose_violation());
+        // No history could tell which of the dropped calls were refused.
+        let is_required = has_violation || self.may_refuse || self.random.random_bool(0.3);
+        handle.run_burst(dropped_flags, is_required, has_violation.then_some(violation)).await;
+    }
+
+    fn retain_tickets(&mut self, name: &str, handle: &mut Handle) {
+        let tickets = &mut self.databases.entry(name.into()).or_default().tickets;
+        tickets.append(&mut handle.tickets);
+        tickets.drain(..tickets.len().saturating_sub(RETAINED_TICKET_COUNT));
     }
 }

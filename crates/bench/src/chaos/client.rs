@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use pagegate::{OpenOptions, TicketId};
 use parking_lot::Mutex;
@@ -10,11 +9,12 @@ use rusqlite::{Connection, OpenFlags};
 use tokio::task::JoinSet;
 
 use super::binding::{Binding, Capability, Command, Reply};
-use super::contents::{TABLE_COUNT, Write, WriteId};
+use super::contents::{TABLE_COUNT, Write};
+use super::handle::Handle;
 use super::history::{Event, Failure, Recorder, Request, Response};
-use super::script::Script;
+use super::script::{Dialect, Script};
 
-const NO_TABLES: [bool; TABLE_COUNT] = [false; TABLE_COUNT];
+pub(super) const NO_TABLES: [bool; TABLE_COUNT] = [false; TABLE_COUNT];
 
 impl From<std::io::Error> for Failure {
     fn from(error: std::io::Error) -> Self {
@@ -24,25 +24,22 @@ impl From<std::io::Error> for Failure {
 
 /// A method whose command the binding lacks does nothing.
 pub(super) struct Client {
-    binding: Binding,
+    pub binding: Binding,
     pub recorder: Recorder,
     /// The tasks that record the results of tickets.
-    waiters: Mutex<JoinSet<()>>,
-}
-
-/// An open database. Dropping it does not close the database, which flushes in the background.
-pub(super) struct Handle {
-    client: Arc<Client>,
-    name: String,
-    /// The index of the call that opened it.
-    open_index: usize,
-    pub epoch: u64,
-    is_stopped: Arc<AtomicBool>,
+    pub waiters: Mutex<JoinSet<()>>,
 }
 
 impl Client {
     pub fn new(binding: Binding, recorder: Recorder) -> Arc<Self> {
         Arc::new(Self { binding, recorder, waiters: Mutex::default() })
+    }
+
+    pub fn get_dialect(&self) -> Dialect {
+        Dialect {
+            has_modes: self.binding.has_capability(Capability::StatementModes),
+            has_calls: self.binding.has_capability(Capability::Calls),
+        }
     }
 
     pub async fn wait_for_tickets(&self) {
@@ -51,12 +48,12 @@ impl Client {
     }
 
     /// Runs a command whose reply has no ticket.
-    async fn run_command(&self, command: Command) -> Result<Reply, Failure> {
+    pub async fn run_command(&self, command: Command) -> Result<Reply, Failure> {
         Ok(self.binding.run_command(command).await?.0)
     }
 
     /// Returns whether the call succeeded.
-    fn finish_call(&self, index: usize, result: Result<Response, Failure>) -> bool {
+    pub fn finish_call(&self, index: usize, result: Result<Response, Failure>) -> bool {
         let is_ok = result.is_ok();
         let response = result.unwrap_or_else(Response::Failed);
         self.recorder.record_event(&Event::Return { index, response });
@@ -73,13 +70,9 @@ impl Client {
         let command = Command::Open { handle: open_index, name: name.into(), create, epoch };
         let result = self.run_command(command).await;
         let handle = match &result {
-            Ok(Reply::Opened(ticket)) => Some(Handle {
-                client: self.clone(),
-                name: name.into(),
-                open_index,
-                epoch: ticket.generation.epoch,
-                is_stopped: Arc::default(),
-            }),
+            Ok(Reply::Opened(ticket)) => {
+                Some(Handle::new(self.clone(), name, open_index, ticket.generation.epoch))
+            }
             _ => None,
         };
         self.finish_call(open_index, result.and_then(|reply| convert_reply(reply, NO_TABLES)));
@@ -129,7 +122,8 @@ impl Client {
         let result = run_with_temporary_file(async |path| {
             self.run_command(Command::Export { name: name.into(), path: path.into() }).await?;
             let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-            let result = Script::from_selection([true; TABLE_COUNT]).run_on(&connection)?;
+            let result = Script::from_selection([true; TABLE_COUNT])
+                .run_with(|sql| connection.prepare_cached(sql))?;
             Ok(Response::Exported(result.into_snapshot([true; TABLE_COUNT])))
         });
         let result = result.await;
@@ -146,7 +140,8 @@ impl Client {
         let result = run_with_temporary_file(async |path| {
             let connection = Connection::open(path)?;
             connection.execute_batch("PRAGMA synchronous = OFF")?;
-            Script::from_write(write).run_on(&connection)?;
+            Script::from_write(write, None, Dialect::default())
+                .run_with(|sql| connection.prepare_cached(sql))?;
             drop(connection);
             self.run_command(Command::Import { name: name.into(), path: path.into() }).await?;
             Ok(Response::Done)
@@ -170,100 +165,22 @@ impl Client {
     }
 }
 
-impl Handle {
-    /// Returns whether a call or a ticket has reported that the generation stopped.
-    pub fn is_stopped(&self) -> bool {
-        self.is_stopped.load(Ordering::Relaxed)
-    }
-
-    /// Records the reply at once, and the result of its ticket in the background. Returns `None`
-    /// after a failure, and otherwise the ticket of a gated reply.
-    async fn run_call(
-        &mut self,
-        request: Request,
-        command: Command,
-        selection: [bool; TABLE_COUNT],
-    ) -> Option<Option<TicketId>> {
-        let (client, is_stopped) = (self.client.clone(), self.is_stopped.clone());
-        let index = client.recorder.record_call(&self.name, Some(self.open_index), request);
-        let (reply, resolution) = match client.binding.run_command(command).await {
-            Ok(parts) => parts,
-            Err(failure) => {
-                is_stopped.fetch_or(failure.is_stop(), Ordering::Relaxed);
-                client.finish_call(index, Err(failure));
-                return None;
-            }
-        };
-        let ticket = if let Reply::Gated { ticket, .. } = reply { Some(ticket) } else { None };
-        let is_ok = client.finish_call(index, convert_reply(reply, selection));
-        if let Some(resolution) = resolution {
-            let mut waiters = self.client.waiters.lock();
-            while waiters.try_join_next().is_some() {}
-            waiters.spawn(async move {
-                let result = resolution.await;
-                is_stopped.fetch_or(result.is_err(), Ordering::Relaxed);
-                client.recorder.record_event(&Event::Resolve { index, result });
-            });
-        }
-        is_ok.then_some(ticket)
-    }
-
-    /// Applies `write` in a transaction, and commits it unless `rolls_back`.
-    pub async fn run_write(&mut self, write: Write, rolls_back: bool) -> Option<TicketId> {
-        let request = if rolls_back { Request::RollBack(write) } else { Request::Write(write) };
-        let (handle, script) = (self.open_index, Script::from_write(write));
-        self.run_call(request, Command::Write { handle, script, rolls_back }, NO_TABLES).await?
-    }
-
-    /// Returns whether the read succeeded.
-    pub async fn run_read(&mut self, selection: [bool; TABLE_COUNT]) -> bool {
-        let (handle, script) = (self.open_index, Script::from_selection(selection));
-        let call = self.run_call(Request::Read, Command::Read { handle, script }, selection);
-        call.await.flatten().is_some()
-    }
-
-    pub async fn run_vacuum(&mut self) {
-        self.run_call(Request::Vacuum, Command::Vacuum { handle: self.open_index }, NO_TABLES)
-            .await;
-    }
-
-    /// `ticket` is that of `write_id`, from an earlier generation.
-    pub async fn query_outcome(&mut self, ticket: TicketId, write_id: WriteId) {
-        let request = Request::GetOutcome { generation: ticket.generation.into(), write_id };
-        let command = Command::GetOutcome { handle: self.open_index, ticket: ticket.to_string() };
-        self.run_call(request, command, NO_TABLES).await;
-    }
-
-    pub async fn confirm_ownership(&mut self) {
-        if self.client.binding.has_capability(Capability::ConfirmOwnership) {
-            let command = Command::ConfirmOwnership { handle: self.open_index };
-            self.run_call(Request::ConfirmOwnership, command, NO_TABLES).await;
-        }
-    }
-
-    /// Returns whether every commit became durable.
-    pub async fn close_database(mut self) -> bool {
-        let command = Command::Close { handle: self.open_index };
-        self.run_call(Request::Close, command, NO_TABLES).await.is_some()
-    }
-}
-
-impl Drop for Handle {
-    fn drop(&mut self) {
-        let (client, handle) = (self.client.clone(), self.open_index);
-        tokio::spawn(async move { client.run_command(Command::Release { handle }).await });
-    }
-}
-
 /// `selection` marks the tables that a gated reply has read.
-fn convert_reply(reply: Reply, selection: [bool; TABLE_COUNT]) -> Result<Response, Failure> {
+pub(super) fn convert_reply(
+    reply: Reply,
+    selection: [bool; TABLE_COUNT],
+) -> Result<Response, Failure> {
     Ok(match reply {
         Reply::Done => Response::Done,
         Reply::Opened(TicketId { generation, sequence, .. }) => {
             Response::Opened { generation: generation.into(), sequence }
         }
-        Reply::Gated { ticket, result } => {
+        Reply::Gated { ticket, result, .. } => {
             Response::Gated { sequence: ticket.sequence, snapshot: result.into_snapshot(selection) }
+        }
+        Reply::Rejected { .. } => Response::Rejected,
+        Reply::Burst { results, barrier } => {
+            Response::Burst { results, barrier: barrier.map_or(Ok(()), Err) }
         }
         Reply::Unticketed(failure) => Response::Unticketed(failure),
         Reply::Outcome(outcome) => Response::Outcome(outcome),

@@ -30,6 +30,8 @@ const DOCUMENT_COUNT: usize = 32;
 /// How much a write changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteSize {
+    /// Only the head, in one statement without a transaction around it.
+    HeadOnly,
     /// A few rows in three tables and an index.
     Small,
     /// Also one row that needs several chunks.
@@ -106,6 +108,9 @@ impl Write {
     pub(super) fn list_changes(self) -> Vec<RowChange> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(self.id);
         let mut changes = Vec::new();
+        if self.size == WriteSize::HeadOnly {
+            return changes;
+        }
         let mut add_change = |table_index: usize, key, lengths: Option<RangeInclusive<usize>>| {
             let key = Option::unwrap_or(key, random.random_range(0..TABLES[table_index].1));
             let value = lengths.map(|lengths| {
@@ -122,7 +127,7 @@ impl Write {
             add_change(2, None, None);
         }
         match self.size {
-            WriteSize::Small => {}
+            WriteSize::HeadOnly | WriteSize::Small => {}
             WriteSize::Chunked => add_change(2, None, Some(100_000..=500_000)),
             WriteSize::AboveDatabaseLimit => add_change(2, None, Some(1_100_000..=1_300_000)),
             WriteSize::AboveHostLimit => (0..TABLES[2].1)
@@ -133,11 +138,12 @@ impl Write {
 
     pub(super) fn list_splices(self) -> Vec<Splice> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(!self.id);
-        (0..random.random_range(1..=4)).map(|_| Splice::generate(&mut random)).collect()
+        let count = if self.size == WriteSize::HeadOnly { 0 } else { random.random_range(1..=4) };
+        (0..count).map(|_| Splice::generate(&mut random)).collect()
     }
 }
 
-/// What a read found.
+/// What a call found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     pub state: WriteId,
@@ -145,6 +151,10 @@ pub struct Snapshot {
     pub digests: [Option<u64>; TABLE_COUNT],
     /// The first complaint of `integrity_check`, which runs when every table is read.
     pub integrity_error: Option<String>,
+    /// The connection's `case_sensitive_like` at the end of the call, if the call tested it.
+    pub is_case_sensitive: Option<bool>,
+    /// How often the call's body began, if the binding promises to run it once.
+    pub run_count: Option<u32>,
 }
 
 /// Returns the CRC-32 of zlib, which Node.js and Python have built in.

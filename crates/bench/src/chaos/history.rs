@@ -34,6 +34,21 @@ pub enum Request {
     Write(Write),
     /// Applies the write, then returns an application error from the transaction.
     RollBack(Write),
+    /// Applies the write, with a constraint violation in its last statement or at its commit.
+    Violate(Write),
+    /// Makes a call for each write without awaiting any, and then takes a ticket from the database.
+    Burst {
+        writes: Vec<Write>,
+        is_required: bool,
+        /// The write that violates a constraint. Only a required burst has one.
+        violating_index: Option<usize>,
+    },
+    /// Takes a ticket outside of any call, and waits for it.
+    Barrier,
+    /// Sets `case_sensitive_like`.
+    Configure {
+        is_case_sensitive: bool,
+    },
     Vacuum,
     Read,
     /// Asks for the outcome of the ticket of `write_id`, which `generation` issued.
@@ -65,15 +80,33 @@ pub enum Response {
     /// The call completed, but the generation stopped before the client could take its ticket. The
     /// outcome of a write is unknown.
     Unticketed(Failure),
+    /// The call was rolled back because of a constraint.
+    Rejected,
+    Burst {
+        results: Vec<CallResult>,
+        barrier: Result<(), Failure>,
+    },
     Outcome(Outcome),
     Exported(Snapshot),
     Status {
         generation: Generation,
         sequence: u64,
     },
-    /// A confirmation, close, delete or import succeeded, or a list has the database.
+    /// A barrier, confirmation, close, delete or import succeeded, or a list has the database.
     Done,
     Failed(Failure),
+}
+
+/// What the caller was told about one call of a burst.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CallResult {
+    /// The caller discarded the result.
+    Dropped,
+    Durable,
+    NotApplied,
+    /// With the identifier that a later generation resolves.
+    Unknown(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +123,9 @@ pub enum Failure {
     TooLarge,
     Fenced(Generation),
     DurabilityTimeout,
+    RequiredCallFailed,
+    /// The extension discarded a write whose statement had already returned rows.
+    WriteDiscarded,
     /// The client closed the generation to open the database again, as the extension requires.
     Superseded,
     Unavailable(String),
@@ -103,7 +139,14 @@ pub enum Failure {
 
 impl Failure {
     pub fn is_stop(&self) -> bool {
-        matches!(self, Self::Fenced(_) | Self::DurabilityTimeout | Self::Superseded)
+        matches!(
+            self,
+            Self::Fenced(_)
+                | Self::DurabilityTimeout
+                | Self::RequiredCallFailed
+                | Self::WriteDiscarded
+                | Self::Superseded
+        )
     }
 }
 
@@ -160,6 +203,7 @@ impl Call {
     pub fn find_any_failure(&self) -> Option<(Timestamp, &Failure)> {
         match (&self.response, &self.resolution) {
             (Some((time, Response::Failed(failure) | Response::Unticketed(failure))), _)
+            | (Some((time, Response::Burst { barrier: Err(failure), .. })), _)
             | (_, Some((time, Err(failure)))) => Some((*time, failure)),
             _ => None,
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
-use pagegate::{DatabaseName, HostConfig, OpenOptions};
+use pagegate::{BacklogPolicy, DatabaseName, HostConfig, OpenOptions};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use tokio::sync::oneshot;
@@ -19,7 +19,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::actor::{ACTORS_PER_HOST, Actor};
 use super::binding::Binding;
 use super::client::Client;
-use super::contents::{TABLE_COUNT, Write, WriteSize};
+use super::contents::{TABLE_COUNT, WriteSize};
+use super::handle::Ending;
 use super::history::{Event, Process, Recorder, Request};
 use super::options::HostOptions;
 
@@ -80,7 +81,8 @@ pub(super) async fn run_host(options: HostOptions) -> Result<()> {
     let probe_name = format!("{}probe/{:016x}", options.load.name_prefix, rand::random::<u64>());
     probe_name.parse::<DatabaseName>().context("invalid --name-prefix")?;
     let config_path = write_host_config(&options.cluster, options.index)?;
-    let limit_bytes = HostConfig::from_file(&config_path)?.host_backlog_mib << 20;
+    let config = HostConfig::from_file(&config_path)?;
+    let limit_bytes = config.host_backlog_mib << 20;
     let clock_id = options.parent_clock_id.unwrap_or_else(generate_clock_id);
     let binding = Binding::connect(&config_path, options.driver.as_deref()).await?;
     let recorder =
@@ -95,9 +97,10 @@ pub(super) async fn run_host(options: HostOptions) -> Result<()> {
     for actor_index in 0..ACTORS_PER_HOST {
         let (indexes, random) = ((options.index, actor_index), SeedableRng::from_rng(&mut seeds));
         let load = options.load.clone();
-        actors.spawn(
-            Actor::new(client.clone(), load, indexes, random, is_stopping.clone()).run_load(),
-        );
+        let may_refuse = config.backlog_policy == BacklogPolicy::Refuse;
+        let actor =
+            Actor::new(client.clone(), load, indexes, random, may_refuse, is_stopping.clone());
+        actors.spawn(actor.run_load());
     }
     let sample_backlog = async {
         loop {
@@ -169,6 +172,6 @@ async fn read_and_write(client: &Arc<Client>, name: &str) -> bool {
     let options = OpenOptions { create: true, epoch: None };
     let Some(mut handle) = client.open_database(name, options).await else { return false };
     handle.run_read([true; TABLE_COUNT]).await
-        && handle.run_write(Write::generate(WriteSize::Small), false).await.is_some()
+        && handle.run_write(WriteSize::Small, Ending::Commit).await
         && handle.close_database().await
 }

@@ -1,7 +1,7 @@
 //! `pagegate-bench chaos`: records what clients send and get back under faults, and checks that
 //! history against each [`checker::Promise`].
 //!
-//! `actor` generates the load, `client` records it in a [`history`], and a `binding` runs it. On
+//! `actor` generates the load, `client` and `handle` record it in a [`history`], and a `binding` runs it. On
 //! one machine, `local` starts the processes and `nemesis` injects the faults.
 
 mod actor;
@@ -10,6 +10,7 @@ pub mod checker;
 mod client;
 pub mod contents;
 mod damage;
+mod handle;
 pub mod history;
 mod host;
 mod host_processes;

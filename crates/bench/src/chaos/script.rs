@@ -1,17 +1,19 @@
 //! The SQL that applies and reads the [contents](super::contents), as data that every binding runs.
 
-use pagegate::PooledTransaction;
+use std::ops::DerefMut;
+
 use rusqlite::types::ValueRef;
-use rusqlite::{CachedStatement, Connection, Result, ToSql, params_from_iter};
+use rusqlite::{ErrorCode, Result, ToSql, params_from_iter};
 use serde::{Deserialize, Serialize};
 
 use super::contents::{
-    EMPTY_STATE, RowChange, Snapshot, Splice, TABLE_COUNT, TABLES, Write, WriteId,
+    EMPTY_STATE, RowChange, Snapshot, Splice, TABLE_COUNT, TABLES, Write, WriteId, WriteSize,
     compute_checksum, compute_row_hash,
 };
 
 const SCHEMA: &str = "
-    CREATE TABLE head (key INTEGER PRIMARY KEY, write_id INTEGER NOT NULL);
+    CREATE TABLE head (key INTEGER PRIMARY KEY, write_id INTEGER NOT NULL,
+        reference CHECK (reference != 2) REFERENCES head DEFERRABLE INITIALLY DEFERRED);
     CREATE TABLE small (key INTEGER PRIMARY KEY, value BLOB NOT NULL);
     CREATE INDEX small_by_value ON small (value);
     CREATE TABLE medium (key INTEGER PRIMARY KEY, value BLOB NOT NULL);
@@ -19,6 +21,28 @@ const SCHEMA: &str = "
     CREATE TABLE document (key INTEGER PRIMARY KEY, value BLOB NOT NULL);";
 
 const INTEGRITY_SQL: &str = "PRAGMA integrity_check";
+
+const CASE_SENSITIVE: &str = "case-sensitive";
+const CASE_INSENSITIVE: &str = "case-insensitive";
+
+/// Groups of statements that leave the contents as they were, unless one is undone only in part.
+const INEFFECTIVE_STATEMENTS: [&[(Mode, &str)]; 4] = [
+    &[(
+        Mode::MayFail,
+        "INSERT INTO medium SELECT key + 1000, value FROM small UNION ALL SELECT 2000, NULL",
+    )],
+    &[(
+        Mode::MayFail,
+        "UPDATE document SET value = iif(key < (SELECT max(key) FROM document), x'00', NULL)",
+    )],
+    &[(Mode::First, "SELECT key FROM medium")],
+    &[
+        (Mode::All, "SAVEPOINT undone"),
+        (Mode::First, "DELETE FROM document WHERE key % 3 = 0 RETURNING key"),
+        (Mode::All, "ROLLBACK TO undone"),
+        (Mode::All, "RELEASE undone"),
+    ],
+];
 
 const SPLICE_SQL: &str = "
     INSERT INTO document VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = substr(CAST(
@@ -35,8 +59,37 @@ enum Parameter {
 
 use Parameter::{Blob, Integer};
 
+/// How the caller treats a statement.
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Mode {
+    /// It reads every row.
+    All,
+    /// It reads one row, and abandons the statement.
+    First,
+    /// It ignores a constraint error.
+    MayFail,
+}
+
+/// Where a write violates a constraint.
+#[derive(Clone, Copy)]
+pub(super) enum Violation {
+    Statement,
+    Commit,
+}
+
+/// The statements that a binding can run beside the plain ones.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Dialect {
+    pub has_modes: bool,
+    /// Whether the binding has a call queue: one connection state for each handle, and an error for
+    /// a commit that fails after its statement was abandoned.
+    pub has_calls: bool,
+}
+
 #[derive(Serialize)]
 struct Statement {
+    mode: Mode,
     sql: String,
     parameters: Vec<Parameter>,
 }
@@ -63,11 +116,14 @@ pub(super) struct ScriptResult {
     state: WriteId,
     /// The rows of each statement that ran.
     results: Vec<Vec<Vec<Value>>>,
+    #[serde(default)]
+    pub run_count: Option<u32>,
 }
 
 impl Script {
-    pub fn from_write(write: Write) -> Self {
+    pub fn from_write(write: Write, violation: Option<Violation>, dialect: Dialect) -> Self {
         let mut script = Self { schema: Some(SCHEMA), statements: Vec::new() };
+        let is_single_statement = write.size == WriteSize::HeadOnly;
         for RowChange { table_index, key, value } in write.list_changes() {
             let (table, key) = (TABLES[table_index].0, Integer(key as i64));
             match value {
@@ -86,8 +142,41 @@ impl Script {
                 [key, Blob(insertion), offset, skipped_count, max_length],
             );
         }
-        script.add_statement("REPLACE INTO head VALUES (0, ?)", [Integer(write.id as i64)]);
-        script
+        if dialect.has_modes && !is_single_statement {
+            let group = INEFFECTIVE_STATEMENTS.get((write.id % 23) as usize).copied();
+            for &(mode, sql) in group.unwrap_or_default() {
+                let statement = Statement { mode, sql: sql.into(), parameters: Vec::new() };
+                script.statements.push(statement);
+            }
+        }
+        let reference = match violation {
+            None => 0,
+            Some(Violation::Commit) => 1,
+            Some(Violation::Statement) => 2,
+        };
+        // Stock SQLite's drivers also lose the error of a commit that follows an abandoned statement.
+        let may_abandon = dialect.has_modes && (violation.is_none() || dialect.has_calls);
+        script.statements.push(Statement {
+            mode: if may_abandon && write.id % 7 < 4 { Mode::First } else { Mode::All },
+            sql: "REPLACE INTO head VALUES (0, ?, ?) RETURNING key".into(),
+            parameters: vec![Integer(write.id as i64), Integer(reference)],
+        });
+        if is_single_statement { script } else { script.with_setting_query(dialect) }
+    }
+
+    pub fn from_setting(is_case_sensitive: bool, dialect: Dialect) -> Self {
+        let mut script = Self::default();
+        script.add_statement(format!("PRAGMA case_sensitive_like = {is_case_sensitive}"), []);
+        script.with_setting_query(dialect)
+    }
+
+    /// Appends a query whose result depends on the connection's `case_sensitive_like`.
+    pub fn with_setting_query(mut self, dialect: Dialect) -> Self {
+        if dialect.has_calls {
+            let sql = format!("SELECT iif('a' LIKE 'A', '{CASE_INSENSITIVE}', '{CASE_SENSITIVE}')");
+            self.add_statement(sql, []);
+        }
+        self
     }
 
     /// Returns a read of every row of the tables that `selection` marks.
@@ -102,40 +191,32 @@ impl Script {
         script
     }
 
+    pub fn has_pragma(&self) -> bool {
+        self.statements.iter().any(|statement| statement.sql.starts_with("PRAGMA"))
+    }
+
     fn add_statement(&mut self, sql: impl Into<String>, parameters: impl Into<Vec<Parameter>>) {
-        self.statements.push(Statement { sql: sql.into(), parameters: parameters.into() });
+        self.statements.push(Statement {
+            mode: Mode::All,
+            sql: sql.into(),
+            parameters: parameters.into(),
+        });
     }
 
-    pub fn run_on(&self, connection: &Connection) -> Result<ScriptResult> {
-        let prepare = |sql: &str| connection.prepare_cached(sql);
-        let state = read_head(prepare)?;
-        if state == EMPTY_STATE {
-            let Some(schema) = self.schema else {
-                return Ok(ScriptResult { state, results: Vec::new() });
-            };
-            connection.execute_batch(schema)?;
-        }
-        self.run_statements(state, prepare)
-    }
-
-    /// Returns `None`, and changes nothing, if the script needs the database's own connection: the
-    /// database is empty, or the script has a pragma.
-    pub fn run_pooled(&self, transaction: PooledTransaction<'_>) -> Result<Option<ScriptResult>> {
-        let prepare = |sql: &str| transaction.prepare_cached(sql);
-        let state = read_head(prepare)?;
-        if state == EMPTY_STATE || self.statements.iter().any(|it| it.sql == INTEGRITY_SQL) {
-            return Ok(None);
-        }
-        self.run_statements(state, prepare).map(Some)
-    }
-
-    fn run_statements<'a>(
+    /// Runs the script on the statements that `prepare` returns.
+    pub fn run_with<'a, Prepared: DerefMut<Target = rusqlite::Statement<'a>>>(
         &self,
-        state: WriteId,
-        prepare: impl Fn(&str) -> Result<CachedStatement<'a>>,
+        prepare: impl Fn(&str) -> Result<Prepared>,
     ) -> Result<ScriptResult> {
-        let mut result = ScriptResult { state, results: Vec::new() };
-        for Statement { sql, parameters } in &self.statements {
+        let state = read_head(&prepare)?;
+        let mut result = ScriptResult { state, results: Vec::new(), run_count: None };
+        if state == EMPTY_STATE {
+            let Some(schema) = self.schema else { return Ok(result) };
+            for sql in schema.split_terminator(';') {
+                prepare(sql)?.execute([])?;
+            }
+        }
+        for Statement { mode, sql, parameters } in &self.statements {
             let mut statement = prepare(sql)?;
             let column_count = statement.column_count();
             let parameters = parameters.iter().map(|parameter| match parameter {
@@ -145,13 +226,23 @@ impl Script {
             let rows = statement.query_map(params_from_iter(parameters), |row| {
                 (0..column_count).map(|index| row.get_ref(index).map(convert_value)).collect()
             })?;
-            result.results.push(rows.collect::<Result<_>>()?);
+            let row_limit = if *mode == Mode::First { 1 } else { usize::MAX };
+            result.results.push(match rows.take(row_limit).collect() {
+                Err(error) if *mode == Mode::MayFail && is_constraint_error(&error) => Vec::new(),
+                rows => rows?,
+            });
         }
         Ok(result)
     }
 }
 
-fn read_head<'a>(prepare: impl Fn(&str) -> Result<CachedStatement<'a>>) -> Result<WriteId> {
+pub(super) fn is_constraint_error(error: &rusqlite::Error) -> bool {
+    error.sqlite_error_code() == Some(ErrorCode::ConstraintViolation)
+}
+
+fn read_head<'a, Prepared: DerefMut<Target = rusqlite::Statement<'a>>>(
+    prepare: impl Fn(&str) -> Result<Prepared>,
+) -> Result<WriteId> {
     if !prepare("SELECT count(*) > 0 FROM sqlite_schema")?.query_row([], |row| row.get(0))? {
         return Ok(EMPTY_STATE);
     }
@@ -170,7 +261,13 @@ fn convert_value(value: ValueRef<'_>) -> Value {
 impl ScriptResult {
     /// `selection` is that of the script, or empty for a write.
     pub fn into_snapshot(self, selection: [bool; TABLE_COUNT]) -> Snapshot {
-        let mut snapshot = Snapshot { state: self.state, ..Snapshot::default() };
+        let is_case_sensitive = match self.results.last().and_then(|rows| rows.first()?.first()) {
+            Some(Value::Text(text)) if text == CASE_SENSITIVE => Some(true),
+            Some(Value::Text(text)) if text == CASE_INSENSITIVE => Some(false),
+            _ => None,
+        };
+        let (state, run_count) = (self.state, self.run_count);
+        let mut snapshot = Snapshot { state, is_case_sensitive, run_count, ..Snapshot::default() };
         if snapshot.state == EMPTY_STATE {
             return snapshot;
         }

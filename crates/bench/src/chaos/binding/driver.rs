@@ -58,6 +58,8 @@ pub(super) fn parse_failure<'de, D: Deserializer<'de>>(input: D) -> Result<Failu
                 find_word("by generation ")?.parse::<pagegate::Generation>().ok()?.into(),
             ),
             "STOPPED_DURABILITY_TIMEOUT" => Failure::DurabilityTimeout,
+            "STOPPED_REQUIRED_CALL" => Failure::RequiredCallFailed,
+            "STOPPED_DISCARDED_WRITE" => Failure::WriteDiscarded,
             "SUPERSEDED" => Failure::Superseded,
             "UNAVAILABLE" => Failure::Unavailable(message.clone()),
             "NOT_FOUND" => Failure::NotFound,
@@ -68,6 +70,14 @@ pub(super) fn parse_failure<'de, D: Deserializer<'de>>(input: D) -> Result<Failu
         })
     };
     Ok(convert().unwrap_or_else(|| Failure::Unexpected(format!("{code}: {message}"))))
+}
+
+pub(super) fn parse_optional_failure<'de, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Option<Failure>, D::Error> {
+    #[derive(Deserialize)]
+    struct Present(#[serde(deserialize_with = "parse_failure")] Failure);
+    Ok(Option::<Present>::deserialize(input)?.map(|present| present.0))
 }
 
 #[derive(Default)]

@@ -2,14 +2,19 @@
 
 use std::collections::HashMap;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
-use futures::{FutureExt, TryFutureExt};
-use pagegate::{Database, Error, Gated, Host, HostConfig, OpenOptions, StopReason};
+use futures::FutureExt;
+use pagegate::{
+    CallError, Database, Error, Gated, Host, HostConfig, OpenOptions, OutputGate, StopReason,
+    Transaction,
+};
 use parking_lot::Mutex;
 
-use super::{Command, Reply, Resolution};
-use crate::chaos::history::{Failure, Outcome};
-use crate::chaos::script::{Script, ScriptResult};
+use super::{BurstCall, Command, Reply, Resolution};
+use crate::chaos::history::{CallResult, Failure, Outcome};
+use crate::chaos::script::{Script, ScriptResult, is_constraint_error};
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
@@ -18,6 +23,7 @@ impl From<Error> for Failure {
             Error::TooLarge { .. } => Self::TooLarge,
             Error::Stopped(StopReason::Fenced(generation)) => Self::Fenced(generation.into()),
             Error::Stopped(StopReason::DurabilityTimeout) => Self::DurabilityTimeout,
+            Error::Stopped(StopReason::RequiredCallFailed) => Self::RequiredCallFailed,
             Error::Unavailable(reason) => Self::Unavailable(reason),
             Error::NotFound(_) => Self::NotFound,
             Error::StaleEpoch { current, .. } => Self::StaleEpoch { current },
@@ -33,6 +39,7 @@ impl From<rusqlite::Error> for Failure {
 }
 
 /// Why the closure of a transaction returned an error.
+#[derive(Debug)]
 enum Abort {
     /// The workload asked for a rollback.
     Requested(ScriptResult),
@@ -74,6 +81,8 @@ impl Library {
             }
             Command::Write { handle, .. }
             | Command::Read { handle, .. }
+            | Command::Burst { handle, .. }
+            | Command::Barrier { handle }
             | Command::Vacuum { handle }
             | Command::GetOutcome { handle, .. }
             | Command::ConfirmOwnership { handle } => {
@@ -115,62 +124,94 @@ impl Library {
     }
 }
 
-/// Runs `script` in a pooled transaction in half of the calls. Returns `None` if the caller has to
-/// run it on the database's own connection.
-async fn try_pooled(
+/// Runs `script` through one of the calls that can, chosen at random.
+async fn run_script(
     database: &mut Database,
-    script: &Script,
+    script: Script,
     rolls_back: bool,
-) -> Result<Option<Gated<rusqlite::Result<ScriptResult>>>, Error> {
-    if rand::random() {
-        return Ok(None);
+    autocommit: bool,
+) -> Result<Gated<Result<ScriptResult, Abort>>, Error> {
+    let choice = rand::random_range(0..1000);
+    // A repeatable closure must not change its connection.
+    let is_repeatable = !autocommit && choice < 200 && !script.has_pragma();
+    let has_own_begin = !autocommit && (200..400).contains(&choice);
+    // Rare, because the database then stops sharing connections.
+    let takes_connection = choice == 999;
+    let run_count = Arc::new(AtomicU32::new(0));
+    let closure = move |transaction: &Transaction<'_>| {
+        let run_count = run_count.fetch_add(1, Ordering::Relaxed) + 1;
+        has_own_begin.then(|| transaction.execute("BEGIN", [])).transpose()?;
+        let mut result = match takes_connection {
+            true => {
+                script.run_with(|sql| rusqlite::Connection::prepare_cached(transaction, sql))?
+            }
+            false => script.run_with(|sql| transaction.prepare_cached(sql))?,
+        };
+        // With `rolls_back`, the library must undo what SQLite has committed here.
+        has_own_begin.then(|| transaction.execute("COMMIT", [])).transpose()?;
+        result.run_count = (!is_repeatable).then_some(run_count);
+        if rolls_back { Err(Abort::Requested(result)) } else { Ok(result) }
+    };
+    match () {
+        () if is_repeatable => database.repeatable_transaction(closure).await,
+        () if autocommit || has_own_begin => database.execute(closure).await,
+        () => database.transaction(closure).await,
     }
-    let gated =
-        database.pooled_transaction(|transaction| match script.run_pooled(transaction)? {
-            Some(result) if rolls_back => Err(Abort::Requested(result)),
-            result => Ok(result),
-        });
-    let mut has_run = true;
-    let gated = gated.await?.map(|result| match result {
-        Ok(Some(result)) | Err(Abort::Requested(result)) => Ok(result),
-        Ok(None) => {
-            has_run = false;
-            Err(rusqlite::Error::InvalidQuery)
+}
+
+/// Receives the results through an output gate.
+async fn run_burst(
+    database: &Database,
+    calls: Vec<BurstCall>,
+    is_required: bool,
+) -> Result<Reply, Failure> {
+    let mut results = vec![CallResult::Dropped; calls.len()];
+    let (gate, mut receiver) = OutputGate::with_default_capacity();
+    for (index, BurstCall { script, is_dropped }) in calls.into_iter().enumerate() {
+        let closure = move |transaction: &Transaction<'_>| {
+            script.run_with(|sql| transaction.prepare_cached(sql))
+        };
+        let call = match is_required {
+            true => database.required_transaction(closure),
+            false => database.transaction(closure),
+        };
+        if !is_dropped {
+            gate.try_push((index, call)).expect("a burst fits the default capacity");
         }
-        Err(Abort::Sql(error)) => Err(error),
-    });
-    Ok(has_run.then_some(gated))
+    }
+    let barrier = database.ticket();
+    drop(gate);
+    while let Some((index, result)) = receiver.receive().await {
+        results[index] = match result {
+            Ok(_) => CallResult::Durable,
+            Err(CallError::Unknown { ticket, .. }) => CallResult::Unknown(ticket.to_string()),
+            Err(CallError::RolledBack(error)) if !is_constraint_error(&error) => {
+                return Err(error.into());
+            }
+            Err(CallError::RolledBack(_) | CallError::NotApplied(_)) => CallResult::NotApplied,
+        };
+    }
+    Ok(Reply::Burst { results, barrier: barrier.await.err().map(Failure::from) })
 }
 
 async fn run_on_database(database: &mut Database, command: Command) -> CommandResult {
-    let gated: Gated<rusqlite::Result<ScriptResult>> = match command {
-        Command::Write { ref script, rolls_back, .. }
-            if let Some(gated) = try_pooled(database, script, rolls_back).await? =>
-        {
-            gated
+    let gated = match command {
+        Command::Write { script, rolls_back, autocommit, .. } => {
+            run_script(database, script, rolls_back, autocommit).await?
         }
-        Command::Read { ref script, .. }
-            if let Some(gated) = try_pooled(database, script, false).await? =>
-        {
-            gated
-        }
-        Command::Write { script, rolls_back, .. } => {
-            let gated = database.transaction(|transaction| {
-                let result = script.run_on(transaction)?;
-                if rolls_back { Err(Abort::Requested(result)) } else { Ok(result) }
-            });
-            gated.await?.map(|result| match result {
-                Ok(result) | Err(Abort::Requested(result)) => Ok(result),
-                Err(Abort::Sql(error)) => Err(error),
-            })
-        }
-        Command::Read { script, .. } => database.execute(|it| script.run_on(it)).await?,
+        Command::Read { script, .. } => run_script(database, script, false, false).await?,
         Command::Vacuum { .. } => {
-            let gated = database.execute(|connection| {
-                let result = Script::default().run_on(connection)?;
-                connection.execute_batch("VACUUM").map(|()| result)
+            let call = database.execute(|transaction| {
+                let result = Script::default().run_with(|sql| transaction.prepare_cached(sql))?;
+                Ok(transaction.execute_batch("VACUUM").map(|()| result)?)
             });
-            gated.await?
+            call.await?
+        }
+        Command::Burst { calls, is_required, .. } => {
+            return Ok((run_burst(database, calls, is_required).await?, None));
+        }
+        Command::Barrier { .. } => {
+            return Ok(database.ticket().await.map(|()| (Reply::Done, None))?);
         }
         Command::GetOutcome { ticket, .. } => {
             let outcome = match database.get_outcome(ticket.parse()?) {
@@ -187,6 +228,22 @@ async fn run_on_database(database: &mut Database, command: Command) -> CommandRe
         _ => unreachable!("the command does not borrow a database"),
     };
     let (result, ticket) = gated.into_parts_without_durability();
-    let reply = Reply::Gated { ticket: ticket.id(), result: result? };
-    Ok((reply, Some(ticket.err_into().boxed())))
+    let (result, own_ticket) = match result {
+        Ok(result) => (result, None),
+        Err(Abort::Requested(result)) => (result, Some(ticket.id())),
+        Err(Abort::Sql(error)) if is_constraint_error(&error) => {
+            return Ok((Reply::Rejected { ticket: Some(ticket.id()) }, None));
+        }
+        Err(Abort::Sql(error)) => return Err(error.into()),
+    };
+    let reply = Reply::Gated { ticket: ticket.id(), own_ticket, result };
+    let resolution = ticket.map(move |result| match result {
+        // The ticket of a rolled-back call fails so once the state that the call read is durable.
+        Err(Error::RolledBack) if own_ticket.is_some() => Ok(()),
+        Ok(()) if own_ticket.is_some() => {
+            Err(Failure::Unexpected("the ticket of a rollback resolved".into()))
+        }
+        result => Ok(result?),
+    });
+    Ok((reply, Some(resolution.boxed())))
 }

@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use pagegate::{Generation, TicketId};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::history::{Failure, Outcome};
+use super::history::{CallResult, Failure, Outcome};
 use super::script::{Script, ScriptResult};
 use driver::Driver;
 use library::Library;
@@ -30,6 +30,18 @@ pub(super) enum Command {
         handle: usize,
         script: Script,
         rolls_back: bool,
+        /// Whether the script is one statement, which runs without a transaction around it.
+        autocommit: bool,
+    },
+    /// Makes every call without awaiting any, takes a ticket from the database, and waits for all.
+    Burst {
+        handle: usize,
+        is_required: bool,
+        calls: Vec<BurstCall>,
+    },
+    /// Takes a ticket outside of any call, and replies once every commit of the handle is durable.
+    Barrier {
+        handle: usize,
     },
     Read {
         handle: usize,
@@ -74,6 +86,13 @@ pub(super) enum Command {
     GetPeakBacklog,
 }
 
+#[derive(Serialize)]
+pub(super) struct BurstCall {
+    pub script: Script,
+    /// Whether the caller discards the result.
+    pub is_dropped: bool,
+}
+
 /// The commands that some bindings lack.
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -84,6 +103,10 @@ pub(super) enum Capability {
     GetStatus,
     DiscardLocalState,
     GetPeakBacklog,
+    /// Each statement's `mode`, `autocommit`, writes that violate a constraint, and `Barrier`.
+    StatementModes,
+    /// `Burst`, and connection settings that hold for one handle.
+    Calls,
 }
 
 #[derive(Debug, Deserialize)]
@@ -95,8 +118,22 @@ pub(super) enum Reply {
     Gated {
         #[serde(deserialize_with = "parse_ticket")]
         ticket: TicketId,
+        /// For a rollback, the identifier that the binding gives to the call itself.
+        #[serde(default, deserialize_with = "parse_optional_ticket")]
+        own_ticket: Option<TicketId>,
         #[serde(flatten)]
         result: ScriptResult,
+    },
+    /// A constraint rolled the call back. `ticket` is as `own_ticket`.
+    Rejected {
+        #[serde(default, deserialize_with = "parse_optional_ticket")]
+        ticket: Option<TicketId>,
+    },
+    Burst {
+        results: Vec<CallResult>,
+        /// Why the ticket failed, if it did.
+        #[serde(default, deserialize_with = "driver::parse_optional_failure")]
+        barrier: Option<Failure>,
     },
     /// See [`Response::Unticketed`](super::history::Response::Unticketed).
     Unticketed(#[serde(deserialize_with = "driver::parse_failure")] Failure),
@@ -112,6 +149,13 @@ pub(super) enum Reply {
 
 fn parse_ticket<'de, D: Deserializer<'de>>(deserializer: D) -> Result<TicketId, D::Error> {
     String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+}
+
+fn parse_optional_ticket<'de, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Option<TicketId>, D::Error> {
+    let text = Option::<String>::deserialize(input)?;
+    text.map(|text| text.parse().map_err(serde::de::Error::custom)).transpose()
 }
 
 /// The result of the ticket of a [`Reply::Gated`].

@@ -2,10 +2,11 @@
 
 use std::collections::HashSet;
 
+use super::burst::Burst;
 use super::session::Session;
 use super::states::StateTree;
 use super::{Promise, Report};
-use crate::chaos::contents::EMPTY_STATE;
+use crate::chaos::contents::{EMPTY_STATE, Write};
 use crate::chaos::history::{Call, Failure, Generation, Request, Response};
 
 /// A delete that may have taken effect. It reports no generation, so the opens around it bound one.
@@ -97,8 +98,19 @@ impl<'a> DatabaseHistory<'a> {
         }
         // A write that is visible only in part has the wrong digests instead.
         for call in session_calls() {
+            if let Some(burst) = Burst::from_call(call) {
+                let refused =
+                    burst.refused_writes.iter().map(|it| (Promise::RefusalLeavesNoTrace, it));
+                let cancelled = burst.cancelled_writes.iter().map(|it| (Promise::RequiredCall, it));
+                for (promise, Write { id, .. }) in refused.chain(cancelled) {
+                    let context = format_args!("a later call saw write {id}");
+                    report.check_call(promise, !visible_states.contains(id), call, context);
+                }
+            }
             let (promise, write) = match (&call.request, call.get_failure()) {
-                (Request::RollBack(write), _) => (Promise::RollbackLeavesNoTrace, write),
+                (Request::RollBack(write) | Request::Violate(write), _) => {
+                    (Promise::RollbackLeavesNoTrace, write)
+                }
                 (Request::Write(write), Some(failure))
                     if !failure.is_stop() || visible_states.contains(&write.id) =>
                 {

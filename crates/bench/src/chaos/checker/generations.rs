@@ -1,5 +1,6 @@
 //! The promises that relate the generations of one database to each other.
 
+use super::burst::Burst;
 use super::database::DatabaseHistory;
 use super::session::Session;
 use super::{Promise, Report};
@@ -116,6 +117,11 @@ fn check_fencing(
     for call in session.calls.iter().filter(|call| call.response.is_some()) {
         let (promise, holds) = match call.request {
             Request::Write(_) => (Promise::SingleWriter, !call.is_durable()),
+            Request::Burst { .. } => {
+                let is_durable =
+                    Burst::from_call(call).is_some_and(|burst| burst.durable_count > 0);
+                (Promise::SingleWriter, !is_durable)
+            }
             Request::ConfirmOwnership => (Promise::ConfirmOwnership, call.get_failure().is_some()),
             _ => continue,
         };
@@ -146,6 +152,10 @@ fn check_outcomes(database: &DatabaseHistory<'_>, session: &Session<'_>, report:
         };
         let (promise, expected) = match database.states.includes_write(state, write_id) {
             true => (Promise::SurvivedOutcome, Outcome::Survived),
+            // Only a write that may have committed is a state.
+            false if database.states.get_digests(write_id).is_none() => {
+                (Promise::NotAppliedOutcome, Outcome::Lost)
+            }
             false => (Promise::LostOutcome, Outcome::Lost),
         };
         if *outcome != Outcome::Expired || !may_have_expired(database, generation, session) {

@@ -5,6 +5,7 @@
 //! `confirm_ownership`, the order of opens) compare only timestamps of the same monotonic clock;
 //! calls on different machines count as concurrent, which can hide a violation but never adds one.
 
+mod burst;
 mod catalog;
 mod database;
 mod generations;
@@ -14,7 +15,7 @@ mod states;
 
 use std::collections::BTreeMap;
 
-use super::contents::WriteSize;
+use super::contents::{Snapshot, WriteSize};
 use super::history::{Call, Failure, Process, Request, Response};
 use database::DatabaseHistory;
 pub use report::{Promise, Report};
@@ -76,6 +77,34 @@ fn check_process(process: &Process, report: &mut Report) {
                 let context = format_args!("it fits the host's backlog");
                 report.check_call(Promise::LargeTransaction, !is_too_large, call, context);
             }
+        }
+        match (&call.request, call.get_response()) {
+            (Request::Violate(_), Some(response)) if call.get_failure().is_none() => {
+                // Without a ticket, the caller was not told that it committed.
+                let holds = matches!(response, Response::Rejected | Response::Unticketed(_));
+                report.check_call(
+                    Promise::ReportedViolation,
+                    holds,
+                    call,
+                    format_args!("no error"),
+                );
+            }
+            (_, Some(Response::Rejected)) => {
+                let context = format_args!("it violates no constraint");
+                report.check_call(Promise::ExpectedErrors, false, call, context);
+            }
+            (
+                _,
+                Some(Response::Gated { snapshot: Snapshot { run_count: Some(count), .. }, .. }),
+            ) => {
+                report.check_call(
+                    Promise::SingleRun,
+                    *count == 1,
+                    call,
+                    format_args!("expected 1 run"),
+                );
+            }
+            _ => {}
         }
         if process.is_finished {
             let holds = call.get_response().is_some_and(|response| {

@@ -30,7 +30,7 @@ macro_rules! define_promises {
 }
 
 define_promises! {
-    Durability: "The next generation has every commit of a resolved ticket or a close",
+    Durability: "The next generation has every commit of a resolved ticket, barrier or close",
     CommitPrefix: "The next generation starts at a prefix of the previous one's commits",
     ExactContents: "Reads and exports equal a replay of that prefix, row for row",
     ReadOwnWrites: "A transaction sees its generation's latest commit",
@@ -47,6 +47,12 @@ define_promises! {
     LostOutcome: "get_outcome reports any other commit as lost",
     RefusalLeavesNoTrace: "A refused or failed write is never visible",
     RollbackLeavesNoTrace: "A rolled-back write is never visible",
+    ReportedViolation: "A write that violates a constraint is never reported as committed",
+    NotAppliedOutcome: "get_outcome reports a rolled-back call as lost",
+    QueueOrder: "Queued calls become durable in order, and the database's ticket covers them all",
+    RequiredCall: "The failure of a required call stops the generation before the next call",
+    SingleRun: "A body runs at most once",
+    ConnectionSetting: "A setting holds for its handle, and for no other",
     BoundedBacklog: "The backlog stays within host_backlog_mib",
     LargeTransaction: "A transaction above database_backlog_mib is admitted if it fits the host",
     FreshExport: "An export has every commit that was durable before it",

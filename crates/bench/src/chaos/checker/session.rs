@@ -1,8 +1,9 @@
 //! One generation as its host saw it, and the promises that hold within it.
 
+use super::burst::{Burst, check_bursts};
 use super::{Promise, Report};
 use crate::chaos::contents::{Write, WriteId};
-use crate::chaos::history::{Call, Generation, Request, Response, Timestamp};
+use crate::chaos::history::{Call, CallResult, Generation, Request, Response, Timestamp};
 
 /// A state that the library reported as durable.
 #[derive(Clone, Copy, Debug)]
@@ -19,7 +20,7 @@ pub(super) struct Session<'a> {
     pub calls: Vec<&'a Call>,
     /// What the first read found. A session without one has not written anything.
     pub initial_state: Option<WriteId>,
-    /// The writes that committed, in order, and a last one whose outcome is unknown.
+    /// The writes that committed, in order, and the last ones whose outcome is unknown.
     pub writes: Vec<Write>,
     /// In commit order. The first is the initial state, which is durable when the open returns.
     pub durable_points: Vec<DurablePoint>,
@@ -39,6 +40,21 @@ impl<'a> Session<'a> {
         let (mut initial_state, mut writes, mut durable_points) = (None, Vec::new(), Vec::new());
         let mut current_state = None;
         for call in &calls {
+            if let Some(Burst { possible_writes, durable_count, .. }) = Burst::from_call(call) {
+                for (index, write) in possible_writes.into_iter().enumerate() {
+                    writes.push(write);
+                    (current_state, sequence) = (Some(write.id), sequence + 1);
+                    if let Some((time, _)) =
+                        call.response.as_ref().filter(|_| index < durable_count)
+                    {
+                        durable_points.push(DurablePoint {
+                            time: *time,
+                            state: write.id,
+                            sequence,
+                        });
+                    }
+                }
+            }
             match (&call.request, &call.response) {
                 (request, Some((_, Response::Gated { sequence: actual, snapshot }))) => {
                     let state = current_state.get_or_insert_with(|| {
@@ -70,9 +86,10 @@ impl<'a> Session<'a> {
                     }
                 }
                 (Request::Write(write), None | Some((_, Response::Unticketed(_)))) => {
-                    writes.push(*write)
+                    writes.push(*write);
+                    (current_state, sequence) = (Some(write.id), sequence + 1);
                 }
-                (Request::Close, &Some((time, Response::Done))) => {
+                (Request::Close | Request::Barrier, &Some((time, Response::Done))) => {
                     durable_points.extend(current_state.map(|state| DurablePoint {
                         time,
                         state,
@@ -83,7 +100,27 @@ impl<'a> Session<'a> {
             }
         }
         check_stop(&calls, report);
+        check_bursts(&calls, report);
+        check_settings(&calls, report);
         Some(Self { open, generation, calls, initial_state, writes, durable_points })
+    }
+}
+
+fn check_settings(calls: &[&Call], report: &mut Report) {
+    let (mut expected, mut is_configured) = (Some(false), false);
+    for call in calls {
+        if let Request::Configure { is_case_sensitive } = call.request {
+            // A call that failed may or may not have reached its pragma.
+            expected = Some(is_case_sensitive).filter(|_| call.get_failure().is_none());
+            is_configured = true;
+        }
+        if let Some(Response::Gated { snapshot, .. }) = call.get_response()
+            && let Some((actual, expected)) = snapshot.is_case_sensitive.zip(expected)
+            && (is_configured || actual != expected)
+        {
+            let context = format_args!("expected case_sensitive_like = {expected}");
+            report.check_call(Promise::ConnectionSetting, actual == expected, call, context);
+        }
     }
 }
 
@@ -99,12 +136,17 @@ fn check_stop(calls: &[&Call], report: &mut Report) {
         if matches!(call.resolution, Some((_, Err(_)))) {
             failed_ticket.get_or_insert(call);
         }
-        // The outcomes of earlier generations are final, so a stopped one may still report them.
+        // What is already durable or lost is final, so a stopped generation may still report it.
         if stop_time.is_before(call.start)
             && call.response.is_some()
-            && !matches!(call.request, Request::GetOutcome { .. })
+            && !matches!(call.request, Request::GetOutcome { .. } | Request::Barrier)
         {
-            let holds = call.get_failure().is_some_and(|failure| failure.is_stop());
+            let holds = match call.get_response() {
+                Some(Response::Burst { results, barrier }) => {
+                    barrier.is_err() && !results.contains(&CallResult::Durable)
+                }
+                _ => call.get_failure().is_some_and(|failure| failure.is_stop()),
+            };
             let context = format_args!("the stop was reported at {}", stop_time.time_ns);
             report.check_call(Promise::PermanentStop, holds, call, context);
         }
