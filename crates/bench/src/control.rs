@@ -38,6 +38,7 @@ pub struct Setup {
     pub seed: u64,
     pub engine: EngineKind,
     pub thread_count: Option<u32>,
+    pub batch_interval: Duration,
     pub drain_timeout: Duration,
     pub latency: Latency,
     pub cluster_file: Option<PathBuf>,
@@ -118,8 +119,6 @@ pub struct HostDescription {
     #[serde(rename = "host_threads")]
     pub thread_count: u32,
     pub hardware: Hardware,
-    /// The longest time for which the generator holds an arrival back.
-    pub batch_interval_us: u64,
     /// How the engine is configured, and how it differs from the workload's definition.
     pub notes: Vec<String>,
 }

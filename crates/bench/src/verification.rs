@@ -103,10 +103,32 @@ pub fn verify_database(
     actor: u32,
     outcomes: &Outcomes,
 ) -> Result<()> {
+    compare_contents(&inspect_database(connection, schedule, actor)?, schedule, actor, outcomes)
+}
+
+/// The digest of each table.
+pub struct Contents(Vec<TableDigest>);
+
+/// The part of [`verify_database`] that reads the database.
+pub fn inspect_database(
+    connection: &Connection,
+    schedule: &Schedule,
+    actor: u32,
+) -> Result<Contents> {
     let integrity: String = connection.query_row("PRAGMA integrity_check", [], |row| row.get(0))?;
     ensure!(integrity == "ok", "integrity_check returned {integrity:?}");
     check_invariants(connection, &schedule.workload, actor)?;
-    match_any_prefix(&compute_digests(connection)?, schedule, actor, outcomes.clone())
+    compute_digests(connection).map(Contents)
+}
+
+/// The part of [`verify_database`] that replays the arrivals.
+pub fn compare_contents(
+    actual: &Contents,
+    schedule: &Schedule,
+    actor: u32,
+    outcomes: &Outcomes,
+) -> Result<()> {
+    match_any_prefix(&actual.0, schedule, actor, outcomes.clone())
 }
 
 /// Succeeds if `actual` equals the replay for some surviving prefix of each interruption.

@@ -5,22 +5,30 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt};
-use pagegate::{Database, Error, Host, HostConfig, Outcome, Ticket};
+use pagegate::{
+    BacklogPolicy, CallError, Database, Error, Host, HostConfig, Outcome, OutputGate,
+    OutputReceiver, Transaction,
+};
 use pagegate_transport::ClusterConfig;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::{Completion, Engine, Environment, ExecutionError, Submission};
+use super::{CallForm, Completion, Engine, Environment, ExecutionError, Submission};
 use crate::affinity::format_database_name;
 use crate::metrics::Arrival;
 use crate::seeding::seed_file;
-use crate::verification::{Outcomes, verify_database};
+use crate::verification::{Outcomes, compare_contents, inspect_database};
 
 /// Only a database with failed tickets can still be flushing, and verification fences it.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 const CONCURRENT_DELETE_COUNT: usize = 256;
 
-/// Connects a host without local state. Its configuration and cache go into the new `directory`.
-async fn connect_host(cluster_file: &Path, options: toml::Table, directory: &Path) -> Result<Host> {
+type Call = pagegate::Call<(), rusqlite::Error>;
+
+/// Configures a host without local state. Its configuration and cache go into the new `directory`.
+fn configure_host(
+    cluster_file: &Path,
+    options: toml::Table,
+    directory: &Path,
+) -> Result<HostConfig> {
     let mut config = ClusterConfig::from_file(cluster_file)?;
     let host_table = config.host.get_or_insert_default();
     // Several hosts of a run share a machine, and only one could bind the port.
@@ -30,12 +38,13 @@ async fn connect_host(cluster_file: &Path, options: toml::Table, directory: &Pat
     std::fs::create_dir(directory)?;
     let config_path = directory.join("cluster.toml");
     std::fs::write(&config_path, toml::to_string(&config)?)?;
-    Ok(Host::connect(HostConfig::from_file(&config_path)?).await?)
+    Ok(HostConfig::from_file(&config_path)?)
 }
 
 /// Deletes every database whose name starts with `prefix`.
 pub async fn delete_databases(cluster_file: &Path, directory: &Path, prefix: &str) -> Result<()> {
-    let host = &connect_host(cluster_file, toml::Table::new(), &directory.join("deletion")).await?;
+    let config = configure_host(cluster_file, toml::Table::new(), &directory.join("deletion"))?;
+    let host = &Host::connect(config).await?;
     let names = host.list().await?.into_iter().map(|database| database.name.to_string());
     futures::stream::iter(names.filter(|name| name.starts_with(prefix)))
         .map(async |name| host.delete(&name).await)
@@ -50,19 +59,17 @@ pub struct PagegateEngine {
     /// An import leaves its pages on this host, so the load starts without downloads. Verification
     /// replaces the host with one that has no local state.
     host: Host,
-    statement_cache_capacity: usize,
+    call_form: CallForm,
 }
 
-fn connect_phase_host(
+fn configure_phase_host(
     environment: &Environment,
     phase: &str,
     options: toml::Table,
-) -> Result<Host> {
+) -> Result<HostConfig> {
     let cluster_file =
         environment.setup.cluster_file.as_deref().context("no cluster file is configured")?;
-    let directory = environment.directory.join(phase);
-    let connection = connect_host(cluster_file, options, &directory);
-    environment.runtime.block_on(connection)
+    configure_host(cluster_file, options, &environment.directory.join(phase))
 }
 
 fn classify_error(error: Error) -> ExecutionError {
@@ -81,21 +88,28 @@ impl PagegateEngine {
 
 impl Engine for PagegateEngine {
     type Session = Database;
-    type Call = Ticket;
-    type Gate = UnboundedSender<(Submission, Ticket)>;
-    type Receiver = UnboundedReceiver<(Submission, Ticket)>;
+    type Call = Call;
+    type Gate = OutputGate<(), (Submission, Call)>;
+    type Receiver = OutputReceiver<(), (Submission, Call)>;
 
     const CAN_MOVE: bool = true;
 
     fn create(environment: Environment) -> Result<Self> {
-        let host =
-            connect_phase_host(&environment, "load", environment.setup.host_options.parse()?)?;
-        let capacity = environment.schedule.workload.compute_statement_cache_capacity();
-        Ok(Self { environment, host, statement_cache_capacity: capacity })
+        let config =
+            configure_phase_host(&environment, "load", environment.setup.host_options.parse()?)?;
+        let call_form = match (environment.setup.call_form, config.backlog_policy) {
+            (CallForm::Queued, BacklogPolicy::Refuse) => CallForm::Awaited,
+            (call_form, _) => call_form,
+        };
+        let host = environment.runtime.block_on(Host::connect(config))?;
+        Ok(Self { environment, host, call_form })
     }
 
     fn list_notes(&self) -> Vec<String> {
-        Vec::new()
+        let note = "With backlog_policy = \"refuse\" the actors await each local commit, so that a \
+                    retry precedes later arrivals.";
+        let is_overridden = self.call_form != self.environment.setup.call_form;
+        is_overridden.then(|| note.to_owned()).into_iter().collect()
     }
 
     fn seed_database(&self, actor: u32) -> Result<()> {
@@ -118,35 +132,48 @@ impl Engine for PagegateEngine {
         database: &mut Database,
         actor: u32,
         arrival: Arrival,
-    ) -> Result<(Submission, Option<Ticket>), ExecutionError> {
-        let request = self.environment.schedule.draw_request(actor, arrival.sequence);
-        let program = self.environment.schedule.get_program(&request);
-        let run_statements = |connection: &rusqlite::Connection| {
-            connection.set_prepared_statement_cache_capacity(self.statement_cache_capacity);
-            program.run_statements(connection, &request.values)
+    ) -> Result<(Submission, Option<Call>), ExecutionError> {
+        let (schedule, sequence) = (self.environment.schedule, arrival.sequence);
+        // The closure draws the values, so that every engine allocates and frees them on one thread.
+        let closure = move |transaction: &Transaction<'_>| {
+            let request = schedule.draw_request(actor, sequence);
+            let prepare = |sql: &str| transaction.prepare_cached(sql);
+            schedule.get_program(&request).run_statements_with(prepare, &request.values)
         };
-        let gated = match program.is_vacuum {
-            true => database.execute(run_statements).await,
-            false => database.transaction(|transaction| run_statements(transaction)).await,
+        let gated = if schedule.select_transaction(actor, sequence).program.is_vacuum {
+            database.execute(closure).await
+        } else if self.call_form == CallForm::Repeatable {
+            // Boxed, so that it does not enlarge the state of the other forms.
+            Box::pin(database.repeatable_transaction(closure)).await
+        } else {
+            let call = database.transaction(closure);
+            if self.call_form == CallForm::Queued && !arrival.is_sampled && call.is_admitted() {
+                return Ok((Submission { arrival, commit_count: None }, Some(call)));
+            }
+            call.await
         };
-        let (result, ticket) = gated.map_err(classify_error)?.into_parts_without_durability();
-        result.map_err(|error| ExecutionError::Fatal(error.into()))?;
-        Ok((Submission { arrival, commit_count: Some(ticket.sequence()) }, Some(ticket)))
+        let gated = gated.map_err(classify_error)?;
+        let commit_count = Some(gated.ticket().sequence());
+        Ok((Submission { arrival, commit_count }, Some(gated.into())))
     }
 
     fn create_gate() -> (Self::Gate, Self::Receiver) {
-        unbounded_channel()
+        OutputGate::with_default_capacity()
     }
 
-    async fn push_call(gate: &Self::Gate, submission: Submission, ticket: Ticket) {
-        assert!(gate.send((submission, ticket)).is_ok(), "the receiver ends after the gate");
+    async fn push_call(gate: &Self::Gate, submission: Submission, call: Call) {
+        gate.push((submission, call)).await.expect("the receiver ends after the gate");
     }
 
     async fn receive_result(receiver: &mut Self::Receiver) -> Option<Completion> {
-        let (submission, mut ticket) = receiver.recv().await?;
-        let result = (&mut ticket).await.map_err(|error| ExecutionError::Unknown {
-            ticket_id: ticket.id().to_string(),
-            reason: error.to_string(),
+        let (submission, result) = receiver.receive().await?;
+        let result = result.map_err(|error| match error {
+            CallError::RolledBack(error) => ExecutionError::Fatal(error.into()),
+            CallError::NotApplied(error) => classify_error(error),
+            CallError::Unknown { ticket, reason } => ExecutionError::Unknown {
+                ticket_id: ticket.to_string(),
+                reason: reason.to_string(),
+            },
         });
         Some((submission, result))
     }
@@ -181,19 +208,21 @@ impl Engine for PagegateEngine {
         drop(sessions);
         self.environment.runtime.block_on(self.host.drain(CLOSE_TIMEOUT));
         // With a small cache from `--host-option`, each scan would fetch the database again.
-        self.host = connect_phase_host(&self.environment, "verification", toml::Table::new())?;
+        let config = configure_phase_host(&self.environment, "verification", toml::Table::new())?;
+        self.host = self.environment.runtime.block_on(Host::connect(config))?;
         Ok(())
     }
 
     fn verify_database(&self, actor: u32, mut outcomes: Outcomes) -> Result<()> {
         let Environment { schedule, runtime, .. } = &self.environment;
-        let mut database = runtime.block_on(self.host.open(&self.format_name(actor)))?;
+        let database = runtime.block_on(self.host.open(&self.format_name(actor)))?;
         self.resolve_outcomes(&database, &mut outcomes)?;
-        let result = database
-            .execute_blocking(|connection| verify_database(connection, schedule, actor, &outcomes))?
-            .into_value_without_durability();
+        let schedule = *schedule;
+        let call =
+            database.execute(move |connection| inspect_database(connection, schedule, actor));
+        let contents = runtime.block_on(call)?.into_value_without_durability();
         runtime.block_on(database.close())?;
         self.discard_local_state(actor);
-        result
+        compare_contents(&contents?, schedule, actor, &outcomes)
     }
 }

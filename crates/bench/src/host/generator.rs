@@ -1,7 +1,7 @@
 //! Wakes each actor's task when its next step is due, as a network driver does when a request arrives.
 //!
 //! tokio's timers have a resolution of 1 ms, so one thread keeps the time instead. At most once in
-//! [`BATCH_INTERVAL_NS`] it spawns one task that wakes every actor with a due step. Wake-ups from
+//! `--batch-interval` it spawns one task that wakes every actor with a due step. Wake-ups from
 //! inside the runtime use a worker's own queue; each one from this thread would lock the shared one.
 //!
 //! The thread and the actor each advance their own copy of the actor's cursor, so nothing but the
@@ -22,9 +22,6 @@ use tokio::runtime::Handle;
 
 use crate::schedule::{Cursor, Schedule, Step};
 
-/// The longest delay that batching adds to an arrival. The delay counts as latency.
-pub const BATCH_INTERVAL_NS: u64 = 250_000;
-
 pub struct Generator {
     /// Time 0 of the schedule.
     start: Instant,
@@ -39,6 +36,7 @@ impl Generator {
     pub fn start(
         schedule: &'static Schedule,
         start: Instant,
+        batch_interval: Duration,
         runtime: Handle,
         leaves_host: impl Fn(u32) -> bool + Send + 'static,
     ) -> Result<Self> {
@@ -54,7 +52,7 @@ impl Generator {
             DueTimes { schedule, leaves_host, cursors: vec![], heap: BinaryHeap::new() };
         std::thread::Builder::new()
             .name("generator".to_owned())
-            .spawn(move || run_batches(due_times, start, &receiver, wake_actors))?;
+            .spawn(move || run_batches(due_times, start, batch_interval, &receiver, wake_actors))?;
         Ok(Self { start, wakers, subscriptions })
     }
 
@@ -132,6 +130,7 @@ impl<LeavesHost: Fn(u32) -> bool> DueTimes<LeavesHost> {
 fn run_batches(
     mut due_times: DueTimes<impl Fn(u32) -> bool>,
     start: Instant,
+    batch_interval: Duration,
     subscriptions: &mpsc::Receiver<(u32, Cursor)>,
     wake_actors: impl Fn(Vec<u32>),
 ) {
@@ -148,7 +147,8 @@ fn run_batches(
             Err(mpsc::RecvTimeoutError::Timeout) => {
                 let now_ns = start.elapsed().as_nanos() as u64;
                 let actors = due_times.take_due_actors(now_ns, batch_length * 2);
-                (earliest_batch_ns, batch_length) = (now_ns + BATCH_INTERVAL_NS, actors.len());
+                (earliest_batch_ns, batch_length) =
+                    (now_ns + batch_interval.as_nanos() as u64, actors.len());
                 wake_actors(actors);
             }
         }

@@ -9,7 +9,6 @@ use rayon::prelude::*;
 use tokio::task::JoinSet;
 
 use super::actor::{Origin, run_actor};
-use super::generator::BATCH_INTERVAL_NS;
 use super::load::{Load, Sessions};
 use super::sampler::sample_usage;
 use super::{COORDINATOR_ENDED, Host};
@@ -36,7 +35,6 @@ impl Host {
         self.notices.send(Notice::Description(HostDescription {
             thread_count: self.thread_count,
             hardware: system::read_hardware(),
-            batch_interval_us: BATCH_INTERVAL_NS / 1000,
             notes: engine.list_notes(),
         }))?;
         let mut sessions = Vec::new();

@@ -80,6 +80,7 @@ async fn run_in_directory(
             seed: options.seed,
             engine: options.engine,
             thread_count: options.host_threads,
+            batch_interval: options.batch_interval,
             drain_timeout: options.drain_timeout,
             latency: options.latency.unwrap_or_default(),
             cluster_file: store.as_ref().map(|store| store.cluster_file.clone()),

@@ -12,6 +12,7 @@ use super::fault::{FaultKind, FaultOption};
 use crate::engine::{CallForm, EngineKind};
 use crate::workload::Overrides;
 
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_HOST_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
@@ -50,6 +51,10 @@ pub struct RunOptions {
     #[arg(long, value_name = "COUNT", conflicts_with = "listen")]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub host_cores: Option<u32>,
+    /// The longest time for which a host holds an arrival back, to deliver it with others. A longer
+    /// one adds latency, and at low rates saves the CPU of waking threads.
+    #[arg(long, default_value = "250us", value_parser = humantime::parse_duration)]
+    pub batch_interval: Duration,
     /// The injected round trip, like 25ms or 15ms..40ms [default: none]
     #[arg(long, conflicts_with = "cluster")]
     pub latency: Option<Latency>,
@@ -150,6 +155,10 @@ impl RunOptions {
         ensure!(
             self.host_timeout.is_none_or(|timeout| timeout >= MIN_HOST_TIMEOUT),
             "--host-timeout must be at least {MIN_HOST_TIMEOUT:?}, because hosts report each second"
+        );
+        ensure!(
+            self.batch_interval <= MAX_BATCH_INTERVAL,
+            "--batch-interval must be at most {MAX_BATCH_INTERVAL:?}"
         );
         ensure!(
             !self.get_host_table().contains_key("cache_directory"),

@@ -118,6 +118,7 @@ pub struct Report {
     pub faults: Vec<FaultOption>,
     /// `None` for the other engines.
     pub call: Option<CallForm>,
+    pub batch_interval_us: u64,
     pub host_options: toml::Table,
     pub storage_options: toml::Table,
     /// The distinct configurations of the hosts.
@@ -253,6 +254,7 @@ impl Report {
             overrides: options.get_overrides(),
             faults: options.fault.clone(),
             call: (options.engine == EngineKind::Pagegate).then_some(options.call),
+            batch_interval_us: options.batch_interval.as_micros() as u64,
             host_options: options.get_host_table(),
             storage_options: options.get_storage_table(),
             host_configurations: measurements.descriptions,

@@ -34,6 +34,7 @@ impl Report {
             ("workload", format!("{workload}, seed {seed}, {duration_s} s after {warmup_s} s")),
             ("engine", format_setting(&self.engine)),
             ("call", format_setting(&self.call)),
+            ("batch interval", format!("{} us", self.batch_interval_us)),
             ("setup", format!("actors {actor_count}, hosts {hosts}, storage nodes {nodes}")),
             ("placement", if *hosts > 1 { format_setting(&self.placement) } else { String::new() }),
             ("injected latency", format_setting(&self.latency)),

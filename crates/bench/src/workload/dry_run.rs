@@ -47,7 +47,7 @@ fn check_transaction(
         let check = || {
             let is_query = connection.prepare(&statement.sql)?.readonly();
             ensure!(is_query || !read_only, "it writes, but read_only = true");
-            Ok(statement.run(connection.prepare_cached(&statement.sql)?, values)?)
+            Ok(statement.run(&mut *connection.prepare_cached(&statement.sql)?, values)?)
         };
         check().with_context(|| format!("statement {:?}", statement.sql))?;
     }

@@ -1,11 +1,12 @@
 //! A list of SQL statements with their parameter generators.
 
 use std::collections::BTreeMap;
+use std::ops::DerefMut;
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
+use rusqlite::Connection;
 use rusqlite::types::Value;
-use rusqlite::{CachedStatement, Connection};
 
 use super::generator::{Generator, GeneratorEntry};
 use super::sql_text::{check_statement, is_vacuum};
@@ -93,14 +94,14 @@ impl Program {
     }
 
     /// As [`Self::run_statements`], on the statements that `prepare` returns.
-    pub fn run_statements_with<'a>(
+    pub fn run_statements_with<'a, Prepared: DerefMut<Target = rusqlite::Statement<'a>>>(
         &self,
-        prepare: impl Fn(&str) -> rusqlite::Result<CachedStatement<'a>>,
+        prepare: impl Fn(&str) -> rusqlite::Result<Prepared>,
         values: &[Value],
     ) -> rusqlite::Result<()> {
         self.statements
             .iter()
-            .try_for_each(|statement| statement.run(prepare(&statement.sql)?, values))
+            .try_for_each(|statement| statement.run(&mut *prepare(&statement.sql)?, values))
     }
 
     /// Runs one statement in autocommit mode, and several between `BEGIN` and `COMMIT`.
@@ -135,15 +136,23 @@ impl Program {
 }
 
 impl Statement {
-    fn bind(&self, prepared: &mut CachedStatement<'_>, values: &[Value]) -> rusqlite::Result<()> {
+    fn bind(
+        &self,
+        prepared: &mut rusqlite::Statement<'_>,
+        values: &[Value],
+    ) -> rusqlite::Result<()> {
         for (index, &value_index) in self.value_indexes.iter().enumerate() {
             prepared.raw_bind_parameter(index + 1, &values[value_index])?;
         }
         Ok(())
     }
 
-    pub fn run(&self, mut prepared: CachedStatement<'_>, values: &[Value]) -> rusqlite::Result<()> {
-        self.bind(&mut prepared, values)?;
+    pub fn run(
+        &self,
+        prepared: &mut rusqlite::Statement<'_>,
+        values: &[Value],
+    ) -> rusqlite::Result<()> {
+        self.bind(prepared, values)?;
         let mut rows = prepared.raw_query();
         while let Some(row) = rows.next()? {
             for column in 0..row.as_ref().column_count() {
