@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use pagegate::rusqlite::{self, Connection};
-use pagegate::{BacklogPolicy, Error, HostConfig};
+use pagegate::rusqlite::Connection;
+use pagegate::{BacklogPolicy, Error, HostConfig, Transaction};
 use pagegate_protocol::admin::Fault;
 
 use crate::script::read_contents;
@@ -19,7 +19,7 @@ async fn export_bytes(cluster: &TestCluster, name: &str) -> Vec<u8> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn every_combination_of_modes_is_captured_or_refused() {
+async fn every_combination_of_modes_is_captured_or_declined() {
     let cluster = TestCluster::start().await;
     let (host, reader) = (cluster.connect_host().await, cluster.connect_host().await);
     for locking_mode in ["NORMAL", "EXCLUSIVE"] {
@@ -31,9 +31,12 @@ async fn every_combination_of_modes_is_captured_or_refused() {
                     "PRAGMA locking_mode = {locking_mode}; PRAGMA synchronous = {synchronous};
                      PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = {journal_mode}"
                 );
-                let gated = room.database.execute(|c| c.execute_batch(&pragmas)).await.unwrap();
-                let is_refused = gated.into_value_without_durability().is_err();
-                assert_eq!(is_refused, ["WAL", "OFF"].contains(&journal_mode), "{name}");
+                let call = room.database.execute(move |it| {
+                    it.execute_batch(&pragmas)?;
+                    it.query_one("PRAGMA journal_mode", [], |row| row.get::<_, String>(0))
+                });
+                let actual_mode = call.durable().await.unwrap();
+                assert!(!["wal", "off"].contains(&actual_mode.as_str()), "{name}");
                 room.try_sql(&build_insert_sql(1, 50, 1000, 'a')).await.unwrap();
                 room.try_sql("BEGIN; DELETE FROM item; ROLLBACK").await.unwrap();
                 room.try_sql("DELETE FROM item WHERE id > 9").await.unwrap();
@@ -146,24 +149,31 @@ async fn savepoint_after_an_ignored_rollback_cannot_commit() {
     let cluster = TestCluster::start().await;
     let mut room = ModeledDatabase::create(&cluster.connect_host().await, "room").await;
     room.run_durably(&build_insert_sql(1, 1, 10, 'a')).await;
-    let mut run_cached = |sql: &str| {
-        let run = |connection: &Connection| connection.prepare_cached(sql)?.execute([]);
-        room.database.execute_blocking(run).unwrap().into_value_without_durability()
+    // Runs the statements in one call that ignores their errors. Returns which of them succeeded.
+    let run_cached = |statements: Vec<&'static str>| {
+        let run = move |it: &Transaction<'_>| {
+            Ok::<Vec<_>, pagegate::rusqlite::Error>(
+                statements.iter().map(|sql| it.execute(sql, []).is_ok()).collect(),
+            )
+        };
+        room.database.execute(run).durable()
     };
     let begin = "; /* ROLLBACK */ -- END\n begin";
     let endings: [&[&str]; 2] = [&["COMMIT"], &["RELEASE s", INSERT_ROW, "COMMIT"]];
     for ending in endings.into_iter().cycle().take(4) {
-        run_cached(begin).unwrap();
-        run_cached("INSERT OR ROLLBACK INTO item VALUES (1, NULL)").unwrap_err();
-        let statements = [&["ROLLBACK TO s", "SAVEPOINT s", INSERT_ROW], ending].concat();
-        assert!(
-            statements.into_iter().map(&mut run_cached).collect::<Vec<_>>().pop().unwrap().is_err()
-        );
+        let start = [
+            begin,
+            "INSERT OR ROLLBACK INTO item VALUES (1, NULL)",
+            "ROLLBACK TO s",
+            "SAVEPOINT s",
+            INSERT_ROW,
+        ];
+        let results = run_cached([&start, ending].concat()).await.unwrap();
+        assert!(results[0] && !results[1] && !results[results.len() - 1], "{results:?}");
     }
-    for sql in [begin, "SAVEPOINT s", INSERT_ROW, "RELEASE s", "COMMIT", INSERT_ROW] {
-        run_cached(sql).expect(sql);
-        room.model.execute_batch(sql).unwrap();
-    }
+    let statements = [begin, "SAVEPOINT s", INSERT_ROW, "RELEASE s", "COMMIT", INSERT_ROW];
+    assert_eq!(run_cached(statements.to_vec()).await.unwrap(), [true; 6]);
+    statements.iter().for_each(|sql| room.model.execute_batch(sql).unwrap());
     room.assert_stored_contents(&cluster).await;
 }
 
@@ -209,8 +219,7 @@ async fn temporary_data_and_paths_stay_local() {
         copy.display(),
         attached.display()
     );
-    let gated = room.database.execute(|connection| connection.execute_batch(&sql)).await;
-    gated.unwrap().durable().await.unwrap().unwrap();
+    room.database.execute(move |it| it.execute_batch(&sql)).durable().await.unwrap();
     assert_eq!((room.database.committed(), host.list().await.unwrap().len()), (committed, 1));
     let copied = read_contents(&Connection::open(copy).unwrap()).unwrap();
     assert_eq!(copied, read_contents(&room.model).unwrap());
@@ -223,7 +232,7 @@ async fn growth_past_the_lock_byte_page_is_refused() {
     let cluster = TestCluster::start().await;
     let mut room = ModeledDatabase::create(&cluster.connect_host().await, "room").await;
     room.run_durably(&build_insert_sql(1, 100, 3000, 'a')).await;
-    let grow = |transaction: &rusqlite::Transaction<'_>| {
+    let grow = |transaction: &Transaction<'_>| {
         transaction.execute_batch("UPDATE item SET payload = zeroblob(11 << 20)")
     };
     let result = room.database.transaction(grow).await;

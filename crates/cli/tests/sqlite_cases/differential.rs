@@ -1,279 +1,324 @@
-//! Runs the same random SQL on pagegate and on stock SQLite, with tiny caches, refusals and moves.
+//! Runs the same random calls on pagegate and on stock SQLite, with tiny caches, refusals, moves and
+//! takeovers. [`Room`] has the oracle.
 //!
 //! `PAGEGATE_TEST_SEEDS=100..5000` replaces the default seeds.
 
-use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::time::Duration;
 
-use pagegate::rusqlite::{self, Connection};
-use pagegate::{BacklogPolicy, Database, Error, Host, HostConfig};
+use pagegate::rusqlite::Connection;
+use pagegate::{BacklogPolicy, Host, HostConfig};
 use pagegate_protocol::admin::Fault;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use crate::call::{Form, Plan};
+use crate::disable_caches;
 use crate::generator::Generator;
-use crate::script::{Outcome, Statement, read_contents, run_script};
+use crate::model::SETUPS;
+use crate::room::{Case, Delivery, Room};
+use crate::script::{Statement, read_contents};
 use crate::support::TestCluster;
-use crate::{disable_caches, load_contents};
 
-pub const SEEDS_VARIABLE: &str = "PAGEGATE_TEST_SEEDS";
-const DEFAULT_SEEDS: Range<u64> = 0..24;
+const SEEDS_VARIABLE: &str = "PAGEGATE_TEST_SEEDS";
 const STEP_COUNT: usize = 50;
 const LAYOUT_QUERY: &str = "SELECT * FROM pragma_page_size, pragma_page_count, pragma_auto_vacuum";
+const SHORT_FAULT: Duration = Duration::from_millis(50);
 
-/// The method of `Database` that runs a script.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Call {
-    Transaction { commits: bool },
-    Execute,
-    Blocking,
+/// The hosts with an index below this refuse a commit at a full backlog.
+const REFUSING_HOST_COUNT: usize = 2;
+const THREAD_COUNT: u64 = 3;
+const DATABASES_PER_THREAD: usize = 2;
+
+/// A cluster, and hosts with small backlogs and with caches from the default size down to none.
+struct Fixture {
+    cluster: TestCluster,
+    hosts: Vec<Host>,
 }
 
-struct Run<'a> {
-    cluster: &'a TestCluster,
-    hosts: &'a [Host],
-    generator: Generator,
-    database: Database,
-    model: Connection,
-    model_path: PathBuf,
-    /// Printed after a failure.
-    trace: Trace,
+impl Fixture {
+    async fn start() -> Self {
+        let configurations: [fn(&mut HostConfig); 5] = [
+            |config| config.backlog_policy = BacklogPolicy::Refuse,
+            |config| (config.backlog_policy, config.page_cache_mib) = (BacklogPolicy::Refuse, 0),
+            |_| {},
+            |config| (config.page_cache_mib, config.prefetch_mib_per_s) = (1, 0),
+            disable_caches,
+        ];
+        let (cluster, mut hosts) = (TestCluster::start().await, Vec::new());
+        for configure in configurations {
+            let host = cluster.connect_host_with(|config| {
+                (config.database_backlog_mib, config.flusher_thread_count) = (1, 1);
+                configure(config);
+            });
+            hosts.push(host.await);
+        }
+        Self { cluster, hosts }
+    }
+
+    /// Asserts that the default seeds reach every case.
+    fn check_coverage(&self, cases: Vec<Case>) {
+        let mut counts = BTreeMap::<_, usize>::new();
+        cases.into_iter().for_each(|case| *counts.entry(case).or_default() += 1);
+        let statistics = self.hosts.iter().map(Host::get_statistics);
+        let fetched_page_count: u64 = statistics.map(|host| host.fetched_page_count).sum();
+        println!("{counts:?}, {fetched_page_count} fetched pages");
+        if std::env::var_os(SEEDS_VARIABLE).is_none() {
+            assert!(counts.len() == Case::DroppedFailure as usize + 1 && fetched_page_count > 0);
+        }
+    }
 }
 
-pub struct Trace(pub Vec<String>);
+/// Prints how to replay a seed that fails.
+struct SeedGuard(u64);
 
-impl Drop for Trace {
+impl Drop for SeedGuard {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            eprintln!("{}\nreplay with {}", self.0[1..].join("\n"), self.0[0]);
+            eprintln!("replay with {SEEDS_VARIABLE}={}..{}", self.0, self.0 + 1);
         }
     }
 }
 
-/// Runs `script`, and rolls back a transaction that a failed COMMIT has left open.
-fn run_and_close_script(
-    connection: &Connection,
-    script: &[Statement],
-) -> rusqlite::Result<Vec<Outcome>> {
-    let outcomes = run_script(connection, script);
-    if !connection.is_autocommit() {
-        connection.execute_batch("ROLLBACK")?;
-    }
-    Ok(outcomes)
-}
-
-/// Opens the model with the pragmas that the library sets.
-fn open_model(path: &PathBuf) -> Connection {
-    let model = Connection::open(path).unwrap();
-    let pragmas = "PRAGMA main.locking_mode = EXCLUSIVE; PRAGMA main.journal_mode = MEMORY;
-                   PRAGMA main.synchronous = OFF";
-    model.execute_batch(pragmas).unwrap();
-    model
-}
-
-impl Run<'_> {
-    /// Returns the outcomes of the statements, and whether the call as a whole succeeded.
-    async fn call_database(
-        &mut self,
-        call: Call,
-        script: &[Statement],
-    ) -> Result<(Vec<Outcome>, bool), Error> {
-        let outcomes = RefCell::default();
-        let run = |connection: &Connection| {
-            run_and_close_script(connection, script).map(|result| drop(outcomes.replace(result)))
-        };
-        let gated = match call {
-            Call::Execute => self.database.execute(run).await,
-            Call::Blocking => self.database.execute_blocking(run),
-            Call::Transaction { commits } => {
-                let run = |transaction: &rusqlite::Transaction<'_>| {
-                    outcomes.replace(run_script(transaction, script));
-                    if commits { Ok(()) } else { Err(rusqlite::Error::InvalidQuery) }
-                };
-                self.database.transaction(run).await
-            }
-        };
-        Ok((outcomes.into_inner(), gated?.into_value_without_durability().is_ok()))
-    }
-
-    fn call_model(&self, call: Call, script: &[Statement]) -> (Vec<Outcome>, bool) {
-        let Call::Transaction { commits } = call else {
-            return (run_and_close_script(&self.model, script).unwrap(), true);
-        };
-        self.model.execute_batch("BEGIN").unwrap();
-        let outcomes = run_script(&self.model, script);
-        let is_committed = commits && self.model.execute_batch("COMMIT").is_ok();
-        run_and_close_script(&self.model, &[]).unwrap();
-        (outcomes, is_committed)
-    }
-
-    /// Runs `script` on both sides. A refused one is skipped or, if `retries`, run again.
-    async fn compare_script(&mut self, call: Call, script: &[Statement], retries: bool) {
-        let texts: Vec<_> = script.iter().map(|statement| statement.sql.as_str()).collect();
-        self.trace.0.push(format!("{call:?}: {}", texts.join("; ")));
-        let actual = loop {
-            match self.call_database(call, script).await {
-                Err(Error::Refused) => self.trace.0.push("refused".to_owned()),
-                result => break result.unwrap(),
-            }
-            if !retries {
-                return;
-            }
-            self.database.ticket().await.unwrap();
-        };
-        assert_eq!(actual, self.call_model(call, script));
-    }
-
-    async fn compare_statement(&mut self, statement: Statement, retries: bool) {
-        let call = *[Call::Execute, Call::Blocking].choose(&mut self.generator.random).unwrap();
-        self.compare_script(call, &[statement], retries).await;
-    }
-
-    async fn compare_transaction(&mut self) {
-        let mut script = self.generator.generate_transaction_body();
-        let random = &mut self.generator.random;
-        let (commits, retries) = (random.random_bool(0.75), random.random());
-        let calls = [Call::Transaction { commits }, Call::Execute, Call::Blocking];
-        let call = *calls.choose(random).unwrap();
-        if call != calls[0] {
-            script.insert(0, self.generator.expand_template("BEGIN {|IMMEDIATE|EXCLUSIVE}"));
-            script.push(Statement::new(if commits { "COMMIT" } else { "ROLLBACK" }));
-        }
-        self.compare_script(call, &script, retries).await;
-    }
-
-    async fn compare_contents(&mut self) {
-        assert_eq!(load_contents(&mut self.database).await, read_contents(&self.model).unwrap());
-        self.compare_statement(Statement::new(LAYOUT_QUERY), true).await;
-    }
-
-    /// Commits more than `database_backlog_mib` during a short stall.
-    async fn fill_backlog(&mut self) {
-        let statement = Statement {
-            sql: "REPLACE INTO t0 (id, number, payload) VALUES (1000, 0, ?1)".to_owned(),
-            blob: self.generator.generate_blob(1_100_000),
-        };
-        self.database.ticket().await.unwrap();
-        self.cluster.inject_fault(None, Fault::Stall(Duration::from_millis(50))).await;
-        self.compare_statement(statement, true).await;
-    }
-
-    async fn move_database(&mut self, discards_local_state: bool) {
-        let index = self.generator.random.random_range(0..self.hosts.len());
-        self.trace.0.push(format!("move to host {index}"));
-        let name = self.database.name().to_string();
-        self.database.ticket().await.unwrap();
-        if self.generator.random.random() {
-            for host in self.hosts {
-                assert_eq!(host.drain(crate::support::TIMEOUT).await, []);
-            }
-        }
-        if discards_local_state {
-            self.hosts[index].discard_local_state(&name);
-        }
-        self.database = self.hosts[index].open(&name).await.unwrap();
-        self.model = Connection::open_in_memory().unwrap();
-        self.model = open_model(&self.model_path);
-    }
-
-    async fn run_step(&mut self) {
-        let flag = self.generator.random.random();
-        match self.generator.random.random_range(0..100) {
-            0..40 => self.compare_transaction().await,
-            40..62 => {
-                let statement = self.generator.generate_statement();
-                self.compare_statement(statement, flag).await;
-            }
-            62..77 => {
-                let statement = self.generator.generate_pragma();
-                self.compare_statement(statement, true).await;
-            }
-            77..84 => {
-                let statement = self.generator.generate_layout_change();
-                self.compare_statement(statement, true).await;
-                let query = "PRAGMA max_page_count";
-                let limit: u32 = self.model.query_row(query, [], |row| row.get(0)).unwrap();
-                self.compare_statement(Statement::new("VACUUM"), true).await;
-                // Smaller pages can exceed the limit. SQLite then raises it whenever it rereads
-                // the file's size, as after a refusal. Setting it again raises it on both sides.
-                let set_limit = [Statement::new(format!("{query} = {limit}"))];
-                self.compare_script(Call::Execute, &set_limit, true).await;
-            }
-            84..88 => self.fill_backlog().await,
-            88..95 => self.move_database(flag).await,
-            _ => self.compare_contents().await,
-        }
-    }
-}
-
-async fn run_seed(cluster: &TestCluster, hosts: &[Host], seed: u64) {
-    let (name, model_path) = (seed.to_string(), cluster.get_scratch_path(format!("{seed}.db")));
-    let mut run = Run {
-        cluster,
-        hosts,
-        generator: Generator::new(seed),
-        database: hosts[seed as usize % hosts.len()].open_or_create(&name).await.unwrap(),
-        model: open_model(&model_path),
-        model_path,
-        trace: Trace(vec![format!("{SEEDS_VARIABLE}={seed}..{}", seed + 1)]),
-    };
-    for statement in run.generator.generate_schema() {
-        run.compare_statement(statement, true).await;
-    }
-    for _ in 0..STEP_COUNT {
-        run.run_step().await;
-    }
-    run.compare_contents().await;
-    run.move_database(true).await;
-    run.compare_contents().await;
-
-    let export_path = cluster.get_scratch_path("export.db");
-    hosts[0].export(&name, &export_path).await.unwrap();
-    let exported = read_contents(&Connection::open(export_path).unwrap()).unwrap();
-    assert_eq!(exported, read_contents(&run.model).unwrap());
-    hosts[0].delete(&name).await.unwrap();
-    std::fs::remove_file(&run.model_path).unwrap();
-}
-
-pub fn read_seeds(default: Range<u64>) -> Range<u64> {
+fn read_seeds(default: Range<u64>) -> Range<u64> {
     let Ok(text) = std::env::var(SEEDS_VARIABLE) else { return default };
     let parse = |(start, end): (&str, &str)| Some(start.parse().ok()?..end.parse().ok()?);
     let seeds = text.split_once("..").and_then(parse).filter(|seeds| !seeds.is_empty());
     seeds.unwrap_or_else(|| panic!("{SEEDS_VARIABLE} is {text:?}; expected a range like 0..1000"))
 }
 
-/// Returns hosts with small backlogs, and with caches from the default size down to none.
-pub async fn connect_hosts(cluster: &TestCluster) -> Vec<Host> {
-    let configurations: [fn(&mut HostConfig); 4] = [
-        |config| config.backlog_policy = BacklogPolicy::Refuse,
-        |config| (config.backlog_policy, config.page_cache_mib) = (BacklogPolicy::Refuse, 0),
-        |config| (config.page_cache_mib, config.prefetch_mib_per_s) = (1, 0),
-        disable_caches,
-    ];
-    let mut hosts = Vec::new();
-    for configure in configurations {
-        let host = cluster.connect_host_with(|config| {
-            (config.database_backlog_mib, config.flusher_thread_count) = (1, 1);
-            configure(config);
-        });
-        hosts.push(host.await);
+/// The random steps of one database.
+struct Run<'a> {
+    fixture: &'a Fixture,
+    generator: Generator,
+    room: Room,
+    host_index: usize,
+    /// Whether its calls change neither the schema nor the connection.
+    keeps_structure: bool,
+}
+
+impl<'a> Run<'a> {
+    fn get_host(&self) -> &'a Host {
+        &self.fixture.hosts[self.host_index]
     }
-    hosts
+
+    async fn run_statement(&mut self, statement: Statement) {
+        self.room.run_statement(self.get_host(), statement).await;
+    }
+
+    fn generate_plans(&mut self) -> Vec<Plan> {
+        let count = *[1, 1, 1, 2, 5, 12].choose(&mut self.generator.random).unwrap();
+        (0..count).map(|_| self.generator.generate_plan(self.keeps_structure)).collect()
+    }
+
+    async fn run_plans(&mut self, plans: &[Plan], takes_over: bool) {
+        let deliveries = [Delivery::Durable, Delivery::Gate, Delivery::LocalCommit];
+        let delivery = *deliveries.choose(&mut self.generator.random).unwrap();
+        self.room.run_plans(self.get_host(), plans, delivery, takes_over).await;
+    }
+
+    async fn run_queued_calls(&mut self) {
+        let mut plans = self.generate_plans();
+        let has_required_calls = self.generator.random.random_bool(0.08);
+        for plan in plans.iter_mut().filter(|plan| plan.form == Form::Transaction) {
+            if has_required_calls {
+                plan.form = Form::Required;
+            } else if self.host_index >= REFUSING_HOST_COUNT {
+                // Without a refusal or a stop, the model predicts the result that nobody sees.
+                plan.is_dropped = self.generator.random.random_bool(0.2);
+            }
+        }
+        self.run_plans(&plans, false).await;
+    }
+
+    /// Queues calls behind a commit of more than `database_backlog_mib`, during a short stall.
+    async fn fill_backlog(&mut self) {
+        let sql = "REPLACE INTO t0 (id, number, payload) VALUES (1000, 0, ?1)";
+        let statement =
+            Statement { blob: self.generator.generate_blob(1_100_000), ..Statement::new(sql) };
+        let plans =
+            [vec![Plan::new(Form::Transaction, vec![statement])], self.generate_plans()].concat();
+        self.fixture.cluster.inject_fault(None, Fault::Stall(SHORT_FAULT)).await;
+        self.run_plans(&plans, false).await;
+    }
+
+    /// Opens the database on `host_index` while calls are in flight.
+    async fn take_over(&mut self, host_index: usize) {
+        let plans = [self.generate_plans(), self.generate_plans()].concat();
+        let fault = match self.generator.random.random() {
+            true => Fault::DropAcks(SHORT_FAULT),
+            false => Fault::Stall(SHORT_FAULT),
+        };
+        self.fixture.cluster.inject_fault(None, fault).await;
+        self.host_index = host_index;
+        self.run_plans(&plans, true).await;
+        self.room.compare_contents(self.get_host()).await;
+    }
+
+    async fn move_database(&mut self, host_index: usize) {
+        if self.generator.random.random() {
+            self.fixture.hosts[host_index].discard_local_state(self.room.database.name().as_str());
+        }
+        self.host_index = host_index;
+        self.room.move_to(self.get_host()).await;
+    }
+
+    async fn change_layout(&mut self, statement: Statement) {
+        self.run_statement(statement).await;
+        let query = "PRAGMA max_page_count";
+        let limit: u32 = self.room.model.connection.query_row(query, [], |row| row.get(0)).unwrap();
+        self.run_statement(Statement::new("VACUUM")).await;
+        // Smaller pages can exceed the limit. SQLite then raises it whenever it rereads the file's
+        // size, as after a refusal. Setting it again raises it on both sides.
+        if limit < 1_000_000 {
+            self.run_statement(Statement::new(format!("{query} = {limit}"))).await;
+        }
+    }
+
+    async fn run_step(&mut self) {
+        let host_index = self.generator.random.random_range(0..self.fixture.hosts.len());
+        match self.generator.random.random_range(0..100) {
+            0..62 => self.run_queued_calls().await,
+            62..74 => {
+                let statement = self.generator.generate_pragma();
+                self.run_statement(statement).await;
+            }
+            74..80 => {
+                let statement = self.generator.generate_layout_change();
+                self.change_layout(statement).await;
+            }
+            80..84 => self.fill_backlog().await,
+            84..88 => self.take_over(host_index).await,
+            88..95 => self.move_database(host_index).await,
+            _ => {
+                self.room.compare_contents(self.get_host()).await;
+                self.run_statement(Statement::new(LAYOUT_QUERY)).await;
+            }
+        }
+    }
+}
+
+async fn run_single_database(fixture: &Fixture, seed: u64) -> Vec<Case> {
+    let (name, host_index) = (seed.to_string(), seed as usize % fixture.hosts.len());
+    let setup_index = seed as usize / 2 % SETUPS.len();
+    let room = Room::create(&fixture.cluster, &fixture.hosts[host_index], &name, setup_index).await;
+    let mut run =
+        Run { fixture, generator: Generator::new(seed), room, host_index, keeps_structure: false };
+    for statement in run.generator.generate_schema() {
+        run.run_statement(statement).await;
+    }
+    for _ in 0..STEP_COUNT {
+        run.run_step().await;
+    }
+    let host = run.get_host();
+    run.room.verify_stored_contents(host).await;
+
+    let export_path = fixture.cluster.get_scratch_path("export.db");
+    host.export(&name, &export_path).await.unwrap();
+    let export = Connection::open(export_path).unwrap();
+    SETUPS[setup_index](&export).unwrap();
+    assert_eq!(read_contents(&export).unwrap(), read_contents(&run.room.model.connection).unwrap());
+    host.delete(&name).await.unwrap();
+    std::mem::take(&mut run.room.cases)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn random_sql_has_the_same_results_as_on_stock_sqlite() {
-    let cluster = TestCluster::start().await;
-    let hosts = connect_hosts(&cluster).await;
-    let seeds = read_seeds(DEFAULT_SEEDS);
-    for seed in seeds.clone() {
-        run_seed(&cluster, &hosts, seed).await;
+async fn random_calls_have_the_same_results_as_on_stock_sqlite() {
+    let (fixture, mut cases) = (Fixture::start().await, Vec::new());
+    for seed in read_seeds(0..24) {
+        let _guard = SeedGuard(seed);
+        cases.extend(run_single_database(&fixture, seed).await);
     }
-    let statistics: Vec<_> = hosts.iter().map(Host::get_statistics).collect();
-    let refusal_count: u64 = statistics.iter().map(|host| host.refusal_count).sum();
-    let fetched_page_count: u64 = statistics.iter().map(|host| host.fetched_page_count).sum();
-    println!("seeds {seeds:?}: {refusal_count} refusals, {fetched_page_count} fetched pages");
-    assert!(seeds != DEFAULT_SEEDS || refusal_count > 0 && fetched_page_count > 0);
+    fixture.check_coverage(cases);
+}
+
+/// Takes databases through the same schemas and hosts as those of the other threads. Most share
+/// connections with those; some have another setup, and some change their connection.
+async fn run_sharing_databases(fixture: &Fixture, seed: u64, thread_index: u64) -> Vec<Case> {
+    let mut common = Generator::new(seed);
+    let host_index = seed as usize % fixture.hosts.len();
+    let mut runs = Vec::new();
+    for index in 0..DATABASES_PER_THREAD {
+        let name = format!("{seed}-{thread_index}-{index}");
+        let setup_index = if (index, thread_index) == (0, 0) {
+            seed as usize % SETUPS.len()
+        } else {
+            seed as usize / 4 % SETUPS.len()
+        };
+        let room =
+            Room::create(&fixture.cluster, &fixture.hosts[host_index], &name, setup_index).await;
+        let generator = Generator::new(!((seed * THREAD_COUNT + thread_index) << 8 | index as u64));
+        runs.push(Run { fixture, generator, room, host_index, keeps_structure: true });
+    }
+    // The other seeds have the schemas and settings that keep databases from sharing a connection.
+    let select_statement = |statement: Statement| {
+        let is_shareable = !statement.contains_any(&[
+            "VIRTUAL",
+            "ANALYZE",
+            "PRAGMA page_size",
+            "PRAGMA auto_vacuum",
+            "PRAGMA encoding",
+        ]);
+        let statement = Statement { sql: statement.sql.replace("TEMP", ""), ..statement };
+        (is_shareable || seed % 5 == 4).then_some(statement)
+    };
+    for statement in common.generate_schema().into_iter().filter_map(select_statement) {
+        for run in &mut runs {
+            run.run_statement(statement.clone()).await;
+        }
+    }
+    for _ in 0..STEP_COUNT / 2 {
+        let (step, host_index) = (
+            common.random.random_range(0..100),
+            common.random.random_range(0..fixture.hosts.len()),
+        );
+        let schema_change = select_statement(common.generate_statement_of_kind(true));
+        let layout_change = common.generate_layout_change();
+        for run in &mut runs {
+            match step {
+                0..66 => run.run_queued_calls().await,
+                66..74 if run.generator.random.random_bool(0.3) => {
+                    let statement = match run.generator.random.random() {
+                        true => run.generator.generate_setting(),
+                        false => run.generator.generate_pragma(),
+                    };
+                    run.run_statement(statement).await;
+                }
+                74..80 if let Some(statement) = &schema_change => {
+                    run.run_statement(statement.clone()).await
+                }
+                80..82 => run.change_layout(layout_change.clone()).await,
+                82..85 => run.fill_backlog().await,
+                85..89 => run.take_over(host_index).await,
+                89..96 => run.move_database(host_index).await,
+                _ => run.room.compare_contents(run.get_host()).await,
+            }
+        }
+    }
+    let mut cases = Vec::new();
+    for mut run in runs {
+        let host = run.get_host();
+        run.room.verify_stored_contents(host).await;
+        host.delete(run.room.database.name().as_str()).await.unwrap();
+        cases.append(&mut run.room.cases);
+    }
+    cases
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shared_connections_have_the_same_results_as_own_ones() {
+    let (fixture, mut cases) = (&Fixture::start().await, Vec::new());
+    let runtime = &tokio::runtime::Handle::current();
+    for seed in read_seeds(0..16) {
+        let _guard = SeedGuard(seed);
+        std::thread::scope(|scope| {
+            let spawn_thread = |index| {
+                scope.spawn(move || runtime.block_on(run_sharing_databases(fixture, seed, index)))
+            };
+            let threads: Vec<_> = (0..THREAD_COUNT).map(spawn_thread).collect();
+            cases.extend(threads.into_iter().flat_map(|thread| thread.join().unwrap()));
+        });
+    }
+    fixture.check_coverage(cases);
 }

@@ -30,7 +30,7 @@ fn create_source(path: &Path, pragmas: &str) -> (Connection, Contents) {
 /// Asserts that the store has `expected` as `name`, both for an open and for an export.
 async fn assert_imported(cluster: &TestCluster, host: &Host, name: &str, expected: &Contents) {
     host.discard_local_state(name);
-    assert_eq!(&load_contents(&mut host.open(name).await.unwrap()).await, expected, "{name}");
+    assert_eq!(&load_contents(&host.open(name).await.unwrap()).await, expected, "{name}");
     let path = cluster.get_scratch_path("export.db");
     host.export(name, &path).await.unwrap();
     assert_eq!(&read_contents(&Connection::open(path).unwrap()).unwrap(), expected, "{name}");

@@ -6,8 +6,7 @@ use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use pagegate::rusqlite::Connection;
-use pagegate::{Error, HostConfig, StopReason};
+use pagegate::{CallError, Error, HostConfig, StopReason, Transaction};
 use pagegate_protocol::admin::Fault;
 
 use crate::script::read_contents;
@@ -44,21 +43,18 @@ async fn flusher_panic_fails_blocked_writers_and_new_tickets() {
     let pending_ticket = awaiting.database.ticket();
     let mut awaiting_write = pin!(awaiting.try_sql("DELETE FROM item"));
     assert!(awaiting_write.as_mut().now_or_never().is_none());
-    let (sender, has_started) = tokio::sync::oneshot::channel();
-    let blocking_write = tokio::task::spawn_blocking(move || {
-        blocking.database.execute_blocking(|connection| {
-            sender.send(()).unwrap();
-            connection.execute_batch("DELETE FROM item")
-        })
-    });
-    has_started.await.unwrap();
+    let call = blocking.database.execute(|it| it.execute_batch("DELETE FROM item"));
+    let blocking_write = tokio::task::spawn_blocking(move || call.durable_blocking());
 
     let (mut stopped, waker) = (pin!(trigger.stopped()), Waker::from(Arc::new(PanickingWaker)));
     assert!(stopped.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
     drop(trigger);
     for error in [
         await_with_timeout("the awaiting writer", awaiting_write).await.unwrap_err(),
-        await_with_timeout("the blocking writer", blocking_write).await.unwrap().unwrap_err(),
+        match await_with_timeout("the blocking writer", blocking_write).await.unwrap() {
+            Err(CallError::NotApplied(error)) => error,
+            result => panic!("{result:?}"),
+        },
         await_with_timeout("the pending ticket", pending_ticket).await.unwrap_err(),
     ] {
         assert!(matches!(error, Error::Stopped(StopReason::FlusherFailed)), "{error}");
@@ -87,7 +83,7 @@ async fn takeover_fails_blocked_writers_and_new_tickets() {
     let (result, successor) = tokio::join!(biased; write, rival.open("room"));
     assert!(matches!(result, Err(Error::Stopped(StopReason::Fenced { .. }))), "{result:?}");
     room.database.ticket().await.unwrap_err();
-    let contents = crate::load_contents(&mut successor.unwrap()).await;
+    let contents = crate::load_contents(&successor.unwrap()).await;
     assert!([without_batch, read_contents(&room.model).unwrap()].contains(&contents));
 }
 
@@ -138,27 +134,32 @@ async fn old_generation_never_reads_a_page_of_the_new_owner() {
     let cluster = TestCluster::start().await;
     let mut room = ModeledDatabase::create(&cluster.connect_host().await, "room").await;
     room.run_durably(&build_insert_sql(1, 2000, 3000, 'a')).await;
-    let mut room = room.move_to(&cluster.connect_host_with(disable_caches).await).await;
+    let room = room.move_to(&cluster.connect_host_with(disable_caches).await).await;
     let rival = cluster.connect_host().await;
-    let take_over = async {
-        let mut database = rival.open("room").await.unwrap();
-        let sql = build_insert_sql(1, 2000, 3000, 'b');
-        drop(database.transaction(|transaction| transaction.execute_batch(&sql)).await.unwrap());
-        database.close().await.unwrap();
-    };
     // The scan is already running, so only the VFS and the replicas can stop it.
-    let (mut take_over, mut labels) = (Some(take_over), Vec::new());
-    let scan = |connection: &Connection| {
-        let mut statement = connection.prepare("SELECT substr(payload, -1) FROM item")?;
-        for label in statement.query_map([], |row| row.get::<_, String>(0))? {
-            labels.push(label?);
-            if let Some(take_over) = take_over.take_if(|_| labels.len() == 1000) {
-                tokio::runtime::Handle::current().block_on(take_over);
+    let (label_sender, mut label_receiver) = tokio::sync::mpsc::unbounded_channel();
+    let (resume_sender, resume_receiver) = std::sync::mpsc::channel();
+    let scan = room.database.execute(move |it: &Transaction<'_>| {
+        let mut statement = it.prepare("SELECT substr(payload, -1) FROM item")?;
+        for (label, row_count) in statement.query_map([], |row| row.get::<_, String>(0))?.zip(1..) {
+            label_sender.send(label?).unwrap();
+            if row_count == 1000 {
+                resume_receiver.recv().unwrap()
             }
         }
         Ok::<_, pagegate::rusqlite::Error>(())
-    };
-    let result = tokio::task::block_in_place(|| room.database.execute_blocking(scan));
+    });
+    let mut labels = Vec::new();
+    while labels.len() < 1000 {
+        labels.push(label_receiver.recv().await.unwrap());
+    }
+    let database = rival.open("room").await.unwrap();
+    let sql = build_insert_sql(1, 2000, 3000, 'b');
+    database.transaction(move |it| it.execute_batch(&sql)).durable().await.unwrap();
+    database.close().await.unwrap();
+    resume_sender.send(()).unwrap();
+    let result = scan.await;
     assert!(matches!(result, Err(Error::Stopped(StopReason::Fenced { .. }))), "{result:?}");
+    label_receiver.recv_many(&mut labels, usize::MAX).await;
     assert!((1000..2000).contains(&labels.len()) && labels.iter().all(|label| label == "a"));
 }

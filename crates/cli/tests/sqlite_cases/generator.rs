@@ -4,7 +4,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::script::Statement;
+use crate::call::{Form, Plan};
+use crate::script::{Mode, Statement};
 
 /// `{a|b}` is a random choice. `$table`, `$key` and `$size` are random values.
 const SCHEMA_STATEMENTS: &[&str] = &[
@@ -14,6 +15,13 @@ const SCHEMA_STATEMENTS: &[&str] = &[
     "CREATE {|TEMP} TABLE t3 (id INTEGER PRIMARY KEY, number, payload)",
     "CREATE VIRTUAL TABLE search USING fts5(body {|, prefix = 2|, tokenize = trigram})",
     "CREATE TABLE link (id REFERENCES t0 {ON DELETE CASCADE|DEFERRABLE INITIALLY DEFERRED})",
+    "CREATE TABLE audit (id INTEGER PRIMARY KEY AUTOINCREMENT, length)",
+    // A REPLACE fires it only with `recursive_triggers`.
+    "CREATE TRIGGER record AFTER {UPDATE|DELETE|DELETE} ON t0 BEGIN
+     INSERT INTO audit (length) VALUES (length(old.payload)); END",
+    "CREATE VIEW total AS SELECT count(*), sum(length) FROM audit",
+    "CREATE TABLE player (name TEXT UNIQUE {|COLLATE NOCASE})",
+    "CREATE VIRTUAL TABLE region USING rtree(id, low, high)",
 ];
 
 const DATA_STATEMENTS: &[(u32, &str)] = &[
@@ -35,7 +43,15 @@ const DATA_STATEMENTS: &[(u32, &str)] = &[
     (1, "DELETE FROM search WHERE rowid % {2|5} = 0"),
     (1, "INSERT INTO search (search) VALUES ('{optimize|rebuild|integrity-check}')"),
     (2, "SELECT rowid, body FROM search WHERE search MATCH 'word{1|2|*}' ORDER BY rowid"),
-    (1, "INSERT INTO link VALUES ($key)"),
+    (3, "INSERT INTO link VALUES ($key) {|RETURNING id|RETURNING id}"),
+    (2, "DELETE FROM $table WHERE id % {3|17} = 2 RETURNING id"),
+    (2, "INSERT INTO player VALUES ('{émile|Émile|axe|Armor}{|1|2|3}') RETURNING lower(name)"),
+    (1, "{SELECT count(*)|DELETE} FROM player WHERE name LIKE '{a%1|A%2|É%3}'"),
+    (1, "SELECT {* FROM total|'a' LIKE 'A', lower('É'), 'é' = 'É' COLLATE NOCASE}"),
+    (3, "SELECT {changes()|total_changes()|last_insert_rowid()}"),
+    (1, "{DROP TABLE IF EXISTS absent|CREATE TABLE IF NOT EXISTS audit (id)}"),
+    (1, "{REPLACE INTO region SELECT id, id, id + $key FROM $table ORDER BY id|DELETE FROM region WHERE low > $key}"),
+    (1, "SELECT id FROM region WHERE high < $key ORDER BY id"),
     (1, "{ANALYZE|REINDEX|PRAGMA user_version = $key|PRAGMA user_version}"),
     (2, "PRAGMA incremental_vacuum{|(3)}"),
 ];
@@ -53,7 +69,18 @@ const PRAGMA_STATEMENTS: &[&str] = &[
     "PRAGMA foreign_keys = {ON|OFF}",
     "PRAGMA max_page_count = {300|1000000|1000000}",
     "PRAGMA shrink_memory",
+    "PRAGMA {recursive_triggers|foreign_keys|query_only|defer_foreign_keys}",
 ];
+
+/// Changes of the connection that also work inside a transaction.
+const SETTING_STATEMENTS: &[&str] = &[
+    "PRAGMA {recursive_triggers|case_sensitive_like|reverse_unordered_selects} = {ON|OFF}",
+    "PRAGMA {defer_foreign_keys|query_only|query_only} = {ON|OFF|OFF|OFF}",
+    "CREATE TEMP TRIGGER note AFTER INSERT ON player BEGIN INSERT INTO audit (length) VALUES (0); END",
+];
+
+/// The words of the statements that change the schema or the connection.
+const STRUCTURAL_WORDS: &[&str] = &["CREATE", "DROP", "ALTER", "PRAGMA", "ANALYZE", "REINDEX"];
 
 const LAYOUT_STATEMENTS: &[&str] = &[
     "PRAGMA page_size = {512|1024|2048|4096|8192|16384|32768|65536}",
@@ -85,7 +112,13 @@ impl Generator {
         }
         let max_length = *[100, 6000, 6000, 100_000].choose(&mut self.random).unwrap();
         let length = if sql.contains("?1") { self.random.random_range(0..max_length) } else { 0 };
-        Statement { sql, blob: self.generate_blob(length) }
+        let is_query = sql.starts_with("SELECT") || sql.contains("RETURNING");
+        let modes: &[Mode] = match is_query {
+            true => &[Mode::All, Mode::All, Mode::First, Mode::Cursor],
+            false => &[Mode::All, Mode::Count],
+        };
+        let mode = *modes.choose(&mut self.random).unwrap();
+        Statement { sql, blob: self.generate_blob(length), mode }
     }
 
     pub fn generate_blob(&mut self, length: usize) -> Vec<u8> {
@@ -94,7 +127,7 @@ impl Generator {
         blob
     }
 
-    pub fn choose_statement(&mut self, templates: &[&str]) -> Statement {
+    fn choose_statement(&mut self, templates: &[&str]) -> Statement {
         let template = templates.choose(&mut self.random).unwrap();
         self.expand_template(template)
     }
@@ -109,6 +142,10 @@ impl Generator {
         self.choose_statement(PRAGMA_STATEMENTS)
     }
 
+    pub fn generate_setting(&mut self) -> Statement {
+        self.choose_statement(SETTING_STATEMENTS)
+    }
+
     pub fn generate_layout_change(&mut self) -> Statement {
         self.choose_statement(LAYOUT_STATEMENTS)
     }
@@ -121,15 +158,43 @@ impl Generator {
         self.expand_template(choice.unwrap().1)
     }
 
-    /// Returns the statements between a BEGIN and its COMMIT or ROLLBACK.
-    pub fn generate_transaction_body(&mut self) -> Vec<Statement> {
-        let statements = (0..self.random.random_range(1..12)).map(|_| {
-            if self.random.random_bool(0.3) {
-                self.expand_template(SAVEPOINT_STATEMENT)
-            } else {
-                self.generate_statement()
-            }
-        });
-        statements.collect()
+    /// Returns a statement that changes the schema or the connection if `is_structural`, and otherwise
+    /// one that does not.
+    pub fn generate_statement_of_kind(&mut self, is_structural: bool) -> Statement {
+        let is_no_op = |statement: &Statement| statement.sql.contains(" IF ");
+        let mut statements = std::iter::repeat_with(|| self.generate_statement());
+        let is_of_kind =
+            |it: &Statement| (it.contains_any(STRUCTURAL_WORDS) && !is_no_op(it)) == is_structural;
+        statements.find(is_of_kind).unwrap()
+    }
+
+    /// Returns a call of any form. With `keeps_structure`, it changes neither the schema nor the
+    /// connection, so its database can go on sharing connections.
+    pub fn generate_plan(&mut self, keeps_structure: bool) -> Plan {
+        let forms = [
+            (10, Form::Transaction),
+            (3, Form::Repeatable),
+            (6, Form::Execute),
+            (u32::from(!keeps_structure), Form::RawTransaction),
+        ];
+        let form = forms.choose_weighted(&mut self.random, |entry| entry.0).unwrap().1;
+        let has_transaction = form != Form::Execute || self.random.random();
+        let length = *[1, 1, 2, 4, 7, 11].choose(&mut self.random).unwrap();
+        let generate_statement = |_| match self.random.random_range(0..100) {
+            0..25 if has_transaction && length > 1 => self.expand_template(SAVEPOINT_STATEMENT),
+            _ if keeps_structure => self.generate_statement_of_kind(false),
+            // A repeated closure would find its own earlier setting.
+            25..28 if form != Form::Repeatable => self.generate_setting(),
+            _ => self.generate_statement(),
+        };
+        let mut plan = Plan::new(form, (0..length).map(generate_statement).collect());
+        if form == Form::Execute && has_transaction {
+            plan.script.insert(0, self.expand_template("BEGIN {|IMMEDIATE|EXCLUSIVE}"));
+            plan.script.push(self.expand_template("{COMMIT|COMMIT|COMMIT|END|ROLLBACK|SELECT 1}"));
+            plan.may_leave_transaction_open = self.random.random();
+        }
+        plan.returns_error = self.random.random_bool(0.15);
+        plan.ignores_rollback = form != Form::Execute && self.random.random();
+        plan
     }
 }

@@ -1,11 +1,13 @@
 //! SQLite on pagegate against stock SQLite, with real storage processes.
 
+mod call;
 mod capture;
 mod differential;
 mod files;
 mod generations;
 mod generator;
-mod pooled;
+mod model;
+mod room;
 mod script;
 #[path = "../support/mod.rs"]
 mod support;
@@ -32,8 +34,9 @@ fn disable_caches(config: &mut HostConfig) {
     (config.page_cache_mib, config.sqlite_cache_kib, config.local_file_limit_mib) = (0, 0, 0);
 }
 
-async fn load_contents(database: &mut Database) -> Contents {
-    let gated = await_with_timeout("a read", database.execute(read_contents)).await;
+/// The database keeps its connection afterwards.
+async fn load_contents(database: &Database) -> Contents {
+    let gated = await_with_timeout("a read", database.execute(|it| read_contents(it))).await;
     gated.unwrap().into_value_without_durability().unwrap()
 }
 
@@ -51,7 +54,8 @@ impl ModeledDatabase {
 
     /// Runs `sql` on the model too, unless the library refuses it. Does not wait for durability.
     async fn try_sql(&mut self, sql: &str) -> Result<(), Error> {
-        let gated = self.database.execute(|connection| connection.execute_batch(sql)).await?;
+        let owned_sql = sql.to_owned();
+        let gated = self.database.execute(move |it| it.execute_batch(&owned_sql)).await?;
         gated.into_value_without_durability().expect(sql);
         self.model.execute_batch(sql).expect(sql);
         Ok(())
@@ -69,7 +73,7 @@ impl ModeledDatabase {
     }
 
     async fn assert_local_contents(&mut self) {
-        assert_eq!(load_contents(&mut self.database).await, read_contents(&self.model).unwrap());
+        assert_eq!(load_contents(&self.database).await, read_contents(&self.model).unwrap());
     }
 
     /// Closes the database, and opens it on `host`.

@@ -1,0 +1,156 @@
+//! Stock SQLite on one connection, which predicts what a call returns and changes.
+
+use std::cell::Cell;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use pagegate::rusqlite::backup::{Backup, StepResult};
+use pagegate::rusqlite::functions::FunctionFlags;
+use pagegate::rusqlite::{self, Connection};
+
+use crate::call::{Form, Plan};
+use crate::script::{Outcome, run_on_connection};
+
+pub type Setup = fn(&Connection) -> rusqlite::Result<()>;
+
+/// Connection setups, each of which changes the results of some statements. The first does nothing.
+pub const SETUPS: [Setup; 4] = [
+    |_| Ok(()),
+    |connection| {
+        connection.execute_batch("PRAGMA recursive_triggers = ON; PRAGMA case_sensitive_like = ON")
+    },
+    |connection| connection.pragma_update(None, "foreign_keys", false),
+    |connection| {
+        let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DETERMINISTIC;
+        connection.create_scalar_function("lower", 1, flags, |call| {
+            Ok(call.get::<String>(0)?.to_lowercase())
+        })?;
+        connection.create_collation("NOCASE", |left, right| {
+            left.to_lowercase().cmp(&right.to_lowercase())
+        })
+    },
+];
+
+/// When the model undoes a call's changes of the main database, beyond what SQLite does by itself.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Undo {
+    Never,
+    IfFailed,
+    Always,
+}
+
+pub struct Prediction {
+    pub outcomes: Vec<Outcome>,
+    /// Whether the call succeeds. `None` if the closure ignored an error that undid a transaction, so
+    /// the library may report either result.
+    pub succeeds: Option<bool>,
+}
+
+pub struct Model {
+    pub connection: Connection,
+    has_rolled_back: Arc<AtomicBool>,
+}
+
+impl Model {
+    /// Opens the file at `path` as a new generation would.
+    pub fn open(path: &PathBuf, setup: Setup) -> Self {
+        let mut connection = Connection::open(path).unwrap();
+        let pragmas = "PRAGMA main.journal_mode = MEMORY; PRAGMA main.synchronous = OFF; PRAGMA foreign_keys = ON";
+        connection.execute_batch(pragmas).unwrap();
+        setup(&connection).unwrap();
+        let has_rolled_back = Arc::new(AtomicBool::new(false));
+        let flag = Arc::clone(&has_rolled_back);
+        connection.rollback_hook(Some(move || flag.store(true, Ordering::Relaxed))).unwrap();
+        Self { connection, has_rolled_back }
+    }
+
+    pub fn run_plan(&mut self, plan: &Plan, undo: Undo) -> Prediction {
+        self.reset_changes();
+        if plan.form != Form::Execute {
+            return self.run_transaction(plan, undo == Undo::Always);
+        }
+        let snapshot = (undo != Undo::Never).then(|| {
+            let mut snapshot = Connection::open("").unwrap();
+            copy_database(&self.connection, &mut snapshot);
+            snapshot
+        });
+        let prediction = self.run_without_transaction(plan);
+        if let Some(snapshot) =
+            snapshot.filter(|_| undo == Undo::Always || prediction.succeeds == Some(false))
+        {
+            self.run_writable(|model| copy_database(&snapshot, &mut model.connection));
+        }
+        prediction
+    }
+
+    fn run_transaction(&self, plan: &Plan, is_undone: bool) -> Prediction {
+        let connection = &self.connection;
+        connection.execute_batch("BEGIN").unwrap();
+        let outcomes = plan.run_body(|statements, observe| {
+            run_on_connection(connection, statements, &mut |statement, outcome, may_roll_back| {
+                observe(statement, outcome, may_roll_back) && !connection.is_autocommit()
+            });
+        });
+        let may_commit = !plan.returns_error && !connection.is_autocommit();
+        let succeeds = match may_commit && is_undone {
+            // Only a COMMIT checks the deferred constraints.
+            true => None,
+            false => Some(may_commit && connection.execute_batch("COMMIT").is_ok()),
+        };
+        self.roll_back();
+        Prediction { outcomes, succeeds }
+    }
+
+    fn run_without_transaction(&self, plan: &Plan) -> Prediction {
+        let succeeds = Cell::new(Some(true));
+        self.has_rolled_back.store(false, Ordering::Relaxed);
+        let outcomes = plan.run_body(|statements, observe| {
+            run_on_connection(
+                &self.connection,
+                statements,
+                &mut |statement, outcome, may_roll_back| {
+                    if self.has_rolled_back.swap(false, Ordering::Relaxed)
+                        && statement.sql != "ROLLBACK"
+                    {
+                        // After a success, the caller believes in a write that SQLite undid at the reset.
+                        let is_hidden = outcome.is_ok() || succeeds.get() == Some(false);
+                        succeeds.set(is_hidden.then_some(false));
+                    }
+                    observe(statement, outcome, may_roll_back)
+                },
+            );
+        });
+        if plan.returns_error || !self.connection.is_autocommit() {
+            succeeds.set(Some(false));
+        }
+        self.roll_back();
+        Prediction { outcomes, succeeds: succeeds.get() }
+    }
+
+    fn roll_back(&self) {
+        if !self.connection.is_autocommit() {
+            self.connection.execute_batch("ROLLBACK").unwrap();
+        }
+    }
+
+    /// Makes `changes()` 0, as it is at the start of each call.
+    fn reset_changes(&mut self) {
+        if self.connection.changes() != 0 {
+            let sql = "CREATE TEMP TABLE IF NOT EXISTS no_rows (id); DELETE FROM no_rows";
+            self.run_writable(|model| model.connection.execute_batch(sql).unwrap());
+        }
+    }
+
+    fn run_writable(&mut self, run: impl FnOnce(&mut Self)) {
+        let is_query_only: bool =
+            self.connection.pragma_query_value(None, "query_only", |row| row.get(0)).unwrap();
+        self.connection.pragma_update(None, "query_only", false).unwrap();
+        run(self);
+        self.connection.pragma_update(None, "query_only", is_query_only).unwrap();
+    }
+}
+
+fn copy_database(source: &Connection, target: &mut Connection) {
+    assert_eq!(Backup::new(source, target).unwrap().step(-1).unwrap(), StepResult::Done);
+}
