@@ -47,12 +47,17 @@ def test_refusal_is_counted(cluster: Cluster, name: str) -> None:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
     db = connect(cluster.build_uri(name, database_backlog_mib=1, metrics_listen=address), 0)
-    db.execute("CREATE TABLE filler (v)")
+    # SQLite does not restore a free page in a rollback, which must not be refused as a commit.
+    db.executescript(
+        "PRAGMA secure_delete = OFF; CREATE TABLE filler AS SELECT zeroblob(3000000) AS v;"
+        "DELETE FROM filler"
+    )
     wait_for_durability(db)
     with cluster.inject_fault("stall"):
         db.execute(FILL_BACKLOG)
         for _ in range(3):
-            assert get_error_name(db, FILL_BACKLOG) == "SQLITE_BUSY"
+            sql = "UPDATE filler SET v = randomblob(1200000)"
+            assert get_error_name(db, sql) == "SQLITE_BUSY"
     with contextlib.closing(http.client.HTTPConnection(address)) as client:
         client.request("GET", "/metrics")
         assert "refusals_total 3\n" in client.getresponse().read().decode()

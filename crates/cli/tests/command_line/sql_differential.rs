@@ -140,11 +140,11 @@ async fn dump_of_the_sqlite3_shell_is_restored() {
 
     let reference_path = cluster.get_scratch_path("reference.db");
     assert!(run_reference(&reference_path, &dump).status.success());
-    let actual = dump_database(&export_room(&cluster).await);
-    assert_eq!(
-        actual.escape_ascii().to_string(),
-        dump_database(&reference_path).escape_ascii().to_string()
-    );
+    // The bundled SQLite also creates an empty `sqlite_stat4`, for which the dump repeats this line.
+    let [actual, expected] = [export_room(&cluster).await, reference_path].map(|path| {
+        dump_database(&path).escape_ascii().to_string().replace(r"ANALYZE sqlite_schema;\n", "")
+    });
+    assert_eq!(actual, expected);
     let query = "SELECT hex(v) FROM value LIMIT 1; SELECT * FROM note ('word')";
     assert_eq!(cluster.run_sql("room", query).await, "4BF66C6E\nword\n");
 }
