@@ -118,7 +118,8 @@ impl DatabaseFile {
 
     /// Handles `xFileSize`.
     pub fn get_size(&mut self) -> u64 {
-        self.is_size_queried |= self.staging.is_some() && self.admitted.is_none();
+        let is_admitted = self.admitted.as_ref().is_some_and(|it| it.reservation.is_some());
+        self.is_size_queried |= self.staging.is_some() && !is_admitted;
         self.peek_size()
     }
 
