@@ -115,7 +115,7 @@ async fn assert_expected_contents(cluster: &TestCluster) {
         let name = file_name.trim_end_matches(".sql");
         let model = Connection::open_in_memory().unwrap();
         model.execute_batch(str::from_utf8(script).unwrap()).unwrap();
-        let mut database = host.open(name).await.unwrap();
+        let database = host.open(name).await.unwrap();
         let found =
             database.execute(|tx| read_contents(tx)).await.unwrap().durable().await.unwrap();
         assert!(found.unwrap() == read_contents(&model).unwrap(), "{name} has other contents");
