@@ -50,21 +50,43 @@ function prepareStatement(db: Database, { sql, format }: RandomStatement): State
   return format === "object" ? statement : statement[format]();
 }
 
-function runSynchronously(db: Database, block: RandomBlock, results: unknown[]): void {
-  for (const step of block.steps) {
-    try {
-      if ("steps" in step) db.savepoint(() => runSynchronously(db, step, results));
-      else results.push(prepareStatement(db, step)[step.method](...step.parameters));
-    } catch (error) {
-      results.push(describeError(error));
-      if ("sql" in step && !step.ignoresError) throw error;
-    }
-  }
-  if (block.throwsAtEnd) throw APPLICATION_ERROR;
-}
+/** It changes no row count, so later calls still match the reference. It must not be applied. */
+const WRITE_AFTER_ABORT = "CREATE TABLE written_after_abort (n)";
 
-async function runCall(db: Database, form: Form, block: RandomBlock): Promise<CallRecord> {
+/**
+ * Once SQLite has rolled the transaction back, which `expected` tells, the body ignores that, tries
+ * one more write and returns.
+ */
+async function runCall(
+  db: Database,
+  form: Form,
+  block: RandomBlock,
+  expected: CallRecord,
+): Promise<CallRecord> {
   const results: unknown[] = [];
+  const isAborted = () => expected.end === END_ABORTED && results.length > expected.results.length;
+  const recordError = (step: RandomBlock | RandomStatement, error: unknown) => {
+    results.push(describeError(error));
+    if ("sql" in step && !step.ignoresError && !isAborted()) throw error;
+  };
+  const runSynchronously = ({ steps, throwsAtEnd }: RandomBlock): void => {
+    for (const step of steps) {
+      try {
+        if ("steps" in step) db.savepoint(() => runSynchronously(step));
+        else results.push(prepareStatement(db, step)[step.method](...step.parameters));
+      } catch (error) {
+        recordError(step, error);
+      }
+      if (!isAborted()) continue;
+      try {
+        db.exec(WRITE_AFTER_ABORT);
+      } catch {
+        // The call must fail even so.
+      }
+      return;
+    }
+    if (throwsAtEnd) throw APPLICATION_ERROR;
+  };
   const runAsynchronously = async (tx: Transaction, { steps, throwsAtEnd }: RandomBlock) => {
     for (const step of steps) {
       if (form === "yielding") await yieldEventLoop();
@@ -72,9 +94,9 @@ async function runCall(db: Database, form: Form, block: RandomBlock): Promise<Ca
         if ("steps" in step) await tx.savepoint((inner) => runAsynchronously(inner, step));
         else results.push(await tx[step.method](prepareStatement(db, step), ...step.parameters));
       } catch (error) {
-        results.push(describeError(error));
-        if ("sql" in step && !step.ignoresError) throw error;
+        recordError(step, error);
       }
+      if (isAborted()) return tx.exec(WRITE_AFTER_ABORT).catch(() => undefined);
     }
     if (throwsAtEnd) throw APPLICATION_ERROR;
   };
@@ -87,7 +109,7 @@ async function runCall(db: Database, form: Form, block: RandomBlock): Promise<Ca
       for (const [index, { rows, ...counts }] of (await db.batch(entries).durable()).entries())
         results.push(statements[index]?.method === "all" ? rows : counts);
     } else if (form === "synchronous") {
-      await (await db.transaction(() => runSynchronously(db, block, results))).durable();
+      await (await db.transaction(() => runSynchronously(block))).durable();
     } else {
       await db.transaction((tx) => runAsynchronously(tx, block)).durable();
     }
@@ -158,7 +180,8 @@ async function runSeed(seed: number): Promise<void> {
       const { db, reference, changesConnection } = random.pick(openRooms);
       const [form, fullBlock] = [random.pick(forms), createBlock(random, changesConnection)];
       const block = form === "batch" ? restrictToBatch(fullBlock) : fullBlock;
-      const [expected, actual] = [reference.runCall(block), runCall(db, form, block)];
+      const expected = reference.runCall(block);
+      const actual = runCall(db, form, block, expected);
       const end = expected.end.split(":")[0] ?? "";
       endCounts.set(end, (endCounts.get(end) ?? 0) + 1);
       checks.push(async () => {
