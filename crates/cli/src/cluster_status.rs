@@ -64,6 +64,8 @@ pub struct NodeReport {
     /// As the controller's leader sees it.
     pub health: Option<Health>,
     pub controller_phase: Option<Phase>,
+    /// Whether a second process with this node's credential tries to start, away from its address.
+    pub has_second_process: bool,
     pub status: Option<NodeStatus>,
     pub error: Option<String>,
 }
@@ -96,6 +98,8 @@ impl ClusterStatus {
             health: (controller.iter().flat_map(|leader| &leader.health))
                 .find_map(|(id, health)| (*id == node.id).then_some(*health)),
             controller_phase: get_answer(node.id).map(|answer| answer.controller.phase.clone()),
+            has_second_process: (answers.values().flatten())
+                .any(|answer| answer.controller.duplicated_ids.contains(&node.id)),
             status: get_answer(node.id).map(|answer| answer.status.clone()),
             error: answers[&node.id].as_ref().err().map(|error| format!("{error:#}")),
         };
@@ -184,6 +188,9 @@ impl fmt::Display for NodeReport {
         }
         if let Some(health) = self.health.filter(|health| *health != Health::Up) {
             write!(formatter, "{health}, ")?;
+        }
+        if self.has_second_process {
+            write!(formatter, "a second process with its credential is refused; stop that one, ")?;
         }
         let Some(status) = &self.status else {
             let error = self.error.as_deref().unwrap_or_default();

@@ -89,15 +89,16 @@ pub async fn cancel_removal(admin: &AdminClient, id: NodeId) -> Result<()> {
     call_leader::<u64>(admin, OperatorRequest::CancelRemoval(id)).await.map(drop)
 }
 
-/// Makes a reachable node the controller's only voter, and returns its id.
-pub async fn reset_controller(admin: &AdminClient) -> Result<NodeId> {
+/// Makes a reachable node the controller's only voter, and returns its id. Every node but those of
+/// `lost_ids` must answer.
+pub async fn reset_controller(admin: &AdminClient, lost_ids: Vec<NodeId>) -> Result<NodeId> {
     let status = admin.get_cluster_status().await;
     if let Some(leader) = &status.controller {
         bail!("the controller needs no reset: node {} leads it", leader.id);
     }
     let node = status.nodes.iter().find(|node| node.status.is_some() && !node.is_draining);
     let id = node.context("no storage node answered")?.id;
-    let result = admin.call_controller::<()>(id, OperatorRequest::Reset).await?;
+    let result = admin.call_controller::<()>(id, OperatorRequest::Reset { lost_ids }).await?;
     result.map(|()| id).with_context(|| format!("node {id} did not reset the controller"))
 }
 

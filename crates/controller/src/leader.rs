@@ -93,7 +93,7 @@ impl<'a> Leader<'a> {
             controller,
             raft,
             term,
-            observations: Observations::new(&controller.options),
+            observations: Observations::new(&controller.setup.options),
             polls: FuturesUnordered::new(),
             polled_ids: BTreeSet::new(),
             changes: FuturesUnordered::new(),
@@ -155,7 +155,7 @@ impl<'a> Leader<'a> {
             let new_map = (version < Some(map.version)).then(|| map.clone());
             let controller = self.controller;
             let poll = async move {
-                if id == controller.own_id {
+                if id == controller.setup.own_id {
                     return (id, Some(controller.answer_poll(new_map)));
                 }
                 (id, controller.peers.call(id, &Message::Poll(new_map)).await.ok())
@@ -172,7 +172,7 @@ impl<'a> Leader<'a> {
     fn run_step(&mut self, elapsed: Duration) {
         let controller = self.controller;
         if !self.has_quorum() {
-            self.observations = Observations::new(&controller.options);
+            self.observations = Observations::new(&controller.setup.options);
             *controller.leader_status.lock() = None;
             return;
         }
@@ -181,11 +181,13 @@ impl<'a> Leader<'a> {
             (state.machine.map.clone(), state.get_effective_membership().clone());
         self.observations.advance_time(&map, elapsed);
         let members = membership.nodes().map(|(id, _)| *id).collect();
-        let plan = planner::plan_changes(&map, &self.observations, &members, &controller.options);
+        let plan =
+            planner::plan_changes(&map, &self.observations, &members, &controller.setup.options);
         let health: BTreeMap<_, _> =
             map.nodes.iter().map(|node| (node.id, self.observations.get_health(node.id))).collect();
         let (raft, current) = (self.raft, voters::get_target_voters(&membership));
-        let chosen = planner::choose_voters(&map, &self.observations, current, controller.own_id);
+        let chosen =
+            planner::choose_voters(&map, &self.observations, current, controller.setup.own_id);
         let has_chosen_voters =
             membership.get_joint_config().len() == 1 && chosen == *current && members == chosen;
         let is_writing =
@@ -197,7 +199,7 @@ impl<'a> Leader<'a> {
                 && plan.map.version == map.version
                 && map.shards.iter().all(|config| config.replacement.is_none()),
             map_version: map.version,
-            id: controller.own_id,
+            id: controller.setup.own_id,
             term: self.term,
             voters: membership.voter_ids().collect(),
             health: health.clone().into_iter().collect(),
@@ -209,7 +211,7 @@ impl<'a> Leader<'a> {
         }
         if !has_chosen_voters && is_due(self.last_voter_change) {
             let is_successor = |id: &NodeId| {
-                *id != controller.own_id && health.get(id).is_some_and(|it| it.is_reachable())
+                *id != controller.setup.own_id && health.get(id).is_some_and(|it| it.is_reachable())
             };
             let successors = current.iter().copied().filter(is_successor);
             let successor = successors.max_by_key(|id| chosen.contains(id));

@@ -8,11 +8,13 @@
 mod connections;
 mod leader;
 mod member;
+mod member_recovery;
 pub mod message;
 mod operator;
 mod options;
 mod peers;
 pub mod planner;
+mod processes;
 mod raft;
 #[cfg(test)]
 mod simulation_tests;
@@ -25,9 +27,9 @@ use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::{ClusterMap, NodeId};
 
 pub use connections::{CallError, call_controller};
-pub use member::Controller;
+pub use member::{Controller, ControllerSetup};
 pub use options::ControllerOptions;
-pub use raft::state::FormatError;
+pub use raft::file::FormatError;
 
 /// The storage node that a [`Controller`] runs in.
 pub trait LocalNode: Send + Sync {

@@ -8,29 +8,23 @@ use pagegate_protocol::{ClusterMap, NodeId, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::planner::{BlockReason, Health};
-use crate::raft::RaftMessage;
+use crate::raft::encoding::RaftRequest;
+use crate::raft::incarnations::{Incarnation, Stamp};
 
+/// All but `Operator` are from nodes only.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     Operator(OperatorRequest),
-    Raft(RaftMessage),
-    /// From a recovering node. The response is a `Report`.
-    GetReport,
+    /// The response is a `StampedResponse`.
+    Raft(Stamp, RaftRequest),
+    /// The response is a `Report`. A recovering node sends its incarnation, which is fsynced first.
+    GetReport(Option<Incarnation>),
+    /// The response is the nonce of the receiving process.
+    GetProcessNonce,
     /// From the leader to a future voter, which starts its recovery. Succeeds once that is over.
     Activate,
     /// From the leader, with its map if the node lacks it. The response is a `NodeStatus`.
     Poll(Option<Arc<ClusterMap>>),
-}
-
-impl Message {
-    pub(crate) fn is_permitted(&self, role: Role) -> bool {
-        match self {
-            Self::Operator(request) => {
-                role == Role::Admin || *request == OperatorRequest::GetStatus
-            }
-            _ => matches!(role, Role::Node(_)),
-        }
-    }
 }
 
 /// A request from an operator. All but `GetStatus` need the admin credential. All are idempotent.
@@ -45,8 +39,15 @@ pub enum OperatorRequest {
     RemoveNode(NodeId),
     /// To the leader. Makes a draining node active again. The response is the map's version.
     CancelRemoval(NodeId),
-    /// To any node, after the permanent loss of most voters. It becomes the only voter.
-    Reset,
+    /// To any node, after the permanent loss of most voters. It becomes the only voter. Every node
+    /// but those of `lost_ids` must answer it.
+    Reset { lost_ids: Vec<NodeId> },
+}
+
+impl OperatorRequest {
+    pub(crate) fn is_permitted(&self, role: Role) -> bool {
+        role == Role::Admin || *self == Self::GetStatus
+    }
 }
 
 /// Why a request had no effect, or an unknown one.
@@ -60,6 +61,12 @@ pub enum Refusal {
     Invalid(String),
 }
 
+impl Refusal {
+    pub(crate) fn from_credential() -> Self {
+        Self::Invalid("the credential does not permit the request".to_owned())
+    }
+}
+
 /// One node's view of the controller.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ControllerStatus {
@@ -68,6 +75,8 @@ pub struct ControllerStatus {
     pub phase: Phase,
     /// Present on a leader that a quorum has recently acknowledged.
     pub leader: Option<LeaderStatus>,
+    /// The nodes of which a second process, away from their address, has recently tried to start.
+    pub duplicated_ids: Vec<NodeId>,
 }
 
 /// A node's part in Raft.
@@ -91,14 +100,30 @@ pub enum WaitReason {
     Peers(Vec<NodeId>),
     /// A node serves a newer map than any voter's log holds.
     LostLog { log_version: u64, served_version: u64 },
+    /// The configuration files of these nodes give another first map than this node's.
+    DifferentInitialMap(Vec<NodeId>),
+    /// No node has a map, but these nodes cannot take part in a new cluster.
+    NotFirstStart(Vec<NodeId>),
 }
 
 impl fmt::Display for WaitReason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Peers(ids) => {
-                write!(formatter, "restarted, and waiting for the state of {}", format_nodes(ids))
+                write!(formatter, "started, and waiting for the state of {}", format_nodes(ids))
             }
+            Self::DifferentInitialMap(ids) => write!(
+                formatter,
+                "the cluster cannot start, because `[[nodes]]`, `shard_count` or `ranges_per_node` \
+                 differs on {}; make them equal on all initial nodes",
+                format_nodes(ids)
+            ),
+            Self::NotFirstStart(ids) => write!(
+                formatter,
+                "no node has a cluster map, but {} ran before or set `seeds_only`; mount or \
+                 restore the data directories",
+                format_nodes(ids)
+            ),
             Self::LostLog { log_version, served_version } => write!(
                 formatter,
                 "the voters' logs end at map version {log_version}, but a node serves version \

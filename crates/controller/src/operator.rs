@@ -64,7 +64,7 @@ async fn update_map<T>(
     controller: &Controller,
     update: impl Fn(&mut ClusterMap, NodeId) -> Result<T, String>,
 ) -> Result<T, Refusal> {
-    let raft = controller.get_raft()?;
+    let (raft, _) = controller.get_raft()?;
     let _guard = controller.proposal_lock.lock().await;
     // A refusal, or a success without a change, must not come from a deposed leader's map.
     let read = raft.ensure_linearizable(openraft::ReadPolicy::ReadIndex).await;

@@ -48,6 +48,10 @@ impl Peers {
         self.transport.close_idle_connections(None);
     }
 
+    pub fn close_idle_connections_to(&self, peer: NodeId) {
+        self.transport.close_idle_connections(Some(peer));
+    }
+
     pub async fn call<T: DeserializeOwned>(
         &self,
         peer: NodeId,
@@ -59,7 +63,7 @@ impl Peers {
         let info = self.get_info(peer)?;
         let exchange = self.transport.exchange_message(&info, message);
         let Ok(result) = tokio::time::timeout(CALL_TIMEOUT, exchange).await else {
-            self.transport.close_idle_connections(Some(peer));
+            self.close_idle_connections_to(peer);
             return Err(CallError::Timeout(CALL_TIMEOUT));
         };
         decode_response(&result?)

@@ -23,9 +23,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::connections::{Transport, decode_response};
 use crate::message::{ControllerStatus, Message, OperatorRequest, Phase};
+use crate::raft::file::StateFile;
 use crate::raft::state::State;
 use crate::raft::{LogId, Proposal};
-use crate::{CallError, Controller, ControllerOptions, LocalNode};
+use crate::{CallError, Controller, ControllerOptions, ControllerSetup, LocalNode};
 
 const ROUND_COUNT: usize = 4;
 const FAULTS_PER_ROUND: usize = 25;
@@ -138,7 +139,8 @@ impl LocalNode for Process {
 
     fn write_state_file(&self, bytes: &[u8]) -> io::Result<()> {
         self.update_disk(|disk, history| {
-            history.record_state(&State::decode_file(bytes).expect("the file is intact"));
+            let file = StateFile::decode(bytes).expect("the file is intact");
+            file.state.iter().for_each(|state| history.record_state(state));
             disk.state_file = Some(bytes.to_vec());
         })
     }
@@ -178,7 +180,10 @@ impl Cluster {
             |id| NodeInfo { id: NodeId(id), address: format!("node:{id}"), zone: id.to_string() };
         let map =
             Arc::new(ClusterMap::build((0..node_count).map(build_node).collect(), 4).unwrap());
-        let empty_disk = Disk { state_file: None, map: map.clone() };
+        let empty_disk = Disk {
+            state_file: None,
+            map: Arc::new(ClusterMap::from_seeds(map.nodes.clone(), 4).unwrap()),
+        };
         Arc::new(Self {
             initial_map: map,
             random: Mutex::new(StdRng::seed_from_u64(seed)),
@@ -228,12 +233,20 @@ impl Cluster {
         }
         let (cluster, has_crashed) = (Arc::downgrade(self), AtomicBool::new(false));
         let process = Arc::new(Process { id, cluster, has_crashed });
+        let setup = ControllerSetup {
+            own_id: id,
+            process_nonce: self.random.lock().random(),
+            options: ControllerOptions {
+                failure_timeout: Duration::from_secs(2),
+                ..Default::default()
+            },
+            configured_map: self.initial_map.clone(),
+            is_first_start: true,
+        };
         let controller = Controller::with_transport(
-            id,
-            ControllerOptions { failure_timeout: Duration::from_secs(2), ..Default::default() },
+            setup,
             process.clone(),
             Box::new(process.clone()),
-            self.initial_map.clone(),
             self.get_disk(id).state_file.as_deref(),
         );
         let controller = Arc::new(controller.unwrap());
@@ -277,7 +290,7 @@ impl Cluster {
     /// Proposes a different next map on every node. Only a leader accepts it.
     fn propose_maps(self: &Arc<Self>) {
         for (id, running) in &*self.processes.lock() {
-            let Ok(raft) = running.controller.get_raft() else { continue };
+            let Ok((raft, _)) = running.controller.get_raft() else { continue };
             let base = running.controller.storage.expect_state().machine.map.clone();
             let mut next = ClusterMap { version: base.version + 1, ..ClusterMap::clone(&base) };
             next.nodes[0].address = format!("proposal-{id}:{}", self.draw_number(1..65536));

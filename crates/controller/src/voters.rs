@@ -30,7 +30,7 @@ pub async fn change_voters(
     let learners: BTreeSet<_> = membership.non_write_voter_ids().collect();
     let is_joint = membership.get_joint_config().len() > 1;
     let voters = if is_joint { current.clone() } else { voters };
-    if !voters.contains(&controller.own_id) {
+    if !voters.contains(&controller.setup.own_id) {
         // Recovery asks only members for their state, so a leader never removes itself.
         let successor = successor.ok_or("no reachable voter can take over the leadership")?;
         return Ok(raft.trigger().transfer_leader(successor).await?);

@@ -144,9 +144,14 @@ impl NodeConfig {
     pub fn build_map(&self) -> Result<ClusterMap, ConfigError> {
         let nodes = self.nodes.clone();
         Ok(match self.seeds_only {
-            true => ClusterMap::from_seeds(nodes, self.shard_count)?,
+            true => self.build_seed_map()?,
             false => ClusterMap::build_with_ranges(nodes, self.shard_count, self.ranges_per_node)?,
         })
+    }
+
+    /// Returns the map of a node on an empty disk, until the controller or a peer supplies one.
+    pub fn build_seed_map(&self) -> Result<ClusterMap, ConfigError> {
+        Ok(ClusterMap::from_seeds(self.nodes.clone(), self.shard_count)?)
     }
 
     /// Loads the node's credential for connections to its peers.

@@ -150,8 +150,12 @@ pub enum ClusterCommand {
     },
     /// Restart the controller from the newest map, after most of its voters are permanently lost
     ///
-    /// If those voters are only unreachable and still run, durable commits can be lost.
-    ResetController,
+    /// Every node must answer, or be named in --lost.
+    ResetController {
+        /// The nodes that will never run again. If one does, durable commits can be lost
+        #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+        lost: Vec<u32>,
+    },
     /// Assert that a restarted node's disk lost nothing, so that it needs only one peer to vote
     ///
     /// If the disk was restored from a copy or lost writes, durable commits can be lost.

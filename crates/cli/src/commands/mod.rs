@@ -93,8 +93,9 @@ async fn run_command(command: Command, config_path: Option<PathBuf>) -> Result<(
         Command::Cluster(ClusterCommand::RenewCertificates { days }) => {
             maintenance::renew_certificates(get_config_path()?, days).await
         }
-        Command::Cluster(ClusterCommand::ResetController) => {
-            let id = crate::membership::reset_controller(&load_admin()?).await?;
+        Command::Cluster(ClusterCommand::ResetController { lost }) => {
+            let lost_ids = lost.into_iter().map(NodeId).collect();
+            let id = crate::membership::reset_controller(&load_admin()?, lost_ids).await?;
             print_line(format_args!("the controller restarted on node {id}, and will add voters"))
         }
         Command::Cluster(ClusterCommand::DeclareIntact { node }) => {

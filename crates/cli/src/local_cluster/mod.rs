@@ -84,16 +84,21 @@ impl LocalCluster {
 
     /// Starts the nodes without waiting for them.
     pub fn spawn(options: LocalClusterOptions) -> Result<Self> {
+        let mut cluster = Self::prepare(options)?;
+        cluster.synchronize_nodes()?;
+        Ok(cluster)
+    }
+
+    /// Writes and locks the cluster's directory. [`Self::synchronize_nodes`] starts the nodes.
+    pub fn prepare(options: LocalClusterOptions) -> Result<Self> {
         let (directory, directory_lock) = directory::prepare_directory(&options)?;
-        let mut cluster = Self {
+        Ok(Self {
             executable: options.executable,
             admin: AdminClient::from_file(directory.get_config_path())?,
             directory,
             nodes: BTreeMap::new(),
             _directory_lock: directory_lock,
-        };
-        cluster.synchronize_nodes()?;
-        Ok(cluster)
+        })
     }
 
     /// Starts the nodes that `cluster.toml` has gained, and kills those that it has lost.

@@ -45,9 +45,9 @@ async fn one_newer_manifest_stops_the_node_before_it_changes_a_file() {
 async fn a_newer_controller_state_stops_the_node_and_is_kept() {
     let cluster = restore_cluster().await;
     let path = cluster.get_node_directory(0).join("controller");
-    edit_file(&path, VERSION_OFFSET, &[2]);
+    edit_file(&path, VERSION_OFFSET, &[3]);
     let file = fs::read(&path).unwrap();
-    let message = "the controller's state file has format version 2; this binary reads 1";
+    let message = "the controller's state file has format version 3; this binary reads 1 to 2";
     build_store_command(&cluster).expect_failure(message).await;
     assert!(fs::read(&path).unwrap() == file);
 }

@@ -1,6 +1,7 @@
 //! The controller and membership changes, against real storage processes under write load.
 
 mod commands;
+mod histories;
 mod moves;
 mod repair;
 #[path = "../support/mod.rs"]

@@ -7,7 +7,7 @@ use pagegate_controller::message::WaitReason;
 
 use super::*;
 
-fn copy_directory(source: &Path, target: &Path) {
+pub fn copy_directory(source: &Path, target: &Path) {
     fs::create_dir(target).unwrap();
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
         fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
@@ -145,15 +145,16 @@ async fn loss_of_every_state_file_does_not_start_a_second_history() {
         fs::remove_file(cluster.get_node_directory(index).join("controller")).unwrap();
     }
     (0..3).for_each(|index| cluster.start_node(index).unwrap());
-    let expected = Phase::Recovering(WaitReason::LostLog { log_version: 1, served_version: 2 });
+    let expected = Phase::Recovering(WaitReason::LostLog { log_version: 0, served_version: 2 });
     wait_for_status(&cluster, "every voter has detected the loss", |status| {
         status.nodes.iter().take(3).all(|node| node.controller_phase.as_ref() == Some(&expected))
     })
     .await;
     load.expect_progress().await;
 
-    cluster.build_command(&["cluster", "reset-controller"]).expect_success().await;
     cluster.synchronize_nodes().unwrap();
+    cluster.wait_until_ready().await.unwrap();
+    cluster.build_command(&["cluster", "reset-controller"]).expect_success().await;
     wait_for_status(&cluster, "the controller works again", |status| {
         status.is_controller_idle()
             && get_leader(status).voters.len() == 3

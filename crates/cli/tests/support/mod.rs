@@ -38,12 +38,20 @@ impl TestCluster {
     }
 
     pub async fn start_with(configure: impl FnOnce(&mut LocalClusterOptions)) -> Self {
+        let mut cluster = Self::prepare_with(configure);
+        cluster.synchronize_nodes().unwrap();
+        cluster.wait_until_ready().await.unwrap();
+        cluster
+    }
+
+    /// Writes the files, and starts no node.
+    pub fn prepare_with(configure: impl FnOnce(&mut LocalClusterOptions)) -> Self {
         let directory = TempDir::new().unwrap();
         let mut options = LocalClusterOptions::new(EXECUTABLE, directory.path().join("cluster"));
         options.shard_count = 16;
         options.storage = Some(toml::toml! { checkpoint_wal_mib = 4 });
         configure(&mut options);
-        Self { cluster: LocalCluster::start(options).await.unwrap(), directory }
+        Self { cluster: LocalCluster::prepare(options).unwrap(), directory }
     }
 
     /// Returns a path for a test's own file, outside of the cluster's directory.

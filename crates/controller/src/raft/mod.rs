@@ -1,5 +1,10 @@
 //! The replication of the cluster map with `openraft`.
 
+pub mod encoding;
+pub mod file;
+pub mod incarnations;
+#[cfg(test)]
+mod model_tests;
 pub mod network;
 pub mod recovery;
 #[cfg(test)]
@@ -10,10 +15,8 @@ pub mod storage;
 use std::fmt;
 use std::sync::Arc;
 
-use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use openraft::{Config, EmptyNode, SnapshotPolicy};
 use pagegate_protocol::{ClusterMap, NodeId};
-use serde::{Deserialize, Serialize};
 
 openraft::declare_raft_types!(
     /// A proposal's response tells whether it was applied.
@@ -27,7 +30,7 @@ pub type Entry = openraft::alias::EntryOf<Types>;
 pub type Membership = openraft::alias::MembershipOf<Types>;
 
 /// The next map. It is applied only on the map that it was derived from.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Proposal {
     pub base_version: u64,
     pub map: Arc<ClusterMap>,
@@ -39,22 +42,15 @@ impl fmt::Display for Proposal {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-pub enum RaftMessage {
-    Append(AppendEntriesRequest<Types>),
-    Vote(VoteRequest<Types>),
-    PreVote(VoteRequest<Types>),
-    Snapshot(Vote, state::Machine),
-    TransferLeader(TransferLeaderRequest<Types>),
-}
-
 pub fn build_config() -> Arc<Config> {
     Arc::new(Config {
         cluster_name: "pagegate".to_owned(),
-        // No commit waits for an election, so the timeouts suit a loaded machine.
-        heartbeat_interval: 400,
-        election_timeout_min: 1500,
-        election_timeout_max: 3000,
+        // `openraft` starts an election timeout only after the leader's lease, which lasts
+        // `election_timeout_max`. A lost leader is therefore replaced after 1.8 to 2.4 s. No commit
+        // waits for that, and an election must fit one timeout on a slow disk.
+        heartbeat_interval: 200,
+        election_timeout_min: 600,
+        election_timeout_max: 1200,
         install_snapshot_timeout: 5000,
         enable_pre_vote: Some(true),
         // Every entry is a whole map, and every write replaces the whole state file.

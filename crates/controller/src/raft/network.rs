@@ -1,4 +1,4 @@
-//! `openraft`'s messages, in both directions.
+//! Carries `openraft`'s messages in both directions, between current incarnations only.
 //!
 //! `openraft` leaves timeouts to the network. Every call has that of [`Peers::call`], because the
 //! one in `RPCOption` is a fraction of a heartbeat and would not cover a handshake and an fsync.
@@ -13,42 +13,113 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
-use pagegate_protocol::{NodeId, codec};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use pagegate_protocol::NodeId;
+use tokio::sync::Notify;
 
+use super::encoding::{RaftRequest, RaftResponse};
+use super::incarnations::{Incarnation, Stamp};
 use super::state::Machine;
 use super::storage::Storage;
-use super::{Raft, RaftMessage, Types, Vote};
+use super::{Raft, Types, Vote};
 use crate::message::Message;
 use crate::peers::Peers;
 
-/// Returns the encoded response to `message`.
-pub async fn handle_message(raft: &Raft, message: RaftMessage) -> Result<Vec<u8>, String> {
-    fn encode(result: Result<impl Serialize, impl ToString>) -> Result<Vec<u8>, String> {
-        result.map(|response| codec::encode(&response)).map_err(|error| error.to_string())
-    }
-    match message {
-        RaftMessage::Append(request) => {
-            let result = raft.append_entries(request).await;
-            encode(result.map(|response| response.map_err(StreamAppendError::from)))
-        }
-        RaftMessage::Vote(request) => encode(raft.vote(request).await),
-        RaftMessage::PreVote(request) => encode(raft.pre_vote(request).await),
-        RaftMessage::Snapshot(vote, machine) => {
-            let meta = machine.meta.clone();
-            let snapshot = SnapshotOf::<Types, Machine> { meta, snapshot: machine };
-            encode(raft.install_full_snapshot(vote, snapshot).await)
-        }
-        RaftMessage::TransferLeader(request) => encode(raft.handle_transfer_leader(request).await),
-    }
-}
+/// The response to `Message::Raft`. A refusal has a stamp too, so its receiver learns the reason.
+pub type StampedResponse = (Stamp, Result<RaftResponse, String>);
 
+/// The network of one incarnation.
 #[derive(Clone)]
 pub struct Network {
     pub own_id: NodeId,
+    pub incarnation: Incarnation,
     pub peers: Arc<Peers>,
     pub storage: Storage,
+    /// Notified when a higher incarnation of this node is known.
+    pub superseded: Arc<Notify>,
+}
+
+impl Network {
+    fn build_stamp(&self) -> Stamp {
+        Stamp { sender: self.incarnation, known: self.storage.get_file().incarnations }
+    }
+
+    /// Stores what `stamp` knows, and fails unless both this process and `peer` are current.
+    async fn check_stamp(&self, peer: NodeId, stamp: &Stamp) -> Result<(), String> {
+        self.storage.merge_incarnations(&stamp.known).await.map_err(|error| error.to_string())?;
+        let own = self.build_stamp();
+        if !own.is_current(self.own_id, &own.known) {
+            self.superseded.notify_one();
+            return Err(format!("node {} has a later process", self.own_id));
+        }
+        let is_current = stamp.is_current(peer, &own.known);
+        is_current.then_some(()).ok_or_else(|| format!("node {peer} has a later process"))
+    }
+
+    pub async fn handle_request(
+        &self,
+        raft: &Raft,
+        (peer, stamp): (NodeId, &Stamp),
+        request: RaftRequest,
+    ) -> StampedResponse {
+        let handle = async {
+            self.check_stamp(peer, stamp).await?;
+            dispatch_request(raft, request).await.map_err(|error| error.to_string())
+        };
+        let response = handle.await;
+        // A later process of `peer` may have read this node's state before the request changed it.
+        // A stamp that is built afterwards names that process, so `peer` does not count the response.
+        (self.build_stamp(), response)
+    }
+}
+
+async fn dispatch_request(
+    raft: &Raft,
+    request: RaftRequest,
+) -> Result<RaftResponse, Box<dyn std::error::Error + Send + Sync>> {
+    Ok(match request {
+        RaftRequest::Append { vote, previous, entries, committed } => {
+            let request = AppendEntriesRequest {
+                vote: vote.into(),
+                prev_log_id: previous.map(Into::into),
+                entries: entries.into_iter().map(Into::into).collect(),
+                leader_commit: committed.map(Into::into),
+            };
+            match raft.append_entries(request).await?.map_err(StreamAppendError::from) {
+                Ok(log_id) => RaftResponse::Appended(log_id.map(Into::into)),
+                Err(StreamAppendError::Conflict(log_id)) => RaftResponse::Conflict(log_id.into()),
+                Err(StreamAppendError::HigherVote(vote)) => RaftResponse::HigherVote(vote.into()),
+            }
+        }
+        RaftRequest::Vote { is_pre_vote, vote, last_log_id, transferring_vote } => {
+            let request = VoteRequest {
+                vote: vote.into(),
+                last_log_id: last_log_id.map(Into::into),
+                leadership_transfer_from: transferring_vote.map(Into::into),
+            };
+            let response = match is_pre_vote {
+                true => raft.pre_vote(request).await?,
+                false => raft.vote(request).await?,
+            };
+            RaftResponse::Vote {
+                vote: response.vote.into(),
+                is_granted: response.vote_granted,
+                last_log_id: response.last_log_id.map(Into::into),
+            }
+        }
+        RaftRequest::Snapshot { vote, machine } => {
+            let machine = Machine::from(machine);
+            let snapshot =
+                SnapshotOf::<Types, Machine> { meta: machine.meta.clone(), snapshot: machine };
+            let response = raft.install_full_snapshot(vote.into(), snapshot).await?;
+            RaftResponse::SnapshotInstalled(response.vote.into())
+        }
+        RaftRequest::TransferLeader { vote, successor, last_log_id } => {
+            let last_log_id = last_log_id.map(Into::into);
+            let request = TransferLeaderRequest::new(vote.into(), successor, last_log_id);
+            raft.handle_transfer_leader(request).await??;
+            RaftResponse::TransferAccepted
+        }
+    })
 }
 
 pub struct Client {
@@ -64,22 +135,44 @@ impl RaftNetworkFactory<Types> for Network {
     }
 }
 
+fn reject_response(response: RaftResponse) -> Unreachable<Types> {
+    Unreachable::from_string(format!("{response:?} does not answer the request"))
+}
+
 impl Client {
-    async fn call<T: DeserializeOwned>(
+    async fn call(&self, request: RaftRequest) -> Result<RaftResponse, Unreachable<Types>> {
+        let Network { peers, storage, .. } = &self.network;
+        peers.add_addresses(&storage.expect_state().machine.map);
+        let message = Message::Raft(self.network.build_stamp(), request);
+        let (stamp, response): StampedResponse =
+            peers.call(self.target, &message).await.map_err(Unreachable::from_string)?;
+        let checked = self.network.check_stamp(self.target, &stamp).await;
+        checked.and(response).map_err(Unreachable::from_string)
+    }
+
+    async fn request_vote(
         &self,
-        message: RaftMessage,
-    ) -> Result<T, Unreachable<Types>> {
-        let Network { own_id, peers, storage } = &self.network;
-        let state = storage.expect_state();
+        request: VoteRequest<Types>,
+        is_pre_vote: bool,
+    ) -> Result<VoteResponse<Types>, Unreachable<Types>> {
         // `openraft` lets a voter campaign while its removal is not committed. A recovering member
         // would not ask that candidate for its state, and could forget a vote for it.
-        if matches!(message, RaftMessage::Vote(_) | RaftMessage::PreVote(_))
-            && !state.get_effective_membership().voter_ids().any(|id| id == *own_id)
-        {
+        let state = self.network.storage.expect_state();
+        if !state.get_effective_membership().voter_ids().any(|id| id == self.network.own_id) {
             return Err(Unreachable::from_string("a removed voter does not campaign"));
         }
-        peers.add_addresses(&state.machine.map);
-        peers.call(self.target, &Message::Raft(message)).await.map_err(Unreachable::from_string)
+        let request = RaftRequest::Vote {
+            is_pre_vote,
+            vote: request.vote.into(),
+            last_log_id: request.last_log_id.map(Into::into),
+            transferring_vote: request.leadership_transfer_from.map(Into::into),
+        };
+        match self.call(request).await? {
+            RaftResponse::Vote { vote, is_granted, last_log_id } => {
+                Ok(VoteResponse::new(Vote::from(vote), last_log_id.map(Into::into), is_granted))
+            }
+            response => Err(reject_response(response)),
+        }
     }
 }
 
@@ -91,9 +184,22 @@ impl RaftNetworkV2<Types> for Client {
         request: AppendEntriesRequest<Types>,
         _option: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let response: Result<_, StreamAppendError<Types>> =
-            self.call(RaftMessage::Append(request)).await?;
-        Ok(response.map_err(Into::into))
+        let request = RaftRequest::Append {
+            vote: request.vote.into(),
+            previous: request.prev_log_id.map(Into::into),
+            entries: request.entries.into_iter().map(Into::into).collect(),
+            committed: request.leader_commit.map(Into::into),
+        };
+        Ok(match self.call(request).await? {
+            RaftResponse::Appended(log_id) => Ok(log_id.map(Into::into)),
+            RaftResponse::Conflict(log_id) => {
+                Err(StreamAppendError::Conflict(log_id.into()).into())
+            }
+            RaftResponse::HigherVote(vote) => {
+                Err(StreamAppendError::HigherVote(vote.into()).into())
+            }
+            response => return Err(reject_response(response).into()),
+        })
     }
 
     async fn vote(
@@ -101,7 +207,7 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call(RaftMessage::Vote(request)).await?)
+        Ok(self.request_vote(request, false).await?)
     }
 
     async fn pre_vote(
@@ -109,7 +215,7 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call(RaftMessage::PreVote(request)).await?)
+        Ok(self.request_vote(request, true).await?)
     }
 
     async fn full_snapshot(
@@ -119,8 +225,13 @@ impl RaftNetworkV2<Types> for Client {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let request =
+            RaftRequest::Snapshot { vote: vote.into(), machine: snapshot.snapshot.into() };
         tokio::select! {
-            result = self.call(RaftMessage::Snapshot(vote, snapshot.snapshot)) => Ok(result?),
+            result = self.call(request) => match result? {
+                RaftResponse::SnapshotInstalled(vote) => Ok(SnapshotResponse { vote: vote.into() }),
+                response => Err(reject_response(response).into()),
+            },
             closed = cancel => Err(closed.into()),
         }
     }
@@ -130,6 +241,14 @@ impl RaftNetworkV2<Types> for Client {
         request: TransferLeaderRequest<Types>,
         _option: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        Ok(self.call(RaftMessage::TransferLeader(request)).await?)
+        let request = RaftRequest::TransferLeader {
+            vote: (*request.from_leader()).into(),
+            successor: *request.to_node_id(),
+            last_log_id: request.last_log_id().copied().map(Into::into),
+        };
+        match self.call(request).await? {
+            RaftResponse::TransferAccepted => Ok(Ok(())),
+            response => Err(reject_response(response).into()),
+        }
     }
 }

@@ -11,8 +11,8 @@
 //! A node that a majority shows to be no member has promised nothing that still counts, since a
 //! voter is first committed as a learner.
 //!
-//! A new cluster is no special case. An initial node without a file starts from the same initial
-//! state as all the others, which is just the oldest disk that it can have.
+//! No node trusts its own configuration file. The first state is built only if every initial node
+//! has none, and all of them derive the same first map from their files.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,16 +21,24 @@ use pagegate_protocol::{ClusterMap, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
+use super::file::StateFile;
+use super::incarnations::Incarnations;
 use super::state::State;
-use crate::message::WaitReason;
+use crate::message::{WaitReason, format_nodes};
+use crate::planner::choose_initial_voters;
 
-/// Puts a group that an operator restarts ahead of whatever unreachable members hold.
+/// Puts a group that an operator restarts ahead of whatever unreachable members hold: its term, its
+/// log index and the version of its map.
 const RESET_DISTANCE: u64 = 1 << 20;
+/// The same for the epoch of each shard. A shard's epochs advance only with its members' help.
+const RESET_EPOCH_DISTANCE: u32 = 1 << 10;
 
 /// What one node holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
-    pub state: Option<Arc<State>>,
+    pub file: StateFile,
+    /// The first map by the node's configuration file, if it may take part in a new cluster.
+    pub initial_map: Option<Arc<ClusterMap>>,
     /// The map that the node serves, which is always a committed one.
     pub map: Arc<ClusterMap>,
 }
@@ -40,7 +48,13 @@ pub struct Reports(pub BTreeMap<NodeId, Report>);
 
 impl Reports {
     fn iter_states(&self) -> impl Iterator<Item = &State> {
-        self.0.values().filter_map(|report| report.state.as_deref())
+        self.0.values().filter_map(|report| report.file.state.as_deref())
+    }
+
+    pub fn merge_incarnations(&self) -> Incarnations {
+        let mut merged = Incarnations::default();
+        self.0.values().for_each(|report| merged.merge(&report.file.incarnations));
+        merged
     }
 
     fn get_best_state(&self) -> Option<&State> {
@@ -84,9 +98,7 @@ impl Reports {
     pub fn merge_states(&self, own_id: NodeId, is_intact: bool) -> Result<State, WaitReason> {
         let newest_map = self.get_newest_map();
         let all_nodes: BTreeSet<_> = newest_map.nodes.iter().map(|node| node.id).collect();
-        let Some(best) = self.get_best_state() else {
-            return Err(self.build_wait_reason(all_nodes));
-        };
+        let Some(best) = self.get_best_state() else { return self.build_initial_state(own_id) };
         let members = self.get_members();
         let has_enough_reports = if members.contains(&own_id) && !is_intact {
             members.iter().all(|id| self.0.contains_key(id))
@@ -110,9 +122,38 @@ impl Reports {
         Ok(State { vote, ..best.clone() })
     }
 
+    /// Returns the first state of a cluster, given that no report has a state.
+    fn build_initial_state(&self, own_id: NodeId) -> Result<State, WaitReason> {
+        let served = self.get_newest_map();
+        let map = match served.version {
+            0 => self.0[&own_id].initial_map.as_ref().unwrap_or(served),
+            1 => served,
+            served_version => return Err(WaitReason::LostLog { log_version: 0, served_version }),
+        };
+        let ids: BTreeSet<_> = map.nodes.iter().map(|node| node.id).collect();
+        if !ids.iter().all(|id| self.0.contains_key(id)) {
+            return Err(self.build_wait_reason(ids));
+        }
+        let select_ids = |is_selected: &dyn Fn(&Option<Arc<ClusterMap>>) -> bool| {
+            let selected = ids.iter().filter(|id| is_selected(&self.0[id].initial_map));
+            Some(selected.copied().collect::<Vec<_>>())
+                .filter(|it| served.version == 0 && !it.is_empty())
+        };
+        if let Some(ids) = select_ids(&Option::is_none) {
+            return Err(WaitReason::NotFirstStart(ids));
+        } else if let Some(ids) = select_ids(&|initial_map| initial_map.as_ref() != Some(map)) {
+            return Err(WaitReason::DifferentInitialMap(ids));
+        }
+        Ok(State::build(map.clone(), choose_initial_voters(map), 0, 0))
+    }
+
     /// Returns the state of a new group whose only voter is `own_id`, with the newest map that any
     /// node reported. Refuses if the existing group can still work.
-    pub fn build_reset_state(&self, own_id: NodeId) -> Result<State, String> {
+    ///
+    /// A node that has not reported may hold a newer map, so the operator must name it in `lost_ids`.
+    /// The new map outranks such a map in its version and in every epoch. No two configurations then
+    /// share an epoch, and a process that holds the older history adopts the new one.
+    pub fn build_reset_state(&self, own_id: NodeId, lost_ids: &[NodeId]) -> Result<State, String> {
         let last_machine = self.get_best_state().map(State::build_last_machine);
         let mut map = self.get_newest_map().clone();
         if let Some(machine) = last_machine.as_ref().filter(|it| it.map.version >= map.version) {
@@ -124,6 +165,20 @@ impl Reports {
         if map.version == 0 || map.get_node(own_id).is_none() {
             return Err(format!("node {own_id} is not in a committed cluster map"));
         }
+        let ids = map.nodes.iter().map(|node| node.id);
+        let missing_ids: Vec<_> = ids.filter(|id| !self.0.contains_key(id)).collect();
+        if !missing_ids.iter().all(|id| lost_ids.contains(id)) {
+            let names: Vec<_> = missing_ids.iter().map(NodeId::to_string).collect();
+            return Err(format!(
+                "{} did not answer, and may hold a newer cluster map; start every node that can \
+                 run, and name those that never will: `pagegate cluster reset-controller --lost {}`",
+                format_nodes(&missing_ids),
+                names.join(",")
+            ));
+        }
+        let next_map = Arc::make_mut(&mut map);
+        next_map.version += RESET_DISTANCE;
+        next_map.shards.iter_mut().for_each(|config| config.epoch += RESET_EPOCH_DISTANCE);
         let term = self.iter_states().map(|state| state.vote.leader_id.term).max().unwrap_or(0);
         let log_ids = self.iter_states().filter_map(State::get_last_log_id);
         let index = log_ids.map(|log_id| log_id.index).max().unwrap_or(0);

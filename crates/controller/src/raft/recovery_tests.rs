@@ -5,8 +5,9 @@ use openraft::EntryPayload;
 use openraft::alias::LeaderIdOf;
 use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, compute_checksum};
 
+use super::file::{FormatError, StateFile};
 use super::recovery::{Report, Reports};
-use super::state::{FormatError, State};
+use super::state::State;
 use super::{Entry, LogId, Membership, Proposal, Types, Vote};
 use crate::message::WaitReason;
 
@@ -49,11 +50,19 @@ fn apply_entries(state: &State) -> State {
     State { machine: state.build_last_machine(), ..state.clone() }
 }
 
+fn build_file(state: &State) -> StateFile {
+    StateFile { state: Some(Arc::new(state.clone())), ..StateFile::default() }
+}
+
+fn build_stateless_report(map: Arc<ClusterMap>) -> Report {
+    Report { file: StateFile::default(), initial_map: None, map }
+}
+
 fn build_reports(states: &[(u32, &State)]) -> Reports {
     let build_report = |&(id, state): &(u32, &State)| {
         (
             NodeId(id),
-            Report { map: state.machine.map.clone(), state: Some(Arc::new(state.clone())) },
+            Report { file: build_file(state), ..build_stateless_report(state.machine.map.clone()) },
         )
     };
     Reports(states.iter().map(build_report).collect())
@@ -122,21 +131,65 @@ fn initial_state_needs_a_majority_of_all_nodes_and_no_newer_map() {
     let initial = State::build(build_map(7, 1), build_ids(&[0, 1, 2]), 0, 0);
     let mut reports = build_reports(&[(0, &initial), (1, &initial), (2, &initial)]);
     assert_waits(&reports, 0, &[3, 4, 5, 6]);
-    reports.0.insert(NodeId(3), Report { state: None, map: build_map(7, 1) });
+    reports.0.insert(NodeId(3), build_stateless_report(build_map(7, 1)));
     assert!(reports.merge_states(NodeId(0), false).is_ok());
-    assert!(reports.build_reset_state(NodeId(0)).is_err());
+    assert!(reports.build_reset_state(NodeId(0), &[4, 5, 6].map(NodeId)).is_err());
 
-    reports.0.insert(NodeId(4), Report { state: None, map: build_map(7, 5) });
+    reports.0.insert(NodeId(4), build_stateless_report(build_map(7, 5)));
     let expected = WaitReason::LostLog { log_version: 1, served_version: 5 };
     assert_eq!(reports.merge_states(NodeId(0), false).err(), Some(expected));
-    assert_eq!(reports.build_reset_state(NodeId(0)).unwrap().machine.map.version, 5);
+    let state = reports.build_reset_state(NodeId(0), &[5, 6].map(NodeId)).unwrap();
+    assert_eq!(state.machine.map.version, 5 + (1 << 20));
+}
+
+#[test]
+fn first_state_needs_the_same_first_map_from_every_initial_node() {
+    let map = build_map(4, 1);
+    let other = Arc::new(ClusterMap::build(map.nodes[..3].to_vec(), 4).unwrap());
+    let merge = |initial_maps: &[Option<&Arc<ClusterMap>>]| {
+        let reports = (0..).map(NodeId).zip(initial_maps).map(|(id, initial_map)| {
+            (
+                id,
+                Report {
+                    initial_map: initial_map.cloned(),
+                    ..build_stateless_report(build_map(4, 0))
+                },
+            )
+        });
+        Reports(reports.collect()).merge_states(NodeId(0), false).map(|state| state.machine.map)
+    };
+    let (same, last_ids) = (Some(&map), vec![NodeId(3)]);
+    assert_eq!(merge(&[same; 4]), Ok(map.clone()));
+    assert_eq!(merge(&[same; 3]), Err(WaitReason::Peers(last_ids.clone())));
+    assert_eq!(merge(&[same, same, same, None]), Err(WaitReason::NotFirstStart(last_ids.clone())));
+    assert_eq!(
+        merge(&[same, same, same, Some(&other)]),
+        Err(WaitReason::DifferentInitialMap(last_ids))
+    );
+}
+
+#[test]
+fn reset_needs_every_node_and_outranks_the_map_of_a_lost_one() {
+    let survivor = build_initial_state();
+    let reports = build_reports(&[(1, &survivor)]);
+    let error = reports.build_reset_state(NodeId(1), &[0, 2].map(NodeId)).unwrap_err();
+    assert!(error.ends_with("`pagegate cluster reset-controller --lost 0,2,3`"), "{error}");
+
+    let mut hidden = ClusterMap::clone(&survivor.machine.map);
+    let (shard, config) = (pagegate_protocol::ShardId(0), hidden.shards[0]);
+    let joining = (0..4).map(NodeId).find(|id| !config.contains(*id)).unwrap();
+    hidden.begin_replacement(shard, config.members[0], joining).unwrap();
+    let reset = reports.build_reset_state(NodeId(1), &[0, 2, 3].map(NodeId)).unwrap().machine.map;
+    assert!(reset.version > hidden.version && hidden.check_successor(&reset).is_ok());
 }
 
 #[test]
 fn reset_keeps_an_entry_that_may_have_been_committed() {
     let survivor = append_map(&build_initial_state(), 3, 1, 2);
-    let state = build_reports(&[(1, &survivor)]).build_reset_state(NodeId(1)).unwrap();
-    assert_eq!(state.machine.map.version, 2);
+    let state = build_reports(&[(1, &survivor)])
+        .build_reset_state(NodeId(1), &[0, 2, 3].map(NodeId))
+        .unwrap();
+    assert_eq!(state.machine.map.version, 2 + (1 << 20));
     assert!(state.vote > survivor.vote && state.get_last_log_id() > survivor.get_last_log_id());
 }
 
@@ -148,16 +201,32 @@ fn proposal_on_a_replaced_map_is_not_applied() {
 
 #[test]
 fn state_file_detects_every_bit_flip_and_truncation_and_another_version() {
-    let bytes = append_map(&build_initial_state(), 1, 1, 2).encode_file();
-    assert_eq!(State::decode_file(&bytes).unwrap().encode_file(), bytes);
+    let bytes = build_file(&append_map(&build_initial_state(), 1, 1, 2)).encode();
+    assert_eq!(StateFile::decode(&bytes).unwrap().encode(), bytes);
     for bit in 0..8 * bytes.len() {
         let mut damaged = bytes.clone();
         damaged[bit / 8] ^= 1 << (bit % 8);
-        assert_eq!(State::decode_file(&damaged).err(), Some(FormatError::Damaged));
-        assert_eq!(State::decode_file(&bytes[..bit / 8]).err(), Some(FormatError::Damaged));
+        assert_eq!(StateFile::decode(&damaged).err(), Some(FormatError::Damaged));
+        assert_eq!(StateFile::decode(&bytes[..bit / 8]).err(), Some(FormatError::Damaged));
     }
     let mut newer = bytes[..bytes.len() - 4].to_vec();
-    newer[8] = 2;
+    newer[8] = 3;
     newer.extend(compute_checksum(&newer).to_le_bytes());
-    assert_eq!(State::decode_file(&newer).err(), Some(FormatError::UnsupportedVersion(2)));
+    assert_eq!(StateFile::decode(&newer).err(), Some(FormatError::UnsupportedVersion(3)));
+}
+
+#[test]
+fn format_1_file_migrates_with_its_vote_log_and_map() {
+    let bytes = include_bytes!("../../../cli/tests/formats/version-1/node-0/controller");
+    let migrated = StateFile::decode(&StateFile::decode(bytes).unwrap().encode()).unwrap();
+    let state = migrated.state.as_ref().unwrap();
+    assert_eq!(
+        state.get_effective_membership().voter_ids().collect::<BTreeSet<_>>(),
+        build_ids(&[0, 1, 2])
+    );
+    // Format 2 has a prefix of two bytes, and lacks one unused byte. Nothing else may differ.
+    let (old, new) = (&bytes[12..bytes.len() - 4], migrated.encode());
+    let new = &new[14..new.len() - 4];
+    let index = old.iter().zip(new).position(|(old, new)| old != new).unwrap();
+    assert_eq!((old[index], &old[index + 1..]), (0, &new[index..]));
 }

@@ -1,32 +1,18 @@
-//! Everything that a member stores, and the format of its file.
+//! A member's vote, log and state machine.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use openraft::EntryPayload;
 use openraft::alias::{LeaderIdOf, SnapshotMetaOf, StoredMembershipOf};
-use pagegate_protocol::codec::{self, FileError};
 use pagegate_protocol::{ClusterMap, NodeId};
 use serde::{Deserialize, Serialize};
 
+use super::encoding::EncodedState;
 use super::{Entry, LogId, Membership, Types, Vote};
 
-const MAGIC: &[u8; 8] = b"PGCONTRL";
-const FORMAT_VERSION: u32 = 1;
-
-/// Why a state file cannot be used.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum FormatError {
-    #[error("the controller's state file fails its checksum")]
-    Damaged,
-    #[error(
-        "the controller's state file has format version {0}; this binary reads {FORMAT_VERSION}"
-    )]
-    UnsupportedVersion(u32),
-}
-
 /// The state machine, which is also its own snapshot.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Machine {
     /// The last applied entry and membership.
     pub meta: SnapshotMetaOf<Types>,
@@ -64,8 +50,8 @@ impl Machine {
     }
 }
 
-/// A member's vote, log and state machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "EncodedState", into = "EncodedState")]
 pub struct State {
     pub vote: Vote,
     pub last_purged: Option<LogId>,
@@ -121,16 +107,5 @@ impl State {
             machine.apply_entry(entry);
         }
         machine
-    }
-
-    pub fn encode_file(&self) -> Vec<u8> {
-        codec::encode_file(MAGIC, FORMAT_VERSION, self)
-    }
-
-    pub fn decode_file(bytes: &[u8]) -> Result<Self, FormatError> {
-        codec::decode_file(MAGIC, FORMAT_VERSION, bytes).map_err(|error| match error {
-            FileError::Damaged => FormatError::Damaged,
-            FileError::UnsupportedVersion(version) => FormatError::UnsupportedVersion(version),
-        })
     }
 }

@@ -14,60 +14,77 @@ use openraft::storage::{EntryResponder, IOFlushed, RaftLogStorage, RaftStateMach
 use openraft::{LogState, RaftLogReader, RaftSnapshotBuilder};
 use parking_lot::Mutex;
 
+use super::file::StateFile;
+use super::incarnations::Incarnations;
 use super::state::{Machine, State};
 use super::{Entry, LogId, Types, Vote};
 use crate::LocalNode;
+
+const HAS_STATE: &str = "Raft starts only after recovery has written a state";
 
 #[derive(Clone)]
 pub struct Storage(Arc<Shared>);
 
 struct Shared {
     node: Arc<dyn LocalNode>,
-    durable_state: Mutex<Option<Arc<State>>>,
+    durable_file: Mutex<StateFile>,
     write_lock: Mutex<()>,
 }
 
 impl Storage {
-    pub fn new(node: Arc<dyn LocalNode>, state: Option<State>) -> Self {
-        let durable_state = Mutex::new(state.map(Arc::new));
-        Self(Arc::new(Shared { node, durable_state, write_lock: Mutex::new(()) }))
+    pub fn new(node: Arc<dyn LocalNode>, file: StateFile) -> Self {
+        Self(Arc::new(Shared { node, durable_file: Mutex::new(file), write_lock: Mutex::new(()) }))
+    }
+
+    pub fn get_file(&self) -> StateFile {
+        self.0.durable_file.lock().clone()
     }
 
     pub fn get_state(&self) -> Option<Arc<State>> {
-        self.0.durable_state.lock().clone()
+        self.0.durable_file.lock().state.clone()
     }
 
-    pub async fn replace_state(&self, state: State) -> io::Result<()> {
-        self.write_state(|_| (state, ())).await
+    /// Replaces the state, and merges `incarnations` in the same write.
+    pub async fn replace_state(&self, state: State, incarnations: Incarnations) -> io::Result<()> {
+        self.update_file(move |file| {
+            file.state = Some(Arc::new(state));
+            file.incarnations.merge(&incarnations);
+        })
+        .await
+    }
+
+    /// Writes the file only if `incarnations` has a higher entry.
+    pub async fn merge_incarnations(&self, incarnations: &Incarnations) -> io::Result<()> {
+        if self.0.durable_file.lock().incarnations.includes(incarnations) {
+            return Ok(());
+        }
+        let incarnations = incarnations.clone();
+        self.update_file(move |file| file.incarnations.merge(&incarnations)).await
     }
 
     pub fn expect_state(&self) -> Arc<State> {
-        self.get_state().expect("Raft starts only after recovery has written a state")
+        self.get_state().expect(HAS_STATE)
     }
 
     async fn update_state<T: Send + 'static>(
         &self,
         update: impl FnOnce(&mut State) -> T + Send + 'static,
     ) -> io::Result<T> {
-        self.write_state(|storage| {
-            let mut state = State::clone(&storage.expect_state());
-            let result = update(&mut state);
-            (state, result)
-        })
-        .await
+        self.update_file(|file| update(Arc::make_mut(file.state.as_mut().expect(HAS_STATE)))).await
     }
 
     /// The write completes even if the caller is cancelled, so writes stay serialized.
-    async fn write_state<T: Send + 'static>(
+    async fn update_file<T: Send + 'static>(
         &self,
-        build_state: impl FnOnce(&Self) -> (State, T) + Send + 'static,
+        update: impl FnOnce(&mut StateFile) -> T + Send + 'static,
     ) -> io::Result<T> {
         let storage = self.clone();
         let write = move || {
             let _guard = storage.0.write_lock.lock();
-            let (state, result) = build_state(&storage);
-            storage.0.node.write_state_file(&state.encode_file())?;
-            *storage.0.durable_state.lock() = Some(Arc::new(state));
+            let mut file = storage.get_file();
+            let result = update(&mut file);
+            storage.0.node.write_state_file(&file.encode())?;
+            *storage.0.durable_file.lock() = file;
             Ok(result)
         };
         tokio::task::spawn_blocking(write).await?

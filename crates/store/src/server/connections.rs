@@ -123,6 +123,7 @@ async fn read_requests(
                         let payload = server.handle_controller_request(role, &payload).await.into();
                         queue.push(&codec::encode(&Reply::Controller { token, payload }));
                     }
+                    Request::Announce { .. } if server.is_foreign_start(role, &request).await => {}
                     request if request.is_permitted(role) => batch.push(request),
                     _ => {
                         tracing::warn!(

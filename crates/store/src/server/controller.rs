@@ -3,10 +3,10 @@
 use std::io;
 use std::sync::{Arc, Weak};
 
-use pagegate_controller::{Controller, ControllerOptions, LocalNode};
+use pagegate_controller::{Controller, ControllerOptions, ControllerSetup, LocalNode};
 use pagegate_protocol::admin::NodeStatus;
-use pagegate_protocol::{ClusterMap, NodeId, Role};
-use pagegate_transport::Connector;
+use pagegate_protocol::{ClusterMap, NodeId, Request, Role};
+use pagegate_transport::{Connector, NodeConfig};
 
 use super::Server;
 use crate::{Directory, NodeError, StorageError};
@@ -30,15 +30,20 @@ fn read_state_file(disk: &Directory) -> Option<Vec<u8>> {
 /// Sets `server.controller`, without starting it.
 pub(super) fn create_controller(
     server: &Arc<Server>,
-    own_id: NodeId,
+    config: &NodeConfig,
     options: ControllerOptions,
     connector: Connector,
-    configured_map: Arc<ClusterMap>,
 ) -> Result<(), NodeError> {
     let adapter = Arc::new(Adapter(Arc::downgrade(server)));
+    let setup = ControllerSetup {
+        own_id: config.id,
+        process_nonce: adapter.get_status().process_nonce,
+        options,
+        configured_map: Arc::new(config.build_map()?),
+        is_first_start: true,
+    };
     let file = read_state_file(&server.directory);
-    let controller =
-        Controller::new(own_id, options, adapter, connector, configured_map, file.as_deref())?;
+    let controller = Controller::new(setup, adapter, connector, file.as_deref())?;
     server.controller.get_or_init(|| controller);
     Ok(())
 }
@@ -46,6 +51,15 @@ pub(super) fn create_controller(
 impl Server {
     pub(super) fn get_controller(&self) -> &Controller {
         self.controller.get().expect("the controller exists before a connection is accepted")
+    }
+
+    /// Returns whether `request` announces the start of a process that does not answer at the
+    /// address of its node. Such a request is dropped, and its sender repeats it.
+    pub(super) async fn is_foreign_start(&self, role: Role, request: &Request) -> bool {
+        let (Role::Node(peer), Request::Announce { token, .. }) = (role, request) else {
+            return false;
+        };
+        !self.get_controller().is_process_at_address(peer, *token).await
     }
 
     pub(super) async fn handle_controller_request(&self, role: Role, payload: &[u8]) -> Vec<u8> {

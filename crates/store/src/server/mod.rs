@@ -116,7 +116,7 @@ pub async fn run_node(
     let controller_options =
         ControllerOptions::from_table(config.controller.clone().unwrap_or_default())
             .map_err(NodeError::ControllerOptions)?;
-    let map = Arc::new(config.build_map()?);
+    let map = Arc::new(config.build_seed_map()?);
     let (acceptor, connector) = (config.load_acceptor()?, config.load_connector()?);
     let identity = Identity {
         cluster_id: config.load_cluster_id()?,
@@ -126,7 +126,7 @@ pub async fn run_node(
     let disk = Arc::new(DirectoryDisk::lock(&config.data_directory)?);
     let directory = Directory::new(disk.clone());
     let (node, commit_loop) = tokio::task::block_in_place(|| {
-        recover_node(&directory, identity, map.clone(), options.clone(), rand::random())
+        recover_node(&directory, identity, map, options.clone(), rand::random())
     })?;
     let listener = TcpListener::bind(&config.listen)
         .await
@@ -154,7 +154,7 @@ pub async fn run_node(
         stopped: OnceLock::new(),
         fatal_errors,
     });
-    controller::create_controller(&server, config.id, controller_options, connector.clone(), map)?;
+    controller::create_controller(&server, &config, controller_options, connector.clone())?;
     // This task is not among `tasks`, so the node keeps serving even if it panics.
     let (stop_controller, controller_stopped) = oneshot::channel::<()>();
     let controller_task = tokio::spawn({
