@@ -47,10 +47,24 @@ pub struct PullRequest {
     pub head: Head,
     /// The requester's log is durable up to here, so every log of a higher rank contains it.
     pub durable_index: u64,
-    /// The index of the requester's page image, on which a snapshot would apply.
+    /// The index of the requester's stored pages, on which a snapshot would apply.
     pub base_index: u64,
     /// Whether no host waits for the copy, so that its parts are sent at the repair rate.
     pub is_paced: bool,
+}
+
+/// What a member has of a database at the position that a peer named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DigestAnswer {
+    /// A hash of the checksums of all pages. `is_confirmed` is false while they come from format 1
+    /// and no peer has agreed with them.
+    Digest {
+        digest: u64,
+        is_confirmed: bool,
+    },
+    Damaged,
+    /// Its log does not contain the position. This is the request with which it would catch up.
+    OtherLog(PullRequest),
 }
 
 /// A message to a storage node.
@@ -151,6 +165,12 @@ pub enum Request {
         token: u64,
         logs: Vec<LogSummary>,
     },
+    /// From a member whose pages come from format 1: asks what the pages are at `position`.
+    GetPageDigest {
+        database: DatabaseId,
+        token: u64,
+        position: Position,
+    },
 }
 
 impl Request {
@@ -159,6 +179,7 @@ impl Request {
         match self {
             Self::Probe { .. }
             | Self::Announce { .. }
+            | Self::GetPageDigest { .. }
             | Self::Compare { .. }
             | Self::InstallMap(_) => {
                 matches!(role, Role::Node(_))
@@ -315,6 +336,11 @@ pub enum Reply {
         token: u64,
         logs: Vec<Option<LogSummary>>,
         incarnations: Incarnations,
+    },
+    /// Answers `GetPageDigest`.
+    PageDigest {
+        token: u64,
+        answer: DigestAnswer,
     },
 }
 

@@ -100,6 +100,7 @@ fn build_requests() -> Vec<Request> {
         Request::GetMap { known_version: 25 },
         Request::InstallMap(build_map()),
         Request::Controller { token, payload: vec![26].into() },
+        Request::GetPageDigest { database, token, position: Position { index: 27, hash: 28 } },
     ];
     let admin = admin.map(|request| Request::Admin { token, request });
     appends.into_iter().chain(reads).chain(others).chain(admin).collect()
@@ -186,6 +187,12 @@ fn build_replies() -> Vec<Reply> {
         Reply::Admin { token, reply: AdminReply::Done { shard_count: 40 } },
         Reply::Admin { token, reply: AdminReply::Refused("reason".into()) },
         Reply::Controller { token, payload: vec![41].into() },
+        Reply::PageDigest {
+            token,
+            answer: DigestAnswer::Digest { digest: 42, is_confirmed: true },
+        },
+        Reply::PageDigest { token, answer: DigestAnswer::Damaged },
+        Reply::PageDigest { token, answer: DigestAnswer::OtherLog(PullRequest::default()) },
     ]
 }
 

@@ -334,9 +334,7 @@ impl Replica {
             let mut request = PullRequest::default();
             // A damaged log alternates, because a peer may be able to send records but no pages.
             if !log.pages.is_damaged() || catch_up.failure_count % 4 >= 2 {
-                request.head = log.get_head();
-                request.durable_index = log.get_durable_index();
-                request.base_index = log.get_base().head.position.index;
+                request = log.build_pull_request();
             }
             let file_size = catch_up.file_size.max(log.get_base().file_size);
             let is_repair = log.pages.is_damaged() || !shard.is_recovered();

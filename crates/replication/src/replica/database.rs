@@ -314,3 +314,28 @@ impl Database {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pagegate_protocol::PAGE_SIZE;
+
+    use super::*;
+
+    #[test]
+    fn a_full_copy_needs_every_page_with_its_checksum() {
+        let mut list = Vec::new();
+        patch::encode_difference(0, None, &[1; PAGE_SIZE], &mut list);
+        let first_length = list.len();
+        patch::encode_difference(1, None, &[2; PAGE_SIZE], &mut list);
+        let is_accepted = |list: &[u8]| {
+            let mut snapshot =
+                Snapshot { patch_lists: vec![list.to_vec().into()], ..Snapshot::default() };
+            snapshot.state.file_size = 2 * PAGE_SIZE as u64;
+            has_every_page(&snapshot)
+        };
+        assert!(is_accepted(&list));
+        assert!(!is_accepted(&list[..first_length]));
+        list[100] ^= 1;
+        assert!(!is_accepted(&list));
+    }
+}

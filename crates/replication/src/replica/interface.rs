@@ -70,6 +70,8 @@ pub enum ReadKind {
     Pages { nonce: u64, selection: PageSelection },
     /// `Reply::Transfer`. If there is a snapshot, the engine fills in its patch lists.
     Transfer(Box<Transfer>),
+    /// `Reply::PageDigest`.
+    Digest { is_confirmed: bool },
 }
 
 /// A reply that needs the disk.

@@ -169,7 +169,9 @@ impl Replica {
     /// Returns whether `shard` is recovered and none of its logs is known to be damaged.
     pub(super) fn is_complete(&self, shard: &Shard) -> bool {
         let mut lagging = self.pulls.lagging.range(self.map.get_id_range(shard.id));
-        shard.is_recovered() && lagging.all(|id| !self.databases[id].log.pages.is_damaged())
+        shard.is_recovered()
+            && self.find_confirmation_condition(shard.id).is_none()
+            && lagging.all(|id| !self.databases[id].log.pages.is_damaged())
     }
 
     /// Fetches or offers the map, given that `peer` has `version`.

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod changed_logs;
+mod confirmation;
 mod copy_sources;
 mod database;
 mod interface;
@@ -28,6 +29,8 @@ use pagegate_protocol::{
 
 use self::catch_up::Pulls;
 use self::changed_logs::ChangedLogs;
+use self::confirmation::Confirmations;
+pub use self::confirmation::PageVerdict;
 use self::database::Database;
 pub use self::interface::*;
 pub use self::log::{BasePages, Log, PageCondition};
@@ -52,6 +55,7 @@ pub struct Replica {
     databases: Databases,
     pulls: Pulls,
     changed_logs: ChangedLogs,
+    confirmations: Confirmations,
     /// The connected peers, with the time of their last reply.
     last_heard: BTreeMap<NodeId, Duration>,
     /// The nonce of this process. It is part of each incarnation that the process announces, and
@@ -76,6 +80,7 @@ impl Replica {
             databases: Databases::default(),
             pulls: Pulls::default(),
             changed_logs: ChangedLogs::default(),
+            confirmations: Confirmations::default(),
             last_heard: BTreeMap::new(),
             start_token: start_nonce,
             last_token: start_nonce >> 1,
@@ -105,6 +110,9 @@ impl Replica {
     /// Restores a log from a checkpoint.
     pub fn restore_log(&mut self, id: DatabaseId, log: Log) {
         let is_damaged = log.pages.is_damaged();
+        if log.pages.is_unconfirmed {
+            self.confirmations.add_database(id);
+        }
         Self::get_or_insert(&mut self.databases, id).log = log;
         self.retire_if_foreign(id);
         if is_damaged {
@@ -171,6 +179,9 @@ impl Replica {
             }
             Reply::Transfer { token, part } => self.handle_transfer(token, Some(part), now, output),
             Reply::Unavailable { token, .. } => self.handle_transfer(token, None, now, output),
+            Reply::PageDigest { token, answer } => {
+                self.handle_page_digest(node, token, answer, now)
+            }
             Reply::MapVersion(version) => self.exchange_map(node, version, now, output),
             _ => {}
         }
@@ -189,6 +200,7 @@ impl Replica {
         self.tick_shards(now, output);
         self.tick_changed_logs(now, output);
         self.tick_pulls(now, output);
+        self.tick_confirmations(now);
     }
 
     pub fn get_log(&self, id: DatabaseId) -> Option<&Log> {
@@ -219,7 +231,13 @@ impl Replica {
     /// Lists the shards of which this node does not hold a complete, voting replica.
     pub fn list_incomplete_shards(&self) -> Vec<(ShardId, ShardCondition)> {
         let conditions = self.shards.iter().filter_map(|(id, shard)| {
-            Some((*id, shard.get_wait().or_else(|| self.find_catch_up_condition(*id))?))
+            Some((
+                *id,
+                shard
+                    .get_wait()
+                    .or_else(|| self.find_catch_up_condition(*id))
+                    .or_else(|| self.find_confirmation_condition(*id))?,
+            ))
         });
         conditions.collect()
     }

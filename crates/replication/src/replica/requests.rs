@@ -13,6 +13,7 @@ use crate::instrumentation::{Bug, count_branch, has_bug};
 
 const NOT_A_MEMBER: &str = "it is not a member of the shard";
 const CATCHING_UP: &str = "it is catching up after a restart";
+const UNCONFIRMED: &str = "its pages were migrated and no peer has confirmed them yet";
 const DAMAGED: &str = "its pages are damaged and await repair from a peer";
 
 /// The reason for `Reply::Unavailable`.
@@ -64,6 +65,9 @@ impl Replica {
             }
             Request::Pull { database, token, request } => {
                 (0, token, self.serve_pull(connection, database, token, request, output))
+            }
+            Request::GetPageDigest { database, token, position } => {
+                return self.serve_page_digest(connection, database, (token, position), output);
             }
             Request::Probe { shard, config, token } => {
                 if !self.handle_probe(connection, shard, config, token, output) {
@@ -303,6 +307,9 @@ impl Replica {
         }
         let database = self.require_vote(id)?.1.ok_or("it does not hold the database")?;
         if database.check_fence(connection, generation, output) {
+            if database.log.pages.is_unconfirmed {
+                return Err(UNCONFIRMED.into());
+            }
             let view = database.find_view(generation, head)?;
             let kind = ReadKind::Pages { nonce: generation.nonce, selection };
             output.start_read(ReadTask { connection, token, view, kind, is_paced: false });
@@ -351,6 +358,9 @@ impl Replica {
         let (transfer, view) = database.plan_transfer(request);
         if transfer.snapshot.is_some() && database.log.pages.is_damaged() {
             return Err(DAMAGED.into());
+        }
+        if transfer.snapshot.is_some() && database.log.pages.is_unconfirmed {
+            return Err(UNCONFIRMED.into());
         }
         let kind = ReadKind::Transfer(Box::new(transfer));
         output.start_read(ReadTask { connection, token, view, kind, is_paced: request.is_paced });

@@ -170,7 +170,7 @@ impl SimulatedDisk {
     }
 
     /// Returns how the process ended during the last operations, and accepts operations again.
-    pub(crate) fn take_termination(&self) -> Option<Termination> {
+    pub fn take_termination(&self) -> Option<Termination> {
         self.0.lock().termination.take()
     }
 

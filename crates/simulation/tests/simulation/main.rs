@@ -15,6 +15,7 @@ mod flushing;
 mod idle_tails;
 mod membership;
 mod membership_safety;
+mod migration;
 mod page_store;
 mod regressions;
 mod restarts;

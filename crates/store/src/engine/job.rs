@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use pagegate_protocol::{DatabaseId, PageSelection, Reply};
-use pagegate_replication::replica::{ConnectionId, PatchGroup, ReadKind, ReadTask};
+use pagegate_protocol::{DatabaseId, DigestAnswer, PageSelection, Reply};
+use pagegate_replication::replica::{ConnectionId, PageView, PatchGroup, ReadKind, ReadTask};
 
 use super::commit::{Commit, remove_unused_file};
 use super::compaction::SweepKind;
@@ -22,6 +22,8 @@ const MAX_INTERACTIVE_PAGE_COUNT: usize = 64;
 pub(super) enum Task {
     /// With the entry whose layers are beneath the view's patches.
     Read(ReadTask, Option<Arc<Entry>>),
+    /// The digest of the node's own pages, for the comparison with this token.
+    Digest(u64, PageView, Option<Arc<Entry>>),
     Fold(Vec<Fold>),
     Merge {
         sweep: SweepKind,
@@ -65,6 +67,7 @@ pub(super) struct ScrubResult {
 #[derive(Debug)]
 pub(super) enum Outcome {
     Read { database: DatabaseId, copy_number: u64, result: Result<(), PageError> },
+    Digest { token: u64, database: DatabaseId, copy_number: u64, result: Result<u64, PageError> },
     Fold(Vec<Fold>, Written<FoldResult>),
     Merge(SweepKind, Vec<Merge>, Written<MergeResult>),
     Commit(Box<Commit>, Result<(), String>),
@@ -86,6 +89,11 @@ impl JobContext {
     pub fn new(directory: Directory) -> Self {
         Self { directory, cache: IndexCache::default() }
     }
+
+    fn open_view<'a>(&'a self, view: &'a PageView, entry: Option<&'a Entry>) -> StoredView<'a> {
+        let layers = entry.map_or(&[][..], |entry| &entry.layers);
+        StoredView { view, layers, source: Source::new(&self.directory), cache: &self.cache }
+    }
 }
 
 /// Passes on a fatal error, and turns any other into its text.
@@ -96,7 +104,7 @@ fn split_fatal<T>(result: Result<T, StorageError>) -> Result<Result<T, String>, 
     }
 }
 
-fn pass_on_fatal(result: Result<(), PageError>) -> Result<Result<(), PageError>, StorageError> {
+fn pass_on_fatal<T>(result: Result<T, PageError>) -> Result<Result<T, PageError>, StorageError> {
     match result {
         Err(PageError::Storage(error @ StorageError::Fatal(_))) => Err(error),
         result => Ok(result),
@@ -105,7 +113,11 @@ fn pass_on_fatal(result: Result<(), PageError>) -> Result<Result<(), PageError>,
 
 impl Job {
     pub fn get_class(&self) -> JobClass {
-        let Task::Read(task, _) = &self.task else { return JobClass::Maintenance };
+        let task = match &self.task {
+            Task::Read(task, _) => task,
+            Task::Digest(..) => return JobClass::Bulk,
+            _ => return JobClass::Maintenance,
+        };
         match &task.kind {
             ReadKind::Pages { selection: PageSelection::Listed(pages), .. }
                 if pages.len() > MAX_INTERACTIVE_PAGE_COUNT =>
@@ -148,10 +160,7 @@ impl Job {
         let directory = &context.directory;
         Ok(Completion(match self.task {
             Task::Read(task, entry) => {
-                let layers = entry.as_ref().map_or(&[][..], |entry| &entry.layers);
-                let (source, cache) = (Source::new(directory), &context.cache);
-                let stored = StoredView { view: &task.view, layers, source, cache };
-                let result = build_replies(stored, &task)
+                let result = build_replies(context.open_view(&task.view, entry.as_deref()), &task)
                     .map(|replies| {
                         replies.into_iter().for_each(|reply| send(task.connection, reply))
                     })
@@ -160,6 +169,16 @@ impl Job {
                     });
                 let (database, copy_number) = (task.view.database, task.view.copy_number);
                 Outcome::Read { database, copy_number, result: pass_on_fatal(result)? }
+            }
+            Task::Digest(token, view, entry) => {
+                let result =
+                    pass_on_fatal(context.open_view(&view, entry.as_deref()).compute_digest())?;
+                Outcome::Digest {
+                    token,
+                    database: view.database,
+                    copy_number: view.copy_number,
+                    result,
+                }
             }
             Task::Fold(folds) => {
                 let written = split_fatal(pages::run_folds(directory, &folds))?;
@@ -198,6 +217,10 @@ fn build_replies(mut stored: StoredView<'_>, task: &ReadTask) -> Result<Vec<Repl
     match &task.kind {
         ReadKind::Pages { nonce, selection } => {
             Ok(vec![Reply::Pages { nonce: *nonce, token, pages: stored.read_pages(selection)? }])
+        }
+        &ReadKind::Digest { is_confirmed } => {
+            let answer = DigestAnswer::Digest { digest: stored.compute_digest()?, is_confirmed };
+            Ok(vec![Reply::PageDigest { token, answer }])
         }
         ReadKind::Transfer(transfer) => {
             let mut transfer = (**transfer).clone();

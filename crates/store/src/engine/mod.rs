@@ -17,11 +17,12 @@ mod open;
 mod scrub;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::DatabaseId;
 use pagegate_replication::instrumentation::count_branch;
-use pagegate_replication::replica::{PageCondition, Replica};
+use pagegate_replication::replica::{PageCondition, PageVerdict, PageView, Replica};
 
 use self::checkpoint::{Checkpointer, RETRY_INTERVAL};
 use self::commit::Committer;
@@ -33,7 +34,7 @@ use self::job::{Outcome, ScrubResult, Task};
 pub(crate) use self::open::OpenStore;
 use self::scrub::Scrubber;
 use crate::outbox::Outbox;
-use crate::pages::{Merge, MergeResult, PageError, WrittenFile};
+use crate::pages::{Entry, Merge, MergeResult, PageError, WrittenFile};
 use crate::{StorageError, StorageOptions};
 
 /// The space, in segments, for which a commit happens before the running work has ended.
@@ -105,12 +106,31 @@ impl Engine {
         !self.inventory.has_changes() && !self.committer.is_running()
     }
 
+    fn find_layers(&self, view: &PageView) -> Option<Arc<Entry>> {
+        let entry = self.inventory.get_entry(view.database);
+        entry.filter(|entry| entry.copy_number == view.copy_number).cloned()
+    }
+
+    /// Acts on the comparisons of migrated pages that have ended, and starts another.
+    fn take_digest(&mut self, replica: &mut Replica, now: Duration) -> Option<Task> {
+        for (id, verdict) in replica.take_page_verdicts() {
+            let pages =
+                replica.get_log(id).map(|log| &log.pages).filter(|pages| pages.is_unconfirmed);
+            if let (PageVerdict::Contradicted(peer), Some(pages)) = (verdict, pages) {
+                self.handle_damage(id, pages.copy_number, &PageError::Contradicted(peer), replica);
+            }
+            self.checkpointer.request_capture(id, false);
+        }
+        let (token, view) = replica.start_comparison(now)?;
+        let entry = self.find_layers(&view);
+        Some(Task::Digest(token, view, entry))
+    }
+
     /// Pairs each new read with the layers beneath its view. It runs before any entry changes,
     /// because a later layer could hold changes from beyond the view's head.
     fn attach_layers(&mut self, outbox: &mut Outbox) {
         for task in outbox.reads.drain(..) {
-            let entry = self.inventory.get_entry(task.view.database);
-            let entry = entry.filter(|entry| entry.copy_number == task.view.copy_number).cloned();
+            let entry = self.find_layers(&task.view);
             let guard = Some(self.inventory.take_guard());
             self.reads.push_back(Job { task: Task::Read(task, entry), _guard: guard });
         }
@@ -136,11 +156,14 @@ impl Engine {
         if let Some(task) = writing_task {
             return Some(Job { task, _guard: None });
         }
-        let task = self.take_merges(replica, outbox, free_disk_bytes, now).or_else(|| {
-            self.scrubber
-                .take_entries(replica, &self.inventory, &self.options, now)
-                .map(Task::Scrub)
-        })?;
+        let task = self
+            .take_digest(replica, now)
+            .or_else(|| self.take_merges(replica, outbox, free_disk_bytes, now))
+            .or_else(|| {
+                self.scrubber
+                    .take_entries(replica, &self.inventory, &self.options, now)
+                    .map(Task::Scrub)
+            })?;
         Some(Job { task, _guard: Some(self.inventory.take_guard()) })
     }
 
@@ -206,6 +229,10 @@ impl Engine {
         match outcome {
             Outcome::Read { database, copy_number, result } => {
                 self.handle_read(database, copy_number, result, replica);
+            }
+            Outcome::Digest { token, database, copy_number, result } => {
+                replica.handle_own_digest(token, result.as_ref().ok().copied(), now, outbox);
+                self.handle_read(database, copy_number, result.map(drop), replica);
             }
             Outcome::Fold(folds, Ok((results, files))) => {
                 let mismatches =
@@ -355,7 +382,7 @@ impl Engine {
         tracing::error!(database = %id, %error, "pages are damaged; repairing them from a peer");
         self.damage_count += 1;
         let condition = match error {
-            PageError::Mismatch(_) => PageCondition::Mismatched,
+            PageError::Mismatch(_) | PageError::Contradicted(_) => PageCondition::Mismatched,
             PageError::Storage(_) => PageCondition::Damaged,
         };
         replica.report_page_condition(id, condition);

@@ -6,7 +6,8 @@
 //!    migration needs space for one batch. A later start skips the logs that the catalog has.
 //! 3. [`MigrationPhase::Removing`]: the remaining files of format 1 are removed.
 //!
-//! A crash at any point repeats at most one batch. Records keep their bytes and their hashes.
+//! A crash at any point repeats at most one batch. Records keep their hashes. The pages are
+//! marked as unconfirmed, and are served once a peer has reported the same checksums.
 //! The modules here only read, and their types never change.
 
 mod image;
@@ -190,7 +191,7 @@ fn convert_batch(
                 image::copy_pages(directory, database, image, count_pages(file_size), &mut writer)?;
                 base.layers.extend(writer.finish(BASE_LEVEL)?);
             }
-            log.pages.copy_number = 0;
+            (log.pages.copy_number, log.pages.is_unconfirmed) = (0, file_size > 0);
             let (end_lsn, dirty_since, kept_tail) = (0, None, Vec::new());
             let fold = Fold { database, log, end_lsn, dirty_since, segment, tail_file, kept_tail };
             Ok((database, fold.build_entry(Some(&base), fold.run(directory, output)?)))

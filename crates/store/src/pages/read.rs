@@ -145,6 +145,19 @@ impl<'a> StoredView<'a> {
             Ok(())
         })
     }
+
+    /// Returns a hash of the checksums of all pages. It reads only the indexes.
+    pub fn compute_digest(&mut self) -> Result<u64, PageError> {
+        let page_count = count_pages(self.view.file_size);
+        let versions = self.open_stack(0, |_| true)?.list_versions(page_count);
+        let is_present =
+            |page: &u32| versions.get(*page as usize).is_some_and(|v| v.page_index == *page);
+        if let Some(missing) = (0..page_count).find(|page| !is_present(page)) {
+            return Err(report_missing_page(missing));
+        }
+        let checksums: Vec<_> = versions.iter().map(|page| page.checksum.to_le_bytes()).collect();
+        Ok(super::compute_extent_checksum(self.view.database, checksums.as_flattened()))
+    }
 }
 
 #[derive(Default)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pagegate_protocol::patch::{self, Patch};
-use pagegate_protocol::{DatabaseId, Page};
+use pagegate_protocol::{DatabaseId, NodeId, Page};
 use pagegate_replication::replica::PatchGroup;
 
 use super::layer::{IndexedPage, LayerIndex};
@@ -23,6 +23,8 @@ pub(crate) enum PageError {
     /// Every stored byte is as it was written, but the result is not what the host wrote.
     #[error("the patches of page {0} do not give the checksum that the host wrote")]
     Mismatch(u32),
+    #[error("the page checksums differ from those of node {0}, which another member confirmed")]
+    Contradicted(NodeId),
 }
 
 pub(super) fn report_missing_page(page_index: u32) -> PageError {
@@ -42,6 +44,7 @@ pub(super) fn build_page(page_index: u32, patches: &[Patch<'_>]) -> Result<Page,
 pub(super) struct PageVersion {
     pub page_index: u32,
     pub last_change: u64,
+    pub checksum: u32,
     pub is_hot: bool,
 }
 
@@ -91,12 +94,12 @@ impl<'a> Stack<'a> {
     /// Lists the newest version of each page below `page_count` that has a patch, in page order.
     pub fn list_versions(&self, page_count: u32) -> Vec<PageVersion> {
         let stored = self.layers.iter().flat_map(|(_, index)| &index.pages).map(|page| {
-            let IndexedPage { page_index, last_change, .. } = *page;
-            PageVersion { page_index, last_change, is_hot: page.is_hot() }
+            let IndexedPage { page_index, last_change, checksum, .. } = *page;
+            PageVersion { page_index, last_change, checksum, is_hot: page.is_hot() }
         });
         let recent = self.recent.iter().map(|&(last_change, patch)| {
-            let Patch { page_index, is_hot, .. } = patch;
-            PageVersion { page_index, last_change, is_hot }
+            let Patch { page_index, checksum, is_hot, .. } = patch;
+            PageVersion { page_index, last_change, checksum, is_hot }
         });
         let mut versions: Vec<_> =
             stored.chain(recent).filter(|version| version.page_index < page_count).collect();

@@ -3,12 +3,16 @@
 mod harness;
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::time::Duration;
 
-use pagegate_protocol::{Generation, Record, RecordKind, Request, codec, patch};
+use pagegate_protocol::{
+    DatabaseName, Generation, PAGE_SIZE, PageSelection, Record, RecordKind, Reply, Request, codec,
+    patch,
+};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::harness::cluster::{Cluster, build_append};
+use crate::harness::cluster::{Cluster, PAGE_COUNT, build_append, build_read};
 
 /// Above the page table of the largest database, and far below what a 32-bit length can ask for.
 const MAX_ALLOCATION_BYTES: usize = 32 << 20;
@@ -116,6 +120,65 @@ fn delete_frees_the_pages_of_a_node_that_missed_the_declaration_of_durability() 
     assert!(
         !directories.iter().flat_map(|files| files.keys()).any(|name| name.starts_with("segment-"))
     );
+}
+
+/// Returns a cluster whose host has patched another page 2 than the one that the replicas have.
+/// Each has tried to read it.
+fn start_cluster_with_mismatch() -> (Cluster, DatabaseName) {
+    let (mut cluster, name) =
+        (Cluster::start(Default::default(), 1).unwrap(), "room".parse().unwrap());
+    cluster.write_reference_database(&name);
+    let (mut page, mut patches) = ([7; PAGE_SIZE], Vec::new());
+    page[3000] = 8;
+    patch::encode_difference(2, Some(&[7; PAGE_SIZE]), &page, &mut patches);
+    cluster.append_record(&name, RecordKind::Batch, patches);
+    let head = cluster.get_head(0, &name);
+    for index in 0..3 {
+        let mut read_page = |page_index| {
+            let request = build_read(&name, head, PageSelection::Listed(vec![page_index]));
+            cluster.call_node(index, request).remove(0)
+        };
+        assert!(matches!(read_page(2), Reply::Unavailable { .. }));
+        assert!(matches!(read_page(1), Reply::Pages { .. }));
+    }
+    (cluster, name)
+}
+
+#[test]
+fn a_patch_that_does_not_fit_its_page_stops_acknowledgements_across_a_restart() {
+    let (mut cluster, name) = start_cluster_with_mismatch();
+    (0..20).for_each(|_| cluster.run_checkpoints());
+    let mut cluster = Cluster::start(cluster.copy_directories(), 2).unwrap();
+    let (head, file_size) = (cluster.get_head(0, &name), u64::from(PAGE_COUNT) * PAGE_SIZE as u64);
+    let batch = Record::seal(
+        head.generation,
+        head.position,
+        RecordKind::Batch,
+        9,
+        file_size,
+        Default::default(),
+    );
+    assert_eq!(cluster.call_node(0, build_append(&name, batch, 0)), []);
+}
+
+#[test]
+fn a_page_survives_a_patch_that_does_not_fit_it() {
+    let (mut cluster, name) = start_cluster_with_mismatch();
+    // An open that lacks the last commit replaces it.
+    let (head, file_size) = (cluster.get_head(0, &name), u64::from(PAGE_COUNT) * PAGE_SIZE as u64);
+    let previous = cluster.get_log(0, &name).find_head(head.position.index - 1).unwrap().position;
+    let generation = Generation { counter: 2, ..head.generation };
+    let kind = RecordKind::new_start(name.clone(), true);
+    let start = Record::seal(generation, previous, kind, 7, file_size, Default::default());
+    for index in 0..3 {
+        let replies = cluster.call_node(index, build_append(&name, start.clone(), 0));
+        assert!(matches!(replies[..], [.., Reply::Ack { .. }]), "{replies:?}");
+    }
+    cluster.advance_time(Duration::from_secs(600), 3);
+    for index in 0..3 {
+        cluster.assert_reference_database(index, &name);
+        assert_eq!(cluster.get_status(index).incomplete_shards, []);
+    }
 }
 
 /// Inputs from the fuzzer, which set a number of the root and a frame's LSN to `u64::MAX`.

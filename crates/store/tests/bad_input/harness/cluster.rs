@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::{
     ClusterMap, DatabaseName, Generation, Head, NodeId, NodeInfo, PAGE_SIZE, PageSelection, Record,
     RecordKind, Reply, Request, Role, codec, patch,
 };
-use pagegate_replication::replica::ConnectionId;
+use pagegate_replication::replica::{ConnectionId, Log};
 use pagegate_store::{
     CommitLoop, Destination, Directory, Files, Identity, JobContext, MemoryDisk, Node, NodeError,
     StorageOptions, recover_node,
@@ -35,8 +36,15 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Recovers a node from each of `directories`. `nonce` differs at each start of a directory.
+    /// Like [`Self::recover`], and lets the nodes complete their restart.
     pub fn start(directories: [Files; 3], nonce: u64) -> Result<Self, NodeError> {
+        let mut cluster = Self::recover(directories, nonce)?;
+        cluster.advance_time(Duration::from_millis(300), 4);
+        Ok(cluster)
+    }
+
+    /// Recovers a node from each of `directories`. `nonce` differs at each start of a directory.
+    pub fn recover(directories: [Files; 3], nonce: u64) -> Result<Self, NodeError> {
         let describe =
             |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
         let map = Arc::new(ClusterMap::build((0..3).map(describe).collect(), 2).unwrap());
@@ -56,12 +64,19 @@ impl Cluster {
             let context = JobContext::new(directory);
             cluster.members.push(Member { node, commit_loop, disk, context });
         }
-        cluster.advance_time(Duration::from_millis(300), 4);
         Ok(cluster)
+    }
+
+    pub fn get_status(&self, index: usize) -> NodeStatus {
+        self.members[index].node.get_status()
     }
 
     pub fn copy_directories(&self) -> [Files; 3] {
         [0, 1, 2].map(|index| self.members[index].disk.copy_files())
+    }
+
+    pub fn get_log(&self, index: usize, name: &DatabaseName) -> &Log {
+        self.members[index].node.get_replica().get_log(name.to_id()).unwrap()
     }
 
     pub fn get_head(&self, index: usize, name: &DatabaseName) -> Head {
@@ -144,7 +159,7 @@ impl Cluster {
         }
     }
 
-    /// Creates `name` with two image layers and further commits in the WAL.
+    /// Creates `name` with two layers and further commits in the WAL.
     pub fn write_reference_database(&mut self, name: &DatabaseName) {
         self.append_record(name, RecordKind::new_start(name.clone(), true), Vec::new());
         for version in 0..=LAST_VERSION {

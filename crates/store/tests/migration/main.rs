@@ -1,0 +1,186 @@
+//! Clusters that start on data directories of format 1. The simulation's tests end the migration
+//! at each of its operations.
+
+#[allow(dead_code)]
+#[path = "../bad_input/harness/cluster.rs"]
+mod cluster;
+mod fixture;
+
+use std::fs;
+use std::time::Duration;
+
+use pagegate_protocol::admin::ShardCondition;
+use pagegate_protocol::{DatabaseName, PageSelection, Record, RecordKind, Reply, patch};
+use pagegate_store::Files;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use self::cluster::{Cluster, build_append, build_read};
+use self::fixture::{NAMES, get_fixture_directory, load_directory};
+
+fn load_directories() -> [Files; 3] {
+    [0, 1, 2].map(load_directory)
+}
+
+fn start_cluster(directories: [Files; 3], nonce: u64) -> Cluster {
+    let mut cluster = Cluster::start(directories, nonce).unwrap();
+    cluster.advance_time(Duration::from_millis(500), 40);
+    cluster
+}
+
+fn read_expected(name: &str) -> Vec<u8> {
+    fs::read(get_fixture_directory().join(format!("expected/{name}.db"))).unwrap()
+}
+
+/// Returns the file that node `index` serves, or `None` if it refuses.
+fn read_database(cluster: &mut Cluster, index: usize, name: &str) -> Option<Vec<u8>> {
+    let name: DatabaseName = name.parse().unwrap();
+    let request = build_read(&name, cluster.get_head(index, &name), PageSelection::Hot);
+    match &cluster.call_node(index, request)[..] {
+        [Reply::Pages { pages, .. }] => {
+            Some(pages.iter().flat_map(|page| page.bytes.to_vec()).collect())
+        }
+        [Reply::Unavailable { .. }] => None,
+        replies => panic!("{replies:?}"),
+    }
+}
+
+fn assert_expected_databases(cluster: &mut Cluster) {
+    for index in 0..3 {
+        assert_eq!(cluster.get_status(index).incomplete_shards, [], "node {index}");
+        for name in NAMES {
+            assert!(
+                read_database(cluster, index, name) == Some(read_expected(name)),
+                "{name} on node {index}"
+            );
+        }
+    }
+}
+
+fn list_damage_counts(cluster: &Cluster) -> [u64; 3] {
+    [0, 1, 2].map(|index| cluster.get_status(index).damage_count)
+}
+
+fn find_image(files: &Files, name: &str) -> String {
+    let secret = format!("secret-of-{name}");
+    let has_secret =
+        |bytes: &[u8]| bytes.windows(secret.len()).any(|text| text == secret.as_bytes());
+    let mut images = files.iter().filter(|(name, _)| name.starts_with("image-"));
+    images.find(|(_, bytes)| has_secret(bytes)).unwrap().0.clone()
+}
+
+/// Writes the first block of bob's image over alice's. Every checksum of format 1 still matches.
+fn misdirect_block(files: &mut Files) {
+    let block = files[&find_image(files, "bob")][..4096].to_vec();
+    files.get_mut(&find_image(files, "alice")).unwrap()[..4096].copy_from_slice(&block);
+}
+
+#[test]
+fn every_node_serves_every_database_and_keeps_no_old_file() {
+    let mut cluster = start_cluster(load_directories(), 1);
+    assert_expected_databases(&mut cluster);
+    assert_eq!(list_damage_counts(&cluster), [0; 3]);
+    let directories = cluster.copy_directories();
+    let is_old =
+        |name: &String| ["image-", "format1-", "orphan-"].iter().any(|old| name.starts_with(old));
+    assert_eq!(directories.iter().flat_map(Files::keys).find(|name| is_old(name)), None);
+    assert_expected_databases(&mut start_cluster(directories, 2));
+}
+
+#[test]
+fn two_members_that_agree_repair_a_misdirected_block_that_is_never_served() {
+    for index in 0..3 {
+        let mut directories = load_directories();
+        misdirect_block(&mut directories[index]);
+        let mut cluster = Cluster::recover(directories, 1).unwrap();
+        for _ in 0..200 {
+            cluster.advance_time(Duration::from_millis(10), 1);
+            let served = read_database(&mut cluster, index, "alice");
+            assert!(served.is_none_or(|file| file == read_expected("alice")));
+        }
+        assert_expected_databases(&mut cluster);
+        assert_eq!(list_damage_counts(&cluster), [0, 1, 2].map(|node| u64::from(node == index)));
+    }
+}
+
+#[test]
+fn two_members_that_differ_serve_nothing_while_the_third_has_no_copy() {
+    let mut directories = load_directories();
+    misdirect_block(&mut directories[0]);
+    directories[1].clear();
+    let mut cluster = start_cluster(directories, 1);
+    for index in [0, 2] {
+        assert_eq!(read_database(&mut cluster, index, "alice"), None);
+        assert!(read_database(&mut cluster, index, "bob") == Some(read_expected("bob")));
+        let conditions = cluster.get_status(index).incomplete_shards;
+        assert!(matches!(conditions[..], [(_, ShardCondition::NoIntactCopy(1))]), "{conditions:?}");
+    }
+}
+
+#[test]
+fn the_only_intact_copy_repairs_the_others_and_a_damaged_image_is_kept() {
+    let mut directories = load_directories();
+    let [damaged, missing] = [0, 1].map(|index| find_image(&directories[index], "alice"));
+    directories[0].get_mut(&damaged).unwrap()[5000] ^= 1;
+    directories[1].remove(&missing);
+    let mut cluster = start_cluster(directories.clone(), 1);
+    assert_expected_databases(&mut cluster);
+    assert!(cluster.copy_directories()[0][&damaged] == directories[0][&damaged]);
+}
+
+#[test]
+fn a_format_1_disk_that_returns_later_is_compared_at_a_later_head() {
+    let mut cluster = start_cluster(load_directories(), 1);
+    let (name, mut expected) = ("alice".parse().unwrap(), read_expected("alice"));
+    for byte in 1..=3 {
+        let (head, mut patches) = (cluster.get_head(0, &name), Vec::new());
+        let page = expected.as_chunks_mut().0.last_mut().unwrap();
+        let base = *page;
+        page[2000] = byte;
+        patch::encode_difference(4, Some(&base), page, &mut patches);
+        let (sequence, file_size) = (100 + u64::from(byte), expected.len() as u64);
+        let record = Record::seal(
+            head.generation,
+            head.position,
+            RecordKind::Batch,
+            sequence,
+            file_size,
+            patches.into(),
+        );
+        (0..3).for_each(|index| {
+            drop(cluster.call_node(index, build_append(&name, record.clone(), head.position.index)))
+        });
+    }
+    cluster.run_checkpoints();
+    let mut directories = cluster.copy_directories();
+    directories[0] = load_directory(0);
+    misdirect_block(&mut directories[0]);
+    let mut cluster = start_cluster(directories, 2);
+    for index in 0..3 {
+        assert!(
+            read_database(&mut cluster, index, "alice") == Some(expected.clone()),
+            "node {index}"
+        );
+    }
+    assert_eq!(list_damage_counts(&cluster), [1, 0, 0]);
+}
+
+#[test]
+fn a_changed_byte_in_any_file_of_one_node_is_repaired() {
+    for seed in 0..150 {
+        let (mut random, mut directories) = (StdRng::seed_from_u64(seed), load_directories());
+        let files = &mut directories[random.random_range(0..3)];
+        let file_index = random.random_range(0..files.len());
+        let bytes = files.values_mut().nth(file_index).unwrap();
+        // A WAL frame fills only the start of its block.
+        let offset = random.random_range(0..bytes.len());
+        let offset =
+            if bytes.len() % 4096 == 0 { offset / 4096 * 4096 + offset % 80 } else { offset };
+        if random.random_bool(0.2) {
+            bytes.truncate(offset);
+        } else {
+            bytes[offset] ^= 1 << random.random_range(0..8);
+        }
+        assert_expected_databases(&mut start_cluster(directories, 1));
+    }
+}
