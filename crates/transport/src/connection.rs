@@ -9,11 +9,12 @@ use pagegate_protocol::{NodeId, NodeInfo, Role, WireVersion};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use rustls::{AlertDescription, ClientConfig, ServerConfig};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::credentials::{Credential, CredentialError, format_dns_name, parse_role};
+use crate::dial::connect_tcp;
 use crate::reload::ReloadingConfig;
 use crate::socket::{Socket, configure_socket};
 use crate::tls::{build_client_config, build_server_config};
@@ -109,8 +110,11 @@ impl Connection {
             TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(limit),
             TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(limit),
         }
+        let activity = stream.get_ref().0.get_ref().activity.clone();
+        let heartbeat_activity = matches!(stream, TlsStream::Server(_)).then(|| activity.clone());
         let (read_half, write_half) = tokio::io::split(stream);
-        Ok(Self { reader: FrameReader::new(read_half), writer: FrameWriter::new(write_half) })
+        let reader = FrameReader::new(read_half, activity);
+        Ok(Self { reader, writer: FrameWriter::new(write_half, heartbeat_activity) })
     }
 
     /// Returns the two directions. The socket closes when both are dropped.
@@ -128,7 +132,7 @@ impl Connector {
         Ok(Self(Arc::new(ReloadingConfig::new(credential, build_client_config)?)))
     }
 
-    /// Returns when the certificate for new connections expires.
+    /// Returns when the certificate for new connections expires. It waits at most 50 ms for the file.
     pub fn get_expiry(&self) -> SystemTime {
         self.0.get_expiry()
     }
@@ -143,8 +147,9 @@ impl Connector {
         let handshake = async {
             let server_name = ServerName::try_from(format_dns_name(Role::Node(node.id)))
                 .expect("a role is a valid DNS name");
-            let socket = configure_socket(TcpStream::connect(&node.address).await?)?;
-            let connector = TlsConnector::from(self.0.get_config());
+            let addresses = lookup_host(&node.address).await?.collect();
+            let socket = configure_socket(connect_tcp(addresses).await?)?;
+            let connector = TlsConnector::from(self.0.load_config().await);
             let mut connection =
                 Connection::new(connector.connect(server_name, socket).await?.into())?;
             // A TLS 1.3 client finishes its handshake before the server verifies its certificate.
@@ -180,7 +185,7 @@ impl Acceptor {
     /// Performs the handshake on `stream`, and returns the role of the client's certificate.
     pub async fn accept(&self, stream: TcpStream) -> io::Result<(Role, Connection)> {
         run_handshake(async {
-            let acceptor = TlsAcceptor::from(self.config.get_config());
+            let acceptor = TlsAcceptor::from(self.config.load_config().await);
             let address = stream.peer_addr()?;
             let stream = acceptor.accept(configure_socket(stream)?).await.inspect_err(|error| {
                 let cause = error.get_ref().and_then(|inner| inner.downcast_ref());

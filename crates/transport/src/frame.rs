@@ -3,12 +3,14 @@
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio_rustls::TlsStream;
 
+use crate::activity::Activity;
 use crate::latency::{DelayQueue, LatencyControl};
 use crate::socket::Socket;
 
@@ -88,11 +90,16 @@ fn check_length(length: usize) -> io::Result<usize> {
 pub struct FrameReader {
     decoder: FrameDecoder<ReadHalf<TlsStream<Socket>>>,
     delay_queue: Option<DelayQueue>,
+    pub(crate) activity: Arc<Activity>,
 }
 
 impl FrameReader {
-    pub(crate) fn new(input: ReadHalf<TlsStream<Socket>>) -> Self {
-        Self { decoder: FrameDecoder { input, buffer: BytesMut::new() }, delay_queue: None }
+    pub(crate) fn new(input: ReadHalf<TlsStream<Socket>>, activity: Arc<Activity>) -> Self {
+        Self {
+            decoder: FrameDecoder { input, buffer: BytesMut::new() },
+            delay_queue: None,
+            activity,
+        }
     }
 
     /// Delays every frame by the round trip that `control` has when the frame arrives.
@@ -105,11 +112,14 @@ impl FrameReader {
 
     /// Returns the next frame, or `None` once the peer has closed the connection. Cancel-safe.
     pub async fn read_frame(&mut self) -> io::Result<Option<Bytes>> {
-        poll_fn(|context| match &mut self.delay_queue {
+        self.activity.set_reading(true);
+        let result = poll_fn(|context| match &mut self.delay_queue {
             Some(queue) => queue.poll_frame(context, |context| self.decoder.poll_frame(context)),
             None => self.decoder.poll_frame(context),
         })
-        .await
+        .await;
+        self.activity.set_reading(false);
+        result
     }
 
     /// Returns the next frame; the end of the stream is an error. Cancel-safe.
@@ -121,19 +131,26 @@ impl FrameReader {
 }
 
 /// The sending direction of a connection.
-pub struct FrameWriter(WriteHalf<TlsStream<Socket>>);
+pub struct FrameWriter {
+    output: WriteHalf<TlsStream<Socket>>,
+    /// Present on an accepted connection, whose send queue writes heartbeats.
+    pub(crate) heartbeat_activity: Option<Arc<Activity>>,
+}
 
 impl FrameWriter {
-    pub(crate) fn new(output: WriteHalf<TlsStream<Socket>>) -> Self {
-        Self(output)
+    pub(crate) fn new(
+        output: WriteHalf<TlsStream<Socket>>,
+        heartbeat_activity: Option<Arc<Activity>>,
+    ) -> Self {
+        Self { output, heartbeat_activity }
     }
 
     /// Writes `frame` to the socket. After an error or a cancellation the writer is unusable.
     pub async fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
         let header = (check_length(frame.len())? as u32).to_le_bytes();
         // rustls gathers both slices into one record, so the header costs no copy or system call.
-        self.0.write_all_buf(&mut Buf::chain(&header[..], frame)).await?;
-        self.0.flush().await
+        self.output.write_all_buf(&mut Buf::chain(&header[..], frame)).await?;
+        self.output.flush().await
     }
 }
 

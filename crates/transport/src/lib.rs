@@ -2,11 +2,13 @@
 //!
 //! Every connection is TLS 1.3 with a certificate on both sides, and carries frames: a `u32`
 //! little-endian length followed by concatenated messages. The server's first frame is empty, and
-//! tells the client that its certificate was accepted.
+//! tells the client that its certificate was accepted. Its later empty frames are heartbeats.
 
+mod activity;
 pub mod config;
 mod connection;
 pub mod credentials;
+mod dial;
 pub mod expiry;
 mod frame;
 mod latency;

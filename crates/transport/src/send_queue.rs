@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -32,6 +33,8 @@ struct State {
     /// Includes the frame that is being written.
     queued_bytes: usize,
     is_closed: bool,
+    /// Whether pushes are dropped because the connection is silent.
+    is_suspended: bool,
 }
 
 impl SendQueue {
@@ -54,7 +57,7 @@ impl SendQueue {
         let mut state = self.0.state.lock();
         let was_empty = state.frames.is_empty();
         let is_full = !was_empty && state.queued_bytes + messages.len() > self.0.limit_bytes;
-        if state.is_closed || is_full {
+        if state.is_closed || state.is_suspended || is_full {
             return false;
         }
         if !messages.is_empty() {
@@ -79,14 +82,30 @@ impl SendQueue {
     }
 
     /// Writes the queue to `writer` until it is closed and empty. When this call fails or is
-    /// cancelled, the queue is closed and its contents are discarded.
+    /// cancelled, the queue is closed and its contents are discarded. On an accepted connection it
+    /// also writes the heartbeats, without which a `Link` replaces the connection.
     pub async fn write_to(&self, mut writer: FrameWriter) -> io::Result<()> {
         let _guard = DiscardGuard(self);
-        while let Some(frame) = self.pop_frame().await {
-            writer.write_frame(&frame).await?;
-            self.0.state.lock().release(frame);
+        let activity = writer.heartbeat_activity.clone();
+        loop {
+            let mut heartbeat = pin!(async {
+                match &activity {
+                    Some(activity) => activity.wait_for_heartbeat().await,
+                    None => std::future::pending().await,
+                }
+            });
+            loop {
+                let frame = tokio::select! {
+                    biased;
+                    frame = self.pop_frame() => frame,
+                    () = &mut heartbeat => break,
+                };
+                let Some(frame) = frame else { return Ok(()) };
+                writer.write_frame(&frame).await?;
+                self.0.state.lock().release(frame);
+            }
+            writer.write_frame(&[]).await?;
         }
-        Ok(())
     }
 
     async fn pop_frame(&self) -> Option<Vec<u8>> {
@@ -102,13 +121,22 @@ impl SendQueue {
     }
 
     /// Closes the queue and frees its contents. No `write_to` is running.
-    pub(crate) fn discard(&self) {
+    fn discard(&self) {
         *self.0.state.lock() = State { is_closed: true, ..State::default() };
     }
 
-    /// Accepts pushes again, for a new connection.
+    /// Drops the frames whose write has not begun, and all pushes until [`Self::reopen`].
+    pub(crate) fn suspend(&self) {
+        let mut state = self.0.state.lock();
+        let frames = std::mem::take(&mut state.frames);
+        state.queued_bytes -= frames.iter().map(Vec::len).sum::<usize>();
+        state.is_suspended = true;
+    }
+
+    /// Accepts pushes again.
     pub(crate) fn reopen(&self) {
-        self.0.state.lock().is_closed = false;
+        let mut state = self.0.state.lock();
+        (state.is_closed, state.is_suspended) = (false, false);
     }
 }
 

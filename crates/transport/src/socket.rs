@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -10,6 +11,8 @@ use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::activity::Activity;
+
 /// rustls reads 4 KiB at a time, which without a buffer is one system call each.
 const READ_BUFFER_BYTES: usize = 128 << 10;
 
@@ -17,8 +20,8 @@ const KEEPALIVE_IDLE: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// How long the kernel keeps a connection whose data is unacknowledged, or whose peer has a zero
-/// window. It exceeds a 25 s stall, so a paused peer keeps its connections, and it is below the
-/// default `durability_timeout` of 30 s, so a host reconnects before its generations stop.
+/// window. It exceeds a 25 s stall, so a paused peer keeps its connections. A link replaces a silent
+/// connection long before.
 const USER_TIMEOUT_MS: u32 = 27_000;
 
 static WIRE_BYTES: AtomicU64 = AtomicU64::new(0);
@@ -37,11 +40,17 @@ pub(crate) fn configure_socket(stream: TcpStream) -> io::Result<Socket> {
     sockopt::set_tcp_keepidle(&stream, KEEPALIVE_IDLE)?;
     sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL)?;
     sockopt::set_tcp_user_timeout(&stream, USER_TIMEOUT_MS)?;
-    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, CountedStream(stream)))
+    Ok(BufReader::with_capacity(
+        READ_BUFFER_BYTES,
+        CountedStream { stream, activity: Arc::default() },
+    ))
 }
 
-/// A stream that adds its traffic to [`get_wire_bytes`].
-pub(crate) struct CountedStream(TcpStream);
+/// A stream that adds its traffic to [`get_wire_bytes`] and to its activity.
+pub(crate) struct CountedStream {
+    stream: TcpStream,
+    pub activity: Arc<Activity>,
+}
 
 fn add_wire_bytes(byte_count: usize) -> usize {
     WIRE_BYTES.fetch_add(byte_count as u64, Ordering::Relaxed);
@@ -55,8 +64,10 @@ impl AsyncRead for CountedStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let previous_length = buffer.filled().len();
-        ready!(Pin::new(&mut self.0).poll_read(context, buffer))?;
-        add_wire_bytes(buffer.filled().len() - previous_length);
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        if add_wire_bytes(buffer.filled().len() - previous_length) > 0 {
+            self.activity.record_input();
+        }
         Poll::Ready(Ok(()))
     }
 }
@@ -67,7 +78,8 @@ impl AsyncWrite for CountedStream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(context, bytes).map_ok(add_wire_bytes)
+        self.activity.record_output();
+        Pin::new(&mut self.stream).poll_write(context, bytes).map_ok(add_wire_bytes)
     }
 
     fn poll_write_vectored(
@@ -75,7 +87,8 @@ impl AsyncWrite for CountedStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write_vectored(context, slices).map_ok(add_wire_bytes)
+        self.activity.record_output();
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices).map_ok(add_wire_bytes)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -83,10 +96,10 @@ impl AsyncWrite for CountedStream {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
+        Pin::new(&mut self.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
+        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

@@ -4,4 +4,5 @@ mod authentication;
 mod configuration;
 mod frames;
 mod links;
+mod silence;
 mod support;

@@ -1,0 +1,94 @@
+//! Connections and files that stop responding without an error.
+
+use std::time::Duration;
+
+use pagegate_protocol::Role;
+use pagegate_transport::{Link, LinkEvent, SendQueue};
+use rustix::fs::{CWD, Mode, mkfifoat};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::time::timeout;
+
+use crate::support::{NODE_0, TestAuthority, TestServer};
+
+async fn start_link() -> (Link, UnboundedReceiver<LinkEvent>, TestServer, TestAuthority) {
+    let authority = TestAuthority::generate();
+    let server = authority.start_server(NODE_0).await;
+    let (sender, events) = unbounded_channel();
+    let on_event = move |event| drop(sender.send(event));
+    let link =
+        Link::spawn(authority.load_connector(Role::Host), server.node.clone(), 64 << 20, on_event);
+    (link, events, server, authority)
+}
+
+async fn receive_event(events: &mut UnboundedReceiver<LinkEvent>) -> LinkEvent {
+    timeout(Duration::from_secs(10), events.recv()).await.expect("an event is due").unwrap()
+}
+
+#[tokio::test]
+async fn a_silent_connection_is_replaced_while_it_is_still_open() {
+    let (link, mut events, server, _authority) = start_link().await;
+    let _silent = server.accept_connection().await.unwrap();
+    assert!(matches!(receive_event(&mut events).await, LinkEvent::Up));
+    assert!(link.send(b"lost"));
+    assert!(
+        matches!(receive_event(&mut events).await, LinkEvent::Down(error) if !error.is_permanent())
+    );
+    let (_, mut reader, _writer) = server.accept_connection().await.unwrap();
+    assert!(matches!(receive_event(&mut events).await, LinkEvent::Up));
+    assert!(link.send(b"resent"));
+    assert_eq!(reader.read_frame().await.unwrap().unwrap(), &b"resent"[..]);
+}
+
+#[tokio::test]
+async fn a_paused_node_keeps_its_connection_and_gets_no_stale_queue() {
+    let (link, mut events, server, _authority) = start_link().await;
+    let (_, mut reader, mut writer) = server.accept_connection().await.unwrap();
+    assert!(matches!(receive_event(&mut events).await, LinkEvent::Up));
+    let (message, sent_count) = (vec![0; 256 << 10], 200);
+    (0..sent_count).for_each(|_| assert!(link.send(&message)));
+    assert!(matches!(receive_event(&mut events).await, LinkEvent::Down(_)));
+    assert!(link.get_queued_bytes() <= message.len());
+
+    writer.write_frame(&[]).await.unwrap();
+    assert!(matches!(receive_event(&mut events).await, LinkEvent::Up));
+    assert!(link.send(b"current"));
+    let mut stale_count = 0;
+    while reader.read_frame().await.unwrap().unwrap() != b"current"[..] {
+        stale_count += 1;
+    }
+    assert!(stale_count < sent_count, "only the kernel's buffers remain");
+}
+
+#[tokio::test]
+async fn a_node_without_a_reply_is_not_silent_whether_or_not_it_reads() {
+    for is_reading in [false, true] {
+        let (link, mut events, server, _authority) = start_link().await;
+        let (_, mut reader, writer) = server.accept_connection().await.unwrap();
+        tokio::spawn(async move { SendQueue::new(0).write_to(writer).await });
+        tokio::spawn(async move {
+            while reader.read_frame().await.is_ok_and(|frame| frame.is_some()) && is_reading {}
+            std::future::pending::<()>().await;
+        });
+        assert!(matches!(receive_event(&mut events).await, LinkEvent::Up));
+        for _ in 0..4 {
+            assert!(link.send(b"request"));
+            let event = timeout(Duration::from_millis(300), events.recv()).await;
+            assert!(event.is_err(), "{event:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_credential_file_whose_read_never_ends_does_not_block_a_handshake() {
+    let authority = TestAuthority::generate();
+    let server = authority.start_server(NODE_0).await;
+    let connector = authority.load_connector(Role::Host);
+    for path in [Role::Host, NODE_0].map(|role| authority.get_path(role)) {
+        std::fs::remove_file(&path).unwrap();
+        mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
+    }
+    let (client, accepted) =
+        tokio::join!(connector.connect(&server.node), server.accept_connection());
+    assert!(client.is_ok() && accepted.is_ok());
+    assert!(connector.get_expiry() > std::time::SystemTime::now());
+}
