@@ -2,6 +2,7 @@
 //! flusher thread never waits for a database's lock or for the local disk.
 
 use pagegate_protocol::{FetchedPage, Page};
+use pagegate_replication::client::ReadPriority;
 
 use crate::cache::PageCache;
 use crate::error::Error;
@@ -34,8 +35,9 @@ impl LocalGeneration {
         }
         // The missed page is installed last, so that the others cannot evict it.
         let requests = pages.chunks(REQUEST_PAGE_COUNT);
-        let responses: Vec<_> =
-            requests.map(|pages| self.writer.fetch_pages(pages.to_vec(), min_flushed)).collect();
+        let responses: Vec<_> = requests
+            .map(|pages| self.writer.fetch_pages(pages.to_vec(), min_flushed, ReadPriority::Miss))
+            .collect();
         let mut missed_page = None;
         for response in responses {
             let mut pages = response.await?;

@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use pagegate_protocol::{PAGE_SIZE, count_pages};
+use pagegate_replication::client::ReadPriority;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
@@ -78,7 +79,10 @@ impl LocalGeneration {
 
     /// Copies the pages of `prefetch` to the local files. Returns false if a write fails.
     async fn run_prefetch(self: &Arc<Self>, prefetch: Prefetch) -> Result<bool, Error> {
-        let pages = self.writer.fetch_pages(prefetch.pages, prefetch.min_flushed).await?;
+        let pages = self
+            .writer
+            .fetch_pages(prefetch.pages, prefetch.min_flushed, ReadPriority::Prefetch)
+            .await?;
         self.context.store.metrics.fetched_page_count.inc_by(pages.len() as u64);
         // Holding the lock for one page at a time bounds the delay of a concurrent commit.
         let generation = self.clone();

@@ -126,6 +126,7 @@ impl StoreClient {
                 max_records_in_flight: config.max_records_in_flight,
                 bulk_window_bytes: queue_share_bytes / 4,
                 chunk_bytes: (short_queue_bytes / 2).clamp(PAGE_SIZE, defaults.chunk_bytes),
+                read_window_bytes: defaults.read_window_bytes / thread_count,
             },
             queue_limit_bytes: queue_share_bytes.max(1 << 20),
             short_queue_bytes,

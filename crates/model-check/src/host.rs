@@ -6,7 +6,8 @@ use pagegate_protocol::{
     ClusterMap, FetchedPage, Generation, NodeId, Record, RecordKind, Reply, Request, SessionId,
 };
 use pagegate_replication::client::{
-    Client, ClientOutput, Event, OpenError, OpenMode, OpenRequest, Opened, StopReason,
+    Client, ClientOutput, Event, OpenError, OpenMode, OpenRequest, Opened, ReadPriority,
+    ReadRequest, StopReason,
 };
 use pagegate_replication::instrumentation::count_branch;
 
@@ -196,7 +197,9 @@ impl Host {
             Input::Read => {
                 let sequence = *session.read_sequence.insert(session.history.count_commits());
                 session.is_reading = true;
-                client.fetch_pages(id, 1, (0..PAGE_COUNT).collect(), sequence, now, output);
+                let (page_indexes, priority) = ((0..PAGE_COUNT).collect(), ReadPriority::Miss);
+                let request = ReadRequest { page_indexes, min_flushed: sequence, priority };
+                client.fetch_pages(id, 1, request, now, output);
             }
             Input::InstallMap(map) => client.install_map(context.maps[map].clone(), now, output),
             Input::Close => client.close(id, output),

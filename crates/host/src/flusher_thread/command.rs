@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use pagegate_protocol::{FetchedPage, NodeId, Position, Reply, Request, SessionId};
-use pagegate_replication::client::{OpenRequest, Opened};
+use pagegate_replication::client::{OpenRequest, Opened, ReadRequest};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::backlog::Account;
@@ -33,8 +33,7 @@ pub(super) enum Command {
     },
     Fetch {
         session: SessionId,
-        pages: Vec<u32>,
-        min_flushed: u64,
+        request: ReadRequest,
         responder: Responder<Vec<FetchedPage>>,
     },
     /// Answered with no pages.

@@ -170,10 +170,10 @@ impl Worker {
                 output.opens.insert(session, PendingOpen { name, account, responder });
                 client.open(session, *request, now, output);
             }
-            Command::Fetch { session, pages, min_flushed, responder } => {
+            Command::Fetch { session, request, responder } => {
                 let Some(running) = output.sessions.get_mut(&session) else { return };
                 let token = running.add_responder(responder);
-                client.fetch_pages(session, token, pages, min_flushed, now, output);
+                client.fetch_pages(session, token, request, now, output);
             }
             Command::Confirm { session, responder } => {
                 let Some(running) = output.sessions.get_mut(&session) else { return };
@@ -219,8 +219,9 @@ impl Worker {
                 false
             }
         };
-        // The reads of a bulk connection that ended move to another replica at once.
-        if !is_bulk || !is_up {
+        if is_bulk {
+            self.client.handle_read_link(node, is_up, now, &mut self.output);
+        } else {
             self.client.handle_link(node, is_up, now, &mut self.output);
         }
     }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use pagegate_protocol::{DatabaseName, FetchedPage, Position, SessionId};
-use pagegate_replication::client::{OpenMode, OpenRequest, Opened, StopReason};
+use pagegate_replication::client::{
+    OpenMode, OpenRequest, Opened, ReadPriority, ReadRequest, StopReason,
+};
 use tokio::sync::oneshot;
 
 use super::{Command, FlusherThread};
@@ -73,14 +75,16 @@ impl Writer {
         flusher.push_command(inbox, Command::Commit { session, file_size, patches });
     }
 
-    /// Requests `pages` at once, as of commit `min_flushed` or a later one.
+    /// Requests `page_indexes` at once, as of commit `min_flushed` or a later one.
     pub fn fetch_pages(
         &self,
-        pages: Vec<u32>,
+        page_indexes: Vec<u32>,
         min_flushed: u64,
+        priority: ReadPriority,
     ) -> impl Future<Output = Result<Vec<FetchedPage>, Error>> {
         let (session, (responder, response)) = (self.guard.session, oneshot::channel());
-        self.guard.flusher.submit(Command::Fetch { session, pages, min_flushed, responder });
+        let request = ReadRequest { page_indexes, min_flushed, priority };
+        self.guard.flusher.submit(Command::Fetch { session, request, responder });
         self.receive_response(response)
     }
 

@@ -18,6 +18,7 @@ use pagegate_protocol::{
     Generation, Incarnations, Position, Record, RecordKind, Request, SLOT_COUNT,
 };
 
+use super::read_scheduler::ReadScheduler;
 use super::route::Route;
 use super::unsealed::{Batch, UnsealedCommits};
 use super::{ClientOptions, ClientOutput, StopReason};
@@ -53,11 +54,18 @@ enum Phase {
     Closed(Position),
 }
 
-/// The flow control that all flushers of a client share.
+/// The flow control that all sessions of a client share.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Window {
     pub options: ClientOptions,
     pub in_flight_bytes: usize,
+    pub reads: ReadScheduler,
+}
+
+impl Window {
+    pub fn new(options: ClientOptions) -> Self {
+        Self { options, in_flight_bytes: 0, reads: ReadScheduler::default() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -31,7 +31,7 @@ fn group_of_acknowledgements_releases_one_burst() {
     let start = Record::seal(Generation::default(), Position::default(), kind, 0, 0, Bytes::new());
     let mut flusher = Flusher::new(route, start, Duration::ZERO);
     let options = ClientOptions { bulk_window_bytes: 64 << 20, ..ClientOptions::default() };
-    let mut window = Window { options, in_flight_bytes: 0 };
+    let mut window = Window::new(options);
     let (page_count, mut patches) = (2048, Vec::new());
     for page_index in 0..page_count {
         patch::encode_difference(page_index, None, &[1; PAGE_SIZE], &mut patches);

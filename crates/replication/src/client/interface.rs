@@ -37,6 +37,8 @@ pub struct ClientOptions {
     pub bulk_window_bytes: usize,
     /// The size at which a batch is split into chunks.
     pub chunk_bytes: usize,
+    /// The bytes of page reads that all sessions together may have in flight.
+    pub read_window_bytes: usize,
 }
 
 impl Default for ClientOptions {
@@ -47,8 +49,29 @@ impl Default for ClientOptions {
             max_records_in_flight: 96,
             bulk_window_bytes: 8 << 20,
             chunk_bytes: 64 << 10,
+            read_window_bytes: 32 << 20,
         }
     }
+}
+
+/// The order in which page reads are sent, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ReadPriority {
+    /// A call waits for the pages.
+    Miss,
+    /// The hot pages of an open.
+    Open,
+    /// A background copy.
+    Prefetch,
+}
+
+/// The parameters of a page read.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ReadRequest {
+    pub page_indexes: Vec<u32>,
+    /// The read waits until the commits up to this one are durable.
+    pub min_flushed: u64,
+    pub priority: ReadPriority,
 }
 
 /// What an open does to the database.

@@ -5,6 +5,7 @@ mod flusher;
 mod interface;
 mod map_refresh;
 mod opener;
+mod read_scheduler;
 mod reads;
 mod route;
 mod session;
@@ -44,7 +45,7 @@ pub struct Client {
 impl Client {
     /// `map` may be stale, or only a list of seeds.
     pub fn new(map: Arc<ClusterMap>, options: ClientOptions) -> Self {
-        let window = Window { options, in_flight_bytes: 0 };
+        let window = Window::new(options);
         let (map_refresh, sessions, active, dirty) = Default::default();
         Self {
             map,
@@ -85,6 +86,15 @@ impl Client {
                 }
                 output.emit(id, event);
             }
+        }
+    }
+
+    /// Sends the page reads for which the window has space.
+    fn send_reads(&mut self, now: Duration, output: &mut impl ClientOutput) {
+        while let Some(read) = self.window.reads.pop_next(self.window.options.read_window_bytes) {
+            self.update(SessionId::from_nonce(read.nonce), output, |session, window, output| {
+                session.send_read(read, window, now, output)
+            });
         }
     }
 
@@ -154,23 +164,23 @@ impl Client {
         !self.dirty.is_empty()
     }
 
-    /// Reads pages once the commits up to `min_flushed` are durable. The reply shows some later
+    /// Reads pages. The reply shows commit `request.min_flushed` or some later
     /// commit of this generation, so the caller discards each page that it has written meanwhile.
     /// `token` is unique in the session, and neither 0 nor `u64::MAX`.
     pub fn fetch_pages(
         &mut self,
         id: SessionId,
         token: u64,
-        page_indexes: Vec<u32>,
-        min_flushed: u64,
+        request: ReadRequest,
         now: Duration,
         output: &mut impl ClientOutput,
     ) {
         self.update(id, output, |session, window, output| {
             let deadline = now.saturating_add(window.options.durability_timeout);
-            session.reads.add_page_read(token, page_indexes, min_flushed, deadline);
+            session.reads.add_page_read(token, request, deadline);
             session.advance(false, window, now, output)
         });
+        self.send_reads(now, output);
     }
 
     /// Asks a quorum whether the generation still owns its database. Without an answer within
@@ -222,6 +232,13 @@ impl Client {
                 _ => {}
             };
         };
+        match reply {
+            Reply::Pages { token, .. } | Reply::Unavailable { token: token @ 1.., .. } => {
+                self.window.reads.record_reply(node, nonce, Some(token), now);
+            }
+            Reply::Fenced { .. } => self.window.reads.record_reply(node, nonce, None, now),
+            _ => {}
+        }
         let (id, mut other_epoch) = (SessionId::from_nonce(nonce), None);
         self.update(id, output, |session, window, output| {
             if let Some(epoch) = reply.get_vote_epoch()
@@ -234,6 +251,7 @@ impl Client {
         if let Some((route, epoch)) = other_epoch {
             self.handle_vote_of_other_epoch((id, route), (node, epoch), now, output);
         }
+        self.send_reads(now, output);
     }
 
     /// Reports that the connection to `node` came up or went down, which speeds up retries.
@@ -249,6 +267,19 @@ impl Client {
                 session.handle_link(node, is_up, window, now, output)
             });
         }
+        self.handle_read_link(node, is_up, now, output);
+    }
+
+    /// As [`Self::handle_link`], for a connection that carries only page reads.
+    pub fn handle_read_link(
+        &mut self,
+        node: NodeId,
+        is_up: bool,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) {
+        self.window.reads.handle_link(node, is_up, now);
+        self.send_reads(now, output);
     }
 
     /// Drives retries and timeouts; see [`TICK_INTERVAL`].
@@ -269,11 +300,13 @@ impl Client {
         }
         stalled_ids.into_iter().for_each(|id| self.select_epoch_after_stall(id, now, output));
         self.earlier_epochs.remove_expired(now);
+        self.window.reads.tick(now, output);
+        self.send_reads(now, output);
     }
 
-    /// Returns whether no session needs a tick.
+    /// Returns whether nothing needs a tick.
     pub fn is_idle(&self) -> bool {
-        self.active.is_empty()
+        self.active.is_empty() && self.window.reads.is_idle()
     }
 
     /// Iterates over the sessions that need ticks, which include all with pending commits.

@@ -5,17 +5,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pagegate_protocol::{
-    FetchedPage, Generation, Incarnations, LogState, NodeId, PageSelection, Record, RecordKind,
-    Request, SessionId, StartFormat,
+    FetchedPage, Generation, Incarnations, LogState, NodeId, PageSelection, Position, Record,
+    RecordKind, Request, SessionId, StartFormat, count_pages,
 };
 
+use super::read_scheduler::{ReadId, ReadScheduler};
 use super::route::Route;
-use super::{ClientOutput, Event, OpenError, OpenMode, OpenRequest, Opened};
+use super::{ClientOutput, Event, OpenError, OpenMode, OpenRequest, Opened, ReadPriority};
 use crate::Votes;
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
 /// The token of the read of hot pages. The tokens of other reads are the caller's.
 pub(super) const HOT_PAGES_TOKEN: u64 = u64::MAX;
+/// The expected length of its reply, which the replica chooses.
+const HOT_PAGE_COUNT: usize = 128;
 
 const PREPARE_INTERVAL: Duration = Duration::from_millis(200);
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -54,6 +57,8 @@ enum Phase {
         result: Result<Opened, OpenError>,
         /// The slot that has yet to answer the read of hot pages.
         hot_pages_slot: Option<usize>,
+        /// The head at which to read them, until the read is sent.
+        hot_pages_head: Option<Position>,
         is_durable: bool,
     },
 }
@@ -190,7 +195,7 @@ impl Opener {
         }
         if let Some((slot, vote)) = adopted {
             let vote = PromiseVote { loss_marker, ..vote.clone() };
-            return self.adopt_log(slot, vote, output);
+            return self.adopt_log(slot, vote);
         }
         if has_disagreement && std::mem::take(&mut self.only_if_exists) {
             count_branch("open: replicas disagree on existence");
@@ -205,7 +210,6 @@ impl Opener {
         &mut self,
         slot: usize,
         PromiseVote { mut state, ends_with_chunk, loss_marker, .. }: PromiseVote,
-        output: &mut impl ClientOutput,
     ) -> OpenStep {
         // A database that was created after this call's first delete belongs to a rival.
         let is_recreated = self.first_delete.is_some_and(|own| state.is_created_after(own));
@@ -247,23 +251,53 @@ impl Opener {
         state.apply(&record);
         let is_cache_valid = self.request.cached_head_hash == Some(head.hash);
         let needs_hot_pages = issues_tickets && state.file_size > 0 && !is_cache_valid;
-        if needs_hot_pages {
-            let request = Request::Read {
-                database: self.route.database,
-                config_epoch: self.route.get_config_epoch(),
-                generation: self.generation,
-                token: HOT_PAGES_TOKEN,
-                head,
-                selection: PageSelection::Hot,
-            };
-            self.route.send_to_slot(slot, &request, output);
-        }
         self.phase = Phase::Starting {
             result: error.map_or(Ok(Opened { state, is_cache_valid, hot_pages: Vec::new() }), Err),
             hot_pages_slot: needs_hot_pages.then_some(slot),
+            hot_pages_head: needs_hot_pages.then_some(head),
             is_durable: false,
         };
         OpenStep::Start(record)
+    }
+
+    /// Asks the scheduler for the read of hot pages, if the open needs them.
+    pub fn enqueue_hot_read(&self, scheduler: &mut ReadScheduler) {
+        if let Phase::Starting { hot_pages_slot: Some(_), .. } = self.phase {
+            let id = ReadId { nonce: self.generation.nonce, token: HOT_PAGES_TOKEN };
+            scheduler.enqueue(id, ReadPriority::Open);
+        }
+    }
+
+    /// Sends the read of hot pages that the scheduler has released. They are optional, so the open
+    /// goes on without them if that read has failed before, or if their node makes no progress.
+    pub fn send_hot_read(
+        &mut self,
+        id: ReadId,
+        scheduler: &mut ReadScheduler,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) {
+        let Phase::Starting { result: Ok(opened), hot_pages_slot, hot_pages_head, .. } =
+            &mut self.phase
+        else {
+            return;
+        };
+        let node = hot_pages_slot.map(|slot| self.route.get_nodes()[slot]);
+        let node = node.filter(|node| scheduler.get_load(*node, now).is_some());
+        let Some((node, head)) = node.zip(hot_pages_head.take()) else {
+            return *hot_pages_slot = None;
+        };
+        let page_count = HOT_PAGE_COUNT.min(count_pages(opened.state.file_size) as usize);
+        scheduler.record_send((node, id), ReadPriority::Open, page_count, now);
+        let request = Request::Read {
+            database: self.route.database,
+            config_epoch: self.route.get_config_epoch(),
+            generation: self.generation,
+            token: id.token,
+            head,
+            selection: PageSelection::Hot,
+        };
+        output.send(&[node], &request);
     }
 
     /// Ends the wait for hot pages from `slot`. They are optional, so `pages` may be empty.
@@ -281,7 +315,7 @@ impl Opener {
 
     /// Returns the result of the open, given that the start record is durable.
     pub fn try_finish(&mut self, now: Duration, output: &mut impl ClientOutput) -> OpenStep {
-        let Phase::Starting { result, hot_pages_slot, is_durable } = &mut self.phase else {
+        let Phase::Starting { result, hot_pages_slot, is_durable, .. } = &mut self.phase else {
             return OpenStep::Wait;
         };
         let is_expired = now >= self.attempt_deadline;

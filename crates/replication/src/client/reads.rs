@@ -4,16 +4,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pagegate_protocol::{
-    FetchedPage, Incarnations, PAGE_SIZE, PageSelection, REPLICA_COUNT, Request, compute_checksum,
+    FetchedPage, Incarnations, PAGE_SIZE, PageSelection, Request, compute_checksum,
 };
 
 use super::flusher::Flusher;
+use super::read_scheduler::{ReadId, ReadScheduler};
 use super::route::Route;
-use super::{ClientOutput, Event, TICK_INTERVAL};
+use super::{ClientOutput, Event, ReadRequest, TICK_INTERVAL};
 use crate::Votes;
 use crate::instrumentation::count_branch;
 
-/// The first timeout of a request. A page read doubles it with each round over the replicas.
+/// The interval at which a confirmation is sent again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns whether every page has the right length and the checksum that its writer computed.
@@ -23,12 +24,11 @@ pub(super) fn verify_pages(pages: &[FetchedPage]) -> bool {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct PageRead {
-    page_indexes: Vec<u32>,
-    min_flushed: u64,
-    /// The slot that was asked last.
-    slot: Option<usize>,
-    attempt_count: u32,
-    next_send: Duration,
+    request: ReadRequest,
+    /// When to give it to the scheduler. `None` while the scheduler has it, queued or in flight.
+    enqueue_time: Option<Duration>,
+    /// The slots that have refused it since it last waited.
+    refusal_mask: u8,
     deadline: Duration,
     last_problem: Option<String>,
 }
@@ -53,22 +53,10 @@ impl Reads {
         self.page_reads.is_empty() && self.confirmations.is_empty()
     }
 
-    pub fn add_page_read(
-        &mut self,
-        token: u64,
-        page_indexes: Vec<u32>,
-        min_flushed: u64,
-        deadline: Duration,
-    ) {
-        let read = PageRead {
-            page_indexes,
-            min_flushed,
-            slot: None,
-            attempt_count: 0,
-            next_send: Duration::ZERO,
-            deadline,
-            last_problem: None,
-        };
+    pub fn add_page_read(&mut self, token: u64, request: ReadRequest, deadline: Duration) {
+        let enqueue_time = Some(Duration::ZERO);
+        let read =
+            PageRead { request, enqueue_time, refusal_mask: 0, deadline, last_problem: None };
         self.page_reads.insert(token, read);
     }
 
@@ -77,64 +65,33 @@ impl Reads {
         self.confirmations.insert(token, confirmation);
     }
 
-    /// Makes every request due again, after a change of the route.
+    /// Forgets what refers to slots, after a change of the route. Any node answers a page read.
     pub fn restart_requests(&mut self) {
         for read in self.page_reads.values_mut() {
-            (read.slot, read.attempt_count, read.next_send) = (None, 0, Duration::ZERO);
+            read.refusal_mask = 0;
         }
         for confirmation in self.confirmations.values_mut() {
             (confirmation.votes, confirmation.next_send) = (None, Duration::ZERO);
         }
     }
 
-    /// Sends every request whose time has come.
+    /// Sends the confirmations that are due, and enqueues the page reads that are.
     pub fn send_due(
         &mut self,
         route: &Route,
         flusher: &Flusher,
+        scheduler: &mut ReadScheduler,
         now: Duration,
         output: &mut impl ClientOutput,
     ) {
         let (database, generation) = (route.database, flusher.get_generation());
         let config_epoch = route.get_config_epoch();
         for (&token, read) in &mut self.page_reads {
-            if flusher.get_flushed_sequence() < read.min_flushed {
-                continue;
+            if flusher.get_flushed_sequence() >= read.request.min_flushed
+                && read.enqueue_time.take_if(|time| now >= *time).is_some()
+            {
+                scheduler.enqueue(ReadId { nonce: generation.nonce, token }, read.request.priority);
             }
-            let nodes = route.get_nodes();
-            let is_responsive = |slot: &usize| output.is_responsive(nodes[*slot]);
-            let slot = match read.slot {
-                None => {
-                    let first = ((generation.nonce >> 12).wrapping_add(token) % 3) as usize;
-                    let slots = (first..first + REPLICA_COUNT).map(|slot| slot % REPLICA_COUNT);
-                    let get_cost =
-                        |slot: &usize| (!is_responsive(slot), !flusher.is_current(*slot));
-                    slots.min_by_key(get_cost).unwrap_or(first)
-                }
-                Some(previous) => {
-                    let next = (previous + 1) % nodes.len();
-                    let mut others =
-                        (previous + 1..previous + nodes.len()).map(|slot| slot % nodes.len());
-                    // Only the first round looks at responsiveness, so every replica is asked.
-                    let is_first_round = read.attempt_count < REPLICA_COUNT as u32;
-                    let is_due = now >= read.next_send;
-                    let can_move = is_first_round && (is_due || !is_responsive(&previous));
-                    match can_move.then(|| others.find(is_responsive)).flatten() {
-                        Some(slot) => slot,
-                        None if is_due => next,
-                        None => continue,
-                    }
-                }
-            };
-            let round = (read.attempt_count / REPLICA_COUNT as u32).min(4);
-            read.next_send = now + RETRY_INTERVAL * (1 << round);
-            read.attempt_count += 1;
-            read.slot = Some(slot);
-            let selection = PageSelection::Listed(read.page_indexes.clone());
-            let head = flusher.get_flushed();
-            let request =
-                Request::Read { database, config_epoch, generation, token, head, selection };
-            route.send_to_slot(slot, &request, output);
         }
         for (&token, confirmation) in &mut self.confirmations {
             if now >= confirmation.next_send {
@@ -147,25 +104,54 @@ impl Reads {
         }
     }
 
+    /// Sends the page read that the scheduler has released to the best replica. If none may get it,
+    /// it waits for the next tick.
+    pub fn send_page_read(
+        &mut self,
+        id: ReadId,
+        (route, flusher): (&Route, &Flusher),
+        scheduler: &mut ReadScheduler,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) {
+        let Some(read) = self.page_reads.get_mut(&id.token) else { return };
+        let nodes = route.get_nodes();
+        let first = ((id.nonce >> 12).wrapping_add(id.token) % nodes.len() as u64) as usize;
+        let slots = (first..first + nodes.len()).map(|slot| slot % nodes.len());
+        let candidates =
+            slots.filter(|slot| read.refusal_mask & 1 << slot == 0).filter_map(|slot| {
+                let (is_stalled, in_flight_bytes) = scheduler.get_load(nodes[slot], now)?;
+                // A stalled node that acknowledges records gets this read as its probe.
+                let is_suspect = !output.is_responsive(nodes[slot]);
+                Some((slot, (is_suspect, !flusher.is_current(slot), in_flight_bytes, is_stalled)))
+            });
+        let Some((slot, _)) = candidates.min_by_key(|(_, cost)| *cost) else {
+            (read.enqueue_time, read.refusal_mask) = (Some(now + TICK_INTERVAL), 0);
+            return;
+        };
+        let ReadRequest { page_indexes, priority, .. } = &read.request;
+        scheduler.record_send((nodes[slot], id), *priority, page_indexes.len(), now);
+        let request = Request::Read {
+            database: route.database,
+            config_epoch: route.get_config_epoch(),
+            generation: flusher.get_generation(),
+            token: id.token,
+            head: flusher.get_flushed(),
+            selection: PageSelection::Listed(page_indexes.clone()),
+        };
+        route.send_to_slot(slot, &request, output);
+    }
+
     pub fn handle_pages(&mut self, token: u64, pages: Vec<FetchedPage>) -> Option<Event> {
         self.page_reads.remove(&token).map(|_| Event::Pages { token, pages })
     }
 
-    /// Moves the reads that wait for `slot` to the next replica: `token`, or all if it is `None`.
-    pub fn handle_failure(
-        &mut self,
-        slot: usize,
-        token: Option<u64>,
-        problem: &str,
-        now: Duration,
-    ) {
-        for (read_token, read) in &mut self.page_reads {
-            if read.slot == Some(slot) && token.is_none_or(|token| token == *read_token) {
-                count_branch("read: moved to another replica");
-                let is_round_complete = read.attempt_count.is_multiple_of(REPLICA_COUNT as u32);
-                read.next_send = if is_round_complete { now + TICK_INTERVAL } else { now };
-                read.last_problem = Some(problem.to_owned());
-            }
+    /// Records that the replica in `slot` has refused the page read `token`.
+    pub fn handle_refusal(&mut self, slot: usize, token: u64, problem: String) {
+        if let Some(read) = self.page_reads.get_mut(&token) {
+            count_branch("read: moved to another replica");
+            read.refusal_mask |= 1 << slot;
+            read.last_problem = Some(problem);
         }
     }
 

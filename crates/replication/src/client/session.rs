@@ -8,6 +8,7 @@ use pagegate_protocol::{DatabaseId, Generation, NodeId, Reply, SessionId};
 use super::flusher::{Flusher, Window};
 use super::map_refresh::STALL_INTERVAL;
 use super::opener::{HOT_PAGES_TOKEN, OpenStep, Opener, PromiseVote};
+use super::read_scheduler::ReadId;
 use super::reads::{Reads, verify_pages};
 use super::route::Route;
 use super::{ClientOutput, Event, StopReason};
@@ -140,7 +141,7 @@ impl Session {
             return Flow::Break(Event::Closed(position));
         }
         if !self.reads.is_empty() {
-            self.reads.send_due(&self.route, flusher, now, output);
+            self.reads.send_due(&self.route, flusher, &mut window.reads, now, output);
         }
         Flow::Continue(())
     }
@@ -156,6 +157,7 @@ impl Session {
             OpenStep::Wait => {}
             OpenStep::Restart => self.discard_flusher(window),
             OpenStep::Start(record) => {
+                self.opener.iter().for_each(|opener| opener.enqueue_hot_read(&mut window.reads));
                 self.flusher = Some(Flusher::new(self.route, record, now));
                 return self.advance(false, window, now, output);
             }
@@ -243,7 +245,7 @@ impl Session {
                 return self.apply_step(step, window, now, output);
             }
             (Reply::Pages { token, pages, .. }, ..) if !verify_pages(&pages) => {
-                self.handle_failure(node, slot, Some(token), "a page failed its checksum", now);
+                self.handle_failure(node, slot, Some(token), "a page failed its checksum");
             }
             (Reply::Pages { token: HOT_PAGES_TOKEN, pages, .. }, Some(opener), _) => {
                 opener.handle_hot_pages(slot, pages);
@@ -259,7 +261,7 @@ impl Session {
                 }
             }
             (Reply::Unavailable { token, reason, .. }, ..) => {
-                self.handle_failure(node, slot, Some(token), &reason, now);
+                self.handle_failure(node, slot, Some(token), &reason);
             }
             _ => {}
         }
@@ -267,22 +269,42 @@ impl Session {
     }
 
     /// Records that `node` will not answer the request `token`, or any request if it is `None`.
-    fn handle_failure(
-        &mut self,
-        node: NodeId,
-        slot: usize,
-        token: Option<u64>,
-        problem: &str,
-        now: Duration,
-    ) {
+    fn handle_failure(&mut self, node: NodeId, slot: usize, token: Option<u64>, problem: &str) {
         if let Some(opener) = &mut self.opener {
             opener.record_problem(node, problem);
             if token.is_none_or(|token| token == HOT_PAGES_TOKEN) {
                 opener.handle_hot_pages(slot, Vec::new());
             }
-        } else if !self.reads.is_empty() {
-            self.reads.handle_failure(slot, token, &format!("node {node}: {problem}"), now);
+        } else if let Some(token) = token {
+            self.reads.handle_refusal(slot, token, format!("node {node}: {problem}"));
         }
+    }
+
+    /// Sends the read that the scheduler has released, unless it has ended.
+    pub fn send_read(
+        &mut self,
+        id: ReadId,
+        window: &mut Window,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) -> Flow {
+        match (id.nonce == self.get_generation().nonce, &mut self.opener, &self.flusher) {
+            (true, Some(opener), _) => {
+                opener.send_hot_read(id, &mut window.reads, now, output);
+                return self.advance(false, window, now, output);
+            }
+            (true, None, Some(flusher)) => {
+                self.reads.send_page_read(
+                    id,
+                    (&self.route, flusher),
+                    &mut window.reads,
+                    now,
+                    output,
+                );
+            }
+            _ => {}
+        }
+        Flow::Continue(())
     }
 
     pub fn handle_link(
@@ -295,7 +317,7 @@ impl Session {
     ) -> Flow {
         let Some(slot) = self.route.find_slot(node) else { return Flow::Continue(()) };
         if !is_up {
-            self.handle_failure(node, slot, None, "the connection is down", now);
+            self.handle_failure(node, slot, None, "the connection is down");
         } else if let Some(flusher) = &mut self.flusher {
             flusher.handle_reconnect(slot, output);
         }

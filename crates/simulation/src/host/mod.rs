@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use pagegate_protocol::{ClusterMap, NodeId, Reply, Request, SessionId, codec};
 use pagegate_replication::client::{
-    Client, ClientOptions, ClientOutput, Event, OpenMode, OpenRequest, compute_commit_charge,
+    Client, ClientOptions, ClientOutput, Event, OpenMode, OpenRequest, ReadPriority, ReadRequest,
+    compute_commit_charge,
 };
 use pagegate_replication::instrumentation::count_branch;
 
@@ -218,7 +219,9 @@ impl Simulation {
         let session = self.get_session_mut(id);
         session.reads.insert(token, (page_indexes.clone(), min_flushed.max(session.flushed)));
         self.update_client(host, |client, now, out| {
-            client.fetch_pages(id, token, page_indexes, min_flushed, now, out);
+            let priority = [ReadPriority::Miss, ReadPriority::Prefetch][token as usize % 2];
+            let request = ReadRequest { page_indexes, min_flushed, priority };
+            client.fetch_pages(id, token, request, now, out);
         });
     }
 

@@ -198,7 +198,7 @@ fn the_loss_of_both_roots_outlasts_a_start_that_ends_at_any_operation() {
 }
 
 #[test]
-fn a_delete_ends_the_damage_of_a_database_that_no_node_has_intact() {
+pub fn a_delete_ends_the_damage_of_a_database_that_no_node_has_intact() {
     let mut simulation = start_folded_cluster(Profile::default());
     for node in [A, B, C] {
         simulation.mark_damaged(node);

@@ -119,6 +119,7 @@ fn a_promise_survives_the_loss_of_one_of_its_two_disks() {
         simulation.run_for(Duration::from_secs(2));
         simulation.end_faults();
         simulation.wait_for_session(new);
+        simulation.wait_until_drained();
         assert!(is_fenced(&simulation, old));
         assert_eq!(simulation.get_session(old).flushed, 1);
         simulation.check_recovery();
