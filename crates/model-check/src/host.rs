@@ -58,6 +58,7 @@ pub struct Host {
 struct Output {
     requests: Vec<(NodeId, Request)>,
     events: Vec<Event>,
+    preferred_node: Option<Address>,
 }
 
 impl ClientOutput for Output {
@@ -67,6 +68,10 @@ impl ClientOutput for Output {
 
     fn emit(&mut self, _session: SessionId, event: Event) {
         self.events.push(event);
+    }
+
+    fn is_responsive(&self, node: NodeId) -> bool {
+        self.preferred_node.is_none_or(|preferred| node.0 as Address == preferred)
     }
 }
 
@@ -124,7 +129,8 @@ impl Host {
     }
 
     pub fn handle_input(&mut self, input: Input, context: &Context, effects: &mut Effects) {
-        let mut output = Output::default();
+        let preferred_node = self.get_plan(context).preferred_node;
+        let mut output = Output { preferred_node, ..Output::default() };
         self.call_client(input, context, &mut output);
         for (node, request) in output.requests {
             self.observe_request(&request, context);

@@ -47,6 +47,8 @@ pub struct HostPlan {
     pub commit_count: u8,
     /// Whether it may read all pages, once.
     pub can_read: bool,
+    /// The only node that it considers responsive, to which its read therefore goes first.
+    pub preferred_node: Option<Address>,
     pub can_close: bool,
     /// Whether it may adopt maps.
     pub can_adopt_maps: bool,

@@ -36,6 +36,7 @@ fn plan_writer(counter_hint: u64, commit_count: u8, nodes: &'static [Address]) -
         retry_count: 0,
         commit_count,
         can_read: false,
+        preferred_node: None,
         can_close: false,
         can_adopt_maps: true,
     }

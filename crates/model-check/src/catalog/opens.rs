@@ -154,9 +154,9 @@ fn build_chunks() -> Scenario {
     scenario
 }
 
-/// The owner commits and reads. After a timeout, the read goes to node 0, which lags.
+/// The owner commits and reads. The read goes first to node 0, which lags.
 fn build_reads() -> Scenario {
-    let reader = HostPlan { can_read: true, ..plan_writer(1, 3, &[0, 2]) };
+    let reader = HostPlan { can_read: true, preferred_node: Some(0), ..plan_writer(1, 3, &[0, 2]) };
     let mut scenario = build_base("reads", &[reader]);
     scenario.setup.push(Commit { host: 0, nodes: &[1, 2] });
     scenario.budget.host_timeout_count = 1;
