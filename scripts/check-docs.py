@@ -40,7 +40,7 @@ def check_test_names() -> Iterator[str]:
 
 def check_host_keys() -> Iterator[str]:
     page = ROOT / "docs/rust.md"
-    source = (ROOT / "crates/pagegate/src/config.rs").read_text()
+    source = (ROOT / "crates/host/src/config.rs").read_text()
     keys = set(re.findall(r"^    pub (\w+):", source, re.MULTILINE))
     table = page.read_text().split("## Configuration")[1].split("\n## ")[0]
     for key in sorted(keys ^ set(re.findall(r"^\| `(\w+)`", table, re.MULTILINE))):

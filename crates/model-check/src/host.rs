@@ -6,7 +6,8 @@ use pagegate_protocol::{
     ClusterMap, FetchedPage, Generation, NodeId, Record, RecordKind, Reply, Request, SessionId,
 };
 use pagegate_replication::client::{
-    Client, ClientOutput, Event, OpenError, OpenMode, OpenRequest, Opened, StopReason,
+    Client, ClientOutput, Event, OpenError, OpenMode, OpenRequest, Opened, ReadPriority,
+    ReadRequest, StopReason,
 };
 use pagegate_replication::instrumentation::count_branch;
 
@@ -57,6 +58,7 @@ pub struct Host {
 struct Output {
     requests: Vec<(NodeId, Request)>,
     events: Vec<Event>,
+    preferred_node: Option<Address>,
 }
 
 impl ClientOutput for Output {
@@ -66,6 +68,10 @@ impl ClientOutput for Output {
 
     fn emit(&mut self, _session: SessionId, event: Event) {
         self.events.push(event);
+    }
+
+    fn is_responsive(&self, node: NodeId) -> bool {
+        self.preferred_node.is_none_or(|preferred| node.0 as Address == preferred)
     }
 }
 
@@ -123,7 +129,8 @@ impl Host {
     }
 
     pub fn handle_input(&mut self, input: Input, context: &Context, effects: &mut Effects) {
-        let mut output = Output::default();
+        let preferred_node = self.get_plan(context).preferred_node;
+        let mut output = Output { preferred_node, ..Output::default() };
         self.call_client(input, context, &mut output);
         for (node, request) in output.requests {
             self.observe_request(&request, context);
@@ -196,7 +203,9 @@ impl Host {
             Input::Read => {
                 let sequence = *session.read_sequence.insert(session.history.count_commits());
                 session.is_reading = true;
-                client.fetch_pages(id, 1, (0..PAGE_COUNT).collect(), sequence, now, output);
+                let (page_indexes, priority) = ((0..PAGE_COUNT).collect(), ReadPriority::Miss);
+                let request = ReadRequest { page_indexes, min_flushed: sequence, priority };
+                client.fetch_pages(id, 1, request, now, output);
             }
             Input::InstallMap(map) => client.install_map(context.maps[map].clone(), now, output),
             Input::Close => client.close(id, output),
