@@ -185,7 +185,10 @@ impl Room {
         let reads_counters =
             plan.script.iter().any(|it| it.contains_any(&["total_changes", "last_insert_rowid"]));
         if self.are_counters_equal || !reads_counters {
-            assert_eq!(actual, prediction.outcomes);
+            for (index, pair) in actual.iter().zip(&prediction.outcomes).enumerate() {
+                assert_eq!(pair.0, pair.1, "outcome {index}; a cursor's follows those of the later statements");
+            }
+            assert_eq!(actual.len(), prediction.outcomes.len());
         }
         self.are_counters_equal &= case != Case::Refused && !(is_cut && plan.ignores_rollback);
         match case {
