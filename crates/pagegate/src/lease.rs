@@ -14,7 +14,9 @@ use std::task::{Context, Poll, ready};
 
 use futures_channel::oneshot as result_channel;
 use pagegate_host::{Error, LocalGeneration, StopReason, Task};
-use pagegate_vfs::{CallMode, Failure, MissPolicy, PendingCommit, SqlConnection, Transaction};
+use pagegate_vfs::{
+    CallMode, Failure, MissPolicy, PendingCommit, RowCounts, SqlConnection, Transaction,
+};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -63,6 +65,11 @@ impl Lease {
 
     pub(crate) fn get_generation(&self) -> &Arc<LocalGeneration> {
         &self.turn.queue.generation
+    }
+
+    /// Returns the counts with which the next [`Self::begin`] starts.
+    pub(crate) fn get_row_counts(&mut self) -> &mut RowCounts {
+        &mut self.turn.connections.row_counts
     }
 
     /// Makes any other end than a commit stop the generation, before the next call runs.

@@ -34,6 +34,7 @@ pub(crate) async fn run_repeatable<T, E: From<rusqlite::Error>>(
     };
     (lease.is_repeatable, lease.miss_policy) = (true, MissPolicy::Fail);
     let (mut miss_count, mut lossy_run_count, mut loss_count) = (0, 0, None);
+    let row_counts = *lease.get_row_counts();
     let (value, step) = loop {
         let page_index = match run_once(&mut lease, &closure) {
             Ok(RunEnd::Committed(value, step)) => break (value, step),
@@ -41,6 +42,8 @@ pub(crate) async fn run_repeatable<T, E: From<rusqlite::Error>>(
             Err(Failure::AbsentPage(page_index)) => page_index,
             Err(failure) => return Err(lease.convert_failure(failure)),
         };
+        // The next run must not count the rows that this one changed.
+        *lease.get_row_counts() = row_counts;
         lease.pin_pages();
         let current_loss_count = queue.generation.cache.lock().loss_count;
         lossy_run_count += u32::from(
