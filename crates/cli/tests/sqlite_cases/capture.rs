@@ -120,6 +120,10 @@ async fn no_old_page_reappears_after_growing_shrinking_and_growing_in_a_stall() 
     }
     assert_eq!(images[0].len() >> 20, 20);
     assert!(!images[0].windows(8).any(|bytes| bytes == b"xxxxxxxx"));
+    // Each export gets a random change counter.
+    images
+        .iter_mut()
+        .for_each(|image| [24..28, 92..96].into_iter().for_each(|range| image[range].fill(0)));
     for image in &images {
         let offset = image.iter().zip(&images[0]).position(|(left, right)| left != right);
         assert_eq!((image.len(), offset), (images[0].len(), None));

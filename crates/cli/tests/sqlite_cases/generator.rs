@@ -194,7 +194,9 @@ impl Generator {
             plan.may_leave_transaction_open = self.random.random();
         }
         plan.returns_error = self.random.random_bool(0.15);
-        plan.ignores_rollback = form != Form::Execute && self.random.random();
+        // The model stops at the rollback, so it would miss a later pragma.
+        let has_pragma = plan.script.iter().any(|statement| statement.sql.starts_with("PRAGMA"));
+        plan.ignores_rollback = form != Form::Execute && !has_pragma && self.random.random();
         plan
     }
 }

@@ -184,9 +184,14 @@ impl Room {
         let is_cut = actual.len() < plan.script.len();
         let reads_counters =
             plan.script.iter().any(|it| it.contains_any(&["total_changes", "last_insert_rowid"]));
-        if self.are_counters_equal || !reads_counters {
+        // The library declines this setting, and returns the current one.
+        let is_declined = plan.script[0].sql == "PRAGMA locking_mode = EXCLUSIVE";
+        if !is_declined && (self.are_counters_equal || !reads_counters) {
             for (index, pair) in actual.iter().zip(&prediction.outcomes).enumerate() {
-                assert_eq!(pair.0, pair.1, "outcome {index}; a cursor's follows those of the later statements");
+                assert_eq!(
+                    pair.0, pair.1,
+                    "outcome {index}; a cursor's follows those of the later statements"
+                );
             }
             assert_eq!(actual.len(), prediction.outcomes.len());
         }
