@@ -21,9 +21,9 @@ use crate::runtime::BackgroundRuntime;
 /// How long `Host::connect` waits for the first node to accept its credential and send its map.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The interval at which a host asks for the map, so that an idle one learns of new nodes before
-/// all those that it knows are gone.
-const MAP_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+/// The interval at which a host closes its unused connections and asks for the map, so that an idle
+/// one learns of new nodes before all those that it knows are gone.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) struct StoreClient {
     pub config: HostConfig,
@@ -67,7 +67,7 @@ impl StoreClient {
             let flusher = spawn_flusher_thread(client.build_flusher_config()).map_err(describe)?;
             client.flushers.push(flusher);
         }
-        client.runtime.handle.spawn(refresh_map_periodically(client.flushers[0].clone()));
+        client.runtime.handle.spawn(sweep_links_periodically(client.flushers.clone()));
         client.runtime.handle.spawn(client.connector.clone().monitor_expiry());
         Ok(client)
     }
@@ -158,10 +158,10 @@ impl Drop for StoreClient {
     }
 }
 
-async fn refresh_map_periodically(flusher: Arc<FlusherThread>) {
+async fn sweep_links_periodically(flushers: Vec<Arc<FlusherThread>>) {
     loop {
-        tokio::time::sleep(MAP_REFRESH_INTERVAL).await;
-        flusher.refresh_map();
+        tokio::time::sleep(SWEEP_INTERVAL).await;
+        flushers.iter().enumerate().for_each(|(index, flusher)| flusher.sweep_links(index == 0));
     }
 }
 

@@ -5,7 +5,7 @@
 //! receives nothing for 500 ms has a silent connection. An idle connection costs nothing.
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use tokio::sync::Notify;
@@ -23,6 +23,8 @@ pub(crate) struct Activity {
     output: Direction,
     /// Whether the application waits for a frame.
     is_reading: AtomicBool,
+    /// On a client, the least interval between its frames that the node has asked for.
+    pub frame_interval_us: AtomicU32,
 }
 
 #[derive(Default)]

@@ -15,6 +15,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::credentials::{Credential, CredentialError, format_dns_name, parse_role};
 use crate::dial::connect_tcp;
+use crate::frame_rate::FrameRate;
 use crate::reload::ReloadingConfig;
 use crate::socket::{Socket, configure_socket};
 use crate::tls::{build_client_config, build_server_config};
@@ -111,10 +112,10 @@ impl Connection {
             TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(limit),
         }
         let activity = stream.get_ref().0.get_ref().activity.clone();
-        let heartbeat_activity = matches!(stream, TlsStream::Server(_)).then(|| activity.clone());
+        let is_accepted = matches!(stream, TlsStream::Server(_));
         let (read_half, write_half) = tokio::io::split(stream);
-        let reader = FrameReader::new(read_half, activity);
-        Ok(Self { reader, writer: FrameWriter::new(write_half, heartbeat_activity) })
+        let reader = FrameReader::new(read_half, activity.clone());
+        Ok(Self { reader, writer: FrameWriter::new(write_half, activity, is_accepted) })
     }
 
     /// Returns the two directions. The socket closes when both are dropped.
@@ -166,12 +167,18 @@ pub struct Acceptor {
     config: Arc<ReloadingConfig<ServerConfig>>,
     /// When a client of another wire version was last logged.
     last_mismatch: Arc<Mutex<Option<Instant>>>,
+    frame_rate: Arc<FrameRate>,
 }
 
 impl Acceptor {
     pub fn new(credential: &Credential) -> Result<Self, CredentialError> {
         let config = Arc::new(ReloadingConfig::new(credential, build_server_config)?);
-        Ok(Self { config, last_mismatch: Arc::default() })
+        Ok(Self { config, last_mismatch: Arc::default(), frame_rate: Arc::default() })
+    }
+
+    /// Replaces the total frame rate above which hosts are asked to send less often.
+    pub fn with_target_frame_rate(self, frames_per_s: u32) -> Self {
+        Self { frame_rate: Arc::new(FrameRate::new(frames_per_s)), ..self }
     }
 
     fn report_protocol_mismatch(&self, address: SocketAddr) {
@@ -198,6 +205,9 @@ impl Acceptor {
                 .and_then(parse_role)
                 .ok_or_else(|| io::Error::other("the client certificate has no pagegate role"))?;
             let mut connection = Connection::new(stream.into())?;
+            connection.reader.frame_rate = Some(self.frame_rate.clone());
+            connection.writer.advertised_rate =
+                (role == Role::Host).then(|| (self.frame_rate.clone(), Duration::ZERO));
             connection.writer.write_frame(&[]).await?;
             Ok((role, connection))
         })

@@ -4,13 +4,16 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio_rustls::TlsStream;
 
 use crate::activity::Activity;
+use crate::frame_rate::{FrameRate, MAX_INTERVAL};
 use crate::latency::{DelayQueue, LatencyControl};
 use crate::socket::Socket;
 
@@ -18,6 +21,10 @@ use crate::socket::Socket;
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 
 const HEADER_BYTES: usize = size_of::<u32>();
+
+/// The first byte of a node's frame that holds only a frame interval, in microseconds as `u32le`. It
+/// is no variant index of a reply.
+const INTERVAL_TAG: u8 = 0x7e;
 
 /// The smallest receive allocation. Small frames share one.
 const MIN_RESERVE_BYTES: usize = 32 << 10;
@@ -91,6 +98,8 @@ pub struct FrameReader {
     decoder: FrameDecoder<ReadHalf<TlsStream<Socket>>>,
     delay_queue: Option<DelayQueue>,
     pub(crate) activity: Arc<Activity>,
+    /// Present on an accepted connection.
+    pub(crate) frame_rate: Option<Arc<FrameRate>>,
 }
 
 impl FrameReader {
@@ -98,6 +107,7 @@ impl FrameReader {
         Self {
             decoder: FrameDecoder { input, buffer: BytesMut::new() },
             delay_queue: None,
+            frame_rate: None,
             activity,
         }
     }
@@ -119,30 +129,67 @@ impl FrameReader {
         })
         .await;
         self.activity.set_reading(false);
+        self.frame_rate.iter().for_each(|rate| rate.record_frame(Instant::now()));
         result
     }
 
-    /// Returns the next frame; the end of the stream is an error. Cancel-safe.
+    /// On a client, returns the next frame of replies; the end of the stream is an error. Cancel-safe.
     pub(crate) async fn expect_frame(&mut self) -> io::Result<Bytes> {
-        self.read_frame().await?.ok_or_else(|| {
-            io::Error::new(ErrorKind::UnexpectedEof, "the peer closed the connection")
-        })
+        loop {
+            let frame = self.read_frame().await?.ok_or_else(|| {
+                io::Error::new(ErrorKind::UnexpectedEof, "the peer closed the connection")
+            })?;
+            let interval = frame.strip_prefix(&[INTERVAL_TAG]).and_then(<[u8]>::as_array);
+            let Some(interval) = interval else { return Ok(frame) };
+            self.activity.frame_interval_us.store(u32::from_le_bytes(*interval), Relaxed);
+        }
     }
 }
 
 /// The sending direction of a connection.
 pub struct FrameWriter {
     output: WriteHalf<TlsStream<Socket>>,
-    /// Present on an accepted connection, whose send queue writes heartbeats.
-    pub(crate) heartbeat_activity: Option<Arc<Activity>>,
+    activity: Arc<Activity>,
+    is_accepted: bool,
+    /// On a node's connection to a host, with the interval that the host knows.
+    pub(crate) advertised_rate: Option<(Arc<FrameRate>, Duration)>,
 }
 
 impl FrameWriter {
     pub(crate) fn new(
         output: WriteHalf<TlsStream<Socket>>,
-        heartbeat_activity: Option<Arc<Activity>>,
+        activity: Arc<Activity>,
+        is_accepted: bool,
     ) -> Self {
-        Self { output, heartbeat_activity }
+        Self { output, activity, is_accepted, advertised_rate: None }
+    }
+
+    /// Resolves when an accepted connection owes its client an empty frame, and otherwise never.
+    pub(crate) fn wait_for_heartbeat(&self) -> impl Future<Output = ()> + use<> {
+        let activity = self.is_accepted.then(|| self.activity.clone());
+        async move {
+            match activity {
+                Some(activity) => activity.wait_for_heartbeat().await,
+                None => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Returns how long the node wants this client to wait after a frame.
+    pub(crate) fn get_frame_interval(&self) -> Duration {
+        Duration::from_micros(self.activity.frame_interval_us.load(Relaxed).into())
+            .min(MAX_INTERVAL)
+    }
+
+    /// Tells a host the node's frame interval, if that has changed.
+    pub(crate) async fn advertise_interval(&mut self) -> io::Result<()> {
+        let Some((rate, known)) = &mut self.advertised_rate else { return Ok(()) };
+        let interval = rate.get_interval();
+        if std::mem::replace(known, interval) == interval {
+            return Ok(());
+        }
+        let interval_us = (interval.as_micros() as u32).to_le_bytes();
+        self.write_frame(&[&[INTERVAL_TAG][..], &interval_us].concat()).await
     }
 
     /// Writes `frame` to the socket. After an error or a cancellation the writer is unusable.

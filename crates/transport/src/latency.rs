@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
@@ -11,12 +10,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use pagegate_protocol::admin::Latency;
 use parking_lot::Mutex;
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
-    timerfd_settime,
-};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
+
+use crate::PreciseTimer;
 
 /// The delayed bytes, of all connections of a [`LatencyControl`], at which they stop reading.
 const MAX_DELAYED_BYTES: usize = 64 << 20;
@@ -60,7 +55,7 @@ pub(crate) struct DelayQueue {
     delayed_bytes: usize,
     /// How the input ended. It is reported after the last frame.
     end: Option<io::Result<()>>,
-    timer: Option<Timer>,
+    timer: Option<PreciseTimer>,
 }
 
 impl DelayQueue {
@@ -107,7 +102,7 @@ impl DelayQueue {
                 let Some(&(deadline, _)) = self.frames.front() else { return self.poll_end() };
                 let timer = match &mut self.timer {
                     Some(timer) => timer,
-                    None => self.timer.insert(Timer::new()?),
+                    None => self.timer.insert(PreciseTimer::new()?),
                 };
                 ready!(timer.poll_deadline(context, deadline))?;
             }
@@ -130,41 +125,4 @@ impl Drop for DelayQueue {
 
 fn compute_charge(frame: &Bytes) -> usize {
     frame.len() + size_of::<(Instant, Bytes)>()
-}
-
-/// A timerfd. tokio's timers round up to a millisecond, which would add to every injected delay.
-struct Timer {
-    descriptor: AsyncFd<OwnedFd>,
-    armed_deadline: Option<Instant>,
-}
-
-impl Timer {
-    fn new() -> io::Result<Self> {
-        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
-        let descriptor = timerfd_create(TimerfdClockId::Monotonic, flags)?;
-        // SAFETY: an `OwnedFd` returns the same open descriptor until the `AsyncFd` drops it.
-        let descriptor =
-            unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
-        Ok(Self { descriptor, armed_deadline: None })
-    }
-
-    /// Is ready at `deadline`, and possibly earlier; the caller compares the time again.
-    fn poll_deadline(
-        &mut self,
-        context: &mut Context<'_>,
-        deadline: Instant,
-    ) -> Poll<io::Result<()>> {
-        if self.armed_deadline != Some(deadline) {
-            // A zero value would disarm the timer.
-            let delay = deadline.duration_since(Instant::now()).max(Duration::from_nanos(1));
-            let it_value = Timespec::try_from(delay).expect("the delay is at most MAX_DELAY");
-            let value = Itimerspec { it_interval: Timespec::default(), it_value };
-            timerfd_settime(&self.descriptor, TimerfdTimerFlags::empty(), &value)?;
-            self.armed_deadline = Some(deadline);
-        }
-        // Arming resets the expiration count, so the descriptor never needs to be read.
-        ready!(self.descriptor.poll_read_ready(context))?.clear_ready();
-        self.armed_deadline = None;
-        Poll::Ready(Ok(()))
-    }
 }

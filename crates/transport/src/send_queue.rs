@@ -13,6 +13,9 @@ use crate::{FrameWriter, MAX_FRAME_BYTES};
 /// The size up to which pushes are joined into one frame.
 const TARGET_FRAME_BYTES: usize = 256 << 10;
 
+/// The node's frame interval follows only a smaller frame. A larger one costs it mostly its bytes.
+const MAX_PACED_FRAME_BYTES: usize = 64 << 10;
+
 /// One buffer fills while the other is written.
 const MAX_SPARE_BUFFER_COUNT: usize = 2;
 
@@ -86,14 +89,8 @@ impl SendQueue {
     /// also writes the heartbeats, without which a `Link` replaces the connection.
     pub async fn write_to(&self, mut writer: FrameWriter) -> io::Result<()> {
         let _guard = DiscardGuard(self);
-        let activity = writer.heartbeat_activity.clone();
         loop {
-            let mut heartbeat = pin!(async {
-                match &activity {
-                    Some(activity) => activity.wait_for_heartbeat().await,
-                    None => std::future::pending().await,
-                }
-            });
+            let mut heartbeat = pin!(writer.wait_for_heartbeat());
             loop {
                 let frame = tokio::select! {
                     biased;
@@ -101,8 +98,14 @@ impl SendQueue {
                     () = &mut heartbeat => break,
                 };
                 let Some(frame) = frame else { return Ok(()) };
+                writer.advertise_interval().await?;
                 writer.write_frame(&frame).await?;
+                let interval = writer.get_frame_interval();
+                let is_paced = !interval.is_zero() && frame.len() < MAX_PACED_FRAME_BYTES;
                 self.0.state.lock().release(frame);
+                if is_paced {
+                    tokio::time::sleep(interval).await;
+                }
             }
             writer.write_frame(&[]).await?;
         }

@@ -58,6 +58,9 @@ pub(super) enum Command {
         sender: Option<mpsc::UnboundedSender<(NodeId, Reply)>>,
     },
     RefreshMap,
+    SweepLinks {
+        refreshes_map: bool,
+    },
     Shutdown,
 }
 

@@ -1,7 +1,10 @@
 //! The inbox through which other threads reach a flusher thread.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use pagegate_protocol::REPLICA_COUNT;
+use pagegate_transport::ConnectError;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
@@ -22,7 +25,8 @@ pub(crate) struct FlusherThread {
     pub(super) inbox: Mutex<Inbox>,
     pub(super) wakeup: Notify,
     pub(super) last_token: AtomicU64,
-    pub(super) last_link_error: Mutex<Option<String>>,
+    /// The errors of the nodes that are unreachable now.
+    pub(super) link_errors: Mutex<Vec<Arc<ConnectError>>>,
 }
 
 impl FlusherThread {
@@ -53,11 +57,19 @@ impl FlusherThread {
         self.submit(Command::RefreshMap);
     }
 
-    /// Appends the most recent connection error, if any, to the `reason` of a timeout.
+    /// Closes the connections that are no longer used. With `refreshes_map`, also asks one node for
+    /// a newer map.
+    pub fn sweep_links(&self, refreshes_map: bool) {
+        self.submit(Command::SweepLinks { refreshes_map });
+    }
+
+    /// Appends the errors of the connections that are down now to the `reason` of a timeout.
     pub fn explain_timeout(&self, reason: String) -> Error {
-        Error::Unavailable(match &*self.last_link_error.lock() {
-            Some(link_error) => format!("{reason} (last connection error: {link_error})"),
-            None => reason,
+        let errors = self.link_errors.lock();
+        let listed: Vec<_> = errors.iter().take(REPLICA_COUNT).map(ToString::to_string).collect();
+        Error::Unavailable(match errors.len() {
+            0 => reason,
+            count => format!("{reason} (unreachable nodes: {count}; {})", listed.join("; ")),
         })
     }
 }

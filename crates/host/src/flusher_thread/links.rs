@@ -1,11 +1,13 @@
 //! A flusher thread's connections, and the frame that it is building for each.
 
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagegate_protocol::{ClusterMap, NodeId, Reply, Request, codec, compact};
-use pagegate_transport::{Connector, Link, LinkEvent};
+use pagegate_transport::{ConnectError, Connector, Link, LinkEvent};
+use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -19,6 +21,10 @@ const MAX_FRAME_BYTES: usize = 128 << 10;
 /// A node that leaves its log connection's requests unanswered for this long is unresponsive. With
 /// a longer round trip all nodes are, and none is preferred.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// The sweeps after its last request for which a node without open databases stays connected. A
+/// request for the map does not count, or an idle host would keep a connection to every node.
+const KEPT_SWEEP_COUNT: u8 = 4;
 
 pub(super) enum NodeEvent {
     Link {
@@ -52,15 +58,22 @@ pub(super) struct Links {
     queue_limit_bytes: usize,
     frame_limit_bytes: usize,
     events: mpsc::UnboundedSender<NodeEvent>,
-    /// The log channel and the bulk channel of each node that has been used.
-    channels: FxHashMap<NodeId, [Channel; 2]>,
+    nodes: FxHashMap<NodeId, NodeChannels>,
     encoded_request: Vec<u8>,
+}
+
+struct NodeChannels {
+    /// The log channel and the bulk channel.
+    channels: [Channel; 2],
+    /// The calls of [`Links::close_unused`] that they survive without another request.
+    remaining_sweep_count: u8,
 }
 
 struct Channel {
     link: Link,
     frame: Vec<u8>,
-    is_down: bool,
+    /// Why the link is down.
+    error: Option<Arc<ConnectError>>,
     /// When the first frame since the link's last event was queued.
     unanswered_since: Option<Instant>,
 }
@@ -110,7 +123,7 @@ impl Links {
             queue_limit_bytes,
             frame_limit_bytes: (short_queue_bytes / 2).min(MAX_FRAME_BYTES),
             events,
-            channels: FxHashMap::default(),
+            nodes: FxHashMap::default(),
             encoded_request: Vec::new(),
         }
     }
@@ -124,11 +137,11 @@ impl Links {
             _ => compact::encode_compact(request, &mut self.encoded_request),
         }
         for &node in nodes {
-            let channels = match self.channels.entry(node) {
+            let entry = match self.nodes.entry(node) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
                     let Some(info) = self.cluster.resolve_node(node) else { continue };
-                    entry.insert([false, true].map(|is_bulk| {
+                    let channels = [false, true].map(|is_bulk| {
                         let events = self.events.clone();
                         let on_event =
                             move |event| drop(events.send(NodeEvent::new(node, is_bulk, event)));
@@ -136,11 +149,15 @@ impl Links {
                         let _context = is_bulk.then(|| self.bulk_runtime.enter());
                         let link =
                             Link::spawn(connector, info.clone(), self.queue_limit_bytes, on_event);
-                        Channel { link, frame: Vec::new(), is_down: false, unanswered_since: None }
-                    }))
+                        Channel { link, frame: Vec::new(), error: None, unanswered_since: None }
+                    });
+                    entry.insert(NodeChannels { channels, remaining_sweep_count: 0 })
                 }
             };
-            let channel = &mut channels[usize::from(request.is_bulk())];
+            if !matches!(request, Request::GetMap { .. }) {
+                entry.remaining_sweep_count = KEPT_SWEEP_COUNT;
+            }
+            let channel = &mut entry.channels[usize::from(request.is_bulk())];
             channel.frame.extend_from_slice(&self.encoded_request);
             if channel.frame.len() >= self.frame_limit_bytes {
                 channel.flush(&mut self.budget);
@@ -152,36 +169,68 @@ impl Links {
         if !is_bulk && !matches!(event, LinkEvent::Frame(_)) {
             self.cluster.record_link(node, matches!(event, LinkEvent::Up));
         }
-        if let Some(channels) = self.channels.get_mut(&node) {
-            let channel = &mut channels[usize::from(is_bulk)];
-            (channel.is_down, channel.unanswered_since) =
-                (matches!(event, LinkEvent::Down(_)), None);
+        if let Some(entry) = self.nodes.get_mut(&node) {
+            let channel = &mut entry.channels[usize::from(is_bulk)];
+            channel.unanswered_since = None;
+            match event {
+                LinkEvent::Up => channel.error = None,
+                LinkEvent::Down(error) => channel.error = Some(error.clone()),
+                LinkEvent::Frame(_) => {}
+            }
         }
     }
 
     pub fn is_responsive(&self, node: NodeId) -> bool {
-        self.channels.get(&node).is_none_or(|[log, bulk]| {
+        self.nodes.get(&node).is_none_or(|NodeChannels { channels: [log, bulk], .. }| {
             let is_silent =
                 log.unanswered_since.is_some_and(|start| start.elapsed() > SILENCE_TIMEOUT);
-            !(log.is_down || bulk.is_down || is_silent)
+            log.error.is_none() && bulk.error.is_none() && !is_silent
         })
+    }
+
+    /// Lists the error of each node to which a link is down now, in the order of the nodes.
+    pub fn list_errors(&self) -> Vec<Arc<ConnectError>> {
+        let errors = self.nodes.iter().filter_map(|(node, entry)| {
+            Some((node, entry.channels.iter().find_map(|channel| channel.error.clone())?))
+        });
+        errors.collect::<BTreeMap<_, _>>().into_values().collect()
+    }
+
+    /// Returns a node to ask for the map: a connected one if there is any.
+    pub fn select_map_source(&self) -> Option<NodeId> {
+        let (map, mut random) = (self.cluster.get_map(), rand::rng());
+        let connected = self.nodes.keys().filter(|node| self.is_responsive(**node));
+        let known = map.nodes.iter().map(|node| node.id);
+        connected.copied().choose(&mut random).or_else(|| known.choose(&mut random))
+    }
+
+    /// Closes the links to the nodes that are not `used_nodes` and have had no recent request.
+    pub fn close_unused(&mut self, used_nodes: &BTreeSet<NodeId>) {
+        self.nodes.retain(|node, entry| {
+            let is_kept = entry.remaining_sweep_count > 0 || used_nodes.contains(node);
+            entry.remaining_sweep_count = entry.remaining_sweep_count.saturating_sub(1);
+            is_kept
+        });
     }
 
     /// Shares `map` with the other threads, and closes the links to the nodes that it lacks.
     pub fn install_map(&mut self, map: &Arc<ClusterMap>) {
         self.cluster.install_map(map);
-        self.channels.retain(|node, _| map.get_node(*node).is_some());
+        self.nodes.retain(|node, _| map.get_node(*node).is_some());
     }
 
     /// Frees the budget of what has been written or dropped, then queues every frame.
     pub fn flush(&mut self) {
         if self.has_charged_bytes() {
-            let channels = self.channels.values().flatten();
+            let channels = self.nodes.values().flat_map(|entry| &entry.channels);
             let queued_bytes = channels.map(|channel| channel.link.get_queued_bytes()).sum();
             let charged_bytes = std::mem::replace(&mut self.budget.charged_bytes, queued_bytes);
             self.budget.backlog.release_queue(charged_bytes - queued_bytes);
         }
-        self.channels.values_mut().flatten().for_each(|channel| channel.flush(&mut self.budget));
+        self.nodes
+            .values_mut()
+            .flat_map(|entry| &mut entry.channels)
+            .for_each(|channel| channel.flush(&mut self.budget));
     }
 
     /// Returns whether a later [`Self::flush`] has budget to free.
@@ -195,3 +244,7 @@ impl Drop for Links {
         self.budget.backlog.release_queue(self.budget.charged_bytes);
     }
 }
+
+#[cfg(test)]
+#[path = "links_tests.rs"]
+mod tests;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pagegate_protocol::{ClusterMap, NodeId, Reply, SessionId, codec};
+use pagegate_protocol::{ClusterMap, NodeId, Reply, Request, SessionId, codec};
 use pagegate_replication::client::{Client, PREFETCH_COUNT, StopReason, TICK_INTERVAL};
 use pagegate_transport::LinkEvent;
 use rustc_hash::FxHashMap;
@@ -195,6 +195,14 @@ impl Worker {
             }
             Command::Route { token, sender: None } => drop(self.routes.remove(&token)),
             Command::RefreshMap => client.refresh_map(now, output),
+            Command::SweepLinks { refreshes_map } => {
+                output.links.close_unused(&client.list_used_nodes());
+                *self.flusher.link_errors.lock() = output.links.list_errors();
+                if let Some(node) = output.links.select_map_source().filter(|_| refreshes_map) {
+                    let known_version = client.get_map().version;
+                    output.links.send(&[node], &Request::GetMap { known_version });
+                }
+            }
             Command::Shutdown => self.is_shut_down = true,
         }
     }
@@ -213,12 +221,12 @@ impl Worker {
                 return self.handle_replies(node, codec::decode_all(&frame), now);
             }
             LinkEvent::Up => true,
-            LinkEvent::Down(error) => {
+            LinkEvent::Down(_) => {
                 self.output.sampler.metrics.connection_error_count.inc();
-                *self.flusher.last_link_error.lock() = Some(error.to_string());
                 false
             }
         };
+        *self.flusher.link_errors.lock() = self.output.links.list_errors();
         if is_bulk {
             self.client.handle_read_link(node, is_up, now, &mut self.output);
         } else {

@@ -12,6 +12,7 @@ mod session;
 mod unsealed;
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -312,6 +313,14 @@ impl Client {
     /// Iterates over the sessions that need ticks, which include all with pending commits.
     pub fn iter_active_sessions(&self) -> impl Iterator<Item = SessionId> {
         self.active.iter().copied()
+    }
+
+    /// Returns the nodes of all sessions.
+    pub fn list_used_nodes(&self) -> BTreeSet<NodeId> {
+        self.sessions
+            .values()
+            .flat_map(|session| session.get_route().get_nodes().to_vec())
+            .collect()
     }
 
     /// Returns the sequence of an open session's latest commit.

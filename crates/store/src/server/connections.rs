@@ -16,7 +16,10 @@ use super::{Server, admin};
 use crate::Destination;
 
 /// The unsent replies at which a connection's requests are no longer read or its reads started.
-pub(super) const MAX_QUEUED_REPLY_BYTES: usize = 256 << 20;
+const MAX_QUEUED_REPLY_BYTES: usize = 256 << 20;
+/// The same for all connections together. One with less than the minimum is exempt from it.
+const MAX_TOTAL_REPLY_BYTES: usize = 768 << 20;
+const MIN_QUEUED_REPLY_BYTES: usize = 256 << 10;
 /// The requests that are handled under one lock of the node.
 const REQUEST_BATCH_LENGTH: usize = 128;
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -35,8 +38,15 @@ impl Server {
         };
     }
 
-    pub(super) fn get_queued_bytes(&self, connection: ConnectionId) -> Option<usize> {
-        self.connections.read().get(&connection).map(SendQueue::get_queued_bytes)
+    /// Returns whether `connection` is open and may get more replies.
+    pub(super) fn has_reply_space(&self, connection: ConnectionId) -> bool {
+        let connections = self.connections.read();
+        let count_total_bytes =
+            || connections.values().map(SendQueue::get_queued_bytes).sum::<usize>();
+        connections.get(&connection).map(SendQueue::get_queued_bytes).is_some_and(|bytes| {
+            bytes < MIN_QUEUED_REPLY_BYTES
+                || bytes < MAX_QUEUED_REPLY_BYTES && count_total_bytes() < MAX_TOTAL_REPLY_BYTES
+        })
     }
 }
 
@@ -134,7 +144,7 @@ async fn read_requests(
                     }
                 }
             }
-            while queue.get_queued_bytes() >= MAX_QUEUED_REPLY_BYTES
+            while !server.has_reply_space(id)
                 || batch.iter().any(Request::is_bulk) && server.jobs.is_full()
             {
                 tokio::time::sleep(RETRY_INTERVAL).await;

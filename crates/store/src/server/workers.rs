@@ -8,7 +8,6 @@ use pagegate_protocol::{Reply, codec};
 use pagegate_replication::replica::ConnectionId;
 use tokio::sync::mpsc;
 
-use super::connections::MAX_QUEUED_REPLY_BYTES;
 use super::dispatch::{Batch, run_dispatch};
 use super::group_commit::write_groups;
 use super::{PanicGuard, Server};
@@ -101,9 +100,7 @@ fn run_jobs(server: &Server, pool: usize, context: &JobContext) -> Result<(), St
     {
         if let Some((connection, refusal)) =
             job.build_refusal("its reply queue for this connection is full")
-            && server
-                .get_queued_bytes(connection)
-                .is_none_or(|bytes| bytes >= MAX_QUEUED_REPLY_BYTES)
+            && !server.has_reply_space(connection)
         {
             send(connection, refusal);
             continue;

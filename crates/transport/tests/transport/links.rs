@@ -1,6 +1,8 @@
+use std::time::Duration;
+
 use pagegate_protocol::admin::{AdminReply, AdminRequest};
 use pagegate_protocol::{Reply, Request, Role, codec};
-use pagegate_transport::{Link, LinkEvent, RpcClient};
+use pagegate_transport::{Link, LinkEvent, RpcClient, SendQueue};
 use tokio::sync::mpsc;
 
 use crate::support::{NODE_0, TestAuthority};
@@ -59,4 +61,35 @@ async fn rpc_client_matches_its_token_and_keeps_the_rest_of_a_frame() {
         assert!(client.receive().await.is_err());
     };
     tokio::join!(serve, call);
+}
+
+#[tokio::test]
+async fn a_host_joins_its_messages_when_the_node_receives_too_many_frames() {
+    const JOINED_COUNT: usize = 5;
+    let authority = TestAuthority::generate();
+    let mut server = authority.start_server(NODE_0).await;
+    server.acceptor = server.acceptor.with_target_frame_rate(1);
+    let on_event =
+        |event| assert!(!matches!(event, LinkEvent::Frame(frame) if frame != b"reply"[..]));
+    let link =
+        Link::spawn(authority.load_connector(Role::Host), server.node.clone(), 1024, on_event);
+    let (_, mut reader, writer) = server.accept_connection().await.unwrap();
+    let queue = SendQueue::new(1024);
+    let send = async {
+        loop {
+            link.send(b"m");
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let receive = async {
+        while reader.read_frame().await.unwrap().unwrap().len() < JOINED_COUNT {
+            queue.push(b"reply");
+        }
+    };
+    tokio::select! {
+        () = receive => {}
+        () = send => unreachable!(),
+        result = queue.write_to(writer) => panic!("the connection ended: {result:?}"),
+        () = tokio::time::sleep(Duration::from_secs(30)) => panic!("each message was a frame"),
+    }
 }

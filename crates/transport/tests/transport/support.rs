@@ -54,7 +54,7 @@ impl TestAuthority {
 
 pub struct TestServer {
     pub listener: TcpListener,
-    acceptor: Acceptor,
+    pub acceptor: Acceptor,
     pub node: NodeInfo,
 }
 

@@ -1,0 +1,74 @@
+use std::io;
+use std::net::TcpListener;
+
+use pagegate_protocol::{DatabaseId, NodeInfo, Role};
+use pagegate_replication::client::ClientOptions;
+use pagegate_transport::credentials::{Authority, Credential};
+
+use super::*;
+use crate::metrics::HostMetrics;
+
+const NODE_COUNT: u32 = 24;
+
+/// Returns links to nodes that never answer, and what must outlive them.
+fn create_links() -> (Links, mpsc::UnboundedReceiver<NodeEvent>, TcpListener) {
+    let directory = tempfile::tempdir().unwrap();
+    let (ca_path, path) = (directory.path().join("ca.pem"), directory.path().join("host.pem"));
+    let authority = Authority::generate().unwrap();
+    authority.write_certificate(&ca_path).unwrap();
+    authority.write_credential(Role::Host, &path).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let build_node =
+        |id| NodeInfo { id: NodeId(id), address: address.clone(), zone: String::new() };
+    let map = ClusterMap::from_seeds((0..NODE_COUNT).map(build_node).collect(), 1).unwrap();
+    let config = FlusherConfig {
+        cluster: Arc::new(ClusterView::new(map)),
+        connector: Connector::new(&Credential::load(&ca_path, &path, Role::Host).unwrap()).unwrap(),
+        bulk_runtime: Handle::current(),
+        backlog: HostBacklog::new(1 << 20, 1 << 20),
+        metrics: Arc::new(HostMetrics::new()),
+        client_options: ClientOptions::default(),
+        queue_limit_bytes: 1 << 20,
+        short_queue_bytes: 1 << 10,
+        frame_delay: Duration::ZERO,
+    };
+    let (sender, events) = mpsc::unbounded_channel();
+    (Links::new(config, sender), events, listener)
+}
+
+fn list_connected_nodes(links: &Links) -> BTreeSet<u32> {
+    links.nodes.keys().map(|node| node.0).collect()
+}
+
+#[tokio::test]
+async fn only_the_nodes_of_open_databases_stay_connected() {
+    let (mut links, _events, _listener) = create_links();
+    let all_nodes: Vec<_> = (0..NODE_COUNT).map(NodeId).collect();
+    links.send(&all_nodes, &Request::GetMap { known_version: 0 });
+    let database = DatabaseId::from_bytes([0; 16]);
+    links.send(&all_nodes[..2], &Request::Query { database, config_epoch: 1, token: 1 });
+    let used_nodes = BTreeSet::from([NodeId(0)]);
+    for sweep_count in 0..20 {
+        links.close_unused(&used_nodes);
+        links.send(&[links.select_map_source().unwrap()], &Request::GetMap { known_version: 0 });
+        let expected = if sweep_count < KEPT_SWEEP_COUNT { &[0, 1][..] } else { &[0] };
+        assert!(list_connected_nodes(&links).iter().eq(expected), "after {sweep_count} sweeps");
+    }
+}
+
+#[tokio::test]
+async fn the_error_of_a_link_ends_when_it_is_up_again() -> io::Result<()> {
+    let (mut links, mut events, listener) = create_links();
+    links.send(&[NodeId(0)], &Request::GetMap { known_version: 0 });
+    listener.set_nonblocking(true)?;
+    drop(tokio::net::TcpListener::from_std(listener)?.accept().await?);
+    let Some(NodeEvent::Link { node, is_bulk, event }) = events.recv().await else {
+        unreachable!()
+    };
+    links.record_event(node, is_bulk, &event);
+    assert!(links.list_errors()[0].to_string().starts_with("node 0 at"));
+    links.record_event(node, is_bulk, &LinkEvent::Up);
+    assert!(links.list_errors().is_empty());
+    Ok(())
+}
