@@ -31,7 +31,15 @@ cargo new --quiet --vcs none dependent
 cd dependent
 cargo add --quiet pagegate --git "file://$repository"
 cargo add --quiet tokio --features full
+# sqlx restricts the version of SQLite's bindings even if it is not compiled. The workspace tests the
+# newest rusqlite, so this build uses the oldest.
+cargo add --quiet sqlx@=0.9.0 --optional --features postgres,runtime-tokio
+cargo generate-lockfile --quiet
+cargo update --quiet rusqlite --precise 0.37.0
 awk '/^```/ { is_rust = /^```rust/; next } is_rust' "$repository/README.md" >src/main.rs
+# The example's query also needs a math function.
+sed -i 's/sum(points)/floor(sum(points))/' src/main.rs
+grep -q 'floor(' src/main.rs
 cargo build --quiet
 
 : >cluster.log
@@ -50,6 +58,6 @@ done
 # Each process starts without local state, so the second total comes from the store.
 assert_equal "$(target/debug/dependent)" "total: 10"
 assert_equal "$(target/debug/dependent)" "total: 20"
-rows=$(echo 'SELECT player, count(*) FROM score;' | pagegate sql room/42 --cluster data/cluster.toml)
-assert_equal "$rows" "ada|2"
+rows=$(echo 'SELECT player, pow(count(*), 2) FROM score;' | pagegate sql room/42 --cluster data/cluster.toml)
+assert_equal "$rows" "ada|4.0"
 echo "The installed command and a dependent crate work."

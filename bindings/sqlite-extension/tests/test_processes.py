@@ -1,5 +1,6 @@
 """Other drivers, and the life of the loading process."""
 
+import os
 import re
 import signal
 import subprocess
@@ -177,3 +178,25 @@ connect().execute("CREATE TABLE t AS SELECT 1")
     output = cluster.run_program([sys.executable, "-c", PYTHON_PROLOGUE + program, name]).stdout
     assert "another copy of SQLite" in output
     assert cluster.recover_rows(name, "SELECT * FROM t") == ["1"]
+
+
+def test_temporary_files_need_no_writable_directory(cluster: Cluster, name: str) -> None:
+    # SQLite selects this directory, and cannot create a file in it.
+    Path("removed").mkdir()
+    descriptor = os.open("removed", os.O_RDONLY)
+    Path("removed").rmdir()
+    environment = ["env", f"SQLITE_TMPDIR=/proc/{os.getpid()}/fd/{descriptor}"]
+    script = """
+PRAGMA cache_size = 10;
+CREATE TABLE IF NOT EXISTS t AS SELECT randomblob(1000) AS v FROM generate_series(1, 5000);
+VACUUM;
+SELECT count(*) FROM (SELECT DISTINCT v FROM t ORDER BY hex(v) LIMIT 4999);
+"""
+    prologue = f".load {cluster.library}\n.open file:{name}?vfs=pagegate\n"
+    for command, stdin in [
+        ([cluster.binary, "sql", name, "--create"], script),
+        (["sqlite3", "-bail"], prologue + script),
+    ]:
+        assert cluster.run_program([*environment, *command], stdin).stdout == "4999\n"
+    os.close(descriptor)
+    assert cluster.recover_rows(name, "SELECT count(*) FROM t") == ["5000"]

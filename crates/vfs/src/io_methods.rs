@@ -51,11 +51,13 @@ pub fn finish_read(buffer: &mut [u8], length: usize) -> c_int {
     if length == buffer.len() { SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ }
 }
 
-/// A rollback journal is private to its connection and never hot: the writes that it would undo
+/// A rollback journal, or a temporary file for which no directory is writable.
+///
+/// A journal is private to its connection and never hot: the writes that it would undo
 /// are only staged, and are dropped with the lock.
-pub(super) struct Journal(Vec<u8>);
+pub(super) struct MemoryFile(Vec<u8>);
 
-impl Journal {
+impl MemoryFile {
     pub fn new() -> Self {
         Self(SPARE_JOURNAL.try_with(Cell::take).unwrap_or_default())
     }
@@ -68,7 +70,7 @@ impl Journal {
     }
 }
 
-impl Drop for Journal {
+impl Drop for MemoryFile {
     fn drop(&mut self) {
         if self.0.capacity() <= MAX_REUSED_JOURNAL_BYTES {
             self.0.clear();
@@ -79,7 +81,7 @@ impl Drop for Journal {
 
 pub(super) enum Contents {
     Database(Box<dyn MainFile>),
-    Journal(Journal),
+    Memory(MemoryFile),
 }
 
 #[repr(C)]
@@ -157,8 +159,8 @@ unsafe extern "C" fn read_bytes(
     // SAFETY: see the module's comment.
     match unsafe { get_contents(file) } {
         Contents::Database(file) => run_operation(file, |file| file.read(offset as u64, buffer)),
-        Contents::Journal(journal) => {
-            let source = journal.0.get(offset as usize..).unwrap_or_default();
+        Contents::Memory(memory) => {
+            let source = memory.0.get(offset as usize..).unwrap_or_default();
             let length = source.len().min(buffer.len());
             buffer[..length].copy_from_slice(&source[..length]);
             finish_read(buffer, length)
@@ -177,8 +179,8 @@ unsafe extern "C" fn write_bytes(
     // SAFETY: see the module's comment.
     match unsafe { get_contents(file) } {
         Contents::Database(file) => run_operation(file, |file| file.write(offset as u64, bytes)),
-        Contents::Journal(journal) => {
-            journal.write(offset as usize, bytes);
+        Contents::Memory(memory) => {
+            memory.write(offset as usize, bytes);
             SQLITE_OK
         }
     }
@@ -188,9 +190,9 @@ unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, size: i64) -> c_int 
     // SAFETY: see the module's comment.
     match unsafe { get_contents(file) } {
         Contents::Database(file) => run_operation(file, |file| file.truncate(size as u64)),
-        Contents::Journal(journal) => {
-            journal.0.truncate(size as usize);
-            journal.0.shrink_to(MAX_REUSED_JOURNAL_BYTES);
+        Contents::Memory(memory) => {
+            memory.0.truncate(size as usize);
+            memory.0.shrink_to(MAX_REUSED_JOURNAL_BYTES);
             SQLITE_OK
         }
     }
@@ -209,8 +211,8 @@ unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c
             *size = file.get_size() as i64;
             SQLITE_OK
         }),
-        Contents::Journal(journal) => {
-            *size = journal.0.len() as i64;
+        Contents::Memory(memory) => {
+            *size = memory.0.len() as i64;
             SQLITE_OK
         }
     }

@@ -12,7 +12,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_vfs};
 
-use crate::io_methods::{Contents, Journal, MainFile, OpenFile, open_file};
+use crate::io_methods::{Contents, MainFile, MemoryFile, OpenFile, open_file};
 
 /// The start of the path of every remote database and of its journal.
 const REMOTE_PREFIX: &str = "pagegate:";
@@ -124,13 +124,18 @@ unsafe extern "C" fn open_path(
     // SAFETY: `vfs` came from `build_vfs`. SQLite passes a C string or null, `szOsFile` bytes at
     // `file`, and an `output_flags` that is valid or null.
     unsafe {
-        let Some(key) = get_remote_key(path) else {
-            return delegate!(vfs.xOpen(path, file, flags, output_flags));
-        };
         (*file).pMethods = std::ptr::null();
-        let contents = if flags & ffi::SQLITE_OPEN_MAIN_JOURNAL != 0 {
-            Contents::Journal(Journal::new())
-        } else if flags & ffi::SQLITE_OPEN_MAIN_DB != 0 {
+        let key = get_remote_key(path);
+        if key.is_none() {
+            let code = delegate!(vfs.xOpen(path, file, flags, output_flags));
+            // A temporary file has no path. It stays in memory if no directory is writable.
+            if code == SQLITE_OK || !path.is_null() || !(*file).pMethods.is_null() {
+                return code;
+            }
+        }
+        let contents = if key.is_none() || flags & ffi::SQLITE_OPEN_MAIN_JOURNAL != 0 {
+            Contents::Memory(MemoryFile::new())
+        } else if let Some(key) = key.filter(|_| flags & ffi::SQLITE_OPEN_MAIN_DB != 0) {
             let router = (*vfs.cast::<WrapperVfs>()).router;
             match catch_unwind(AssertUnwindSafe(|| router.open_main(key, path, flags))) {
                 Ok(Some(main_file)) => Contents::Database(main_file),
