@@ -47,20 +47,34 @@ unsafe fn iter_running_writes(connection: *mut sqlite3) -> impl Iterator<Item = 
     }
 }
 
+/// Two kinds of statements return rows without columns: that of a blob handle, which has no text,
+/// and `PRAGMA incremental_vacuum`. Later writes of the connection commit only with them.
+unsafe fn can_return_row(statement: *mut sqlite3_stmt) -> bool {
+    const PRAGMA_NAME: &[u8] = b"incremental_vacuum";
+    // SAFETY: the module's contract. The text is a C string or null.
+    unsafe {
+        let text = api::sql(statement);
+        let is_pragma = |bytes: &[u8]| bytes.eq_ignore_ascii_case(PRAGMA_NAME);
+        api::column_count(statement) > 0
+            || text.is_null()
+            || CStr::from_ptr(text).to_bytes().windows(PRAGMA_NAME.len()).any(is_pragma)
+    }
+}
+
 /// Iterates over the running writes that return to the caller before they end.
 unsafe fn iter_deferring_statements(
     connection: *mut sqlite3,
 ) -> impl Iterator<Item = StatementState> {
-    // SAFETY: the module's contract. Only the statement of a blob handle has no text.
+    // SAFETY: the module's contract.
     unsafe {
-        iter_running_writes(connection)
-            .filter(|statement| api::column_count(*statement) > 0 || api::sql(*statement).is_null())
-            .map(|statement| StatementState {
+        iter_running_writes(connection).filter(|statement| can_return_row(*statement)).map(
+            |statement| StatementState {
                 address: statement.addr(),
                 step_count: api::stmt_status(statement, ffi::SQLITE_STMTSTATUS_VM_STEP, 0),
                 reprepare_count: api::stmt_status(statement, ffi::SQLITE_STMTSTATUS_REPREPARE, 0),
                 has_row: api::data_count(statement) > 0,
-            })
+            },
+        )
     }
 }
 

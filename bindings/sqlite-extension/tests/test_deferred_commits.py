@@ -18,7 +18,7 @@ from support import (
 )
 
 SCHEMA = """
-PRAGMA foreign_keys = ON;
+PRAGMA foreign_keys = ON; PRAGMA auto_vacuum = INCREMENTAL;
 CREATE TABLE t (id INTEGER PRIMARY KEY, parent REFERENCES t DEFERRABLE INITIALLY DEFERRED, v);
 INSERT INTO t (id, v) VALUES (1, x'00'), (2, x'00');
 """
@@ -71,6 +71,13 @@ def write_behind_a_temporary_table(db: sqlite3.Connection) -> None:
     cursor.close()
 
 
+def write_behind_an_incremental_vacuum(db: sqlite3.Connection) -> None:
+    db.executescript("CREATE TABLE u AS SELECT zeroblob(50000); DROP TABLE u")
+    cursor = db.execute("PRAGMA incremental_vacuum")
+    db.execute("INSERT INTO t (id, parent) VALUES (3, 99)")
+    cursor.close()
+
+
 def write_blob_before_a_conflict(db: sqlite3.Connection) -> None:
     with db.blobopen("t", "v", 1) as blob:
         blob.write(b"x")
@@ -85,6 +92,7 @@ def write_blob_before_a_conflict(db: sqlite3.Connection) -> None:
         roll_back_by_a_conflict,
         roll_back_a_later_transaction,
         write_behind_a_temporary_table,
+        write_behind_an_incremental_vacuum,
         write_blob_before_a_conflict,
     ],
 )
