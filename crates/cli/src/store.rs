@@ -12,8 +12,9 @@ use crate::cluster_files::get_pid_path;
 use crate::lock::lock_pid_file;
 use crate::process::{LogFormat, initialize_logging, listen_for_shutdown, raise_open_file_limit};
 
-/// The runtime decrypts and verifies requests for one dispatch thread. More threads only add wake-ups.
-const RUNTIME_THREAD_COUNT: usize = 2;
+/// The runtime serves peers and replies with pages. Commits have threads of their own.
+const RUNTIME_THREAD_COUNTS: std::ops::RangeInclusive<usize> = 2..=8;
+const CORES_PER_RUNTIME_THREAD: usize = 8;
 
 /// Runs the storage node of `config_path` until SIGINT or SIGTERM. It starts its own tokio runtime,
 /// so the caller is not within one. If the configuration has a pid file beside it, as those of
@@ -38,8 +39,10 @@ pub fn run_store(config_path: impl AsRef<Path>) -> Result<()> {
 
 fn serve_until_shutdown(config: NodeConfig) -> Result<()> {
     let id = config.id;
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let (min_count, max_count) = RUNTIME_THREAD_COUNTS.into_inner();
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(RUNTIME_THREAD_COUNT)
+        .worker_threads((core_count / CORES_PER_RUNTIME_THREAD).clamp(min_count, max_count))
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {

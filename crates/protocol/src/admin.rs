@@ -76,6 +76,8 @@ pub enum Fault {
     },
     /// Ends every timed fault.
     Clear,
+    /// Delays the writes of the WAL for the duration, as a hung disk does.
+    StallDisk(Duration),
 }
 
 /// A request from an operator.
@@ -186,6 +188,13 @@ pub struct NodeStatus {
     pub wal_wait: Duration,
     pub free_disk_bytes: u64,
     pub disk_written_bytes: u64,
+    /// The system calls on the data directory. Reads from the kernel's cache are included.
+    pub disk_read_count: u64,
+    pub disk_write_count: u64,
+    pub disk_sync_count: u64,
+    /// The time in which commits waited unread for the disk, and the longest such wait.
+    pub read_pause_us: u64,
+    pub longest_read_pause_us: u64,
     /// TCP payload bytes, sent and received, TLS included.
     pub wire_bytes: u64,
     /// User plus system time.

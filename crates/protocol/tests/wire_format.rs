@@ -77,6 +77,7 @@ fn build_requests() -> Vec<Request> {
         Fault::Disconnect,
         Fault::Partition { hosts: true, nodes: vec![NodeId(12)], duration: max },
         Fault::Clear,
+        Fault::StallDisk(max),
     ];
     let admin = [AdminRequest::GetStatus, AdminRequest::DeclareIntact, AdminRequest::AcceptLoss];
     let admin = admin.into_iter().chain(faults.map(AdminRequest::InjectFault));
@@ -114,6 +115,11 @@ fn build_status() -> NodeStatus {
         ShardCondition::NoIntactCopy(2),
     ];
     NodeStatus {
+        disk_read_count: 51,
+        disk_write_count: 52,
+        disk_sync_count: 53,
+        read_pause_us: 54,
+        longest_read_pause_us: 55,
         process_nonce: 18,
         is_refusing_writes: true,
         wal_wait: Duration::from_millis(1019),

@@ -18,6 +18,7 @@ mod pages;
 mod recovery;
 mod root;
 mod server;
+mod throttle;
 pub mod wal;
 
 pub use commit_loop::{CommitLoop, PathCheck};
@@ -27,7 +28,7 @@ pub use disk::{
 };
 pub use engine::{Completion, Job, JobClass, JobContext};
 pub use error::{NodeError, StorageError};
-pub use node::Node;
+pub use node::{Node, Urgency};
 pub use options::StorageOptions;
 pub use outbox::Destination;
 pub use recovery::recover_node;

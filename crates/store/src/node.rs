@@ -1,5 +1,7 @@
 //! The core of a storage node: the replica, its output gate and the background schedules.
 
+mod admission;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +10,7 @@ use pagegate_protocol::{ClusterMap, MapError, NodeId, Record, RecordKind, Reply,
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{ConnectionId, Replica, ReplicaOutput};
 
+pub use self::admission::Urgency;
 use crate::engine::Engine;
 use crate::outbox::{Group, Outbox};
 use crate::{Completion, Job, StorageOptions};
@@ -95,13 +98,16 @@ impl Node {
     /// Returns whether the disk has too little space for `record`. Only a delete or another open
     /// frees the chunks of a batch that never completes, so they leave space for other commits.
     fn lacks_space_for(&self, record: &Record) -> bool {
-        let reserved_bytes = self.options.reserved_disk_bytes;
         match record.kind {
             RecordKind::Batch => self.is_disk_low(),
-            RecordKind::Chunk => self.count_spare_bytes() < reserved_bytes + reserved_bytes / 4,
+            RecordKind::Chunk => self.lacks_space_for_chunks(),
             // A database can still be opened, read, closed and deleted.
             RecordKind::Start { .. } | RecordKind::Close => false,
         }
+    }
+
+    fn lacks_space_for_chunks(&self) -> bool {
+        self.count_spare_bytes() < self.options.reserved_disk_bytes / 4 * 5
     }
 
     fn is_wal_full(&self) -> bool {
@@ -166,6 +172,7 @@ impl Node {
     pub fn tick(&mut self, free_disk_bytes: u64, now: Duration) {
         self.free_disk_bytes = free_disk_bytes;
         self.update_storage_state();
+        self.update_copy_admission();
         if !self.is_overloaded()
             && let Some(map) = self.deferred_map.take()
         {
@@ -242,11 +249,13 @@ impl Node {
 
     /// Returns the status, without the counters of the process.
     pub fn get_status(&self) -> NodeStatus {
-        let needs_space = self.is_disk_low() || self.replica.is_waiting_for_disk_space();
+        let needs_space = self.lacks_space_for_chunks() || self.replica.is_waiting_for_disk_space();
         let disk_low = needs_space.then(|| DISK_LOW.to_owned());
         NodeStatus {
             process_nonce: self.replica.get_process_nonce(),
-            is_refusing_writes: self.is_disk_low() || self.wal_error.is_some(),
+            is_refusing_writes: self.is_disk_low()
+                || self.is_wal_full()
+                || self.wal_error.is_some(),
             map_version: self.durable_map_version,
             shard_count: self.replica.iter_shard_records().count() as u32,
             incomplete_shards: self.replica.list_incomplete_shards(),

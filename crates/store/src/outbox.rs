@@ -6,6 +6,7 @@ use pagegate_protocol::{DatabaseId, NodeId, Record, Reply, Request, codec};
 use pagegate_replication::replica::{Change, ConnectionId, ReadTask, ReplicaOutput};
 use serde::Serialize;
 
+use crate::throttle::Throttle;
 use crate::wal::{HEADER_BYTES, compute_frame_charge, encode_batch, encode_change};
 
 /// The size after which a destination's next message starts another frame.
@@ -75,6 +76,9 @@ pub(crate) struct Outbox {
     /// The disk space that copies from peers and compactions may take.
     pub spare_disk_bytes: u64,
     pub drops_acks: bool,
+    pub throttle: Throttle,
+    /// Whether copies from peers wait for a checkpoint.
+    pub defers_copies: bool,
 }
 
 impl Outbox {
@@ -94,6 +98,11 @@ impl Outbox {
 
     pub fn is_group_full(&self) -> bool {
         self.open.frame.len() + self.open.message_bytes >= MAX_GROUP_BYTES
+    }
+
+    /// Returns `wal_offset` with the charge of the open frame.
+    pub fn get_open_offset(&self) -> u64 {
+        self.wal_offset + compute_frame_charge(self.open.frame.len(), self.open.entry_count)
     }
 
     /// Adds the entry that `encode` appends to the open frame, and returns its LSN.
@@ -153,7 +162,7 @@ impl ReplicaOutput for Outbox {
     }
 
     fn is_overloaded(&self) -> bool {
-        self.is_storage_full && !self.is_disk_low || self.is_group_full()
+        self.defers_copies || self.is_storage_full && !self.is_disk_low || self.is_group_full()
     }
 
     fn is_disk_low(&self) -> bool {

@@ -226,6 +226,11 @@ pub enum FaultCommand {
         #[arg(value_parser = parse_duration)]
         duration: Duration,
     },
+    /// Delay the writes of the WAL for DURATION, as a hung disk does
+    StallDisk {
+        #[arg(value_parser = parse_duration)]
+        duration: Duration,
+    },
     /// Set the injected round trip: 25ms, 15ms..40ms or 0ms
     Latency { latency: Latency },
     /// Apply batches but discard their acknowledgements for DURATION

@@ -139,6 +139,7 @@ fn build_fault(command: FaultCommand) -> Fault {
     match command {
         FaultCommand::Stall { duration } => Fault::Stall(duration),
         FaultCommand::Latency { latency } => Fault::SetLatency(latency),
+        FaultCommand::StallDisk { duration } => Fault::StallDisk(duration),
         FaultCommand::DropAcks { duration } => Fault::DropAcks(duration),
         FaultCommand::Disconnect => Fault::Disconnect,
         FaultCommand::Partition { duration, hosts, peers } => {

@@ -220,6 +220,12 @@ impl Replica {
         self.databases.range(ids).map(|(id, database)| (*id, &database.log))
     }
 
+    /// Returns whether a member of one of this node's shards is not connected.
+    pub fn has_unreachable_peer(&self) -> bool {
+        let mut peers = self.shards.values().flat_map(Shard::iter_peers);
+        peers.any(|peer| !self.last_heard.contains_key(&peer))
+    }
+
     pub fn count_logs(&self) -> usize {
         self.databases.len()
     }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::admin::NodeStatus;
-use pagegate_protocol::{NodeId, Role, codec};
+use pagegate_protocol::{NodeId, Request, Role, codec};
 use pagegate_replication::instrumentation::count_branch;
-use pagegate_replication::replica::{Log, Replica};
+use pagegate_replication::replica::{ConnectionId, Log, Replica};
 use pagegate_store::{
     CommitLoop, Completion, Destination, Directory, Identity, Job, JobClass, JobContext, Node,
     NodeError, StorageError, recover_node,
@@ -27,6 +27,8 @@ pub(crate) enum DiskWork {
     CommitGroup(LogMarks),
     /// The end of the commit loop's sleep.
     ResumeCommitLoop,
+    /// The end of a pause in reading requests.
+    RetryRead,
     RunJob(Box<Job>),
     /// A completion, and whether its job is one of the scrub.
     CompleteJob(Box<Completion>, bool),
@@ -37,6 +39,7 @@ impl std::fmt::Debug for DiskWork {
         match self {
             Self::CommitGroup(marks) => write!(formatter, "CommitGroup({marks:?})"),
             Self::ResumeCommitLoop => formatter.write_str("ResumeCommitLoop"),
+            Self::RetryRead => formatter.write_str("RetryRead"),
             Self::RunJob(job) => job.fmt(formatter),
             Self::CompleteJob(completion, _) => completion.fmt(formatter),
         }
@@ -59,8 +62,9 @@ struct Process {
     completed_scrub_count: u64,
     /// `started_scrub_count` when the audit first found the damage gone.
     audited_scrub_count: Option<u64>,
-    /// The frames of requests that wait because the node is overloaded.
-    unread_frames: VecDeque<Envelope>,
+    /// The frames of requests that wait because the node's disk is behind, with their senders.
+    unread_frames: VecDeque<((ConnectionId, Role), Vec<Request>)>,
+    is_read_retry_scheduled: bool,
     /// The node's `damage_count` that injected damage explains.
     explained_damage_count: u64,
 }
@@ -200,6 +204,7 @@ impl Simulation {
             completed_scrub_count: 0,
             audited_scrub_count: None,
             unread_frames: VecDeque::new(),
+            is_read_retry_scheduled: false,
             explained_damage_count: 0,
         });
         self.check_recovered_logs(node);
@@ -244,19 +249,22 @@ impl Simulation {
         let process = self.nodes[node].process.as_mut()?;
         let now = self.now - process.start_time;
         let result = update(&mut process.node, now);
-        while !process.node.is_overloaded()
-            && let Some(envelope) = process.unread_frames.pop_front()
-        {
-            let role = match envelope.from {
-                Endpoint::Host(_) => Role::Host,
-                Endpoint::Node(peer) => Role::Node(NodeId(peer as u32)),
-            };
-            let connection = envelope.connection.expect("requests have a connection");
-            for request in envelope.decode_requests() {
-                assert!(request.is_permitted(role), "{role:?} sent {request:?}");
-                process.node.handle_request(connection, role, request, now);
+        let mut pause = None;
+        // A connection is not read while an earlier frame of it waits.
+        let mut blocked_connections = Vec::new();
+        process.unread_frames.retain_mut(|(sender, requests)| {
+            if !blocked_connections.contains(&sender.0) {
+                let Err(duration) = process.node.handle_requests(*sender, requests, now) else {
+                    return false;
+                };
+                blocked_connections.push(sender.0);
+                pause = Some(duration);
             }
-        }
+            true
+        });
+        // The server asks more often, which would only add events.
+        let pause =
+            pause.filter(|_| !std::mem::replace(&mut process.is_read_retry_scheduled, true));
         let mut scheduled = Vec::new();
         while let Some(job) = process.node.take_job(now) {
             process.job_count += usize::from(!job.is_scrub());
@@ -270,6 +278,7 @@ impl Simulation {
                 marks.unwrap_or_else(|| LogMarks::capture(node, process.node.get_replica()));
             scheduled.push((self.profile.max_wal_delay, DiskWork::CommitGroup(marks)));
         }
+        scheduled.extend(pause.map(|pause| (8 * pause, DiskWork::RetryRead)));
         for (max_delay, work) in scheduled {
             let delay = self.random.draw_duration(max_delay);
             self.schedule_event(delay, Event::Disk { node, start_count, work });
@@ -315,10 +324,17 @@ impl Simulation {
                 });
             }
         } else {
-            if process.node.is_overloaded() {
-                count_branch("process: request deferred by overload");
-            }
-            process.unread_frames.push_back(envelope);
+            let role = match envelope.from {
+                Endpoint::Host(_) => Role::Host,
+                Endpoint::Node(peer) => Role::Node(NodeId(peer as u32)),
+            };
+            let requests: Vec<_> = envelope.decode_requests().collect();
+            assert!(
+                requests.iter().all(|request| request.is_permitted(role)),
+                "{role:?} sent {requests:?}"
+            );
+            let connection = envelope.connection.expect("requests have a connection");
+            process.unread_frames.push_back(((connection, role), requests));
             self.update_node(node, |_, _| ());
         }
     }
@@ -340,6 +356,11 @@ impl Simulation {
             DiskWork::CommitGroup(marks) => self.commit_group(node, marks),
             DiskWork::ResumeCommitLoop => {
                 self.get_process(node).is_committing = false;
+                self.update_node(node, |_, _| ());
+                None
+            }
+            DiskWork::RetryRead => {
+                self.get_process(node).is_read_retry_scheduled = false;
                 self.update_node(node, |_, _| ());
                 None
             }

@@ -201,8 +201,7 @@ fn copies_are_paced_unless_a_staying_member_is_down() {
 pub fn a_node_with_a_full_wal_adopts_a_map_later() {
     let (mut simulation, session) = start_cluster_with_spares();
     simulation.stall_maintenance(C, Duration::from_secs(10));
-    (0..60).for_each(|_| _ = simulation.write_durably(session, Write::Fill(4)));
-    let wal_bytes = simulation.get_status(C).unwrap().wal_bytes;
+    let wal_bytes = fill_wal(&mut simulation, session, C);
     for _ in 0..20 {
         simulation.begin_replacement(SHARD, C, D);
         simulation.abort_replacement(SHARD);

@@ -250,8 +250,7 @@ fn an_open_completes_when_every_reply_takes_four_seconds() {
 fn restarts_do_not_grow_a_full_wal() {
     let (mut simulation, session) = start_cluster();
     simulation.stall_maintenance(C, Duration::from_secs(30));
-    (0..60).for_each(|_| _ = simulation.write_durably(session, Write::Fill(4)));
-    let wal_bytes = simulation.get_status(C).unwrap().wal_bytes;
+    let wal_bytes = fill_wal(&mut simulation, session, C);
     for _ in 0..20 {
         simulation.stop_node(C, Termination::Crash);
         simulation.start_node(C);

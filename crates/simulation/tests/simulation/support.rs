@@ -105,3 +105,13 @@ pub fn start_cluster_before_joint_epoch() -> (Simulation, SessionId) {
     simulation.finish_epoch(D);
     (simulation, session)
 }
+
+/// Commits until the WAL of `node`, whose checkpoints are stalled, is at its limit. Returns its size.
+pub fn fill_wal(simulation: &mut Simulation, session: SessionId, node: usize) -> u64 {
+    (0..60).for_each(|_| _ = simulation.write_durably(session, Write::Fill(4)));
+    simulation.wait_until("the node has read up to its limit", |simulation| {
+        simulation.get_status(node).unwrap().is_refusing_writes
+    });
+    simulation.run_for(SETTLE_TIME);
+    simulation.get_status(node).unwrap().wal_bytes
+}

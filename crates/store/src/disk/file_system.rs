@@ -26,13 +26,9 @@ pub struct DirectoryDisk {
 #[derive(Default)]
 struct Counters {
     written_bytes: AtomicU64,
-    operation_count: AtomicU64,
-}
-
-impl Counters {
-    fn count_operation(&self) {
-        self.operation_count.fetch_add(1, Ordering::Relaxed);
-    }
+    read_count: AtomicU64,
+    write_count: AtomicU64,
+    sync_count: AtomicU64,
 }
 
 /// How a file's [`CacheMode`] is implemented.
@@ -70,9 +66,10 @@ impl DirectoryDisk {
         self.counters.written_bytes.load(Ordering::Relaxed)
     }
 
-    /// Returns the number of reads, writes and fsyncs so far, those that the cache served included.
-    pub fn get_operation_count(&self) -> u64 {
-        self.counters.operation_count.load(Ordering::Relaxed)
+    /// Returns the numbers of reads, writes and fsyncs so far. Reads from the cache are included.
+    pub fn get_operation_counts(&self) -> [u64; 3] {
+        let Counters { read_count, write_count, sync_count, .. } = &*self.counters;
+        [read_count, write_count, sync_count].map(|count| count.load(Ordering::Relaxed))
     }
 
     fn open_file(
@@ -122,7 +119,7 @@ impl Disk for DirectoryDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.counters.count_operation();
+        self.counters.sync_count.fetch_add(1, Ordering::Relaxed);
         self.directory.sync_all()
     }
 
@@ -156,7 +153,7 @@ impl RealFile {
             let skipped = (offset % BLOCK_BYTES as u64) as usize;
             let length = (skipped + buffer.len()).min(ALIGNED_BUFFER_BYTES);
             let blocks = align_buffer(&mut storage, length.next_multiple_of(BLOCK_BYTES));
-            self.counters.count_operation();
+            self.counters.read_count.fetch_add(1, Ordering::Relaxed);
             let end = match self.file.read_at(blocks, offset - skipped as u64) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result?.min(length),
@@ -183,14 +180,14 @@ impl DiskFile for RealFile {
             Access::Evicting => rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?,
             Access::Cached => {}
         }
-        self.counters.count_operation();
+        self.counters.read_count.fetch_add(1, Ordering::Relaxed);
         self.file.read_exact_at(buffer, offset)
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.counters.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         if self.access != Access::Direct || is_aligned(bytes) {
-            self.counters.count_operation();
+            self.counters.write_count.fetch_add(1, Ordering::Relaxed);
             return self.file.write_all_at(bytes, offset);
         }
         let mut storage = Vec::new();
@@ -198,13 +195,13 @@ impl DiskFile for RealFile {
         bytes.chunks(ALIGNED_BUFFER_BYTES).zip(offsets).try_for_each(|(chunk, offset)| {
             let blocks = align_buffer(&mut storage, chunk.len());
             blocks.copy_from_slice(chunk);
-            self.counters.count_operation();
+            self.counters.write_count.fetch_add(1, Ordering::Relaxed);
             self.file.write_all_at(blocks, offset)
         })
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.counters.count_operation();
+        self.counters.sync_count.fetch_add(1, Ordering::Relaxed);
         self.file.sync_data()
     }
 

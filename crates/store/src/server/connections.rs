@@ -1,75 +1,82 @@
-//! The accepted connections, which carry requests and this node's replies.
+//! Accepts connections, and runs each on the threads of its kind of traffic.
+//!
+//! Handshakes, peers, operators and the connections on which hosts read pages run on the general
+//! runtime. Only a host's other connections run on the commit threads.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_protocol::compact::{Decoded, RequestDecoder};
-use pagegate_protocol::{Position, Reply, Request, Role, codec};
+use pagegate_protocol::Role;
 use pagegate_replication::replica::ConnectionId;
-use pagegate_transport::{Acceptor, FrameReader, SendQueue};
+use pagegate_transport::{Acceptor, Connection};
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
-use super::dispatch::Batch;
-use super::{Server, admin};
+use super::Server;
+use super::commit_threads::CommitThreads;
+use super::requests::read_requests;
 use crate::Destination;
 
-/// The unsent replies at which a connection's requests are no longer read or its reads started.
-const MAX_QUEUED_REPLY_BYTES: usize = 256 << 20;
-/// The same for all connections together. One with less than the minimum is exempt from it.
-const MAX_TOTAL_REPLY_BYTES: usize = 768 << 20;
-const MIN_QUEUED_REPLY_BYTES: usize = 256 << 10;
-/// The requests that are handled under one lock of the node.
-const REQUEST_BATCH_LENGTH: usize = 128;
-const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Storage, peers and the runtimes keep half of the process's descriptors, up to this many.
+const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 2048;
 
 impl Server {
     /// Queues encoded messages. They are dropped if the connection is gone; senders retry.
     pub(super) fn send_frame(&self, destination: Destination, frame: &[u8]) {
         match destination {
-            Destination::Connection(id) => {
-                // The copy may be long, so it is made without the lock.
-                let queue = self.connections.read().get(&id).cloned();
-                queue.map(|queue| queue.push(frame))
+            Destination::Connection(id) => self.replies.push(id, frame),
+            Destination::Peer(peer) if self.faults.is_partitioned(Role::Node(peer)) => {}
+            Destination::Peer(peer) => {
+                _ = self.peers.read().get(&peer).map(|link| link.send(frame))
             }
-            Destination::Peer(peer) if self.faults.is_partitioned(Role::Node(peer)) => None,
-            Destination::Peer(peer) => self.peers.read().get(&peer).map(|link| link.send(frame)),
-        };
+        }
     }
+}
 
-    /// Returns whether `connection` is open and may get more replies.
-    pub(super) fn has_reply_space(&self, connection: ConnectionId) -> bool {
-        let connections = self.connections.read();
-        let count_total_bytes =
-            || connections.values().map(SendQueue::get_queued_bytes).sum::<usize>();
-        connections.get(&connection).map(SendQueue::get_queued_bytes).is_some_and(|bytes| {
-            bytes < MIN_QUEUED_REPLY_BYTES
-                || bytes < MAX_QUEUED_REPLY_BYTES && count_total_bytes() < MAX_TOTAL_REPLY_BYTES
-        })
-    }
+fn compute_connection_limit() -> usize {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    usize::try_from(limit - (limit / 2).min(MAX_RESERVED_DESCRIPTOR_COUNT)).unwrap_or(usize::MAX)
 }
 
 pub(super) async fn accept_connections(
     server: Arc<Server>,
     listener: TcpListener,
     acceptor: Acceptor,
+    commit_threads: Arc<CommitThreads>,
 ) {
-    let mut tasks = JoinSet::new();
+    let (mut tasks, connection_limit) = (JoinSet::new(), compute_connection_limit());
+    let (mut has_reached_limit, mut has_failed) = (false, false);
     for id in (0..).map(ConnectionId) {
         while tasks.try_join_next().is_some() {}
+        if tasks.len() >= connection_limit {
+            if !std::mem::replace(&mut has_reached_limit, true) {
+                tracing::warn!(connection_limit, "further connections wait; raise RLIMIT_NOFILE");
+            }
+            tasks.join_next().await;
+        }
         match listener.accept().await {
             Ok((stream, address)) => {
+                has_failed = false;
                 let (server, acceptor) = (server.clone(), acceptor.clone());
+                let runtime = commit_threads.select_runtime();
                 tasks.spawn(async move {
-                    if let Err(error) = serve_connection(&server, id, stream, acceptor).await {
+                    if let Err(error) =
+                        serve_connection(&server, id, stream, acceptor, runtime).await
+                    {
                         tracing::debug!(%address, %error, "a connection ended");
                     }
-                    server.connections.write().remove(&id);
+                    server.replies.remove(id);
                 });
             }
             Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
+                if !std::mem::replace(&mut has_failed, true) {
+                    tracing::warn!(%error, "cannot accept a connection");
+                }
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
         }
@@ -77,84 +84,57 @@ pub(super) async fn accept_connections(
 }
 
 async fn serve_connection(
-    server: &Server,
+    server: &Arc<Server>,
     id: ConnectionId,
     stream: TcpStream,
     acceptor: Acceptor,
+    commit_runtime: Arc<Handle>,
 ) -> io::Result<()> {
+    // A socket's events arrive on the runtime that registered it, and TLS cannot change its socket.
+    // The role is not known yet, and only commits cannot afford a wake-up of a second thread.
+    let stream = stream.into_std().and_then(|stream| {
+        let _context = commit_runtime.enter();
+        TcpStream::from_std(stream)
+    })?;
     let (role, connection) = acceptor.accept(stream).await?;
+    let bulk_request = Arc::new(Notify::new());
+    let mut exchange =
+        Box::pin(exchange_frames(server.clone(), id, role, connection, bulk_request.clone()));
+    if !matches!(role, Role::Node(_)) {
+        let mut task = JoinSet::new();
+        let run_until_bulk_request = async move {
+            tokio::select! {
+                biased;
+                () = bulk_request.notified() => Err(exchange),
+                result = &mut exchange => Ok(result),
+            }
+        };
+        task.spawn_on(run_until_bulk_request, &commit_runtime);
+        exchange = match task.join_next().await.expect("one task was spawned")? {
+            Ok(result) => return result,
+            Err(exchange) => exchange,
+        };
+    }
+    drop(commit_runtime);
+    exchange.await
+}
+
+/// Notifies `bulk_request` of a request that does not belong on a commit thread.
+async fn exchange_frames(
+    server: Arc<Server>,
+    id: ConnectionId,
+    role: Role,
+    connection: Connection,
+    bulk_request: Arc<Notify>,
+) -> io::Result<()> {
     let (reader, writer) = connection.into_split();
     let reader = reader.with_latency(server.faults.get_latency(role));
-    // A copy of a large database must fit whole, so the limit applies before a reply is built.
-    let queue = SendQueue::new(usize::MAX);
-    server.connections.write().insert(id, queue.clone());
+    let queue = server.replies.insert(id, role);
     tokio::select! {
         biased;
         () = server.faults.wait_for_disconnect(role) => Ok(()),
         // A host that closed its socket may have sent records that are still unread.
-        () = async { drop(queue.write_to(writer).await); std::future::pending().await } => Ok(()),
-        result = read_requests(server, id, role, reader, &queue) => result,
+        () = async { drop(queue.frames.write_to(writer).await); std::future::pending().await } => Ok(()),
+        result = read_requests(&server, id, reader, &queue, &bulk_request) => result,
     }
-}
-
-async fn read_requests(
-    server: &Server,
-    id: ConnectionId,
-    role: Role,
-    mut reader: FrameReader,
-    queue: &SendQueue,
-) -> io::Result<()> {
-    let mut decoder = RequestDecoder::default();
-    while let Some(frame) = reader.read_frame().await? {
-        let mut input = &frame[..];
-        while !input.is_empty() {
-            let mut batch = Vec::with_capacity(REQUEST_BATCH_LENGTH.min(input.len() / 32 + 1));
-            for _ in 0..REQUEST_BATCH_LENGTH {
-                if input.is_empty() {
-                    break;
-                }
-                let decoded = decoder.decode_next(&frame, &mut input);
-                let request = match decoded
-                    .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?
-                {
-                    Decoded::Request(request) => request,
-                    Decoded::UnknownGeneration { nonce } => {
-                        queue
-                            .push(&codec::encode(&Reply::Gap { nonce, head: Position::default() }));
-                        continue;
-                    }
-                };
-                match request {
-                    Request::Admin { token, request } => {
-                        let reply = admin::handle_request(server, role, request);
-                        queue.push(&codec::encode(&Reply::Admin { token, reply }));
-                    }
-                    Request::Controller { token, payload } => {
-                        let payload = server.handle_controller_request(role, &payload).await.into();
-                        queue.push(&codec::encode(&Reply::Controller { token, payload }));
-                    }
-                    Request::Announce { .. } if server.is_foreign_start(role, &request).await => {}
-                    request if request.is_permitted(role) => batch.push(request),
-                    _ => {
-                        tracing::warn!(
-                            ?role,
-                            "a connection sent a request that its credential does not permit"
-                        );
-                        return Err(io::ErrorKind::PermissionDenied.into());
-                    }
-                }
-            }
-            while !server.has_reply_space(id)
-                || batch.iter().any(Request::is_bulk) && server.jobs.is_full()
-            {
-                tokio::time::sleep(RETRY_INTERVAL).await;
-            }
-            if !batch.is_empty() {
-                server.faults.wait_for_stall_end(role).await;
-                let batch = Batch { connection: id, role, requests: batch };
-                server.batches.send(Some(batch)).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
-            }
-        }
-    }
-    Ok(())
 }

@@ -14,6 +14,7 @@ const MAX_DURATION: Duration = Duration::from_secs(365 * 24 * 3600);
 #[derive(Debug, Default)]
 struct State {
     stall: Option<Instant>,
+    disk_stall: Option<Instant>,
     drop_acks: Option<Instant>,
     partition: Option<Instant>,
     partitions_hosts: bool,
@@ -54,6 +55,7 @@ impl Faults {
         let compute_end = |duration: Duration| Some(Instant::now() + duration.min(MAX_DURATION));
         self.state.send_modify(|state| match fault {
             Fault::Stall(duration) => state.stall = compute_end(duration),
+            Fault::StallDisk(duration) => state.disk_stall = compute_end(duration),
             Fault::SetLatency(latency) => self.latency.set(latency),
             Fault::DropAcks(duration) => state.drop_acks = compute_end(duration),
             Fault::Disconnect => state.disconnect_count += 1,
@@ -74,6 +76,10 @@ impl Faults {
         } else {
             self.latency.clone()
         }
+    }
+
+    pub fn is_disk_stalled(&self) -> bool {
+        is_active(self.state.borrow().disk_stall)
     }
 
     pub fn drops_acks(&self) -> bool {

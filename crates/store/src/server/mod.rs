@@ -1,14 +1,25 @@
-//! Runs a [`Node`] as a process: connections on the async runtime, disk work on threads.
+//! Runs a [`Node`] as a process.
+//!
+//! | Threads | Work |
+//! |---|---|
+//! | `store-commit`, `store-wal` | The commit path. They block only on the node's lock and the WAL's write. |
+//! | The caller's runtime | Handshakes, peers, replies with pages, the controller and monitoring |
+//! | `store-tick` | Timers, and the checks of the data directory |
+//! | The pools of `workers` | All other disk work |
 
 mod admin;
+mod commit_threads;
 mod connections;
 mod controller;
-mod dispatch;
 mod faults;
 mod group_commit;
 mod monitor;
 mod pacer;
 mod peers;
+mod read_pauses;
+mod replies;
+mod requests;
+mod threads;
 mod workers;
 
 use std::collections::HashMap;
@@ -18,17 +29,17 @@ use std::time::{Duration, Instant};
 use pagegate_controller::{Controller, ControllerOptions};
 use pagegate_protocol::NodeId;
 use pagegate_protocol::admin::NodeStatus;
-use pagegate_replication::replica::{ConnectionId, TICK_INTERVAL};
-use pagegate_transport::{Link, NodeConfig, SendQueue};
-use parking_lot::{Condvar, Mutex, RwLock};
+use pagegate_transport::{Link, NodeConfig};
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
+use self::commit_threads::CommitThreads;
 use self::faults::Faults;
 use self::workers::JobQueues;
 use crate::{
-    Directory, DirectoryDisk, Identity, JobContext, Node, NodeError, PathCheck, StorageOptions,
+    Directory, DirectoryDisk, Identity, Node, NodeError, PathCheck, StorageOptions, Urgency,
     recover_node,
 };
 
@@ -37,10 +48,14 @@ struct Server {
     node: Mutex<Node>,
     /// Wakes the WAL thread.
     group_ready: Condvar,
-    batches: mpsc::Sender<Option<dispatch::Batch>>,
+    /// When the WAL thread took the group that it is writing.
+    group_start: Mutex<Option<Instant>>,
+    /// The node's urgency at the last tick.
+    urgency: Mutex<Urgency>,
+    read_pauses: read_pauses::ReadPauses,
     jobs: JobQueues,
     pacer: pacer::Pacer,
-    connections: RwLock<HashMap<ConnectionId, SendQueue>>,
+    replies: replies::ReplyQueues,
     peers: RwLock<HashMap<NodeId, Link>>,
     disk: Arc<DirectoryDisk>,
     directory: Directory,
@@ -55,8 +70,22 @@ struct Server {
 }
 
 impl Server {
-    /// Calls `update` on the node, and then hands out the work that it produced.
+    /// Calls `update` on the node, and then hands out the work that it produced. A thread that is
+    /// waiting for the node's lock gets it next, so a loop of calls delays commits by only one.
     fn update_node<T>(&self, update: impl FnOnce(&mut Node, Duration) -> T) -> T {
+        self.lock_and_update(MutexGuard::unlock_fair, update)
+    }
+
+    /// Like [`Self::update_node`], but the caller may take the lock again before a waiting thread wakes.
+    fn update_node_for_commits<T>(&self, update: impl FnOnce(&mut Node, Duration) -> T) -> T {
+        self.lock_and_update(drop, update)
+    }
+
+    fn lock_and_update<'a, T>(
+        &'a self,
+        unlock: fn(MutexGuard<'a, Node>),
+        update: impl FnOnce(&mut Node, Duration) -> T,
+    ) -> T {
         let mut node = self.node.lock();
         // The mutex is not poisoned by a panic, and a node in the middle of a change must not go on.
         let guard = PanicGuard(self);
@@ -65,8 +94,9 @@ impl Server {
         let jobs: Vec<_> = std::iter::from_fn(|| node.take_job(now)).collect();
         let has_group = node.has_group();
         // A woken thread can preempt this one, which must not hold the lock then.
-        drop((guard, node));
-        jobs.into_iter().for_each(|job| self.jobs.push(job));
+        drop(guard);
+        unlock(node);
+        jobs.into_iter().for_each(|job| self.queue_job(job));
         if has_group {
             self.group_ready.notify_one();
         }
@@ -76,6 +106,12 @@ impl Server {
     /// Returns the core's status. A node whose files are gone stops, and does not report ready.
     fn get_node_status(&self) -> NodeStatus {
         let mut status = self.node.lock().get_status();
+        status.wal_wait = self.group_start.lock().map_or(Duration::ZERO, |start| start.elapsed());
+        let (total, longest) = self.read_pauses.get_durations();
+        (status.read_pause_us, status.longest_read_pause_us) =
+            (total.as_micros() as u64, longest.as_micros() as u64);
+        [status.disk_read_count, status.disk_write_count, status.disk_sync_count] =
+            self.disk.get_operation_counts();
         if let Err(error) = self.path_check.verify_paths() {
             status.disk_error = Some(error.to_string());
             self.fail(error.into());
@@ -135,17 +171,19 @@ pub async fn run_node(
     tracing::info!(node = %config.id, address = config.listen, "recovered and listening");
 
     let (fatal_errors, mut fatal_error_receiver) = mpsc::unbounded_channel();
-    let (batches, batch_receiver) = mpsc::channel(dispatch::MAX_QUEUED_BATCH_COUNT);
+    let commit_threads = Arc::new(CommitThreads::spawn().map_err(NodeError::Threads)?);
     let server = Arc::new(Server {
+        urgency: Mutex::new(node.get_urgency()),
         node: Mutex::new(node),
         group_ready: Condvar::new(),
-        batches,
+        group_start: Mutex::default(),
+        read_pauses: Default::default(),
         jobs: JobQueues::new(),
         pacer: pacer::Pacer::new(options.repair_bytes_per_s),
-        connections: RwLock::default(),
+        replies: Default::default(),
         peers: RwLock::default(),
         disk,
-        directory: directory.clone(),
+        directory,
         path_check: commit_loop.get_path_check(),
         controller: OnceLock::new(),
         faults: Faults::new(config.fault_injection, config.latency),
@@ -163,9 +201,7 @@ pub async fn run_node(
             server.get_controller().run(async { controller_stopped.await.unwrap_or(()) }).await
         }
     });
-    let reserve_bytes = options.get_held_disk_bytes();
-    let threads =
-        workers::spawn_threads(&server, batch_receiver, commit_loop, JobContext::new(directory));
+    let threads = threads::spawn_threads(&server, commit_loop, options.get_held_disk_bytes());
     let mut tasks = JoinSet::new();
     tasks.spawn(peers::maintain_peer_links(
         server.clone(),
@@ -173,8 +209,12 @@ pub async fn run_node(
         config.nodes.clone(),
         connector.clone(),
     ));
-    tasks.spawn(connections::accept_connections(server.clone(), listener, acceptor));
-    tasks.spawn(run_ticks(server.clone(), reserve_bytes));
+    tasks.spawn(connections::accept_connections(
+        server.clone(),
+        listener,
+        acceptor,
+        commit_threads.clone(),
+    ));
     tasks.spawn(monitor::run_monitor(server.clone(), metrics_listener));
 
     let result = tokio::select! {
@@ -187,24 +227,9 @@ pub async fn run_node(
     drop(stop_controller);
     let _ = controller_task.await;
     server.peers.write().clear();
-    tokio::task::block_in_place(|| workers::join_threads(&server, threads));
+    tokio::task::block_in_place(|| {
+        drop(commit_threads);
+        threads::join_threads(&server, threads);
+    });
     result
-}
-
-async fn run_ticks(server: Arc<Server>, reserve_bytes: u64) {
-    let mut interval = tokio::time::interval(TICK_INTERVAL);
-    interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    loop {
-        interval.tick().await;
-        let result = server.path_check.verify_paths();
-        let free_disk_bytes =
-            match result.and_then(|()| server.directory.refill_reserve(reserve_bytes)) {
-                Ok(free_disk_bytes) => free_disk_bytes,
-                Err(error) => return server.fail(error.into()),
-            };
-        server.update_node(|node, now| {
-            node.set_drops_acks(server.faults.drops_acks());
-            node.tick(free_disk_bytes, now);
-        });
-    }
 }

@@ -126,7 +126,7 @@ fn render_metrics(server: &Server, health: &ClusterHealth) -> String {
         ),
         ("logs", "Databases of this node, deleted ones included", status.database_count),
         ("map_version", "The version of the durable cluster map", status.map_version),
-        ("connections", "Accepted connections", server.connections.read().len() as u64),
+        ("connections", "Accepted connections", server.replies.count_connections() as u64),
         ("free_disk_bytes", "Free space of the data directory", status.free_disk_bytes),
         ("disk_error", "Whether the disk is full or fails", status.disk_error.is_some().into()),
         ("wal_bytes", "The WAL that a restart would replay", status.wal_bytes),
@@ -137,11 +137,22 @@ fn render_metrics(server: &Server, health: &ClusterHealth) -> String {
         ("checkpoints", "Completed checkpoints", status.checkpoint_count),
         ("damage", "Detections of damage on the disk", status.damage_count),
         ("disk_written_bytes", "Bytes written to the disk", status.disk_written_bytes),
+        ("disk_reads", "Reads of files, cached ones included", status.disk_read_count),
+        ("disk_writes", "Writes to files", status.disk_write_count),
+        ("disk_syncs", "Fsyncs of files and of the directory", status.disk_sync_count),
         ("network_bytes", "TCP payload sent and received", status.wire_bytes),
     ] {
         exposition.add_counter(name, help, value);
     }
     exposition.add_counter("cpu_seconds", "User and system time", status.cpu_time_us as f64 / 1e6);
+    let help = "The time in which commits waited unread for the disk";
+    exposition.add_counter("read_pause_seconds", help, status.read_pause_us as f64 / 1e6);
+    let help = "The longest such wait since the start";
+    exposition.add_gauge(
+        "longest_read_pause_seconds",
+        help,
+        status.longest_read_pause_us as f64 / 1e6,
+    );
     exposition.add_metric(
         "wal_write_latency_seconds",
         "The time to write and fsync one group commit",

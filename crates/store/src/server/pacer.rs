@@ -2,12 +2,14 @@
 //! network queues in front of the acknowledgements of a node that quorums depend on.
 
 use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use pagegate_protocol::{Reply, codec};
-use pagegate_transport::SendQueue;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep_until};
+
+use super::replies::ReplyQueue;
 
 pub(super) struct Pacer {
     runtime: Handle,
@@ -20,18 +22,19 @@ impl Pacer {
         Self { runtime: Handle::current(), bytes_per_s }
     }
 
-    /// Pushes `replies` to `queue` in the background, until its connection closes.
-    pub fn send_replies(&self, queue: SendQueue, replies: Vec<Reply>) {
+    /// Pushes `frames` to `queue` in the background, until its connection closes.
+    pub fn send_frames(&self, queue: Arc<ReplyQueue>, frames: Vec<Vec<u8>>) {
         let bytes_per_s = self.bytes_per_s.get() as f64;
+        queue.paced_bytes.fetch_add(frames.iter().map(Vec::len).sum(), Relaxed);
         self.runtime.spawn(async move {
             let mut next_time = Instant::now();
-            for reply in replies {
+            for frame in frames {
                 sleep_until(next_time).await;
-                let frame = codec::encode(&reply);
                 next_time += Duration::from_secs_f64(frame.len() as f64 / bytes_per_s);
-                if !queue.push(&frame) {
+                if !queue.frames.push(&frame) {
                     return;
                 }
+                queue.paced_bytes.fetch_sub(frame.len(), Relaxed);
             }
         });
     }
@@ -43,14 +46,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn replies_leave_at_the_configured_rate() {
-        let reply = Reply::Controller { token: 0, payload: vec![0; 1000].into() };
-        let reply_bytes = codec::encode(&reply).len();
-        let queue = SendQueue::new(usize::MAX);
+        let (queue, reply_bytes) = (Arc::new(ReplyQueue::new(pagegate_protocol::Role::Host)), 1000);
         let pacer = Pacer::new(NonZeroU64::new(reply_bytes as u64).unwrap());
-        pacer.send_replies(queue.clone(), vec![reply; 3]);
+        pacer.send_frames(queue.clone(), vec![vec![0; reply_bytes]; 3]);
         tokio::time::sleep(Duration::from_millis(500)).await;
         for expected_count in [1, 2, 3, 3] {
-            assert_eq!(queue.get_queued_bytes(), expected_count * reply_bytes);
+            assert_eq!(queue.frames.get_queued_bytes(), expected_count * reply_bytes);
+            assert_eq!(queue.paced_bytes.load(Relaxed), (3 - expected_count) * reply_bytes);
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }

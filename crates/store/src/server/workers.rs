@@ -1,127 +1,168 @@
-//! Starts and joins the node's threads, and queues jobs for them.
+//! The threads that run jobs.
+//!
+//! Checkpoints, the scrub and copies for peers run at a lower CPU priority, with a tenth of a commit
+//! thread's weight. A process cannot raise a thread's priority again, so work that has become urgent
+//! goes to other threads. A thread of low priority never takes the node's lock.
 
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use pagegate_protocol::{Reply, codec};
+use pagegate_protocol::{Reply, Role, codec};
 use pagegate_replication::replica::ConnectionId;
-use tokio::sync::mpsc;
+use tokio::runtime::Handle;
 
-use super::dispatch::{Batch, run_dispatch};
-use super::group_commit::write_groups;
-use super::{PanicGuard, Server};
-use crate::{CommitLoop, Destination, Job, JobClass, JobContext, StorageError};
+use super::Server;
+use super::replies::ReplyQueue;
+use crate::{Job, JobClass, JobContext, StorageError, Urgency};
 
-/// Each class of jobs, with its thread name and thread count.
-const POOLS: [(JobClass, &str, usize); 3] = [
-    (JobClass::Interactive, "store-read", 8),
-    (JobClass::Bulk, "store-bulk", 3),
-    (JobClass::Maintenance, "store-image", 4),
-];
 /// The queued jobs at which the node stops reading requests for pages.
 const MAX_QUEUED_JOBS: usize = 4096;
+/// What a thread of low priority adds to the process's nice value.
+const BACKGROUND_NICENESS: i32 = 10;
+/// The longest time for which a thread idles after a copy, so that it notices a change of urgency.
+const MAX_COPY_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Pool {
+    /// The reads that transactions wait for.
+    Read,
+    /// Hosts' large reads, and the copies that a quorum may wait for.
+    Bulk,
+    /// Other copies for peers.
+    Copy,
+    /// Checkpoints, compaction and the scrub.
+    Maintenance,
+    /// The same while the checkpoint is behind.
+    UrgentMaintenance,
+}
+
+impl Pool {
+    pub const ALL: [Self; 5] =
+        [Self::Read, Self::Bulk, Self::Copy, Self::Maintenance, Self::UrgentMaintenance];
+
+    /// Returns the name and the number of the pool's threads. They also wait for the disk, so a
+    /// small machine needs more of them than it has cores.
+    pub fn describe_threads(self) -> (&'static str, usize) {
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
+        match self {
+            Self::Read => ("store-read", core_count.clamp(8, 32)),
+            Self::Bulk => ("store-bulk", (core_count / 4).clamp(3, 8)),
+            Self::Copy => ("store-copy", 3),
+            Self::Maintenance => ("store-maintain", 8),
+            Self::UrgentMaintenance => ("store-urgent", 8),
+        }
+    }
+
+    fn select(class: JobClass, is_for_peer: bool, urgency: Urgency) -> Self {
+        match class {
+            JobClass::Interactive => Self::Read,
+            JobClass::Bulk if is_for_peer && !urgency.is_quorum_at_risk => Self::Copy,
+            JobClass::Bulk => Self::Bulk,
+            JobClass::Maintenance if urgency.is_checkpoint_behind => Self::UrgentMaintenance,
+            JobClass::Maintenance => Self::Maintenance,
+        }
+    }
+}
 
 /// `None` ends a thread.
 type JobQueue = (Sender<Option<Job>>, Receiver<Option<Job>>);
-type ThreadBody = Box<dyn FnOnce(&Server) -> Result<(), StorageError> + Send>;
 
-/// One queue for each of `POOLS`.
-pub(super) struct JobQueues([JobQueue; POOLS.len()]);
+/// One queue for each [`Pool`].
+pub(super) struct JobQueues([JobQueue; Pool::ALL.len()]);
 
 impl JobQueues {
     pub fn new() -> Self {
-        Self(POOLS.map(|_| crossbeam_channel::unbounded()))
+        Self(Pool::ALL.map(|_| crossbeam_channel::unbounded()))
     }
 
-    pub fn push(&self, job: Job) {
-        let pool = POOLS.iter().position(|(class, ..)| *class == job.get_class());
-        self.send(pool.expect("every class has a pool"), Some(job));
-    }
-
-    fn send(&self, pool: usize, job: Option<Job>) {
-        self.0[pool].0.send(job).expect("the queue holds its own receiver");
+    fn send(&self, pool: Pool, job: Option<Job>) {
+        self.0[pool as usize].0.send(job).expect("the queue holds its own receiver");
     }
 
     pub fn is_full(&self) -> bool {
         self.0.iter().any(|(sender, _)| sender.len() >= MAX_QUEUED_JOBS)
     }
-}
 
-pub(super) fn spawn_threads(
-    server: &Arc<Server>,
-    batches: mpsc::Receiver<Option<Batch>>,
-    commit_loop: CommitLoop,
-    context: JobContext,
-) -> Vec<JoinHandle<()>> {
-    let spawn = |name: &str, run: ThreadBody| {
-        let server = server.clone();
-        let body = move || {
-            let _guard = PanicGuard(&server);
-            run(&server).unwrap_or_else(|error| server.fail(error.into()));
-        };
-        thread::Builder::new().name(name.to_owned()).spawn(body).expect("cannot start a thread")
-    };
-    let mut threads =
-        vec![spawn("store-wal", Box::new(|server| write_groups(server, commit_loop)))];
-    let dispatch = |server: &Server| {
-        run_dispatch(server, batches);
-        Ok(())
-    };
-    threads.push(spawn("store-dispatch", Box::new(dispatch)));
-    let context = Arc::new(context);
-    for (pool, (_, name, thread_count)) in POOLS.into_iter().enumerate() {
-        for context in std::iter::repeat_n(context.clone(), thread_count) {
-            threads.push(spawn(name, Box::new(move |server| run_jobs(server, pool, &context))));
+    /// Ends each thread after its current job.
+    pub fn stop_threads(&self) {
+        for pool in Pool::ALL {
+            (0..pool.describe_threads().1).for_each(|_| self.send(pool, None));
         }
     }
-    threads
 }
 
-/// Waits for the threads of a stopped server.
-pub(super) fn join_threads(server: &Server, threads: Vec<JoinHandle<()>>) {
-    drop(server.node.lock());
-    server.group_ready.notify_all();
-    // With a full queue the thread ends at the next batch.
-    drop(server.batches.try_send(None));
-    for (pool, (_, _, thread_count)) in POOLS.into_iter().enumerate() {
-        (0..thread_count).for_each(|_| server.jobs.send(pool, None));
+impl Server {
+    /// Returns the queue of the connection that `job` answers, and the job's refusal.
+    fn find_requester(&self, job: &Job) -> Option<(Option<Arc<ReplyQueue>>, Reply)> {
+        let (id, refusal) = job.build_refusal("its reply queue for this connection is full")?;
+        Some((self.replies.find(id), refusal))
     }
-    // A panic has already been reported through `Server::fail`.
-    threads.into_iter().for_each(|thread| drop(thread.join()));
+
+    pub(super) fn queue_job(&self, job: Job) {
+        let is_for_peer = job.get_class() == JobClass::Bulk
+            && self
+                .find_requester(&job)
+                .and_then(|(queue, _)| queue)
+                .is_some_and(|queue| matches!(queue.role, Role::Node(_)));
+        self.jobs.send(Pool::select(job.get_class(), is_for_peer, *self.urgency.lock()), Some(job));
+    }
 }
 
-fn run_jobs(server: &Server, pool: usize, context: &JobContext) -> Result<(), StorageError> {
-    let send = |connection: ConnectionId, reply: Reply| {
-        server.send_frame(Destination::Connection(connection), &codec::encode(&reply));
-    };
-    while let Ok(Some(job)) = server.jobs.0[pool].1.recv()
+/// On Linux this affects only the calling thread. I/O schedulers with priorities follow it too.
+fn lower_thread_priority() {
+    if let Err(error) = rustix::process::nice(BACKGROUND_NICENESS) {
+        tracing::warn!(%error, "cannot lower the priority of a background thread");
+    }
+}
+
+/// Runs the jobs of `pool` until the server stops. `runtime` is the general one.
+pub(super) fn run_jobs(
+    server: &Arc<Server>,
+    pool: Pool,
+    context: &JobContext,
+    runtime: &Handle,
+) -> Result<(), StorageError> {
+    let is_background = matches!(pool, Pool::Copy | Pool::Maintenance);
+    if is_background {
+        lower_thread_priority();
+    }
+    let send = |id: ConnectionId, reply: Reply| server.replies.push(id, &codec::encode(&reply));
+    while let Ok(Some(job)) = server.jobs.0[pool as usize].1.recv()
         && !server.is_stopped()
     {
-        if let Some((connection, refusal)) =
-            job.build_refusal("its reply queue for this connection is full")
-            && !server.has_reply_space(connection)
-        {
-            send(connection, refusal);
-            continue;
-        }
-        let _patches = job.share_patches();
-        let completion = if job.is_paced() {
-            let (mut destination, mut replies) = (None, Vec::new());
-            let completion = job.run(context, |connection, reply| {
-                destination = Some(connection);
-                replies.push(reply);
-            })?;
-            if let Some(queue) =
-                destination.and_then(|id| server.connections.read().get(&id).cloned())
-            {
-                server.pacer.send_replies(queue, replies);
+        let queue = match server.find_requester(&job) {
+            Some((None, _)) => continue,
+            Some((Some(queue), refusal)) if server.replies.is_full(&queue) => {
+                queue.frames.push(&codec::encode(&refusal));
+                continue;
             }
-            completion
-        } else {
-            job.run(context, send)?
+            requester => requester.and_then(|(queue, _)| queue),
         };
-        server.update_node(|node, now| node.complete_job(completion, now));
+        let (start, _patches) = (Instant::now(), job.share_patches());
+        let completion = match queue.filter(|_| job.is_paced()) {
+            Some(queue) => {
+                let mut frames = Vec::new();
+                let completion = job.run(context, |_, reply| frames.push(codec::encode(&reply)))?;
+                server.replies.add_to_total(frames.iter().map(Vec::len).sum());
+                server.pacer.send_frames(queue, frames);
+                completion
+            }
+            None => job.run(context, send)?,
+        };
+        let owner = server.clone();
+        let complete = move || owner.update_node(|node, now| node.complete_job(completion, now));
+        if is_background {
+            // A panic has been reported through `Server::fail`.
+            drop(runtime.block_on(runtime.spawn(async { complete() })));
+        } else {
+            complete();
+        }
+        if pool == Pool::Copy {
+            let share = server.urgency.lock().copy_share;
+            thread::sleep(start.elapsed().mul_f64(1.0 / share - 1.0).min(MAX_COPY_PAUSE));
+        }
     }
     Ok(())
 }

@@ -1,0 +1,113 @@
+//! The queues of unsent replies, and their bounds.
+//!
+//! A copy of a large database must fit its queue whole, so the bounds apply before a request is
+//! read or a reply is built.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use pagegate_protocol::Role;
+use pagegate_replication::replica::ConnectionId;
+use pagegate_transport::SendQueue;
+use parking_lot::RwLock;
+
+const MAX_CONNECTION_BYTES: usize = 256 << 20;
+/// Above this total, only the connections below `RESERVED_CONNECTION_BYTES` are served. Clients
+/// that do not read their replies thus cannot stop those that do.
+const MAX_NODE_BYTES: usize = 512 << 20;
+const RESERVED_CONNECTION_BYTES: usize = 64 << 10;
+
+/// An accepted connection's replies.
+pub(super) struct ReplyQueue {
+    pub role: Role,
+    pub frames: SendQueue,
+    /// The replies that the pacer holds back.
+    pub paced_bytes: AtomicUsize,
+}
+
+impl ReplyQueue {
+    pub fn new(role: Role) -> Self {
+        Self { role, frames: SendQueue::new(usize::MAX), paced_bytes: AtomicUsize::new(0) }
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.frames.get_queued_bytes() + self.paced_bytes.load(Relaxed)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct ReplyQueues {
+    queues: RwLock<HashMap<ConnectionId, Arc<ReplyQueue>>>,
+    /// The total at the last [`Self::update_total`], plus everything added since.
+    total_bytes: AtomicUsize,
+}
+
+impl ReplyQueues {
+    pub fn insert(&self, id: ConnectionId, role: Role) -> Arc<ReplyQueue> {
+        let queue = Arc::new(ReplyQueue::new(role));
+        self.queues.write().insert(id, queue.clone());
+        queue
+    }
+
+    pub fn remove(&self, id: ConnectionId) {
+        let _queue = self.queues.write().remove(&id);
+    }
+
+    pub fn find(&self, id: ConnectionId) -> Option<Arc<ReplyQueue>> {
+        self.queues.read().get(&id).cloned()
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.queues.read().len()
+    }
+
+    /// Queues encoded messages. They are dropped if the connection is gone; senders retry.
+    pub fn push(&self, id: ConnectionId, frame: &[u8]) {
+        if self.find(id).is_some_and(|queue| queue.frames.push(frame)) {
+            self.add_to_total(frame.len());
+        }
+    }
+
+    pub fn add_to_total(&self, bytes: usize) {
+        self.total_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// Subtracts the replies that have been sent from the total. The server calls it at each tick.
+    pub fn update_total(&self) {
+        let queues: Vec<_> = self.queues.read().values().cloned().collect();
+        self.total_bytes.store(queues.iter().map(|queue| queue.count_bytes()).sum(), Relaxed);
+    }
+
+    /// Returns whether the connection of `queue` must get no more replies for now.
+    pub fn is_full(&self, queue: &ReplyQueue) -> bool {
+        let is_node_full = self.total_bytes.load(Relaxed) >= MAX_NODE_BYTES;
+        queue.count_bytes()
+            >= if is_node_full { RESERVED_CONNECTION_BYTES } else { MAX_CONNECTION_BYTES }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connections_that_do_not_read_share_one_bound_and_leave_the_others_served() {
+        const REPLY_BYTES: usize = 1 << 20;
+        let queues = ReplyQueues::default();
+        let stalled: Vec<_> =
+            (0..100).map(|id| queues.insert(ConnectionId(id), Role::Host)).collect();
+        while let Some(queue) = stalled.iter().find(|queue| !queues.is_full(queue)) {
+            queue.paced_bytes.fetch_add(REPLY_BYTES, Relaxed);
+            queues.add_to_total(REPLY_BYTES);
+        }
+        queues.update_total();
+        let total_bytes: usize = stalled.iter().map(|queue| queue.count_bytes()).sum();
+        assert!(total_bytes <= MAX_NODE_BYTES + 100 * REPLY_BYTES, "{total_bytes}");
+        assert!(!queues.is_full(&queues.insert(ConnectionId(100), Role::Host)));
+
+        (0..2).for_each(|id| queues.remove(ConnectionId(id)));
+        queues.update_total();
+        assert!(!queues.is_full(&stalled[99]));
+    }
+}

@@ -1,0 +1,133 @@
+//! Decodes the requests of one connection, and hands them to the node in batches.
+
+use std::io;
+use std::time::Duration;
+
+use pagegate_protocol::compact::{Decoded, RequestDecoder};
+use pagegate_protocol::{Position, Reply, Request, Role, codec};
+use pagegate_replication::replica::ConnectionId;
+use pagegate_transport::FrameReader;
+use tokio::sync::Notify;
+
+use super::replies::ReplyQueue;
+use super::{Server, admin};
+
+/// The requests that are handled under one lock of the node. A read or a summary holds it a hundred
+/// times as long as an append, so it ends its batch.
+const MAX_BATCH_LENGTH: usize = 128;
+/// The requests after which a connection lets the thread's other connections and its replies run.
+const YIELD_INTERVAL: usize = 256;
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Returns whether `request` belongs on a commit thread.
+fn is_on_commit_path(role: Role, request: &Request) -> bool {
+    !matches!(role, Role::Node(_))
+        && !matches!(request, Request::Admin { .. } | Request::Controller { .. })
+        && !request.is_bulk()
+}
+
+pub(super) async fn read_requests(
+    server: &Server,
+    id: ConnectionId,
+    mut reader: FrameReader,
+    queue: &ReplyQueue,
+    bulk_request: &Notify,
+) -> io::Result<()> {
+    let (mut decoder, mut batch, role) = (RequestDecoder::default(), Vec::new(), queue.role);
+    let (mut request_count, mut has_notified) = (0, false);
+    let send_reply = |reply| server.replies.push(id, &codec::encode(&reply));
+    while let Some(frame) = reader.read_frame().await? {
+        let mut input = &frame[..];
+        while !input.is_empty() {
+            let decoded = decoder.decode_next(&frame, &mut input);
+            let mut is_commit = true;
+            match decoded.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))? {
+                Decoded::UnknownGeneration { nonce } => {
+                    send_reply(Reply::Gap { nonce, head: Position::default() })
+                }
+                Decoded::Request(request) => {
+                    is_commit = is_on_commit_path(role, &request);
+                    if !is_commit && !std::mem::replace(&mut has_notified, true) {
+                        bulk_request.notify_one();
+                        tokio::task::yield_now().await;
+                    }
+                    match request {
+                        Request::Admin { token, request } => {
+                            let reply = admin::handle_request(server, role, request);
+                            send_reply(Reply::Admin { token, reply });
+                        }
+                        Request::Controller { token, payload } => {
+                            let payload =
+                                server.handle_controller_request(role, &payload).await.into();
+                            send_reply(Reply::Controller { token, payload });
+                        }
+                        request if !is_commit && server.is_foreign_start(role, &request).await => {}
+                        request if request.is_permitted(role) => batch.push(request),
+                        _ => {
+                            tracing::warn!(
+                                ?role,
+                                "a connection sent a request that its credential does not permit"
+                            );
+                            return Err(io::ErrorKind::PermissionDenied.into());
+                        }
+                    }
+                }
+            }
+            if !is_commit || batch.len() >= MAX_BATCH_LENGTH || input.is_empty() {
+                request_count += if is_commit { batch.len() } else { YIELD_INTERVAL / 8 };
+                submit_batch(server, id, queue, &mut batch, is_commit).await;
+                if request_count >= YIELD_INTERVAL {
+                    request_count = 0;
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Waits until the node has taken `batch`. The connection is not read meanwhile.
+async fn submit_batch(
+    server: &Server,
+    id: ConnectionId,
+    queue: &ReplyQueue,
+    batch: &mut Vec<Request>,
+    is_commit: bool,
+) {
+    while server.replies.is_full(queue)
+        || batch.last().is_some_and(Request::is_bulk) && server.jobs.is_full()
+    {
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+    if batch.is_empty() {
+        return;
+    }
+    server.faults.wait_for_stall_end(queue.role).await;
+    let has_appends = batch.iter().any(|request| matches!(request, Request::Append { .. }));
+    let _guard = PauseGuard(server, has_appends);
+    loop {
+        let handle =
+            |node: &mut crate::Node, now| node.handle_requests((id, queue.role), batch, now);
+        let result = if is_commit {
+            server.update_node_for_commits(handle)
+        } else {
+            server.update_node(handle)
+        };
+        let Err(pause) = result else { return };
+        if has_appends {
+            server.read_pauses.set_paused(true);
+        }
+        tokio::time::sleep(pause).await;
+    }
+}
+
+/// Ends the node's read pause when a batch with appends is taken, or its connection closes.
+struct PauseGuard<'a>(&'a Server, bool);
+
+impl Drop for PauseGuard<'_> {
+    fn drop(&mut self) {
+        if self.1 {
+            self.0.read_pauses.set_paused(false);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Starts and joins the threads that block: the WAL's, the tick's and those of the jobs.
+
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use pagegate_replication::replica::TICK_INTERVAL;
+use tokio::runtime::Handle;
+
+use super::group_commit::write_groups;
+use super::workers::{Pool, run_jobs};
+use super::{PanicGuard, Server};
+use crate::{CommitLoop, JobContext, StorageError};
+
+fn spawn_thread(
+    server: &Arc<Server>,
+    name: &str,
+    run: impl FnOnce(&Arc<Server>) -> Result<(), StorageError> + Send + 'static,
+) -> JoinHandle<()> {
+    let server = server.clone();
+    let body = move || {
+        let _guard = PanicGuard(&server);
+        run(&server).unwrap_or_else(|error| server.fail(error.into()));
+    };
+    thread::Builder::new().name(name.to_owned()).spawn(body).expect("cannot start a thread")
+}
+
+/// The current runtime is the general one.
+pub(super) fn spawn_threads(
+    server: &Arc<Server>,
+    commit_loop: CommitLoop,
+    reserve_bytes: u64,
+) -> Vec<JoinHandle<()>> {
+    let mut threads = vec![
+        spawn_thread(server, "store-wal", |server| write_groups(server, commit_loop)),
+        spawn_thread(server, "store-tick", move |server| run_ticks(server, reserve_bytes)),
+    ];
+    let context = Arc::new(JobContext::new(server.directory.clone()));
+    for pool in Pool::ALL {
+        let (name, thread_count) = pool.describe_threads();
+        for _ in 0..thread_count {
+            let (context, runtime) = (context.clone(), Handle::current());
+            threads.push(spawn_thread(server, name, move |server| {
+                run_jobs(server, pool, &context, &runtime)
+            }));
+        }
+    }
+    threads
+}
+
+/// Waits for the threads of a stopped server.
+pub(super) fn join_threads(server: &Server, threads: Vec<JoinHandle<()>>) {
+    server.group_ready.notify_all();
+    server.jobs.stop_threads();
+    // A panic has already been reported through `Server::fail`.
+    threads.into_iter().for_each(|thread| drop(thread.join()));
+}
+
+fn run_ticks(server: &Server, reserve_bytes: u64) -> Result<(), StorageError> {
+    while !server.is_stopped() {
+        server.path_check.verify_paths()?;
+        let free_disk_bytes = server.directory.refill_reserve(reserve_bytes)?;
+        server.replies.update_total();
+        server.update_node(|node, now| {
+            node.set_drops_acks(server.faults.drops_acks());
+            node.tick(free_disk_bytes, now);
+            *server.urgency.lock() = node.get_urgency();
+        });
+        thread::sleep(TICK_INTERVAL);
+    }
+    Ok(())
+}
