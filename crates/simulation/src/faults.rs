@@ -61,7 +61,7 @@ pub enum FileKind {
 
 impl Fault {
     /// Every fault, with its typical weight.
-    pub(crate) const WEIGHTS: [(Self, u32); 34] = [
+    pub(crate) const WEIGHTS: [(Self, u32); 39] = [
         (Self::PartitionLink, 12),
         (Self::PartitionNode, 8),
         (Self::PartitionHost, 8),
@@ -95,6 +95,11 @@ impl Fault {
         (Self::FailReads(FileKind::Wal), 2),
         (Self::FailOpens(FileKind::Wal), 2),
         (Self::LoseFile(FileKind::Wal), 1),
+        (Self::MisdirectWrite(FileKind::Any), 4),
+        (Self::LoseWrite(FileKind::Any), 3),
+        (Self::FailReads(FileKind::Any), 3),
+        (Self::FailOpens(FileKind::Any), 3),
+        (Self::LoseFile(FileKind::Any), 1),
         (Self::RemoveAllFiles, 1),
     ];
 
@@ -288,7 +293,15 @@ impl Simulation {
             {
                 "wal-"
             }
-            _ => "",
+            Fault::RollBack | Fault::Wipe | Fault::RemoveAllFiles => "",
+            _ => self.random.draw_item(&[
+                "segment-",
+                "segment-",
+                "tail-",
+                "catalog-",
+                "manifest-",
+                "",
+            ]),
         };
         let disk = self.nodes[node].disk.clone();
         let mut files = disk.list_files(prefix);

@@ -120,6 +120,7 @@ impl File {
     pub fn lose_power(&mut self, random: &mut Rng, probability: f64, tears_sectors: bool) {
         let (synced_length, mut length) = (self.stored.len(), self.cached.len());
         if let Some(block) = random.choice(&self.dirty_blocks).filter(|_| tears_sectors) {
+            count_branch("disk: sector torn");
             let Range { start, end } = self.get_block_range(*block);
             let start = random.usize(start..end) / SECTOR_BYTES * SECTOR_BYTES;
             random.fill(&mut self.cached[start..end.min(start + SECTOR_BYTES)]);

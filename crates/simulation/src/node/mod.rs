@@ -3,7 +3,7 @@
 mod audit;
 mod incarnations;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,8 +62,8 @@ struct Process {
     completed_scrub_count: u64,
     /// `started_scrub_count` when the audit first found the damage gone.
     audited_scrub_count: Option<u64>,
-    /// The frames of requests that wait because the node's disk is behind, with their senders.
-    unread_frames: VecDeque<((ConnectionId, Role), Vec<Request>)>,
+    /// The frames of requests that wait because the node's disk is behind, by connection.
+    unread_frames: BTreeMap<ConnectionId, (Role, VecDeque<Vec<Request>>)>,
     is_read_retry_scheduled: bool,
     /// The node's `damage_count` that injected damage explains.
     explained_damage_count: u64,
@@ -203,7 +203,7 @@ impl Simulation {
             started_scrub_count: 0,
             completed_scrub_count: 0,
             audited_scrub_count: None,
-            unread_frames: VecDeque::new(),
+            unread_frames: BTreeMap::new(),
             is_read_retry_scheduled: false,
             explained_damage_count: 0,
         });
@@ -250,17 +250,17 @@ impl Simulation {
         let now = self.now - process.start_time;
         let result = update(&mut process.node, now);
         let mut pause = None;
-        // A connection is not read while an earlier frame of it waits.
-        let mut blocked_connections = Vec::new();
-        process.unread_frames.retain_mut(|(sender, requests)| {
-            if !blocked_connections.contains(&sender.0) {
-                let Err(duration) = process.node.handle_requests(*sender, requests, now) else {
-                    return false;
-                };
-                blocked_connections.push(sender.0);
-                pause = Some(duration);
+        process.unread_frames.retain(|connection, (role, frames)| {
+            while let Some(requests) = frames.front_mut() {
+                if let Err(duration) =
+                    process.node.handle_requests((*connection, *role), requests, now)
+                {
+                    pause = Some(duration);
+                    return true;
+                }
+                frames.pop_front();
             }
-            true
+            false
         });
         // The server asks more often, which would only add events.
         let pause =
@@ -334,7 +334,9 @@ impl Simulation {
                 "{role:?} sent {requests:?}"
             );
             let connection = envelope.connection.expect("requests have a connection");
-            process.unread_frames.push_back(((connection, role), requests));
+            let (_, frames) =
+                process.unread_frames.entry(connection).or_insert((role, VecDeque::new()));
+            frames.push_back(requests);
             self.update_node(node, |_, _| ());
         }
     }

@@ -10,7 +10,7 @@ use super::Node;
 use crate::throttle::WalUsage;
 
 /// How often a driver asks again while the node is overloaded, or a checkpoint may end a pause.
-const OVERLOAD_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// How far background work yields to commits.
@@ -62,13 +62,13 @@ impl Node {
             || self.is_wal_blocked() && !requests.iter().all(Request::is_bulk)
         {
             count_branch("node: requests deferred by overload");
-            return Err(OVERLOAD_POLL_INTERVAL);
+            return Err(MIN_POLL_INTERVAL);
         }
         if requests.iter().any(|request| matches!(request, Request::Append { .. })) {
             let (usage, wal_offset) = (self.get_wal_usage(), self.outbox.get_open_offset());
             self.outbox.throttle.admit_batch(usage, wal_offset, now).map_err(|pause| {
                 count_branch("node: hosts slowed for a checkpoint");
-                pause.min(MAX_POLL_INTERVAL)
+                pause.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
             })?;
         }
         self.replica.prefetch_logs(requests);
