@@ -67,12 +67,15 @@ function* walkScript(
   return { state, results };
 }
 
-/** The form is chosen at random. `finishBody` is the last thing that the body does. */
+/**
+ * The form is chosen at random. `finishBody` is the last thing that the body does. A synchronous
+ * body is refused if its database cannot be local, so it is used only if the checker can learn that.
+ */
 export function callScript(
   db: Database,
   script: Script,
   finishBody: (result: ScriptResult) => void,
-  options?: CallOptions,
+  options: CallOptions & { isDropped?: boolean } = {},
 ): Call<ScriptResult> {
   let runCount = 0;
   const completeResult = (partial: Omit<ScriptResult, "run_count">) => {
@@ -81,7 +84,7 @@ export function callScript(
     return result;
   };
   const choice = Math.random();
-  if (choice < 0.25) {
+  if (choice < 0.25 && (options.required === true || !options.isDropped)) {
     return db.synchronousTransaction(() => {
       runCount++;
       const walker = walkScript(db, script);

@@ -8,13 +8,17 @@ use std::time::Duration;
 use napi::bindgen_prelude::{BigInt, Function, PromiseRaw};
 use napi::{Env, Result};
 use napi_derive::napi;
-use pagegate::binding::load_config;
 use pagegate::rusqlite::{self, Connection, ffi};
-use pagegate::{ConnectionSetup, DatabaseInfo, Host, OpenOptions};
+use pagegate::{ConnectionSetup, DatabaseInfo, Host, HostConfig, OpenOptions};
 
 use crate::database::NativeDatabase;
 use crate::error::spawn_promise;
 use crate::notifier::Notifier;
+
+/// One event loop makes few commits for each frame, so more flushers or shorter frames would cost
+/// more in wake-ups than its SQL does. See journal/node-binding.md.
+const CONFIG_DEFAULTS: [(&str, &str); 2] =
+    [("flusher_thread_count", "1"), ("frame_delay", "'1ms'")];
 
 const MAX_SETUP_COUNT: usize = 1024;
 
@@ -56,7 +60,7 @@ pub fn connect<'env>(
 ) -> Result<PromiseRaw<'env, NativeHost>> {
     let notifier = Notifier::new(handle_events)?;
     let future = async move {
-        let config = load_config(config_path.as_ref())?;
+        let config = HostConfig::from_file_with_defaults(config_path.as_ref(), &CONFIG_DEFAULTS)?;
         let durability_timeout = config.durability_timeout;
         Ok((Host::connect(config).await?, durability_timeout))
     };
