@@ -222,6 +222,6 @@ and none was durable.
 
 **What the runs cannot show.**
 
-- That the new error is never missing. The driver takes each ticket on the transaction's connection; `test_thread_history.py` covers the other case.
+- That the new error is never missing. The driver takes each ticket on the transaction's connection; `test_thread_history.py`, since replaced by `test_losses.py`, covered the other case.
 - That an export fences no owner. JustifiedFence accepts any earlier failed open as the cause, and an abandoned open is one. The history also does not
   record whether an export made an open. `an_export_does_not_fence_an_open_in_progress` and the simulation cover both.

@@ -34,3 +34,32 @@ A reviewer constructed the remaining case. Two opens retry above the same genera
 owner between the export's last query and its promise. The export's counter then stops it. That needs a clock behind the previous owner's, and loses nothing.
 A generation directly above the abandoned one would avoid it, but two exports would choose the same one, and a generation must have one writer.
 [Guarantees](../docs/guarantees.md) states the case.
+
+# The target of an export
+
+## Problem
+
+A reporting program that kept an export open saw the old rows after the next export. I was told that the cause was the change
+counter, which is constant in the store. It is only one of two. The export renamed a new file over the target, so the reader kept the
+unlinked one, whatever the counter. The counter matters when another program copies the export over the reader's file.
+
+| Option | Idle reader | A program that reads the bytes, such as `rsync` | A killed export |
+|---|---|---|---|
+| Rename, with a new counter | Stale for ever | Consistent | Leaves the old file |
+| Always overwrite through the backup API | Current | May be torn | Leaves a hot journal, and writes everything twice |
+| Rename, then also overwrite the unlinked file | Current once, stale after the second export | May be torn | Leaves the old file |
+| **Overwrite only if a process has the target open; otherwise rename** | Current | May be torn only if it reads during the export | A hot journal only in the first case |
+
+Linux grants a write lease only if no other descriptor refers to the file, which answers the question without a scan of `/proc`. A
+target with a second hard link is always renamed, because `cp -al` snapshots must keep their contents. The file's counter is now the
+low 32 bits of the log's hash, so equal contents give equal files.
+
+A cancelled export could still replace its target, because a blocking task cannot be aborted. The rename now happens under a lock that
+the drop of the caller's future also takes. The long fsync precedes that lock.
+
+# The check of an import
+
+An import ran `quick_check` only on a file with a log or with trailing zeros, and skipped it if the schema used an unknown collation or
+function. A file with 20 zeroed pages in the middle was accepted. The check now always runs, on the image in memory through
+`sqlite3_deserialize`, so it needs no scratch copy. If the schema needs the application's definitions, a scan of `dbstat` visits the same
+pages. Registering placeholder functions would have meant parsing their names out of error messages.

@@ -19,6 +19,8 @@ The options in this table were decided from SQLite's source (3.55), and the losi
 
 ## A ticket on another connection
 
+This design was replaced, because it was wrong for asyncio; see [extension-tickets.md](extension-tickets.md).
+
 A reviewer ran a default SQLAlchemy `Session(engine)`, which releases its connection at each commit. With a partition and a
 `pagegate_reopen` between the commit and `pagegate_ticket()`, the ticket belonged to the new generation and resolved, and the row
 was gone. Failing the old connections is not enough, because nothing asks them. Only the chosen option was built.

@@ -194,7 +194,7 @@ SELECT count(*) FROM (SELECT DISTINCT v FROM t ORDER BY hex(v) LIMIT 4999);
 """
     prologue = f".load {cluster.library}\n.open file:{name}?vfs=pagegate\n"
     for command, stdin in [
-        ([cluster.binary, "sql", name, "--create"], script),
+        ([str(cluster.binary), "sql", name, "--create"], script),
         (["sqlite3", "-bail"], prologue + script),
     ]:
         assert cluster.run_program([*environment, *command], stdin).stdout == "4999\n"
