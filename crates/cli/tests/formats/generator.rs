@@ -1,4 +1,5 @@
-//! Writes `version-1/`. Once that version is released, its files must not change.
+//! Writes `version-2/`, the stored cluster of the current format, for its release. The files of a
+//! released version must not change.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -14,7 +15,7 @@ use crate::{
 
 const SCHEMA: &str = "CREATE TABLE item (id INTEGER PRIMARY KEY, owner INTEGER, label TEXT);
 CREATE INDEX item_by_owner ON item (owner);";
-/// More checkpoints than a page has pieces, so that pieces collapse.
+/// More checkpoints than a level has layers, so that layers are merged.
 const LAYER_COUNT: u32 = 11;
 
 /// The SQL that each database has committed.
@@ -63,7 +64,7 @@ async fn wait_for_checkpoints(cluster: &TestCluster) {
     .await;
 }
 
-/// Builds the contents of the manifests and images.
+/// Builds the contents of the catalogs and segments.
 async fn write_checkpointed_part(cluster: &mut TestCluster, scripts: &mut Scripts) -> TicketId {
     let host = cluster.connect_host().await;
     scripts.create(&host, DELETED_NAME, 50).await.close().await.unwrap();
@@ -84,7 +85,7 @@ async fn write_checkpointed_part(cluster: &mut TestCluster, scripts: &mut Script
     scripts.shift_rows(&mut layers, LAYER_COUNT).await;
     layers.close().await.unwrap();
 
-    // No host declares this commit durable, so the manifests keep its record.
+    // No host declares this commit durable, so a tail keeps its record.
     let mut tail = scripts.create(&host, "undeclared-tail", 20).await;
     scripts.shift_rows(&mut tail, 0).await;
     let running: Vec<_> = (0..INITIAL_NODE_COUNT).filter(|index| *index != lagging_index).collect();
@@ -118,7 +119,7 @@ async fn write_wal_part(cluster: &mut TestCluster, scripts: &mut Scripts) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "it replaces the stored cluster"]
+#[ignore = "it writes a stored cluster"]
 async fn regenerate_stored_cluster() {
     let mut cluster = TestCluster::start_with(|options| {
         (options.node_count, options.shard_count) = (INITIAL_NODE_COUNT, 4);
@@ -137,7 +138,7 @@ async fn regenerate_stored_cluster() {
     write_wal_part(&mut cluster, &mut scripts).await;
     cluster.stop().await;
 
-    let fixture = get_fixture_directory();
+    let fixture = get_fixture_directory().with_file_name("version-2");
     let _ = fs::remove_dir_all(&fixture);
     fs::create_dir_all(fixture.join("expected")).unwrap();
     fs::copy(cluster.get_config_path(), fixture.join("cluster.toml")).unwrap();

@@ -147,24 +147,21 @@ impl Engine {
         if let Some(job) = self.reads.pop_front() {
             return Some(job);
         }
+        // The scrub comes first, so that a caller can check the stored entries without changing any.
+        let scrubbed = self.scrubber.take_entries(replica, &self.inventory, &self.options, now);
+        let reading_task = (scrubbed.map(Task::Scrub))
+            .or_else(|| self.take_digest(replica, now))
+            .or_else(|| self.take_merges(replica, outbox, free_disk_bytes, now));
+        if let Some(task) = reading_task {
+            return Some(Job { task, _guard: Some(self.inventory.take_guard()) });
+        }
         let Self { inventory, checkpointer, options, .. } = self;
-        let writing_task = (inventory.take_removable_files().map(Task::Remove))
+        let task = (inventory.take_removable_files().map(Task::Remove))
             .or_else(|| {
                 checkpointer.take_folds(replica, inventory, outbox, options, now).map(Task::Fold)
             })
-            .or_else(|| self.take_commit(outbox, now));
-        if let Some(task) = writing_task {
-            return Some(Job { task, _guard: None });
-        }
-        let task = self
-            .take_digest(replica, now)
-            .or_else(|| self.take_merges(replica, outbox, free_disk_bytes, now))
-            .or_else(|| {
-                self.scrubber
-                    .take_entries(replica, &self.inventory, &self.options, now)
-                    .map(Task::Scrub)
-            })?;
-        Some(Job { task, _guard: Some(self.inventory.take_guard()) })
+            .or_else(|| self.take_commit(outbox, now))?;
+        Some(Job { task, _guard: None })
     }
 
     fn take_commit(&mut self, outbox: &Outbox, now: Duration) -> Option<Task> {
