@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use pagegate::Error;
+use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::compute_checksum;
 
 use crate::support::TestCluster;
@@ -229,6 +230,36 @@ async fn scrub_repairs_closed_databases_on_each_running_node_in_turn() {
     }
     cluster.kill_node(0).unwrap();
     verify_counts(&cluster, &counts).await;
+}
+
+/// A node without a root has no map either, and learns its shards from the controller.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_that_lost_every_root_waits_for_an_operator_across_restarts() {
+    let mut cluster = TestCluster::start().await;
+    let mut ledgers = create_ledgers(&cluster.connect_host().await, "room", 1).await;
+    commit_to_all(&mut ledgers, 5).await;
+    close_ledgers(ledgers).await;
+    for index in 0..3 {
+        cluster.kill_node(index).unwrap();
+        let roots = read_files(&cluster.get_node_directory(index), "manifest-");
+        roots.keys().for_each(|path| flip_bit(path, 100));
+    }
+    // Alone, a node may complete a checkpoint before it has a map.
+    for index in 0..3 {
+        cluster.start_node(index).unwrap();
+        wait_for_status(&cluster, index, "a checkpoint", |status| status.checkpoint_count > 0)
+            .await;
+        cluster.kill_node(index).unwrap();
+    }
+    (0..3).for_each(|index| cluster.start_node(index).unwrap());
+    for index in 0..3 {
+        wait_for_status(&cluster, index, "each shard waits for an operator", |status| {
+            let shards = status.incomplete_shards.iter();
+            shards.filter(|(_, why)| matches!(why, ShardCondition::WaitingForOperator(_))).count()
+                == 16
+        })
+        .await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -71,6 +71,9 @@ impl Replica {
             output.send_reply(connection, &Reply::Map(map.clone()));
         }
         self.apply_map(map);
+        if self.has_lost_map {
+            self.report_lost_state(output);
+        }
         for id in changed {
             let Some(shard) = self.shards.get(&id) else { continue };
             for (_, database) in self.databases.range(self.map.get_id_range(id)) {

@@ -50,6 +50,8 @@ type Databases = SortedMap<DatabaseId, Box<Database>>;
 pub struct Replica {
     node: NodeId,
     map: Arc<ClusterMap>,
+    /// Whether the node lost state, and does not know yet which shards it had.
+    has_lost_map: bool,
     membership: Membership,
     shards: BTreeMap<ShardId, Shard>,
     databases: Databases,
@@ -76,6 +78,7 @@ impl Replica {
             shards: own_configs.map(|(id, config)| (id, Shard::new(id, node, config))).collect(),
             node,
             map,
+            has_lost_map: false,
             membership: Membership::default(),
             databases: Databases::default(),
             pulls: Pulls::default(),
@@ -143,7 +146,9 @@ impl Replica {
     }
 
     /// Reports that recovery found the WAL or the checkpoint damaged, so any shard may lack changes.
+    /// A node without a map applies that to the shards of its first one.
     pub fn report_lost_state(&mut self, output: &mut impl ReplicaOutput) {
+        self.has_lost_map = self.map.version == 0;
         for shard in self.shards.values_mut() {
             shard.write_record(ShardRecord { has_lost_state: true, ..shard.record }, output);
         }

@@ -329,7 +329,8 @@ impl Checkpointer {
         round.is_committing = true;
         (committer.map, committer.shards) = (round.map.clone(), std::mem::take(&mut round.shards));
         committer.root.wal.advance(round.needed_lsn, durable_lsn);
-        committer.root.has_lost_state = false;
+        // The shard records carry the loss from here on. A node without a map has none yet.
+        committer.root.has_lost_state &= committer.map.version == 0;
         true
     }
 
