@@ -120,7 +120,7 @@ async fn no_old_page_reappears_after_growing_shrinking_and_growing_in_a_stall() 
     }
     assert_eq!(images[0].len() >> 20, 20);
     assert!(!images[0].windows(8).any(|bytes| bytes == b"xxxxxxxx"));
-    // Each export gets a random change counter.
+    // Each export gets a change counter of its own.
     images
         .iter_mut()
         .for_each(|image| [24..28, 92..96].into_iter().for_each(|range| image[range].fill(0)));

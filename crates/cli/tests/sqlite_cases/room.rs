@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::sync::LazyLock;
 
 use pagegate::{
-    CallError, ConnectionSetup, Database, Error, Host, OpenOptions, Outcome, OutputGate,
+    CallError, ConnectionSetup, Database, Error, Host, OpenOptions, Outcome, OutputGate, StopReason,
 };
 
 use crate::call::{CallResult, Form, Plan, Runs, submit_plan};
@@ -128,14 +128,22 @@ impl Room {
             tokio::join!(take_over, await_with_timeout("the results", collection));
         self.trace.push(format!("barrier: {barrier:?}"));
         if successor.is_none() && self.database.get_stop_reason().is_some() {
-            assert!(plans.iter().any(|plan| plan.form == Form::Required), "the generation stopped");
+            let reason = self.database.get_stop_reason();
+            let descriptions =
+                plans.iter().zip(&results).map(|(plan, it)| format!("{plan}\n  -> {it:?}\n"));
+            assert!(
+                reason == Some(StopReason::RequiredCallFailed)
+                    && plans.iter().any(|plan| plan.form == Form::Required),
+                "the generation stopped with {reason:?} in:\n{}",
+                descriptions.collect::<String>()
+            );
             successor = Some(open_database(host, &name, self.setup_index).await);
         }
 
         let descriptions: Vec<_> = results.iter().map(|result| format!("{result:?}")).collect();
         let cases: Vec<_> =
             results.into_iter().map(|result| classify_result(result, successor.as_ref())).collect();
-        let mut has_dropped_failure = false;
+        let (mut has_dropped_failure, mut is_log_ended) = (false, false);
         for (index, (plan, runs)) in plans.iter().zip(runs).enumerate() {
             let (case, later_cases) = (cases[index], &cases[index + 1..]);
             self.trace.push(format!("{plan}\n  -> {case:?}, {}", descriptions[index]));
@@ -143,9 +151,9 @@ impl Room {
             let mut outcomes = runs.take_outcomes();
             assert!(plan.form == Form::Repeatable || outcomes.len() <= 1);
             // A call without a commit of its own also fails at a stop, though later ones can survive.
-            if case != Case::Lost
-                && (case != Case::Stopped || later_cases.contains(&Case::Survived))
-            {
+            is_log_ended |= case == Case::Lost
+                || case == Case::Stopped && !later_cases.contains(&Case::Survived);
+            if !is_log_ended {
                 has_dropped_failure |=
                     !self.compare_call(plan, case, outcomes.pop()) && case == Case::Dropped;
             }
