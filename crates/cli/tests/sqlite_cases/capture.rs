@@ -3,7 +3,7 @@
 use std::fs;
 
 use pagegate::rusqlite::Connection;
-use pagegate::{BacklogPolicy, Error, HostConfig, Transaction};
+use pagegate::{BacklogPolicy, CallError, Error, HostConfig, Transaction};
 use pagegate_protocol::admin::Fault;
 
 use crate::script::read_contents;
@@ -181,6 +181,19 @@ async fn savepoint_after_an_ignored_rollback_cannot_commit() {
     let statements = [begin, "SAVEPOINT s", INSERT_ROW, "RELEASE s", "COMMIT", INSERT_ROW];
     assert_eq!(run_cached(statements.to_vec()).await.unwrap(), [true; 6]);
     statements.iter().for_each(|sql| room.model.execute_batch(sql).unwrap());
+    room.assert_stored_contents(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn conflict_rollback_after_an_rtree_write_does_not_stop_the_generation() {
+    let cluster = TestCluster::start().await;
+    let mut room = ModeledDatabase::create(&cluster.connect_host().await, "room").await;
+    room.run_durably(&build_insert_sql(1, 1, 10, 'a')).await;
+    room.run_durably("CREATE VIRTUAL TABLE region USING rtree(id, low, high)").await;
+    let sql = "INSERT INTO region VALUES (1, 2, 3); INSERT OR ROLLBACK INTO item VALUES (1, NULL)";
+    let result = room.database.transaction(|it| it.execute_batch(sql)).durable().await;
+    assert!(matches!(result, Err(CallError::RolledBack(_))), "{result:?}");
+    room.run_durably("INSERT INTO region VALUES (4, 5, 6)").await;
     room.assert_stored_contents(&cluster).await;
 }
 

@@ -348,6 +348,10 @@ impl SqlConnection {
     /// Ends the call. Returns false if the connection cannot serve another.
     pub fn unbind(&mut self) -> bool {
         self.end_statements();
+        if self.has_lock_in_autocommit() {
+            // SQLite keeps its read lock after a rollback during which an R*Tree had a blob open.
+            let _ = self.get_connection().execute_batch("BEGIN; COMMIT");
+        }
         let state = &*self.state;
         let is_reusable = state.is_autocommit() && !self.has_lock_in_autocommit();
         if is_reusable {
