@@ -11,6 +11,7 @@ use pagegate::{
     Transaction,
 };
 use parking_lot::Mutex;
+use rusqlite::ErrorCode;
 
 use super::{BurstCall, Command, Reply, Resolution};
 use crate::chaos::history::{CallResult, Failure, Outcome};
@@ -231,7 +232,11 @@ async fn run_on_database(database: &mut Database, command: Command) -> CommandRe
     let (result, own_ticket) = match result {
         Ok(result) => (result, None),
         Err(Abort::Requested(result)) => (result, Some(ticket.id())),
-        Err(Abort::Sql(error)) if is_constraint_error(&error) => {
+        // The second code stands for a violation at the reset of an abandoned statement.
+        Err(Abort::Sql(error))
+            if is_constraint_error(&error)
+                || error.sqlite_error_code() == Some(ErrorCode::OperationAborted) =>
+        {
             return Ok((Reply::Rejected { ticket: Some(ticket.id()) }, None));
         }
         Err(Abort::Sql(error)) => return Err(error.into()),
