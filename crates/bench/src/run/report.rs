@@ -37,24 +37,26 @@ impl Percentiles {
     }
 }
 
-/// The requests that the block device of the nodes completed, divided by the number of nodes. They
-/// include those of the hosts' local files and of other processes, so they are an upper bound.
+/// Operations per second and node.
 #[derive(Serialize)]
-pub struct DeviceOperations {
+pub struct DiskOperations {
     pub reads: f64,
     pub writes: f64,
     pub flushes: f64,
     pub total: f64,
 }
 
-impl DeviceOperations {
-    /// Returns the rates between the first and the last of `samples`, which are `duration_s` apart.
-    fn compute(samples: &[StoreSample], node_count: usize, duration_s: f64) -> Option<Self> {
-        let first = samples.first()?.device_operation_counts?;
-        let last = samples.last()?.device_operation_counts?;
-        let [reads, writes, flushes] = [0, 1, 2].map(|index| {
-            ((last[index] - first[index]) as f64 / node_count as f64 / duration_s).round()
-        });
+impl DiskOperations {
+    /// Returns the rates of `counters` between the first and the last of `samples`. `node_seconds` is
+    /// that interval times the number of nodes.
+    fn compute(
+        samples: &[StoreSample],
+        node_seconds: f64,
+        counters: fn(&StoreSample) -> Option<[u64; 3]>,
+    ) -> Option<Self> {
+        let (first, last) = (counters(samples.first()?)?, counters(samples.last()?)?);
+        let [reads, writes, flushes] = [0, 1, 2]
+            .map(|index| (last[index].saturating_sub(first[index]) as f64 / node_seconds).round());
         Some(Self { reads, writes, flushes, total: reads + writes + flushes })
     }
 }
@@ -80,7 +82,9 @@ pub struct TimelineEntry {
     /// The largest of any node that this command started, as is `store_disk_mib`.
     pub store_rss_mib: f64,
     pub store_disk_mib: f64,
-    /// The `total` of [`DeviceOperations`].
+    pub store_read_pause_ms: f64,
+    /// The `total` of [`DiskOperations`], as is `device_operations`.
+    pub store_disk_calls: Option<f64>,
     pub device_operations: Option<f64>,
     pub unreachable_nodes: usize,
     /// The replicas that reachable nodes are joining, restoring or catching up on.
@@ -154,8 +158,13 @@ pub struct Report {
     /// The largest of any node that this command started, as is `store_peak_disk_mib`.
     pub store_peak_rss_mib: f64,
     pub store_peak_disk_mib: f64,
-    /// `None` unless the nodes are on a block device of this machine.
-    pub device_operations_per_s: Option<DeviceOperations>,
+    /// The time in which a node did not read from its hosts, summed over the nodes.
+    pub store_read_pause_s: f64,
+    /// The calls that the nodes made on their files.
+    pub store_disk_calls_per_s: Option<DiskOperations>,
+    /// The requests that the nodes' block device completed, if they have one on this machine. They
+    /// include those of the hosts' local files and of other processes, so they are an upper bound.
+    pub device_operations_per_s: Option<DiskOperations>,
     /// That of the host whose machine lost the most.
     pub steal_s: f64,
     /// `steal_s` as a share of that machine's core-seconds.
@@ -217,6 +226,9 @@ impl Report {
         let find_store_peak_mib = |gauge: fn(&StoreSample) -> u64| {
             convert_to_mib(store_samples.iter().map(gauge).max().unwrap_or(0))
         };
+        let node_seconds = node_count as f64 * duration_s;
+        let compute_operations =
+            |counters| DiskOperations::compute(store_samples, node_seconds, counters);
         let machine_times = measurements.host_samples.values().map(|samples| {
             let steal_ms = compute_increase(samples, |entry| entry.machine_time.steal_ms);
             (steal_ms, compute_increase(samples, |entry| entry.machine_time.total_ms))
@@ -288,11 +300,9 @@ impl Report {
             store_checkpoint_count,
             store_peak_rss_mib: find_store_peak_mib(|sample| sample.rss_bytes),
             store_peak_disk_mib: find_store_peak_mib(|sample| sample.disk_use_bytes),
-            device_operations_per_s: DeviceOperations::compute(
-                store_samples,
-                node_count,
-                duration_s,
-            ),
+            store_read_pause_s: compute_increase(store_samples, |it| it.read_pause_us) as f64 / 1e6,
+            store_disk_calls_per_s: compute_operations(|it| Some(it.disk_call_counts)),
+            device_operations_per_s: compute_operations(|it| it.device_operation_counts),
             steal_s: steal_ms as f64 / 1000.0,
             steal_percent,
             host_peak_rss_mib: convert_to_mib(measurements.peak_rss_bytes),
@@ -342,6 +352,8 @@ fn build_timeline_entry(
     };
     let store_samples = measurements.store_samples.get(second..second + 2).unwrap_or_default();
     let store_sample = store_samples.last().copied().unwrap_or_default();
+    let count_operations =
+        |counters| Some(DiskOperations::compute(store_samples, node_count as f64, counters)?.total);
     TimelineEntry {
         second,
         offered: ticket_ms.count + window.heavy.get_count(),
@@ -357,8 +369,10 @@ fn build_timeline_entry(
         store_wal_mib: convert_to_mib(store_sample.wal_bytes),
         store_rss_mib: convert_to_mib(store_sample.rss_bytes),
         store_disk_mib: convert_to_mib(store_sample.disk_use_bytes),
-        device_operations: DeviceOperations::compute(store_samples, node_count, 1.0)
-            .map(|it| it.total),
+        store_read_pause_ms: compute_increase(store_samples, |it| it.read_pause_us) as f64
+            / MICROS_PER_MILLI,
+        store_disk_calls: count_operations(|it| Some(it.disk_call_counts)),
+        device_operations: count_operations(|it| it.device_operation_counts),
         unreachable_nodes: store_sample.unreachable_node_count,
         incomplete_replicas: store_sample.incomplete_replica_count,
         map_version: store_sample.map_version,

@@ -119,6 +119,15 @@ impl fmt::Display for Report {
                 "largest node",
                 if self.store_peak_rss_mib > 0.0 { node_peaks } else { String::new() },
             ),
+            (
+                "read pauses",
+                if self.nodes > 0 {
+                    format!("{} s", self.store_read_pause_s)
+                } else {
+                    String::new()
+                },
+            ),
+            ("calls per node/s", format_setting(&self.store_disk_calls_per_s)),
             ("device per node/s", format_setting(&self.device_operations_per_s)),
             ("steal", format!("{} s, {}%", self.steal_s, self.steal_percent)),
         ];

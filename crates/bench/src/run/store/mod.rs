@@ -31,6 +31,10 @@ pub struct StoreSample {
     pub wire_bytes: u64,
     pub disk_bytes: u64,
     pub checkpoint_count: u64,
+    /// The reads, writes and syncs that the nodes issued on their files.
+    pub disk_call_counts: [u64; 3],
+    /// The time in which a node did not read from its hosts.
+    pub read_pause_us: u64,
     /// The WAL bytes that a restart would replay; not a counter.
     pub wal_bytes: u64,
     pub unreachable_node_count: usize,
@@ -51,6 +55,10 @@ impl StoreSample {
         self.wire_bytes += status.wire_bytes;
         self.disk_bytes += status.disk_written_bytes;
         self.checkpoint_count += status.checkpoint_count;
+        self.disk_call_counts[0] += status.disk_read_count;
+        self.disk_call_counts[1] += status.disk_write_count;
+        self.disk_call_counts[2] += status.disk_sync_count;
+        self.read_pause_us += status.read_pause_us;
     }
 }
 
