@@ -1,0 +1,40 @@
+# Summaries, and the comparison of logs
+
+## Problem
+
+A summary listed every name that a shard had ever had, in one message. At 320,000 deleted names it exceeded the frame limit, was dropped,
+and the shard never restarted. The same message went to each peer every 5 s. Separately, a host declares its last commits durable a
+second after them, so those of a host that died were never folded.
+
+## Restart: pages
+
+| Option | Result |
+|---|---|
+| One snapshot, sent as many frames | The retry every 250 ms would rebuild about 20 MB under the node's lock. |
+| Pages of 2,048 logs, each requested after the last | Kept. A retry costs one page. |
+
+Pages are not one snapshot, and need not be: the argument for a restart is about each log, as of any time after the announcement's fsync.
+All pages must agree in everything else, or the summary begins again. A test with 50 ms for each message restarts a shard of 320,000 deleted
+names and repairs an empty disk in under 50 s. That also needed a tick that no longer visits every lagging log, and a smaller estimate for
+the copy of a log without pages: at 2 MiB each, only 64 were in flight.
+
+## Comparison: only what has changed
+
+| Option | Result |
+|---|---|
+| A digest of the shard, or of ranges | Under load a busy log differs at every instant, so every range with one differs. It also scans all logs. |
+| Only logs that have gone idle | A replica that is cut off from a busy host would lag without a bound, and without a report. |
+| The logs that have changed since all members last agreed on them | Kept. An idle shard sends no log, and a busy one only its busy logs. |
+
+## Idle tails
+
+The same messages decide them. A request leaves after its sender's fsync, so it is a vote, like the reply. If a quorum's promises and last
+records are all of one generation, its lowest head is durable; exports already used that test, and now share its code. The sender uses its
+state as of the request and not its current one, which may not be fsynced. A tail under a later promise stays until an open decides it.
+
+The simulator's oracle now takes each replica's durable index as a claim. That caught the deliberate bug that folds undeclared records as a
+lost write, earlier than the wrong read that used to reveal it. A page read may now show a commit that is durable although its host does not
+know it yet; the host already discards a page that it has written since the request.
+
+My first version exploded the model check: its small scenarios had not finished after ten minutes. It created its schedule at the first tick,
+which doubled the states for each node, and each timeout sent both the old and the new exchange.
