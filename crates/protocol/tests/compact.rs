@@ -1,9 +1,12 @@
-//! The short form of `Append`.
+//! The short form of `Append`, and the decoder of acknowledgements.
 
 use bytes::Bytes;
 use pagegate_protocol::compact::{Decoded, RequestDecoder, encode_compact};
 use pagegate_protocol::patch::{self, ZERO_PAGE};
-use pagegate_protocol::{DatabaseId, Generation, Position, Record, RecordKind, Request, codec};
+use pagegate_protocol::{
+    Ack, DatabaseId, Generation, Incarnations, Position, Record, RecordKind, Reply, Request, codec,
+};
+use proptest::prelude::*;
 
 fn build_append(nonce: u64) -> Request {
     let mut patches = Vec::new();
@@ -69,4 +72,33 @@ fn a_generation_in_use_is_remembered_and_an_unused_one_forgotten() {
         }
     }
     assert_eq!(decode(&mut decoder, unused), Ok(Decoded::UnknownGeneration { nonce: 1 }));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn the_decoder_of_acknowledgements_agrees_with_the_generic_one(
+        (nonce, index, hash) in any::<(u64, u64, u64)>(),
+        (config_epoch, slots) in any::<(u32, [u32; 4])>(),
+        shift in 0..32_u32,
+        (offset, changed_byte) in (0..80_usize, any::<u8>()),
+    ) {
+        let head = Position { index: index >> (2 * shift), hash };
+        let incarnations = Incarnations { config_epoch: config_epoch >> shift, slots: slots.map(|slot| slot >> shift) };
+        let mut bytes = codec::encode(&(Reply::Ack { nonce, head, incarnations }, 0_u8));
+        let is_changed = bytes.get_mut(offset).map(|byte| *byte = changed_byte).is_some();
+        let (mut input, mut expected_input) = (&bytes[..], &bytes[..]);
+        match Ack::decode_next(&mut input) {
+            Some(Ack { nonce, head, incarnations }) => {
+                let expected = codec::decode_next(&mut expected_input);
+                prop_assert_eq!(Ok(Reply::Ack { nonce, head, incarnations }), expected);
+            }
+            None => prop_assert!(is_changed || shift < 4),
+        }
+        prop_assert_eq!(input, expected_input);
+    }
 }

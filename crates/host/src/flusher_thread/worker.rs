@@ -1,12 +1,14 @@
 //! The event loop of a flusher thread.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pagegate_protocol::{ClusterMap, NodeId, Reply, Request, SessionId, codec};
+use pagegate_protocol::{ClusterMap, NodeId, Reply, Request, codec};
 use pagegate_replication::client::{Client, PREFETCH_COUNT, StopReason, TICK_INTERVAL};
-use pagegate_transport::LinkEvent;
+use pagegate_transport::{LinkEvent, PreciseTimer};
 use rustc_hash::FxHashMap;
+use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 
 use super::links::{Links, NodeEvent};
@@ -24,12 +26,15 @@ pub(crate) fn spawn_flusher_thread(config: FlusherConfig) -> std::io::Result<Arc
     let worker = Worker::new(flusher.clone(), config);
     let (sender, receiver) = std::sync::mpsc::channel();
     std::thread::Builder::new().name("pagegate-flush".into()).spawn(move || {
-        match tokio::runtime::Builder::new_current_thread().enable_all().build() {
-            Ok(runtime) => {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let add_timer =
+            |runtime: Runtime| Ok((runtime.block_on(async { PreciseTimer::new() })?, runtime));
+        match runtime.and_then(add_timer) {
+            Ok((timer, runtime)) => {
                 drop(sender);
                 // Waking the future of `block_on` takes a system call, and waking a task does not.
                 // A panic has been printed, and has failed every waiter.
-                drop(runtime.block_on(runtime.spawn(worker.run())));
+                drop(runtime.block_on(runtime.spawn(worker.run(timer))));
                 runtime.shutdown_background();
             }
             Err(error) => drop(sender.send(error)),
@@ -46,7 +51,6 @@ struct Worker {
     output: Output,
     events: mpsc::UnboundedReceiver<NodeEvent>,
     routes: FxHashMap<u64, mpsc::UnboundedSender<(NodeId, Reply)>>,
-    reply_group: Vec<Reply>,
     frame_delay: Duration,
     start_time: Instant,
     is_shut_down: bool,
@@ -63,16 +67,15 @@ impl Worker {
             flusher,
             events,
             routes: FxHashMap::default(),
-            reply_group: Vec::new(),
             frame_delay: config.frame_delay,
             start_time: Instant::now(),
             is_shut_down: false,
         }
     }
 
-    /// While commits keep arriving, the thread polls the inbox and the sockets once in each
-    /// `frame_delay`, so that no commit has to wake it. Otherwise it parks.
-    async fn run(mut self) {
+    /// While commits keep arriving, the thread polls the inbox once in each `frame_delay`, so that
+    /// no commit has to wake it. Otherwise it parks. A reply wakes it in both cases.
+    async fn run(mut self, mut timer: PreciseTimer) {
         let mut batch = Batch::default();
         let mut next_tick_time = Instant::now();
         while !self.is_shut_down {
@@ -87,9 +90,7 @@ impl Worker {
             self.output.links.flush();
             // The links write, the runtime polls the sockets, and the links read.
             tokio::task::yield_now().await;
-            while let Ok(event) = self.events.try_recv() {
-                self.handle_event(event);
-            }
+            self.handle_queued_events();
             if iteration_time >= next_tick_time {
                 self.client.tick(self.start_time.elapsed(), &mut self.output);
                 self.output.sample_pending_commits(&self.client, iteration_time);
@@ -98,11 +99,34 @@ impl Worker {
             self.output.deliver_progress();
             self.output.links.flush();
             if has_commits || self.client.needs_flush() {
-                std::thread::sleep(self.frame_delay.saturating_sub(iteration_time.elapsed()));
+                self.handle_events_until(iteration_time + self.frame_delay, &mut timer).await;
             } else if !self.is_shut_down {
                 let needs_tick = self.output.links.has_charged_bytes() || !self.client.is_idle();
                 self.park(needs_tick.then_some(next_tick_time)).await;
             }
+        }
+    }
+
+    fn handle_queued_events(&mut self) {
+        while let Ok(event) = self.events.try_recv() {
+            self.handle_event(event);
+        }
+    }
+
+    async fn handle_events_until(&mut self, deadline: Instant, timer: &mut PreciseTimer) {
+        while Instant::now() < deadline {
+            let event = tokio::select! {
+                biased;
+                Some(event) = self.events.recv() => event,
+                result = poll_fn(|context| timer.poll_deadline(context, deadline)) => {
+                    result.expect("a timerfd accepts any deadline");
+                    continue;
+                }
+            };
+            self.handle_event(event);
+            self.handle_queued_events();
+            self.output.deliver_progress();
+            self.output.links.flush();
         }
     }
 
@@ -212,14 +236,12 @@ impl Worker {
         let (node, is_bulk, event) = match event {
             NodeEvent::Link { node, is_bulk, event } => (node, is_bulk, event),
             NodeEvent::BulkReplies { node, replies } => {
-                return self.handle_replies(node, replies, now);
+                return replies.into_iter().for_each(|reply| self.handle_reply(node, reply, now));
             }
         };
         self.output.links.record_event(node, is_bulk, &event);
         let is_up = match event {
-            LinkEvent::Frame(frame) => {
-                return self.handle_replies(node, codec::decode_all(&frame), now);
-            }
+            LinkEvent::Frame(frame) => return self.handle_frame(node, &frame, now),
             LinkEvent::Up => true,
             LinkEvent::Down(_) => {
                 self.output.sampler.metrics.connection_error_count.inc();
@@ -234,29 +256,26 @@ impl Worker {
         }
     }
 
-    fn handle_replies(
-        &mut self,
-        node: NodeId,
-        replies: impl IntoIterator<Item = Result<Reply, codec::DecodeError>>,
-        now: Duration,
-    ) {
-        let mut replies = replies.into_iter().filter_map(|reply| {
-            reply.inspect_err(|error| tracing::warn!(%node, %error, "a malformed reply")).ok()
-        });
-        let mut group = std::mem::take(&mut self.reply_group);
-        loop {
-            group.extend(replies.by_ref().take(PREFETCH_COUNT));
-            if group.is_empty() {
-                break self.reply_group = group;
+    fn handle_frame(&mut self, node: NodeId, mut input: &[u8], now: Duration) {
+        while !input.is_empty() {
+            if !self.client.handle_encoded_acks(node, &mut input, now, &mut self.output) {
+                let reply = codec::decode_next(&mut input).inspect_err(|_| input = &[]);
+                self.handle_reply(node, reply, now);
             }
-            let nonces = group.iter().filter_map(Reply::get_nonce);
-            self.client.prefetch_sessions(nonces.map(SessionId::from_nonce));
-            group.drain(..).for_each(|reply| self.handle_reply(node, reply, now));
             self.output.deliver_progress();
         }
     }
 
-    fn handle_reply(&mut self, node: NodeId, reply: Reply, now: Duration) {
+    fn handle_reply(
+        &mut self,
+        node: NodeId,
+        reply: Result<Reply, codec::DecodeError>,
+        now: Duration,
+    ) {
+        let reply = match reply {
+            Ok(reply) => reply,
+            Err(error) => return tracing::warn!(%node, %error, "a malformed reply"),
+        };
         match reply {
             Reply::State { token, .. }
             | Reply::Listing { token, .. }

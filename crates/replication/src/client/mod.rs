@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_protocol::{ClusterMap, NodeId, Position, Reply, SessionId, cpu_cache};
+use pagegate_protocol::{Ack, ClusterMap, NodeId, Position, Reply, SessionId, cpu_cache};
 
 use self::earlier_epochs::EarlierEpochs;
 use self::flusher::{Flusher, Window};
@@ -219,6 +219,66 @@ impl Client {
         session.discard_flusher(&mut self.window);
     }
 
+    /// Handles the acknowledgements at the front of `input`, up to [`PREFETCH_COUNT`], and advances
+    /// `input` past them. Returns whether there were any. It is faster than [`Self::handle_reply`].
+    pub fn handle_encoded_acks(
+        &mut self,
+        node: NodeId,
+        input: &mut &[u8],
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) -> bool {
+        let (mut acks, mut count) = ([Ack::default(); PREFETCH_COUNT], 0);
+        while count < PREFETCH_COUNT
+            && let Some(ack) = Ack::decode_next(input)
+        {
+            acks[count] = ack;
+            count += 1;
+        }
+        self.prefetch_sessions(acks[..count].iter().map(|ack| SessionId::from_nonce(ack.nonce)));
+        acks[..count].iter().for_each(|ack| self.handle_ack(node, ack, now, output));
+        self.send_reads(now, output);
+        count > 0
+    }
+
+    #[inline]
+    fn handle_ack(
+        &mut self,
+        node: NodeId,
+        ack: &Ack,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) {
+        let vote = (node, Some(ack.incarnations.config_epoch));
+        self.update_with_vote(ack.nonce, vote, now, output, |session, window, output| {
+            session.handle_ack(node, ack, window, now, output)
+        });
+    }
+
+    /// As [`Self::update`], for a reply of `node` that is a vote if it has an `epoch`.
+    #[inline]
+    fn update_with_vote<O: ClientOutput>(
+        &mut self,
+        nonce: u64,
+        (node, epoch): (NodeId, Option<u32>),
+        now: Duration,
+        output: &mut O,
+        step: impl FnOnce(&mut Session, &mut Window, &mut O) -> Flow,
+    ) {
+        let (id, mut other_epoch) = (SessionId::from_nonce(nonce), None);
+        self.update(id, output, |session, window, output| {
+            if let Some(epoch) =
+                epoch.filter(|epoch| *epoch != session.get_route().get_config_epoch())
+            {
+                other_epoch = Some((session.get_route(), epoch));
+            }
+            step(session, window, output)
+        });
+        if let Some((route, epoch)) = other_epoch {
+            self.handle_vote_of_other_epoch((id, route), (node, epoch), now, output);
+        }
+    }
+
     pub fn handle_reply(
         &mut self,
         node: NodeId,
@@ -240,17 +300,13 @@ impl Client {
             Reply::Fenced { .. } => self.window.reads.record_reply(node, nonce, None, now),
             _ => {}
         }
-        let (id, mut other_epoch) = (SessionId::from_nonce(nonce), None);
-        self.update(id, output, |session, window, output| {
-            if let Some(epoch) = reply.get_vote_epoch()
-                && epoch != session.get_route().get_config_epoch()
-            {
-                other_epoch = Some((session.get_route(), epoch));
-            }
-            session.handle_reply(node, nonce, reply, window, now, output)
-        });
-        if let Some((route, epoch)) = other_epoch {
-            self.handle_vote_of_other_epoch((id, route), (node, epoch), now, output);
+        if let Reply::Ack { head, incarnations, .. } = reply {
+            self.handle_ack(node, &Ack { nonce, head, incarnations }, now, output);
+        } else {
+            let vote = (node, reply.get_vote_epoch());
+            self.update_with_vote(nonce, vote, now, output, |session, window, output| {
+                session.handle_reply(node, nonce, reply, window, now, output)
+            });
         }
         self.send_reads(now, output);
     }

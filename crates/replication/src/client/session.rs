@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use pagegate_protocol::{DatabaseId, Generation, NodeId, Reply, SessionId};
+use pagegate_protocol::{Ack, DatabaseId, Generation, NodeId, Reply, SessionId};
 
 use super::flusher::{Flusher, Window};
 use super::map_refresh::STALL_INTERVAL;
@@ -190,6 +190,29 @@ impl Session {
         self.apply_step(step, window, now, output)
     }
 
+    #[inline]
+    pub fn handle_ack(
+        &mut self,
+        node: NodeId,
+        ack: &Ack,
+        window: &mut Window,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) -> Flow {
+        let flusher = self.flusher.as_mut().filter(|it| it.get_generation().nonce == ack.nonce);
+        let (Some(flusher), Some(slot)) = (flusher, self.route.find_slot(node)) else {
+            return Flow::Continue(());
+        };
+        match flusher.handle_ack(slot, ack.head, ack.incarnations, window, now) {
+            Ok(false) => Flow::Continue(()),
+            Ok(true) => self.advance(true, window, now, output),
+            Err(reason) => {
+                self.handle_rejection(reason, self.get_generation(), window, now, output)
+            }
+        }
+    }
+
+    /// Handles any reply but an acknowledgement.
     pub fn handle_reply(
         &mut self,
         node: NodeId,
@@ -203,17 +226,7 @@ impl Session {
         let Some(slot) = self.route.find_slot(node).filter(|_| nonce == generation.nonce) else {
             return Flow::Continue(());
         };
-        let mut has_advanced = false;
         match (reply, &mut self.opener, &mut self.flusher) {
-            (Reply::Ack { head, incarnations, .. }, _, Some(flusher)) => {
-                match flusher.handle_ack(slot, head, incarnations, window, now) {
-                    Ok(false) => return Flow::Continue(()),
-                    Ok(true) => has_advanced = true,
-                    Err(reason) => {
-                        return self.handle_rejection(reason, generation, window, now, output);
-                    }
-                }
-            }
             (Reply::Gap { head, .. }, _, Some(flusher)) => {
                 flusher.handle_gap(slot, head, now, output)
             }
@@ -265,7 +278,7 @@ impl Session {
             }
             _ => {}
         }
-        self.advance(has_advanced, window, now, output)
+        self.advance(false, window, now, output)
     }
 
     /// Records that `node` will not answer the request `token`, or any request if it is `None`.
