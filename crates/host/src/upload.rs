@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use pagegate_protocol::{DatabaseName, PAGE_SIZE, Request, patch};
-use pagegate_replication::client::{OpenMode, compute_commit_charge};
+use pagegate_replication::client::{OpenMode, StopReason, compute_commit_charge};
 
 use crate::cache::LocalPages;
 use crate::error::Error;
@@ -56,8 +56,14 @@ pub(crate) async fn upload_database(
         return Err(Error::Refused);
     }
     writer.commit(&mut patches, file_size);
-    Ticket::new(writer.progress.clone(), opened.state.commit_sequence + 1).await?;
-    if let Some(position) = writer.close().await {
+    // The close record follows the commit without a round trip of its own.
+    let ticket = Ticket::new(writer.progress.clone(), opened.state.commit_sequence + 1);
+    let position = writer.close().await;
+    ticket.await.map_err(|error| match (error, flusher.find_refusal()) {
+        (StopReason::DurabilityTimeout, Some(refusal)) => StopReason::ImportRefused(refusal),
+        (error, _) => error,
+    })?;
+    if let Some(position) = position {
         local.retain(name, position.hash);
     }
     Ok(())

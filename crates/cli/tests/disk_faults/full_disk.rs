@@ -254,3 +254,15 @@ async fn import_reads_a_read_only_directory_and_a_failed_export_leaves_its_targe
     assert_eq!(fs::read(disk.get_path().join("room.db")).unwrap(), b"previous");
     assert_eq!(list_file_names(&disk.get_path()).len(), 2);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_import_that_does_not_fit_names_the_full_disk() {
+    let (cluster, _disks) = start_cluster([32; 3]).await;
+    let path = cluster.get_scratch_path("room.db");
+    let sql = "CREATE TABLE item AS SELECT randomblob(40000000)";
+    Connection::open(&path).unwrap().execute_batch(sql).unwrap();
+    let host =
+        cluster.connect_host_with(|config| config.durability_timeout = Duration::from_secs(3));
+    let error = host.await.import(&path, "room").await.unwrap_err().to_string();
+    assert!(error.contains("disk is nearly full"), "{error}");
+}

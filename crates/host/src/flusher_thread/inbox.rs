@@ -2,14 +2,18 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant};
 
-use pagegate_protocol::REPLICA_COUNT;
+use pagegate_protocol::{NodeId, REPLICA_COUNT};
 use pagegate_transport::ConnectError;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use super::command::{Batch, Command};
 use crate::error::Error;
+
+/// A refused record is sent again several times in this time, so an older refusal has ended.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Inbox {
@@ -25,6 +29,8 @@ pub(crate) struct FlusherThread {
     pub(super) inbox: Mutex<Inbox>,
     pub(super) wakeup: Notify,
     pub(super) last_token: AtomicU64,
+    /// The latest refusal of a record, with its time and its node.
+    pub(super) last_refusal: Mutex<Option<(Instant, NodeId, String)>>,
     /// The errors of the nodes that are unreachable now.
     pub(super) link_errors: Mutex<Vec<Arc<ConnectError>>>,
 }
@@ -63,8 +69,18 @@ impl FlusherThread {
         self.submit(Command::SweepLinks { refreshes_map });
     }
 
-    /// Appends the errors of the connections that are down now to the `reason` of a timeout.
-    pub fn explain_timeout(&self, reason: String) -> Error {
+    /// Returns why a node refuses records now, if one does.
+    pub fn find_refusal(&self) -> Option<String> {
+        let (time, node, reason) = self.last_refusal.lock().clone()?;
+        (time.elapsed() < REFUSAL_LIFETIME).then(|| format!("node {node}: {reason}"))
+    }
+
+    /// Appends the errors of the connections that are down now, and a current refusal of records, to
+    /// the `reason` of a timeout.
+    pub fn explain_timeout(&self, mut reason: String) -> Error {
+        if let Some(refusal) = self.find_refusal().filter(|refusal| !reason.contains(refusal)) {
+            reason += &format!("; {refusal}");
+        }
         let errors = self.link_errors.lock();
         let listed: Vec<_> = errors.iter().take(REPLICA_COUNT).map(ToString::to_string).collect();
         Error::Unavailable(match errors.len() {

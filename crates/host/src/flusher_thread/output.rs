@@ -172,7 +172,12 @@ impl ClientOutput for Output {
                 responder.map(|responder| responder.send(position));
             }
             Event::Stopped(reason) => {
-                tracing::info!(?session, %reason, "a generation stopped");
+                if reason == StopReason::DurabilityTimeout {
+                    let error = self.flusher.explain_timeout(reason.to_string());
+                    tracing::warn!(?session, %error, "a generation stopped");
+                } else {
+                    tracing::info!(?session, %reason, "a generation stopped");
+                }
                 self.stop_session(session, reason);
             }
         }

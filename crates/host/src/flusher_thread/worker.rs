@@ -276,6 +276,9 @@ impl Worker {
             Ok(reply) => reply,
             Err(error) => return tracing::warn!(%node, %error, "a malformed reply"),
         };
+        if let Reply::Unavailable { nonce: 1.., token: 0, reason } = &reply {
+            *self.flusher.last_refusal.lock() = Some((Instant::now(), node, reason.clone()));
+        }
         match reply {
             Reply::State { token, .. }
             | Reply::Listing { token, .. }

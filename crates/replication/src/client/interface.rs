@@ -131,6 +131,8 @@ pub enum StopReason {
     Contradiction { node: NodeId, index: u64 },
     #[error("the store made no progress within durability_timeout")]
     DurabilityTimeout,
+    #[error("the store refused the import for all of durability_timeout ({0})")]
+    ImportRefused(String),
     #[error("the flusher terminated unexpectedly")]
     FlusherFailed,
     #[error("a required call was not applied")]

@@ -169,9 +169,9 @@ impl Replica {
             if !shard.is_loss_accepted {
                 count_branch("restart: two members lost state");
                 return;
-            } else if shard.phase == Phase::Announcing {
-                record.loss_marker = record.loss_marker.saturating_add(1);
             }
+            // A later merge can lower the required ranks, so it is a loss too.
+            record.loss_marker = record.loss_marker.saturating_add(1);
             shard.lost_members.clear();
         }
         for summary in summaries.values() {

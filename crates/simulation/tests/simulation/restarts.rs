@@ -6,7 +6,7 @@ use pagegate_protocol::NodeId;
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_replication::client::{OpenError, OpenMode};
 use pagegate_simulation::Endpoint::{Host, Node};
-use pagegate_simulation::{LinkMode, Profile, SessionState, Termination, Write};
+use pagegate_simulation::{LinkMode, Profile, SessionState, Simulation, Termination, Write};
 
 use crate::support::*;
 
@@ -194,5 +194,47 @@ pub fn an_empty_disk_recovers_every_page_of_a_summary() {
     simulation.stop_node(B, Termination::Crash);
     simulation.set_all_link_modes(Node(C), LinkMode::Deliver);
     (0..DATABASE_COUNT).for_each(|index| _ = simulation.open_database(2, index));
+    simulation.check_recovery();
+}
+
+#[test]
+fn a_loss_that_is_accepted_during_a_copy_changes_the_timeline() {
+    let (mut simulation, _) = start_cluster();
+    let get_timeline =
+        |simulation: &Simulation| simulation.get_log(A, 0).unwrap().compute_state().get_timeline();
+    let timeline = get_timeline(&simulation);
+    // C never learns of the second generation.
+    simulation.set_all_link_modes(Node(C), LinkMode::Drop);
+    let lost = simulation.open_database(1, 0);
+    simulation.write_durably(lost, Write::Small);
+    simulation.crash_host(1);
+    simulation.replace_disk(A, None);
+    [(A, C), (C, A)]
+        .into_iter()
+        .for_each(|(from, to)| simulation.set_link_mode(Node(from), Node(to), LinkMode::Deliver));
+    simulation.start_node(A);
+    hold_copies(&mut simulation, A);
+    simulation.replace_disk(B, None);
+    simulation.take_held_frames(Node(B), Node(A));
+    simulation.end_faults();
+    simulation.wait_until("both wait for the operator", |simulation| {
+        let mut conditions = [A, B].into_iter().map(|node| find_condition(simulation, node));
+        conditions.all(|condition| matches!(condition, Some(ShardCondition::WaitingForOperator(_))))
+    });
+    // A continues first, after which B is the only member that has lost state.
+    simulation.set_link_mode(Node(B), Node(A), LinkMode::Hold);
+    simulation.set_link_mode(Node(B), Node(C), LinkMode::Drop);
+    simulation.run_for(SETTLE_TIME);
+    simulation.accept_loss();
+    simulation.wait_until("A is complete", |simulation| {
+        let frames = simulation.take_held_frames(Node(B), Node(A));
+        simulation.deliver_frames(frames.into_iter().filter(|frame| !frame.has_requests()));
+        find_condition(simulation, A).is_none()
+    });
+    simulation.end_faults();
+    simulation.wait_until_complete();
+    assert_eq!(recover_sequence(&mut simulation, 2), 1);
+    simulation.run_for(SETTLE_TIME);
+    assert_ne!(get_timeline(&simulation), timeline);
     simulation.check_recovery();
 }
