@@ -16,10 +16,23 @@ groups:
         labels: { severity: critical }
       - alert: PagegateDiskError
         expr: pagegate_node_disk_error > 0
+        for: 15s
         labels: { severity: critical }
       - alert: PagegateShardsUnderReplicated
         expr: max(pagegate_node_under_replicated_shards) > 0
         for: 10m
+        labels: { severity: warning }
+      - alert: PagegateNodeSilent
+        expr: max(pagegate_node_silent_nodes) > 0
+        for: 1m
+        labels: { severity: warning }
+      - alert: PagegateNoControllerLeader
+        expr: max(pagegate_node_controller_leader) == 0
+        for: 1m
+        labels: { severity: warning }
+      - alert: PagegateSecondProcess
+        expr: max(pagegate_node_second_process) > 0
+        for: 1m
         labels: { severity: warning }
       - alert: PagegateTicketsSlow
         expr: histogram_quantile(0.99, rate(pagegate_host_ticket_latency_seconds_bucket[5m])) > 0.06

@@ -115,6 +115,17 @@ impl AdminClient {
         self.run_command(Some(node), AdminRequest::DeclareIntact).await
     }
 
+    /// Asserts that no node that answers has lost data. Returns those nodes, and the number of replicas
+    /// affected.
+    pub async fn declare_reachable_intact(&self) -> Result<(Vec<NodeId>, u32)> {
+        let nodes = self.get_cluster_status().await.nodes;
+        let ids: Vec<_> =
+            nodes.iter().filter(|node| node.status.is_some()).map(|it| it.id).collect();
+        anyhow::ensure!(!ids.is_empty(), "no storage node answered");
+        let counts = join_all(ids.iter().map(|id| self.declare_intact(*id))).await;
+        Ok((ids, counts.into_iter().sum::<Result<_>>()?))
+    }
+
     /// Lets the replicas that wait for an operator continue, on `node` or on every node if it is
     /// `None`. Durable commits may be lost. Returns the number of replicas affected.
     pub async fn accept_loss(&self, node: Option<NodeId>) -> Result<u32> {

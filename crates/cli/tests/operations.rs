@@ -7,5 +7,6 @@ mod operations {
     mod http;
     mod load;
     mod monitoring;
+    mod reports;
     mod restarts;
 }

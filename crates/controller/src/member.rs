@@ -128,6 +128,16 @@ impl Controller {
         }
     }
 
+    /// Returns whether this node leads the controller, and a quorum has recently confirmed that.
+    pub fn is_leader(&self) -> bool {
+        self.leader_status.lock().is_some()
+    }
+
+    /// Returns whether a second process of any node has recently tried to start.
+    pub fn has_refused_process(&self) -> bool {
+        !self.processes.list_duplicated_ids().is_empty()
+    }
+
     /// Returns whether `nonce` is that of the process which answers at the address of node `id`.
     pub async fn is_process_at_address(&self, id: NodeId, nonce: u64) -> bool {
         self.peers.add_addresses(&self.node.get_map());

@@ -324,6 +324,45 @@ impl Cluster {
     }
 }
 
+fn build_runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap()
+}
+
+/// Returns the simulated time from the loss of the leader until another node leads.
+async fn measure_election(cluster: &Arc<Cluster>, seed: u64) -> Duration {
+    cluster.wait_for_recovery(seed).await;
+    let find_leader = |excluded_id| {
+        let processes = cluster.processes.lock();
+        let mut leaders = processes.iter().filter(|(_, running)| running.controller.is_leader());
+        leaders.find(|(id, _)| Some(**id) != excluded_id).map(|(id, _)| *id)
+    };
+    let (lost_id, start) = (find_leader(None).unwrap(), Instant::now());
+    match seed % 2 {
+        0 => cluster.crash_node(lost_id),
+        _ => *cluster.isolated_ids.lock() = [lost_id].into(),
+    }
+    while find_leader(Some(lost_id)).is_none() && start.elapsed() < RECOVERY_TIMEOUT {
+        sleep(Duration::from_millis(10)).await;
+    }
+    start.elapsed()
+}
+
+/// An election that two candidates split is repeated, so the bound applies to the median.
+#[test]
+fn lost_leader_is_replaced_within_three_seconds() {
+    let measure = |seed| {
+        let cluster = Cluster::new(seed);
+        build_runtime().block_on(measure_election(&cluster, seed))
+    };
+    let mut durations: Vec<_> = (0..24).map(measure).collect();
+    durations.sort();
+    println!("{durations:?}");
+    assert!(
+        durations[12] < Duration::from_secs(3) && durations[23] < RECOVERY_TIMEOUT,
+        "{durations:?}"
+    );
+}
+
 /// Returns the number of maps and of voter sets.
 async fn run_seed(cluster: &Arc<Cluster>, seed: u64) -> (usize, usize) {
     let mut random = StdRng::seed_from_u64(seed);
@@ -354,9 +393,7 @@ fn maps_form_one_history_under_crashes_partitions_and_disk_rollbacks() {
     for seed in first_seed..first_seed + seed_count {
         // The runtime is dropped first, and its tasks with it.
         let cluster = Cluster::new(seed);
-        let mut builder = tokio::runtime::Builder::new_current_thread();
-        let runtime = builder.enable_time().start_paused(true).build().unwrap();
-        let (maps, voter_sets) = runtime.block_on(run_seed(&cluster, seed));
+        let (maps, voter_sets) = build_runtime().block_on(run_seed(&cluster, seed));
         (map_count, voter_change_count) = (map_count + maps, voter_change_count + voter_sets - 1);
     }
     println!("{seed_count} seeds, {map_count} maps, {voter_change_count} further voter sets");

@@ -50,11 +50,13 @@ pub fn build_initial_map() -> ClusterMap {
 }
 
 impl Payload {
+    /// The reports of silent nodes are dropped with it; they change only a status.
     pub fn is_map_exchange(&self) -> bool {
         matches!(
             self,
-            Self::Request(Request::GetMap { .. } | Request::InstallMap(_))
-                | Self::Reply(Reply::Map(_) | Reply::MapVersion(_))
+            Self::Request(
+                Request::GetMap { .. } | Request::InstallMap(_) | Request::ReportSilentNodes(_)
+            ) | Self::Reply(Reply::Map(_) | Reply::MapVersion(_))
         )
     }
 

@@ -186,6 +186,10 @@ pub struct NodeStatus {
     pub is_refusing_writes: bool,
     /// How long the oldest change that is not fsynced has waited.
     pub wal_wait: Duration,
+    /// The peers of this node's shards that do not reply to it, each with the time since its last reply.
+    pub silent_peers: Vec<(NodeId, Duration)>,
+    /// The nodes from which a host has recently received no acknowledgement, as it told this node.
+    pub nodes_silent_for_hosts: Vec<NodeId>,
     pub free_disk_bytes: u64,
     pub disk_written_bytes: u64,
     /// The system calls on the data directory. Reads from the kernel's cache are included.
@@ -201,4 +205,28 @@ pub struct NodeStatus {
     pub cpu_time_us: u64,
     /// The Unix time at which the node's certificate expires.
     pub certificate_expiry_s: u64,
+}
+
+impl NodeStatus {
+    /// Returns whether a WAL write has lasted so long that no commit can wait for it.
+    pub fn is_disk_stalled(&self) -> bool {
+        self.wal_wait >= Duration::from_secs(1)
+    }
+
+    /// Returns what is wrong with the node's disk, if anything.
+    pub fn find_disk_problem(&self) -> Option<String> {
+        let stall = || format!("a WAL write has not finished for {} s", self.wal_wait.as_secs());
+        self.disk_error.clone().or_else(|| self.is_disk_stalled().then(stall))
+    }
+
+    /// Returns why this node, by its own knowledge, is no complete replica of all its shards. The
+    /// failure of another node alone is no reason.
+    pub fn find_not_ready_reason(&self) -> Option<String> {
+        let describe =
+            |(shard, condition): &(ShardId, ShardCondition)| format!("shard {shard}: {condition}");
+        (self.map_version == 0)
+            .then(|| "it has not received the cluster map".to_owned())
+            .or_else(|| self.find_disk_problem())
+            .or_else(|| self.incomplete_shards.first().map(describe))
+    }
 }

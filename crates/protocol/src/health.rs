@@ -1,6 +1,9 @@
 //! The state of a cluster's shards, derived from its nodes' reports.
+//!
+//! A member counts only if it makes progress for those who use it: its disk, its peers and the hosts
+//! each have a say. `status`, `wait-ready`, `/readyz` and the metrics all use this one function.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::admin::{NodeStatus, ShardCondition};
 use crate::{ClusterMap, NodeId, REPLICA_COUNT, ShardId};
@@ -13,12 +16,14 @@ pub type NodeStatuses = BTreeMap<NodeId, Result<NodeStatus, String>>;
 /// The shards that lack replicas.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClusterHealth {
-    /// The number of shards with a member that is unreachable, incomplete or has a disk error.
+    /// The number of shards with a member that is incomplete, or makes no progress for someone.
     pub under_replicated_shard_count: usize,
-    /// The shards in which no quorum of members is reachable and voting.
+    /// The shards in which no quorum of members acknowledges commits.
     pub unavailable_shards: Vec<ShardId>,
     /// Why stopping one node could stop a shard. `None` means that any one node may restart.
     pub not_ready_reason: Option<String>,
+    /// The nodes that answered, but that hosts or peers report as silent, each with that report.
+    pub silent_nodes: BTreeMap<NodeId, String>,
 }
 
 impl ClusterHealth {
@@ -30,7 +35,12 @@ impl ClusterHealth {
         statuses: &NodeStatuses,
         is_aware: impl Fn(NodeId, &NodeStatus, ShardId) -> bool,
     ) -> Self {
-        let mut health = Self::default();
+        let silent_for_hosts: BTreeSet<_> =
+            statuses.values().flatten().flat_map(|it| &it.nodes_silent_for_hosts).collect();
+        let mut health = Self {
+            silent_nodes: describe_silent_nodes(statuses, &silent_for_hosts),
+            ..Self::default()
+        };
         for shard in map.iter_shards() {
             let config = map.get_config(shard);
             let get_status = |node: NodeId| match statuses.get(&node) {
@@ -42,6 +52,8 @@ impl ClusterHealth {
             let is_voting = |node: &&NodeId| {
                 let Ok(status) = get_status(**node) else { return false };
                 !status.is_refusing_writes
+                    && !status.is_disk_stalled()
+                    && !silent_for_hosts.contains(*node)
                     && find_condition(status, shard).is_none_or(ShardCondition::is_voting)
             };
             let has_quorum =
@@ -49,9 +61,14 @@ impl ClusterHealth {
             if !config.iter_member_sets().all(has_quorum) {
                 health.unavailable_shards.push(shard);
             }
-            let problem = config.members.into_iter().find_map(|node| match get_status(node) {
+            let own_problem = config.members.into_iter().find_map(|node| match get_status(node) {
                 Ok(status) => find_problem(node, status, shard),
                 Err(error) => Some(error),
+            });
+            let problem = own_problem.or_else(|| {
+                let describe =
+                    |node| Some(format!("node {node}: {}", health.silent_nodes.get(node)?));
+                config.members.iter().find_map(describe)
             });
             health.under_replicated_shard_count += usize::from(problem.is_some());
             if health.not_ready_reason.is_none() {
@@ -63,14 +80,34 @@ impl ClusterHealth {
     }
 }
 
+/// A node with a stalled disk sends no request, so its own list of silent peers is ignored.
+fn describe_silent_nodes(
+    statuses: &NodeStatuses,
+    silent_for_hosts: &BTreeSet<&NodeId>,
+) -> BTreeMap<NodeId, String> {
+    let mut reporters = BTreeMap::<NodeId, Vec<String>>::new();
+    reporters.extend(silent_for_hosts.iter().map(|id| (**id, vec!["a host".to_owned()])));
+    for (id, status) in statuses {
+        for status in status.iter().filter(|status| !status.is_disk_stalled()) {
+            for (peer, _) in &status.silent_peers {
+                reporters.entry(*peer).or_default().push(format!("node {id}"));
+            }
+        }
+    }
+    reporters.retain(|id, _| statuses.get(id).is_some_and(Result::is_ok));
+    let describe =
+        |(id, names): (_, Vec<_>)| (id, format!("no reply reaches {}", names.join(", ")));
+    reporters.into_iter().map(describe).collect()
+}
+
 fn find_condition(status: &NodeStatus, shard: ShardId) -> Option<&ShardCondition> {
     status.incomplete_shards.iter().find(|entry| entry.0 == shard).map(|entry| &entry.1)
 }
 
 /// Returns why `node` does not hold a complete replica of `shard`.
 fn find_problem(node: NodeId, status: &NodeStatus, shard: ShardId) -> Option<String> {
-    match &status.disk_error {
-        Some(error) => Some(format!("node {node}: {error}")),
+    match status.find_disk_problem() {
+        Some(problem) => Some(format!("node {node}: {problem}")),
         None => find_condition(status, shard)
             .map(|condition| format!("node {node}, shard {shard}: {condition}")),
     }

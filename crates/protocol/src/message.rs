@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminReply, AdminRequest};
 use crate::{
-    ClusterMap, DatabaseId, DatabaseName, Generation, Head, Incarnations, LogState, Position,
-    ProcessNonces, Record, Role, ShardConfig, ShardId, TransferPart,
+    ClusterMap, DatabaseId, DatabaseName, Generation, Head, Incarnations, LogState, NodeId,
+    Position, ProcessNonces, Record, Role, ShardConfig, ShardId, TransferPart,
 };
 
 /// The pages that a read asks for.
@@ -171,6 +171,8 @@ pub enum Request {
         token: u64,
         position: Position,
     },
+    /// From a host: these nodes have acknowledged none of its records for a second. It has no reply.
+    ReportSilentNodes(Vec<NodeId>),
 }
 
 impl Request {

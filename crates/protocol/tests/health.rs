@@ -1,5 +1,7 @@
 //! Derives the health of shards from hand-built statuses.
 
+use std::time::Duration;
+
 use pagegate_protocol::admin::{NodeStatus, ShardCondition};
 use pagegate_protocol::health::ClusterHealth;
 use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, ShardId};
@@ -24,5 +26,38 @@ fn shard_is_unavailable_only_if_two_replicas_do_not_vote() {
             ClusterHealth::from_statuses(&map, &(0..3).map(build_status).collect(), |_, _, _| true);
         assert_eq!(health.under_replicated_shard_count, 1, "{condition:?}");
         assert_eq!(health.unavailable_shards.is_empty(), is_available, "{condition:?}");
+    }
+}
+
+#[test]
+fn member_counts_only_if_it_makes_progress_for_its_disk_peers_and_hosts() {
+    let build_node =
+        |id| NodeInfo { id: NodeId(id), address: format!("node-{id}:1"), zone: id.to_string() };
+    let map = ClusterMap::build((0..3).map(build_node).collect(), 1).unwrap();
+    let healthy = NodeStatus { map_version: 1, ..NodeStatus::default() };
+    let full =
+        NodeStatus { is_refusing_writes: true, disk_error: Some("full".into()), ..healthy.clone() };
+    let hung = NodeStatus { wal_wait: Duration::from_secs(3), ..healthy.clone() };
+    let cut_from_peer =
+        NodeStatus { silent_peers: vec![(NodeId(0), Duration::from_secs(3))], ..healthy.clone() };
+    let told_by_host = NodeStatus { nodes_silent_for_hosts: vec![NodeId(0)], ..healthy.clone() };
+    for (statuses, expected_reason, is_available) in [
+        ([&full, &healthy, &healthy], "node 0: full", true),
+        ([&full, &full, &healthy], ": full", false),
+        ([&hung, &healthy, &healthy], "node 0: a WAL write has not finished for 3 s", true),
+        ([&hung, &hung, &healthy], ": a WAL write has not finished for 3 s", false),
+        (
+            [&healthy, &cut_from_peer, &cut_from_peer],
+            "node 0: no reply reaches node 1, node 2",
+            true,
+        ),
+        ([&healthy, &told_by_host, &healthy], "node 0: no reply reaches a host", true),
+        ([&healthy, &told_by_host, &full], "node 2: full", false),
+    ] {
+        let statuses = (0..).map(NodeId).zip(statuses.map(|status| Ok(status.clone()))).collect();
+        let health = ClusterHealth::from_statuses(&map, &statuses, |_, _, _| true);
+        assert!(health.not_ready_reason.as_ref().unwrap().ends_with(expected_reason), "{health:?}");
+        assert_eq!(health.under_replicated_shard_count, 1, "{health:?}");
+        assert_eq!(health.unavailable_shards.is_empty(), is_available, "{health:?}");
     }
 }

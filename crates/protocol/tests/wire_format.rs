@@ -100,6 +100,7 @@ fn build_requests() -> Vec<Request> {
         Request::Compare { shard, config_epoch, token, logs: vec![build_log_summary()] },
         Request::GetMap { known_version: 25 },
         Request::InstallMap(build_map()),
+        Request::ReportSilentNodes(vec![NodeId(12)]),
         Request::Controller { token, payload: vec![26].into() },
         Request::GetPageDigest { database, token, position: Position { index: 27, hash: 28 } },
     ];
@@ -122,6 +123,8 @@ fn build_status() -> NodeStatus {
         longest_read_pause_us: 55,
         process_nonce: 18,
         is_refusing_writes: true,
+        silent_peers: vec![(NodeId(20), Duration::from_secs(21))],
+        nodes_silent_for_hosts: vec![NodeId(22)],
         wal_wait: Duration::from_millis(1019),
         map_version: 3,
         shard_count: 4,

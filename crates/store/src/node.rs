@@ -28,6 +28,9 @@ pub struct Node {
     deferred_map: Option<Arc<ClusterMap>>,
     free_disk_bytes: u64,
     wal_error: Option<String>,
+    /// Whether a record was refused for disk space, and the space has not clearly returned since.
+    /// Near the limit, each checkpoint frees enough for a few more records.
+    has_refused_record: bool,
 }
 
 impl Node {
@@ -46,6 +49,7 @@ impl Node {
             options,
             free_disk_bytes: u64::MAX,
             wal_error: None,
+            has_refused_record: false,
         }
     }
 
@@ -117,6 +121,8 @@ impl Node {
     fn update_storage_state(&mut self) {
         self.outbox.is_storage_full = self.is_wal_full() || self.is_disk_low();
         self.outbox.is_disk_low = self.is_disk_low();
+        self.has_refused_record &=
+            self.count_spare_bytes() < self.options.reserved_disk_bytes / 2 * 3;
         // The other half of the reserve is for start records, the catalog and estimation errors.
         self.outbox.spare_disk_bytes =
             self.count_spare_bytes().saturating_sub(self.options.reserved_disk_bytes / 2);
@@ -147,6 +153,7 @@ impl Node {
             && self.lacks_space_for(record)
         {
             count_branch("node: record refused for disk space");
+            self.has_refused_record = true;
             let (nonce, reason) = (record.generation.nonce, DISK_LOW.to_owned());
             return self
                 .outbox
@@ -249,13 +256,18 @@ impl Node {
 
     /// Returns the status, without the counters of the process.
     pub fn get_status(&self) -> NodeStatus {
-        let needs_space = self.lacks_space_for_chunks() || self.replica.is_waiting_for_disk_space();
+        let needs_space = self.lacks_space_for_chunks()
+            || self.has_refused_record
+            || self.replica.is_waiting_for_disk_space();
         let disk_low = needs_space.then(|| DISK_LOW.to_owned());
         NodeStatus {
             process_nonce: self.replica.get_process_nonce(),
             is_refusing_writes: self.is_disk_low()
+                || self.has_refused_record
                 || self.is_wal_full()
                 || self.wal_error.is_some(),
+            silent_peers: self.replica.list_silent_peers(),
+            nodes_silent_for_hosts: self.replica.list_nodes_silent_for_hosts(),
             map_version: self.durable_map_version,
             shard_count: self.replica.iter_shard_records().count() as u32,
             incomplete_shards: self.replica.list_incomplete_shards(),

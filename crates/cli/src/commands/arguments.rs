@@ -135,6 +135,9 @@ pub enum ClusterCommand {
     },
     /// Wait until every shard has three complete replicas, so that any one node can be restarted
     WaitReady {
+        /// Wait only until this node has complete replicas, and hosts and peers reach it
+        #[arg(long, value_name = "ID")]
+        node: Option<u32>,
         /// Fail if the cluster is not ready within this time
         #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
         timeout: Duration,
@@ -156,12 +159,13 @@ pub enum ClusterCommand {
         #[arg(long, value_name = "ID,...", value_delimiter = ',')]
         lost: Vec<u32>,
     },
-    /// Assert that a restarted node's disk lost nothing, so that it needs only one peer to vote
+    /// Assert that the disks of restarted nodes lost nothing, so that each needs only one peer to vote
     ///
     /// If the disk was restored from a copy or lost writes, durable commits can be lost.
     DeclareIntact {
+        /// The id of the node [default: every node that answers]
         #[arg(long, value_name = "ID")]
-        node: u32,
+        node: Option<u32>,
     },
     /// Let shards that lost state on two nodes continue from the best remaining logs
     ///

@@ -50,7 +50,13 @@ pub async fn print_status(
         print_report(&cluster, None, is_json)?;
         bail!("no storage node answered: {}", errors[0]);
     }
-    let Some(name) = name else { return print_report(&cluster, None, is_json) };
+    let Some(name) = name else {
+        print_report(&cluster, None, is_json)?;
+        let (count, total_count) = (cluster.unavailable_shards, cluster.shard_count);
+        // A program that reads the JSON form finds the count there.
+        anyhow::ensure!(is_json || count == 0, "{count} of {total_count} shards are unavailable");
+        return Ok(());
+    };
     let shard = admin.get_map().get_shard(name.to_id());
     if cluster.unavailable_shard_ids.contains(&shard) {
         print_report(&cluster, None, is_json)?;

@@ -1,12 +1,13 @@
-//! `cluster wait-ready` and `cluster renew-certificates`.
+//! `cluster wait-ready`, `cluster declare-intact` and `cluster renew-certificates`.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use pagegate_controller::message::format_nodes;
 use pagegate_fs::Access;
-use pagegate_protocol::Role;
+use pagegate_protocol::{NodeId, Role};
 use pagegate_transport::ClusterConfig;
 
 use super::output::{print_diagnostic, print_line};
@@ -18,16 +19,34 @@ use crate::config_file::replace_file;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the cluster must stay ready. It exceeds the longest delay before a host reconnects.
 const STABLE_DURATION: Duration = Duration::from_secs(1);
+/// Covers the summaries of a restart, and the abort of the moves that need a lost node.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Returns once any one node can be stopped without stopping a shard.
-pub async fn wait_until_ready(admin: &AdminClient, timeout: Duration) -> Result<()> {
+/// Returns once any one node can be stopped without stopping a shard, or once `node` is ready.
+pub async fn wait_until_ready(
+    admin: &AdminClient,
+    node: Option<NodeId>,
+    timeout: Duration,
+) -> Result<()> {
     let start_time = Instant::now();
     let (mut report_time, mut ready_since) = (start_time, None);
     loop {
-        match find_not_ready_reason(admin.get_cluster_status().await) {
+        let status = admin.get_cluster_status().await;
+        let reason = match node {
+            Some(id) => find_node_reason(&status, id)?,
+            None => find_not_ready_reason(&status),
+        };
+        let describe = |reason| match &status.next_step {
+            Some(step) => format!("{reason}; to end the wait: {step}"),
+            None => reason,
+        };
+        match reason.map(describe) {
             None if ready_since.get_or_insert_with(Instant::now).elapsed() >= STABLE_DURATION => {
-                return print_line("ready: every shard has three complete replicas");
+                return match node {
+                    Some(id) => print_line(format_args!("ready: node {id} has complete replicas")),
+                    None => print_line("ready: every shard has three complete replicas"),
+                };
             }
             None => {}
             Some(reason) => {
@@ -44,10 +63,45 @@ pub async fn wait_until_ready(admin: &AdminClient, timeout: Duration) -> Result<
 }
 
 /// A controller without a leader moves no shard, and a restart may be what it needs.
-fn find_not_ready_reason(status: ClusterStatus) -> Option<String> {
+fn find_not_ready_reason(status: &ClusterStatus) -> Option<String> {
     let is_changing = status.controller.is_some() && !status.is_controller_idle();
     let describe = || "the controller is moving shards or changing its voters".to_owned();
-    status.not_ready_reason.or_else(|| is_changing.then(describe))
+    let reason = status.not_ready_reason.clone().or_else(|| is_changing.then(describe));
+    // Before the first map, only the controller knows what the cluster waits for.
+    reason.map(|it| {
+        if status.map_version == 0 {
+            [vec![it], status.list_block_reasons()].concat().join("; ")
+        } else {
+            it
+        }
+    })
+}
+
+fn find_node_reason(status: &ClusterStatus, id: NodeId) -> Result<Option<String>> {
+    let node = status.get_node(id).with_context(|| format!("the cluster has no node {id}"))?;
+    let Some(own) = &node.status else { return Ok(node.error.clone()) };
+    let is_behind = own.map_version < status.map_version;
+    let reason = (own.find_not_ready_reason().or(node.problem.clone()))
+        .or_else(|| is_behind.then(|| "it has not received the newest cluster map".to_owned()));
+    Ok(reason.map(|reason| format!("node {id}: {reason}")))
+}
+
+/// Declares every node that answers intact, and returns once no shard is unavailable.
+pub async fn declare_reachable_intact(admin: &AdminClient) -> Result<()> {
+    let (ids, replica_count) = admin.declare_reachable_intact().await?;
+    let nodes = format_nodes(&ids);
+    print_line(format_args!("declared the disks of {nodes} intact, for {replica_count} replicas"))?;
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    crate::membership::wait_for_status(admin, |status| {
+        let count = status.unavailable_shards;
+        ensure!(
+            count == 0 || Instant::now() < deadline,
+            "{count} shards are still unavailable after {RECOVERY_TIMEOUT:?}; see `pagegate status`"
+        );
+        Ok(count == 0)
+    })
+    .await?;
+    print_line("every shard is available")
 }
 
 /// Replaces each credential file of the directory of `config_path` atomically. It needs no running

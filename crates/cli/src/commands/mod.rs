@@ -87,8 +87,8 @@ async fn run_command(command: Command, config_path: Option<PathBuf>) -> Result<(
             crate::membership::cancel_removal(&load_admin()?, NodeId(node)).await?;
             print_line(format_args!("node {node} stays in the cluster"))
         }
-        Command::Cluster(ClusterCommand::WaitReady { timeout }) => {
-            maintenance::wait_until_ready(&load_admin()?, timeout).await
+        Command::Cluster(ClusterCommand::WaitReady { node, timeout }) => {
+            maintenance::wait_until_ready(&load_admin()?, node.map(NodeId), timeout).await
         }
         Command::Cluster(ClusterCommand::RenewCertificates { days }) => {
             maintenance::renew_certificates(get_config_path()?, days).await
@@ -98,7 +98,10 @@ async fn run_command(command: Command, config_path: Option<PathBuf>) -> Result<(
             let id = crate::membership::reset_controller(&load_admin()?, lost_ids).await?;
             print_line(format_args!("the controller restarted on node {id}, and will add voters"))
         }
-        Command::Cluster(ClusterCommand::DeclareIntact { node }) => {
+        Command::Cluster(ClusterCommand::DeclareIntact { node: None }) => {
+            maintenance::declare_reachable_intact(&load_admin()?).await
+        }
+        Command::Cluster(ClusterCommand::DeclareIntact { node: Some(node) }) => {
             let shard_count = load_admin()?.declare_intact(NodeId(node)).await?;
             print_line(format_args!("node {node} is declared intact for {shard_count} shards"))
         }

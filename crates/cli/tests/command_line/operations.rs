@@ -27,8 +27,7 @@ async fn status_explains_a_waiting_shard_and_declare_intact_ends_the_wait() {
     cluster.kill_node(1).unwrap();
     cluster.start_node(1).unwrap();
     wait_until("status names the missing peer", async || {
-        let output = cluster.build_command(&["status"]).expect_success().await;
-        output.contains("waiting for node 2")
+        cluster.build_command(&["status"]).run().await.stdout.contains("waiting for node 2")
     })
     .await;
     assert_eq!(get_status(&cluster).await["unavailable_shards"], 16);

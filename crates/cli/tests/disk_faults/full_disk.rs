@@ -80,8 +80,9 @@ async fn assert_delete_ends_the_outage(sizes_mib: [u64; 3], restarts_nodes: bool
         durable_count += 1;
     }
     assert!(durable_count > 30, "{durable_count}");
-    let status = cluster.build_command(&["status"]).expect_success().await;
-    assert!(status.contains("disk is nearly full"), "{status}");
+    let status = cluster.build_command(&["status"]).run().await;
+    assert!(status.stdout.contains("disk is nearly full"), "{status:?}");
+    assert!(status.stderr.contains("shards are unavailable"), "{status:?}");
     if restarts_nodes {
         (0..3).for_each(|index| cluster.kill_node(index).unwrap());
         (0..3).for_each(|index| cluster.start_node(index).unwrap());
@@ -192,8 +193,9 @@ async fn checkpoint_on_a_disk_that_another_program_filled_is_retried() {
     // A node with little space checkpoints at once.
     let paths = disks.each_ref().map(|disk| fill_disk(disk, 4096));
     wait_until("a checkpoint has failed", async || {
-        let status = cluster.build_command(&["status"]).expect_success().await;
-        status.contains("No space left on device")
+        let status = cluster.build_command(&["status"]).run().await;
+        status.stdout.contains("No space left on device")
+            && status.stderr.contains("16 of 16 shards are unavailable")
     })
     .await;
     paths.iter().for_each(|path| fs::remove_file(path).unwrap());

@@ -6,6 +6,8 @@ use pagegate_protocol::admin::Fault;
 use super::support::UNTIL_CLEARED;
 use super::*;
 
+const LATENCY: &str = "40ms";
+
 /// Returns the controller's leader, once it is a staying member of a move in progress.
 async fn wait_for_staying_leader(cluster: &TestCluster) -> NodeId {
     let status = wait_for_status(cluster, "a move needs the leader", |status| {
@@ -22,7 +24,7 @@ async fn wait_for_staying_leader(cluster: &TestCluster) -> NodeId {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn commits_go_on_during_each_fault_of_a_staying_member_that_leads() {
     let mut cluster = TestCluster::start_with(|options| {
-        options.latency = "40ms".parse().unwrap();
+        options.latency = LATENCY.parse().unwrap();
         options.shard_count = 64;
         options.controller = Some(toml::toml! {
             failure_timeout = "4s"
@@ -39,10 +41,12 @@ async fn commits_go_on_during_each_fault_of_a_staying_member_that_leads() {
         Fault::DropAcks(duration),
         Fault::Partition { hosts: false, nodes, duration },
         Fault::Stall(duration),
+        Fault::SetLatency("3s".parse().unwrap()),
     ] {
         cluster.inject_fault(Some(wait_for_staying_leader(&cluster).await.0), fault).await;
         load.expect_progress().await;
         cluster.inject_fault(None, Fault::Clear).await;
+        cluster.inject_fault(None, Fault::SetLatency(LATENCY.parse().unwrap())).await;
     }
     let index = wait_for_staying_leader(&cluster).await.0 as usize;
     cluster.pause_node(index).unwrap();

@@ -22,7 +22,7 @@ pub enum Health {
     Up,
     /// The node answers, but was recently down. It keeps its replicas and receives no new ones.
     Unstable,
-    /// The node does not answer or has a disk error, for less than `failure_timeout` so far.
+    /// The node does not answer the leader or its peers, or its disk fails or hangs, for less than `failure_timeout` so far.
     Suspect,
     /// The node's replicas are copied to other nodes.
     Dead,

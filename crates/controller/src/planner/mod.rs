@@ -7,6 +7,7 @@ mod voter_choice;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
 use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::{ClusterMap, NodeId, REPLICA_COUNT, Replacement, ShardConfig, ShardId};
@@ -17,35 +18,80 @@ use self::placement::Placement;
 pub use self::voter_choice::{choose_initial_voters, choose_voters};
 use crate::ControllerOptions;
 
+/// A node whose WAL write lasts this long answers its peers no more than a paused one.
+const HUNG_DISK_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a joining node may get no reply from a staying member that answers the leader. It
+/// exceeds the timeout of a poll, so that a paused member does not count against the joining node.
+const JOIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// What the leader knows about the nodes.
 #[derive(Clone, Debug)]
 pub struct Observations {
     detector: FailureDetector,
     /// The answer of each node whose last poll succeeded.
     statuses: BTreeMap<NodeId, NodeStatus>,
+    /// The nodes that answer the leader, but make no progress with their peers.
+    isolated_ids: BTreeSet<NodeId>,
 }
 
 impl Observations {
     pub fn new(options: &ControllerOptions) -> Self {
         let detector = FailureDetector::new(options.failure_timeout);
-        Self { detector, statuses: BTreeMap::new() }
+        Self { detector, statuses: BTreeMap::new(), isolated_ids: BTreeSet::new() }
     }
 
     /// `status` is `None` if the node did not answer.
     pub fn record_poll(&mut self, id: NodeId, status: Option<NodeStatus>) {
-        self.detector.record_poll(id, status.as_ref().is_some_and(|it| it.disk_error.is_none()));
+        let status = status.filter(|status| status.wal_wait < HUNG_DISK_TIMEOUT);
+        let has_working_disk = status.as_ref().is_some_and(|it| it.disk_error.is_none());
+        self.detector.record_poll(id, has_working_disk && !self.isolated_ids.contains(&id));
         match status {
             Some(status) => self.statuses.insert(id, status),
             None => self.statuses.remove(&id),
         };
     }
 
-    pub fn advance_time(&mut self, map: &ClusterMap, elapsed: std::time::Duration) {
+    pub fn advance_time(&mut self, map: &ClusterMap, elapsed: Duration) {
+        self.isolated_ids = self.find_isolated_ids(map);
         if self.is_majority_reachable(map) {
             self.detector.advance_time(elapsed);
         } else {
             self.detector.reset_downtime();
         }
+    }
+
+    /// Returns the nodes that most of their peers get no reply from, and the joining nodes that get
+    /// none from a staying member. The reports of hosts play no part: a host cannot move a shard.
+    fn find_isolated_ids(&self, map: &ClusterMap) -> BTreeSet<NodeId> {
+        let mut isolated_ids = BTreeSet::new();
+        if self.statuses.values().all(|status| status.silent_peers.is_empty()) {
+            return isolated_ids;
+        }
+        let find_silence = |id: NodeId, peer: NodeId| {
+            let status = self.statuses.get(&id).filter(|status| !status.is_disk_stalled())?;
+            status.silent_peers.iter().find(|entry| entry.0 == peer).map(|entry| entry.1)
+        };
+        let mut peers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+        for config in &map.shards {
+            for id in config.members {
+                peers.entry(id).or_default().extend(config.members.iter().filter(|it| **it != id));
+            }
+            if let Some(Replacement { joining, .. }) = config.replacement {
+                let is_cut_from = |id: NodeId| {
+                    self.statuses.contains_key(&id)
+                        && find_silence(joining, id) >= Some(JOIN_SILENCE_TIMEOUT)
+                };
+                isolated_ids.extend(
+                    config.get_final_members().into_iter().any(is_cut_from).then_some(joining),
+                );
+            }
+        }
+        let is_isolated = |(id, peers): &(NodeId, BTreeSet<NodeId>)| {
+            2 * peers.iter().filter(|peer| find_silence(**peer, *id).is_some()).count()
+                > peers.len()
+        };
+        isolated_ids.extend(peers.into_iter().filter(is_isolated).map(|(id, _)| id));
+        isolated_ids
     }
 
     pub fn get_health(&self, id: NodeId) -> Health {
@@ -67,8 +113,13 @@ impl Observations {
         2 * members.iter().filter(|id| self.statuses.contains_key(id)).count() > members.len()
     }
 
+    /// Returns whether the node answers both the leader and its peers.
+    fn is_reachable(&self, id: NodeId) -> bool {
+        self.statuses.contains_key(&id) && !self.isolated_ids.contains(&id)
+    }
+
     fn has_complete_replica(&self, id: NodeId, shard: ShardId) -> bool {
-        self.get_status(id).is_some_and(|status| {
+        self.get_status(id).filter(|_| self.is_reachable(id)).is_some_and(|status| {
             status.map_version > 0 && status.incomplete_shards.iter().all(|entry| entry.0 != shard)
         })
     }
@@ -156,8 +207,7 @@ pub fn plan_changes(
 
 /// A joint epoch can end only with both staying members, so it does not begin without them.
 fn can_advance(config: &ShardConfig, observations: &Observations) -> bool {
-    config.is_joint()
-        || config.get_final_members().iter().all(|id| observations.get_status(*id).is_some())
+    config.is_joint() || config.get_final_members().iter().all(|id| observations.is_reachable(*id))
 }
 
 /// No commit waits for an abort, because both epochs of a replacement survive any one fault. It
@@ -169,7 +219,7 @@ fn must_abort(
     Replacement { leaving, joining, .. }: Replacement,
 ) -> bool {
     let config = map.get_config(shard);
-    let is_reachable = |id| observations.get_status(id).is_some();
+    let is_reachable = |id| observations.is_reachable(id);
     let is_dead = |id| observations.get_health(id) == Health::Dead;
     // A learner continues its copy from the other members while a staying one restarts.
     let is_blocked_by =

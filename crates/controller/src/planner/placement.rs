@@ -42,7 +42,9 @@ impl<'a> Placement<'a> {
     ) -> Self {
         let ids = || map.nodes.iter().map(|node| node.id);
         let is_target = |id: &NodeId| {
-            observations.get_health(*id) == Health::Up && !map.draining_nodes.contains(id)
+            observations.get_health(*id) == Health::Up
+                && observations.is_reachable(*id)
+                && !map.draining_nodes.contains(id)
         };
         let mut usages: BTreeMap<_, _> = ids().map(|id| (id, Usage::default())).collect();
         for config in &map.shards {
@@ -97,7 +99,7 @@ impl<'a> Placement<'a> {
                 continue;
             }
             // Of several members that must leave, one that does not answer cannot be a source.
-            let is_reachable = |id: &NodeId| self.observations.get_status(*id).is_some();
+            let is_reachable = |id: &NodeId| self.observations.is_reachable(*id);
             let Some(leaving) = leaving_ids.min_by_key(is_reachable) else { continue };
             let Some(lowest_cost) = self.find_lowest_cost(shard, leaving) else {
                 *no_target_counts.entry(leaving).or_default() += 1;

@@ -12,10 +12,14 @@ use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, Replacement, ShardConfig, 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+pub type EditStatus = fn(NodeId, &mut NodeStatus);
+
 pub struct Fleet {
     pub map: ClusterMap,
     pub voters: BTreeSet<NodeId>,
     pub down_ids: BTreeSet<NodeId>,
+    /// Changes the status of each node that answers.
+    pub edit_status: EditStatus,
     pub block_reasons: Vec<BlockReason>,
     /// Every replacement that was begun.
     pub copies: Vec<Replacement>,
@@ -39,6 +43,7 @@ impl Fleet {
             voters: choose_initial_voters(&map),
             map,
             down_ids: BTreeSet::new(),
+            edit_status: |_, _| (),
             block_reasons: Vec::new(),
             copies: Vec::new(),
             random: StdRng::seed_from_u64(seed),
@@ -94,8 +99,9 @@ impl Fleet {
         }
         for id in self.map.nodes.iter().map(|node| node.id) {
             let copied_shards = copied.get(&id).cloned().unwrap_or_default();
-            let status =
+            let mut status =
                 NodeStatus { map_version: self.map.version, copied_shards, ..Default::default() };
+            (self.edit_status)(id, &mut status);
             self.observations.record_poll(id, (!self.down_ids.contains(&id)).then_some(status));
         }
         self.observations.advance_time(&self.map, Duration::from_secs(1));

@@ -5,7 +5,7 @@ mod fleet;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use fleet::{Fleet, build_node};
+use fleet::{EditStatus, Fleet, build_node};
 use pagegate_controller::ControllerOptions;
 use pagegate_controller::planner::{BlockReason, FailureDetector, Health, check_removal};
 use pagegate_protocol::NodeId;
@@ -153,6 +153,38 @@ fn change_is_aborted_when_its_target_stops_or_a_staying_member_blocks_it() {
         fleet.run_seconds(1);
         assert_eq!(count_changes(&fleet), 0);
     }
+}
+
+#[test]
+fn node_that_answers_only_the_leader_is_replaced() {
+    const SILENCE: (NodeId, Duration) = (NodeId(3), Duration::from_secs(3));
+    let cases: [(EditStatus, bool); 4] = [
+        (|id, status| status.wal_wait = Duration::from_secs(if id.0 == 3 { 5 } else { 0 }), true),
+        (|id, status| status.silent_peers.extend((id.0 != 3).then_some(SILENCE)), true),
+        (|id, status| status.silent_peers.extend((id.0 == 0).then_some(SILENCE)), false),
+        (|_, status| status.nodes_silent_for_hosts.push(NodeId(3)), false),
+    ];
+    for (index, (edit_status, is_replaced)) in cases.into_iter().enumerate() {
+        let mut fleet = Fleet::new(4, 4, 16, 1);
+        fleet.edit_status = edit_status;
+        fleet.run_until_stable();
+        assert_eq!(fleet.get_load(NodeId(3)) == 0, is_replaced, "case {index}");
+    }
+}
+
+#[test]
+fn learner_that_cannot_reach_a_staying_member_gives_way_to_another() {
+    let mut fleet = Fleet::new(3, 3, 1, 1);
+    fleet.copy_probability = 0.0;
+    fleet.map.add_node(build_node(3, 2)).unwrap();
+    fleet.map.set_draining(NodeId(2), true).unwrap();
+    fleet.run_seconds(1);
+    fleet.map.add_node(build_node(4, 2)).unwrap();
+    fleet.edit_status = |id, status| {
+        status.silent_peers.extend((id.0 == 3).then_some((NodeId(0), Duration::from_secs(10))));
+    };
+    fleet.run_seconds(3);
+    assert_eq!(fleet.copies.iter().map(|copy| copy.joining.0).collect::<Vec<_>>(), [3, 4]);
 }
 
 #[test]

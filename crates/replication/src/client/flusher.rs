@@ -155,6 +155,11 @@ impl Flusher {
         self.acknowledged.get_current(slot).is_some_and(|index| *index >= self.flushed.index)
     }
 
+    /// Returns whether the replica in `slot` has yet to acknowledge a record that was sent.
+    pub fn is_behind(&self, slot: usize) -> bool {
+        self.acknowledged.get_current(slot).is_none_or(|index| *index < self.get_sent_index())
+    }
+
     fn has_pending(&self) -> bool {
         !self.queue.is_empty() || !self.unsealed.is_empty() || self.phase == Phase::Closing
     }
@@ -452,10 +457,7 @@ impl Flusher {
         } else if now >= self.next_probe {
             count_branch("flusher: probe sent");
             self.next_probe = now + PROBE_INTERVAL;
-            let sent_index = self.get_sent_index();
-            let is_behind =
-                |slot| self.acknowledged.get_current(slot).is_none_or(|index| *index < sent_index);
-            self.route.send_where(is_behind, &self.build_sync(), output);
+            self.route.send_where(|slot| self.is_behind(slot), &self.build_sync(), output);
         }
     }
 }

@@ -9,6 +9,7 @@ mod read_scheduler;
 mod reads;
 mod route;
 mod session;
+mod silent_nodes;
 mod unsealed;
 
 use std::borrow::Cow;
@@ -26,6 +27,7 @@ use self::opener::Opener;
 pub(crate) use self::opener::{MAX_ATTEMPT_TIMEOUT, get_attempt_timeout};
 use self::route::Route;
 use self::session::{Flow, Session};
+use self::silent_nodes::SilentNodes;
 use crate::instrumentation::{Bug, has_bug};
 use crate::sorted_map::SortedMap;
 
@@ -36,6 +38,7 @@ pub struct Client {
     map: Arc<ClusterMap>,
     map_refresh: MapRefresh,
     earlier_epochs: EarlierEpochs,
+    silent_nodes: SilentNodes,
     window: Window,
     sessions: SortedMap<SessionId, Box<Session>>,
     /// The sessions that need ticks, and those with records for the next flush.
@@ -52,6 +55,7 @@ impl Client {
             map,
             map_refresh,
             earlier_epochs: EarlierEpochs::default(),
+            silent_nodes: SilentNodes::default(),
             window,
             sessions,
             active,
@@ -249,6 +253,7 @@ impl Client {
         now: Duration,
         output: &mut impl ClientOutput,
     ) {
+        self.silent_nodes.record_answer(node);
         let vote = (node, Some(ack.incarnations.config_epoch));
         self.update_with_vote(ack.nonce, vote, now, output, |session, window, output| {
             session.handle_ack(node, ack, window, now, output)
@@ -297,7 +302,10 @@ impl Client {
             Reply::Pages { token, .. } | Reply::Unavailable { token: token @ 1.., .. } => {
                 self.window.reads.record_reply(node, nonce, Some(token), now);
             }
-            Reply::Fenced { .. } => self.window.reads.record_reply(node, nonce, None, now),
+            Reply::Fenced { .. } => {
+                self.window.reads.record_reply(node, nonce, None, now);
+                self.silent_nodes.record_answer(node);
+            }
             _ => {}
         }
         if let Reply::Ack { head, incarnations, .. } = reply {
@@ -359,6 +367,7 @@ impl Client {
         self.earlier_epochs.remove_expired(now);
         self.window.reads.tick(now, output);
         self.send_reads(now, output);
+        self.report_silent_nodes(now, output);
     }
 
     /// Returns whether nothing needs a tick.

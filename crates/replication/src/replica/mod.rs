@@ -14,6 +14,7 @@ mod requests;
 mod restart;
 mod shard;
 mod shard_record;
+mod silent_nodes;
 mod summary_pages;
 
 use std::collections::BTreeMap;
@@ -37,6 +38,7 @@ pub use self::log::{BasePages, Log, PageCondition};
 use self::membership::Membership;
 use self::shard::Shard;
 pub use self::shard_record::ShardRecord;
+use self::silent_nodes::SilentNodes;
 use crate::sorted_map::SortedMap;
 
 /// The interval at which the caller invokes [`Replica::tick`].
@@ -56,6 +58,7 @@ pub struct Replica {
     shards: BTreeMap<ShardId, Shard>,
     databases: Databases,
     pulls: Pulls,
+    silent_nodes: SilentNodes,
     changed_logs: ChangedLogs,
     confirmations: Confirmations,
     /// The connected peers, with the time of their last reply.
@@ -82,6 +85,7 @@ impl Replica {
             membership: Membership::default(),
             databases: Databases::default(),
             pulls: Pulls::default(),
+            silent_nodes: SilentNodes::default(),
             changed_logs: ChangedLogs::default(),
             confirmations: Confirmations::default(),
             last_heard: BTreeMap::new(),
@@ -165,6 +169,7 @@ impl Replica {
     ) {
         self.last_heard.entry(node).and_modify(|last_heard| *last_heard = now);
         self.pulls.sources.record_reply(node);
+        self.silent_nodes.record_reply(node);
         match reply {
             Reply::Probed { shard, token, is_complete, incarnations, nonces }
                 if self.is_current(shard, token, incarnations) =>
@@ -202,6 +207,7 @@ impl Replica {
     /// Drives retries and timeouts; see [`TICK_INTERVAL`].
     pub fn tick(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
         self.tick_membership(now, output);
+        self.tick_silent_nodes(now, output);
         self.tick_shards(now, output);
         self.tick_changed_logs(now, output);
         self.tick_pulls(now, output);

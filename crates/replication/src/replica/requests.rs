@@ -94,6 +94,7 @@ impl Replica {
             Request::GetMap { .. } => {
                 return output.send_reply(connection, &Reply::MapVersion(self.map.version));
             }
+            Request::ReportSilentNodes(ids) => return self.handle_silent_nodes_report(ids),
             Request::InstallMap(_) | Request::Admin { .. } | Request::Controller { .. } => return,
         };
         if let Err(reason) = result {

@@ -1,4 +1,4 @@
-//! The node's `/metrics`, `/healthz` and `/readyz`.
+//! The node's `/metrics`, `/healthz`, `/readyz` and `/readyz/node`.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -69,6 +69,9 @@ async fn render_page(server: Arc<Server>, path: String) -> Page {
             .await
             .not_ready_reason
             .map_or(Page::Ok, Page::Unavailable),
+        "/readyz/node" => {
+            admin::get_status(&server).find_not_ready_reason().map_or(Page::Ok, Page::Unavailable)
+        }
         "/healthz" => {
             let probe = move || server.node.try_lock_for(LOCK_TIMEOUT).is_some();
             match tokio::task::spawn_blocking(probe).await {
@@ -101,7 +104,7 @@ async fn compute_cluster_health(server: &Server) -> ClusterHealth {
 }
 
 fn render_metrics(server: &Server, health: &ClusterHealth) -> String {
-    let status = admin::get_status(server);
+    let (status, controller) = (admin::get_status(server), server.get_controller());
     let map = server.node.lock().get_map().clone();
     let moving_count = map.shards.iter().filter(|config| config.replacement.is_some()).count();
     let mut exposition = Exposition::new("pagegate_node");
@@ -128,7 +131,26 @@ fn render_metrics(server: &Server, health: &ClusterHealth) -> String {
         ("map_version", "The version of the durable cluster map", status.map_version),
         ("connections", "Accepted connections", server.replies.count_connections() as u64),
         ("free_disk_bytes", "Free space of the data directory", status.free_disk_bytes),
-        ("disk_error", "Whether the disk is full or fails", status.disk_error.is_some().into()),
+        (
+            "disk_error",
+            "Whether the disk is full, fails or hangs",
+            status.find_disk_problem().is_some().into(),
+        ),
+        (
+            "silent_nodes",
+            "Running nodes that a host or a peer gets no reply from",
+            health.silent_nodes.len() as u64,
+        ),
+        (
+            "controller_leader",
+            "Whether this node leads the controller",
+            controller.is_leader().into(),
+        ),
+        (
+            "second_process",
+            "Whether a second process of a node is refused",
+            controller.has_refused_process().into(),
+        ),
         ("wal_bytes", "The WAL that a restart would replay", status.wal_bytes),
     ] {
         exposition.add_gauge(name, help, value as f64);

@@ -1,20 +1,17 @@
 //! The health of a cluster, derived from its nodes' reports.
 
-use std::collections::BTreeMap;
-use std::fmt;
-use std::time::{Duration, UNIX_EPOCH};
+mod text;
 
-use indicatif::HumanBytes;
+use std::collections::{BTreeMap, BTreeSet};
+
 use pagegate_controller::message::{ControllerStatus, LeaderStatus, Phase, format_nodes};
 use pagegate_controller::planner::Health;
-use pagegate_protocol::admin::NodeStatus;
+use pagegate_protocol::admin::{NodeStatus, ShardCondition};
 use pagegate_protocol::health::ClusterHealth;
-use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, REPLICA_COUNT, Replacement, ShardId};
-use pagegate_transport::expiry::format_expiry_warning;
+use pagegate_protocol::{
+    ClusterMap, NodeId, NodeInfo, REPLICA_COUNT, Replacement, ReplacementPhase, ShardId,
+};
 use serde::Serialize;
-
-/// The shard ids that the text form lists for one condition. The JSON form lists all.
-const MAX_LISTED_SHARD_COUNT: usize = 8;
 
 /// The output of `pagegate status`.
 #[derive(Clone, Debug, Serialize)]
@@ -22,13 +19,15 @@ pub struct ClusterStatus {
     /// The version of the newest map that a node reported, or 0 if none did.
     pub map_version: u64,
     pub shard_count: usize,
-    /// The number of shards with a member that is unreachable, incomplete or has a disk error.
+    /// The number of shards with a member that is incomplete, or makes no progress for someone.
     pub under_replicated_shards: usize,
-    /// The number of shards in which no quorum of members is reachable and voting.
+    /// The number of shards in which no quorum of members acknowledges commits.
     pub unavailable_shards: usize,
     pub unavailable_shard_ids: Vec<ShardId>,
     /// Why stopping one node could stop a shard.
     pub not_ready_reason: Option<String>,
+    /// What the operator can do about shards that wait for an unreachable node.
+    pub next_step: Option<String>,
     pub nodes: Vec<NodeReport>,
     pub waiting_shards: Vec<WaitingShards>,
     /// The report of the controller's leader, if there is one.
@@ -50,6 +49,7 @@ pub struct ShardChange {
     pub shard: ShardId,
     pub leaving: NodeId,
     pub joining: NodeId,
+    pub phase: ReplacementPhase,
 }
 
 /// One node's answer. Exactly one of `status` and `error` is present.
@@ -66,6 +66,8 @@ pub struct NodeReport {
     pub controller_phase: Option<Phase>,
     /// Whether a second process with this node's credential tries to start, away from its address.
     pub has_second_process: bool,
+    /// Why a node that answered here is of no use to hosts or peers.
+    pub problem: Option<String>,
     pub status: Option<NodeStatus>,
     pub error: Option<String>,
 }
@@ -100,10 +102,11 @@ impl ClusterStatus {
             controller_phase: get_answer(node.id).map(|answer| answer.controller.phase.clone()),
             has_second_process: (answers.values().flatten())
                 .any(|answer| answer.controller.duplicated_ids.contains(&node.id)),
+            problem: get_answer(node.id).and_then(|it| find_divergence(&it.controller.map, map)),
             status: get_answer(node.id).map(|answer| answer.status.clone()),
             error: answers[&node.id].as_ref().err().map(|error| format!("{error:#}")),
         };
-        let nodes: Vec<_> = map.nodes.iter().map(build_report).collect();
+        let mut nodes: Vec<_> = map.nodes.iter().map(build_report).collect();
         let statuses = nodes.iter().map(|node| {
             (node.id, node.status.clone().ok_or_else(|| node.error.clone().unwrap_or_default()))
         });
@@ -114,9 +117,15 @@ impl ClusterStatus {
                 && known_config.and_then(|it| it.get_join_epoch(id))
                     == map.get_config(shard).get_join_epoch(id)
         });
+        let divergence = nodes
+            .iter()
+            .find_map(|node| Some(format!("node {}: {}", node.id, node.problem.as_ref()?)));
+        for node in nodes.iter_mut().filter(|node| node.problem.is_none()) {
+            node.problem = health.silent_nodes.get(&node.id).cloned();
+        }
         let changes = map.iter_shards().zip(&map.shards).filter_map(|(shard, config)| {
-            let Replacement { leaving, joining, .. } = config.replacement?;
-            Some(ShardChange { shard, leaving, joining })
+            let Replacement { leaving, joining, phase, .. } = config.replacement?;
+            Some(ShardChange { shard, leaving, joining, phase })
         });
         Self {
             map_version: map.version,
@@ -124,7 +133,8 @@ impl ClusterStatus {
             under_replicated_shards: health.under_replicated_shard_count,
             unavailable_shards: health.unavailable_shards.len(),
             unavailable_shard_ids: health.unavailable_shards,
-            not_ready_reason: health.not_ready_reason,
+            not_ready_reason: divergence.or(health.not_ready_reason),
+            next_step: find_next_step(&nodes),
             waiting_shards: nodes.iter().flat_map(group_waiting_shards).collect(),
             nodes,
             controller,
@@ -146,7 +156,7 @@ impl ClusterStatus {
     pub fn list_block_reasons(&self) -> Vec<String> {
         let mut block_reasons = match &self.controller {
             Some(leader) => leader.block_reasons.iter().map(ToString::to_string).collect(),
-            None => vec!["no leader; commits go on, but no node is replaced".to_owned()],
+            None => vec!["no leader, so no node is replaced, added or removed".to_owned()],
         };
         block_reasons.extend(self.nodes.iter().filter_map(|node| match &node.controller_phase {
             Some(Phase::Recovering(reason)) => Some(format!("node {}: {reason}", node.id)),
@@ -155,6 +165,41 @@ impl ClusterStatus {
         }));
         block_reasons
     }
+}
+
+/// Release 0.1.0 let initial nodes with different files begin different histories.
+fn find_divergence(own: &ClusterMap, newest: &ClusterMap) -> Option<String> {
+    let is_different = own.version == newest.version && own != newest;
+    (own.version > 0 && (is_different || own.check_successor(newest).is_err())).then(|| {
+        "its cluster map is from another history than the newest one; start the nodes of one \
+         history on empty directories, one at a time"
+            .to_owned()
+    })
+}
+
+/// Names the commands that end the wait of restarted nodes for unreachable ones.
+fn find_next_step(nodes: &[NodeReport]) -> Option<String> {
+    let is_down = |id: &&NodeId| nodes.iter().any(|node| node.id == **id && node.status.is_none());
+    let (mut waiting_ids, mut down_ids) = (BTreeSet::new(), BTreeSet::new());
+    for node in nodes {
+        for (_, condition) in node.status.iter().flat_map(|status| &status.incomplete_shards) {
+            if let ShardCondition::WaitingForPeers(peers) = condition {
+                for peer in peers.iter().filter(is_down) {
+                    waiting_ids.insert(node.id);
+                    down_ids.insert(*peer);
+                }
+            }
+        }
+    }
+    let [waiting, down] = [waiting_ids, down_ids].map(Vec::from_iter);
+    (!waiting.is_empty()).then(|| {
+        format!(
+            "start {}; if that is impossible, and no disk of {} was restored, replaced or rolled \
+             back, run `pagegate cluster declare-intact`",
+            format_nodes(&down),
+            format_nodes(&waiting)
+        )
+    })
 }
 
 fn group_waiting_shards(node: &NodeReport) -> Vec<WaitingShards> {
@@ -167,75 +212,4 @@ fn group_waiting_shards(node: &NodeReport) -> Vec<WaitingShards> {
         }
     }
     groups
-}
-
-impl fmt::Display for WaitingShards {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let listed = self.shards.iter().take(MAX_LISTED_SHARD_COUNT).map(ShardId::to_string);
-        write!(formatter, "node {}, shards {}", self.node, listed.collect::<Vec<_>>().join(", "))?;
-        if self.shards.len() > MAX_LISTED_SHARD_COUNT {
-            write!(formatter, " and {} more", self.shards.len() - MAX_LISTED_SHARD_COUNT)?;
-        }
-        write!(formatter, ": {}", self.reason)
-    }
-}
-
-impl fmt::Display for NodeReport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "node {} ({}, {}): ", self.id, self.address, self.zone)?;
-        if self.is_draining {
-            write!(formatter, "draining, ")?;
-        }
-        if let Some(health) = self.health.filter(|health| *health != Health::Up) {
-            write!(formatter, "{health}, ")?;
-        }
-        if self.has_second_process {
-            write!(formatter, "a second process with its credential is refused; stop that one, ")?;
-        }
-        let Some(status) = &self.status else {
-            let error = self.error.as_deref().unwrap_or_default();
-            let prefix = format!("node {} at {}: ", self.id, self.address);
-            return write!(formatter, "unreachable: {}", error.trim_start_matches(&prefix));
-        };
-        write!(
-            formatter,
-            "up, {} shards, {} logs, {} of WAL, {} of free disk",
-            status.shard_count,
-            status.database_count,
-            HumanBytes(status.wal_bytes),
-            HumanBytes(status.free_disk_bytes)
-        )?;
-        if status.damage_count > 0 {
-            write!(formatter, ", damage detected {} times", status.damage_count)?;
-        }
-        let expiry = UNIX_EPOCH.checked_add(Duration::from_secs(status.certificate_expiry_s));
-        if let Some(warning) = expiry.and_then(format_expiry_warning) {
-            write!(formatter, ", {warning}")?;
-        }
-        status.disk_error.iter().try_for_each(|error| write!(formatter, ", disk error: {error}"))
-    }
-}
-
-impl fmt::Display for ClusterStatus {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(
-            formatter,
-            "{} shards: {} under-replicated, {} unavailable",
-            self.shard_count, self.under_replicated_shards, self.unavailable_shards
-        )?;
-        write!(formatter, "map version {}", self.map_version)?;
-        if let Some(leader) = &self.controller {
-            let voters = format_nodes(&leader.voters);
-            write!(formatter, "; the controller runs on {voters}, and node {} leads", leader.id)?;
-        }
-        writeln!(formatter)?;
-        for reason in self.list_block_reasons() {
-            writeln!(formatter, "controller: {reason}")?;
-        }
-        for ShardChange { shard, leaving, joining } in &self.changes {
-            writeln!(formatter, "shard {shard}: node {joining} is replacing node {leaving}")?;
-        }
-        self.nodes.iter().try_for_each(|node| writeln!(formatter, "{node}"))?;
-        self.waiting_shards.iter().try_for_each(|group| writeln!(formatter, "{group}"))
-    }
 }

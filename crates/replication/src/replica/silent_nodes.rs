@@ -1,0 +1,74 @@
+//! Which nodes make no progress for this node or for its hosts. It only feeds the status.
+//!
+//! A peer counts as silent by its replies, and not by its connection. A reply follows the peer's
+//! pending fsync, so a hung disk shows too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pagegate_protocol::NodeId;
+
+use super::{Replica, ReplicaOutput};
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The unanswered probes after which a peer is listed.
+const MIN_SILENT_COUNT: u32 = 2;
+/// The probe intervals for which a host's report holds. A host repeats it each second.
+const REPORT_INTERVAL_COUNT: u32 = 3;
+
+/// Time is counted in probe intervals, so a pause of this process makes no peer silent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct SilentNodes {
+    /// For each peer that shares a shard, the probe intervals that have begun since its last reply.
+    interval_counts: BTreeMap<NodeId, u32>,
+    /// The nodes that hosts have reported, each with the remaining intervals.
+    host_reports: BTreeMap<NodeId, u32>,
+    last_probe: Duration,
+}
+
+impl SilentNodes {
+    pub fn record_reply(&mut self, peer: NodeId) {
+        self.interval_counts.remove(&peer);
+    }
+}
+
+impl Replica {
+    pub(super) fn handle_silent_nodes_report(&mut self, ids: Vec<NodeId>) {
+        let known_ids = ids.into_iter().filter(|id| self.map.get_node(*id).is_some());
+        self.silent_nodes.host_reports.extend(known_ids.map(|id| (id, REPORT_INTERVAL_COUNT)));
+    }
+
+    /// Asks each peer that has not replied for an interval for its map version.
+    pub(super) fn tick_silent_nodes(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
+        let state = &mut self.silent_nodes;
+        if now < state.last_probe + PROBE_INTERVAL {
+            return;
+        }
+        state.last_probe = now;
+        state.host_reports.retain(|_, count| {
+            *count -= 1;
+            *count > 0
+        });
+        let peers: BTreeSet<_> =
+            self.shards.values().flat_map(|shard| shard.iter_peers()).collect();
+        let count_interval = |peer| (peer, state.interval_counts.get(&peer).map_or(1, |it| it + 1));
+        state.interval_counts = peers.into_iter().map(count_interval).collect();
+        for (peer, count) in &self.silent_nodes.interval_counts {
+            if *count > 1 && self.last_heard.contains_key(peer) {
+                self.request_map(*peer, output);
+            }
+        }
+    }
+
+    /// Lists the peers of this node's shards that do not reply, each with the time since its last.
+    pub fn list_silent_peers(&self) -> Vec<(NodeId, Duration)> {
+        let counts = self.silent_nodes.interval_counts.iter();
+        let silent = counts.filter(|(_, count)| **count >= 2 + MIN_SILENT_COUNT);
+        silent.map(|(peer, count)| (*peer, PROBE_INTERVAL * (count - 1))).collect()
+    }
+
+    /// Lists the nodes from which a host has recently received no acknowledgement.
+    pub fn list_nodes_silent_for_hosts(&self) -> Vec<NodeId> {
+        self.silent_nodes.host_reports.keys().copied().collect()
+    }
+}
