@@ -35,6 +35,8 @@ after 5 s, long before its shards are; that copies no database.
 
 ## Bootstrap
 
+This section describes release 0.1.0. [No node trusts its own file](running-copies.md#the-first-map) any more.
+
 Calling `Raft::initialize` "if the directory is empty" cannot tell a first start from a wipe. So nothing calls it. Each initial node
 derives the same entry 0 from the initial node list, and an empty directory is just the oldest possible disk, under the same
 recovery. Added nodes have no initial state. If every voter loses its file, the maps that the nodes serve expose it: the voters refuse
@@ -78,7 +80,5 @@ starts of 100 nodes all reached an idle leader.
 
 ## Not covered
 
-- Voter recovery has [a simulation of its own](review.md#assumptions), without the data plane. It is not in the model check.
-- If a staying member fails during a copy, that shard's commits wait for the abort. [Placement](placement.md#a-staying-member-fails) shortened
-  that wait. It is an election longer if the member was the leader. With the controller down too, they wait for either.
+- Voter recovery has [a simulation of its own](review.md#assumptions) and [a model check](running-copies.md#a-second-process-in-raft), both without the data plane.
 - A removed node's certificate stays valid, and a node's address in the map cannot be changed.

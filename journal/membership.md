@@ -7,6 +7,8 @@ The controller supplies one history of maps. It may be down, and its maps reach 
 
 ## Protocol
 
+This is the protocol of release 0.1.0. [A learner epoch](learners.md) now precedes the joint one.
+
 Old set {A, B, C}, new set {A, B, D}. Each change of a shard increments its configuration epoch:
 stable -> joint -> stable, with the new set (complete) or the old one (abort).
 

@@ -1,0 +1,68 @@
+# Learners
+
+## Problem
+
+A joining node D copied its shard in the joint epoch, and could not vote before the copy. For that long, a quorum needed both staying
+members. The design relied on the controller to abort the move when one of them failed, so it covered only the faults that the
+controller sees:
+
+| Fault during a move, in release 0.1.0 | Longest wait |
+|---|---|
+| A staying member has a full disk, or is cut from the host only. It still answers the leader's polls. | 30 s, and generations stop |
+| A staying member has a slow disk | 2.9 s |
+| The controller's leader is paused or partitioned | 10 s |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Abort sooner, and on more evidence | This was the [previous fix](placement.md#a-staying-member-fails): a poll was overdue after 250 ms. No evidence that the leader can collect covers a link between a host and a node, and no abort works without a leader. Each false alarm discards a copy. |
+| D votes provisionally in its first incarnation | A separate abstract model loses a ticket with one emptied disk, because D's next start looks like a first one too. |
+| A node leaves the joint epoch after a local timeout | Two quorums without a common member. |
+| **A learner epoch, and a second merge in the joint epoch** | No second kind of vote. It costs one more epoch and one more exchange of summaries for each move. |
+
+The overdue polls are deleted. An abort now only frees the shard for another change, so a learner keeps its copy while a staying
+member restarts.
+
+## Decisions
+
+| Question | Choice | Reason |
+|---|---|---|
+| Whether the learner phase has an epoch | Yes | Two maps with one epoch then never differ, which `check_successor` relies on. Hosts pay one more `Sync`. |
+| Whether hosts send records to a learner | Yes | It is then current when the joint epoch begins. Otherwise the first fault in that epoch would wait for a catch-up. |
+| How the final merge waits for a log | Its own list of ranks | The required rank of a restart stops that log from voting. If the record were only on a member that then fails, the joint epoch would stall. |
+| A joint shard of format 1 | It decodes as a joint epoch without a learner epoch | D's restart after the upgrade is its final merge. |
+| How a host counts a quorum of an earlier epoch | A stalled session moves to the epoch in which two nodes vote | Counting several epochs at once would touch the opener, the flusher and the reads, and keep sending to a member that has left. Moving reuses `change_route`. It costs the 500 ms of the stall, in a case that needs a leader to fail within one round trip of its own map. |
+
+## Results
+
+`cargo test --workspace --test simulation fault_matrix -- --nocapture` runs 15 faults on the staying, leaving and joining node, at six
+points of a move, with and without that node as the controller's leader: 540 runs with the production planner. A fault lasts 7 s. The
+round trip is 20 to 30 ms, and waits are sampled every 10 ms of simulated time.
+
+| Fault | Longest wait |
+|---|---|
+| Killed, power loss, restarted on its own or an empty disk, paused | 40 ms |
+| Cut from hosts, cut from all, one-way in either direction, 30% loss, 800 ms of delay | 60 ms |
+| Slow, hung or full disk | 40 ms |
+| Cut from peers | 580 ms, when it is the leader and has just given a map to the host |
+
+What each clause gains by itself: with any one of these deliberate bugs, a wait in that test exceeds its limit of 1 s.
+
+| Bug | What it restores |
+|---|---|
+| `JointQuorumWithLearner` | The quorums of release 0.1.0 |
+| `JointBeforeLearnerCopy` | A joint epoch that begins during the copy |
+| `NoVoteBeforeFinalMerge` | A joining node that does not vote until it has heard from both staying members again |
+| `QuorumOfNewestEpochOnly` | A host that waits for its nodes to learn its map. The first run of the matrix failed on exactly this. |
+
+`RestartWaitsForLearner` has a directed scenario. The bugs of safety each lose a write in the simulator and in the model check:
+`CompleteOnLearnerCopy`, `FinalMergeWithoutPromises`, `CopyBeforeJointEpoch` and `CopyFromUnrecoveredMember`. `CopyFromOldIncarnation` needs two
+rollbacks, and only the simulator has that schedule.
+
+## Wrong guesses
+
+- In `copied-promise`, the rival's start record could not reach any node, so both bugs about promises passed. A bug that passes was the only sign.
+- A learner has the owner's connection, so it sends the joint map to the host. One scenario had assumed that only old members do.
+- The planner's model first gave the final merge the duration of a whole copy, and a flapping node then caused 43 copies against a limit
+  of 40. The merge takes a round trip; with one step of the model for it, the limit holds.
