@@ -41,6 +41,7 @@ async fn commits_go_on_during_each_fault_of_a_staying_member_that_leads() {
         Fault::DropAcks(duration),
         Fault::Partition { hosts: false, nodes, duration },
         Fault::Stall(duration),
+        Fault::StallDisk(duration),
         Fault::SetLatency("3s".parse().unwrap()),
     ] {
         cluster.inject_fault(Some(wait_for_staying_leader(&cluster).await.0), fault).await;

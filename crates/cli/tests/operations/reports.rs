@@ -22,9 +22,10 @@ async fn node_that_answers_only_the_operator_is_not_ready() {
             Fault::Partition { hosts: false, nodes: peers, duration },
             "no reply reaches node 0, node 2",
         ),
+        (Fault::StallDisk(duration), "a WAL write has not finished"),
     ] {
         cluster.build_command(&["cluster", "wait-ready"]).expect_success().await;
-        let is_disk_fault = expected.contains("WAL");
+        let is_disk_fault = matches!(fault, Fault::StallDisk(_));
         cluster.inject_fault(Some(1), fault).await;
         wait_until(expected, async || {
             let status = cluster.get_admin().get_cluster_status().await;
