@@ -28,10 +28,10 @@ pub fn list_large() -> Vec<Scenario> {
     let mut rollback =
         Scenario { name: "rollback-during-copy-large", ..build_rollback_during_copy() };
     (rollback.faulty_nodes, rollback.budget.backup_count) = (FOUR_NODES, 1);
-    let mut learner = Scenario { name: "learner-large", ..build_learner() };
+    let mut learner = Scenario { name: "learner-rollback", ..build_replacement() };
     (learner.budget.rollback_count, learner.faulty_nodes) = (1, &[3]);
     let mut earlier = Scenario { name: "earlier-epoch-large", ..build_earlier_epoch() };
-    (earlier.budget.node_timeout_count, earlier.faulty_nodes) = (1, &[3]);
+    *earlier.setup.last_mut().expect("it has a setup") = ChangeMap { change: Advance, nodes: &[1] };
     earlier.goals.push(NEW_MEMBERS_VOTE);
     vec![
         replacement,

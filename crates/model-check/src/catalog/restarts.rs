@@ -30,10 +30,12 @@ pub fn list_large() -> Vec<Scenario> {
     power_loss.hosts[0].commit_count = 2;
     power_loss.setup.push(Restart { node: 0 });
     let mut copy = Scenario { name: "running-copy-large", ..build_running_copy() };
-    (copy.hosts[0].nodes, copy.max_incarnation) = (&[0, 1, 3], 3);
+    copy.hosts[0].nodes = &[0, 1, 3];
+    let mut returning = Scenario { name: "running-copy-and-return", ..build_running_copy() };
+    returning.max_incarnation = 3;
     let mut copies = Scenario { name: "simultaneous-copies-large", ..build_simultaneous_copies() };
     copies.max_incarnation = 3;
-    vec![takeover, rollbacks, overlap, power_loss, copy, copies]
+    vec![takeover, rollbacks, overlap, power_loss, copy, returning, copies]
 }
 
 const ALL_RECOVERED: Goal = Goal {
