@@ -156,7 +156,9 @@ impl ClusterStatus {
     pub fn list_block_reasons(&self) -> Vec<String> {
         let mut block_reasons = match &self.controller {
             Some(leader) => leader.block_reasons.iter().map(ToString::to_string).collect(),
-            None => vec!["no leader, so no node is replaced, added or removed".to_owned()],
+            None => vec![
+                "no leader answers; without one, no node is replaced, added or removed".to_owned(),
+            ],
         };
         block_reasons.extend(self.nodes.iter().filter_map(|node| match &node.controller_phase {
             Some(Phase::Recovering(reason)) => Some(format!("node {}: {reason}", node.id)),

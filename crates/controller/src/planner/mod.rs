@@ -135,6 +135,11 @@ pub enum BlockReason {
         node: NodeId,
         shard_count: u32,
     },
+    /// A node could take over these replicas of `node`, but it was down a moment ago.
+    UnstableTarget {
+        node: NodeId,
+        shard_count: u32,
+    },
     /// These replicas of `node` cannot be copied, because another member is down or incomplete.
     NoSource {
         node: NodeId,
@@ -151,6 +156,11 @@ impl fmt::Display for BlockReason {
                 formatter,
                 "node {node} cannot be replaced in {shard_count} shards: no other node is up in a \
                  zone that they do not use; run `pagegate cluster add-node`"
+            ),
+            Self::UnstableTarget { node, shard_count } => write!(
+                formatter,
+                "node {node} will be replaced in {shard_count} shards once an unstable node has \
+                 stayed up for long enough"
             ),
             Self::NoSource { node, shard_count } => write!(
                 formatter,

@@ -89,7 +89,8 @@ impl<'a> Placement<'a> {
         block_reasons: &mut Vec<BlockReason>,
     ) -> bool {
         let mut has_work = false;
-        let (mut no_target_counts, mut no_source_counts) = (BTreeMap::new(), BTreeMap::new());
+        let [mut no_target_counts, mut unstable_counts, mut no_source_counts] =
+            [(); 3].map(|()| BTreeMap::new());
         for shard in self.map.iter_shards() {
             let config = *self.map.get_config(shard);
             let mut leaving_ids =
@@ -102,7 +103,11 @@ impl<'a> Placement<'a> {
             let is_reachable = |id: &NodeId| self.observations.is_reachable(*id);
             let Some(leaving) = leaving_ids.min_by_key(is_reachable) else { continue };
             let Some(lowest_cost) = self.find_lowest_cost(shard, leaving) else {
-                *no_target_counts.entry(leaving).or_default() += 1;
+                let counts = match self.has_unstable_target(shard, leaving) {
+                    true => &mut unstable_counts,
+                    false => &mut no_target_counts,
+                };
+                *counts.entry(leaving).or_default() += 1;
                 continue;
             };
             if !self.has_sources(shard, leaving) {
@@ -119,6 +124,10 @@ impl<'a> Placement<'a> {
         let no_targets = no_target_counts.into_iter();
         block_reasons.extend(
             no_targets.map(|(node, shard_count)| BlockReason::NoTarget { node, shard_count }),
+        );
+        let unstable = unstable_counts.into_iter();
+        block_reasons.extend(
+            unstable.map(|(node, shard_count)| BlockReason::UnstableTarget { node, shard_count }),
         );
         let no_sources = no_source_counts.into_iter();
         block_reasons.extend(
@@ -196,9 +205,25 @@ impl<'a> Placement<'a> {
 
     /// Iterates over the nodes that can replace `leaving` and keep the zones of `shard` distinct.
     fn iter_targets(&self, shard: ShardId, leaving: NodeId) -> impl Iterator<Item = NodeId> {
+        self.filter_by_zone(shard, leaving, self.targets.iter().copied())
+    }
+
+    fn has_unstable_target(&self, shard: ShardId, leaving: NodeId) -> bool {
+        let ids = self.zones.keys().copied().filter(|id| {
+            self.observations.get_health(*id) == Health::Unstable
+                && !self.map.draining_nodes.contains(id)
+        });
+        self.filter_by_zone(shard, leaving, ids).next().is_some()
+    }
+
+    fn filter_by_zone(
+        &self,
+        shard: ShardId,
+        leaving: NodeId,
+        ids: impl Iterator<Item = NodeId>,
+    ) -> impl Iterator<Item = NodeId> {
         let zones: Vec<_> = self.iter_staying(shard, leaving).map(|id| &self.zones[&id]).collect();
-        let targets = self.targets.iter().copied();
-        targets.filter(move |id| *id != leaving && !zones.contains(&&self.zones[id]))
+        ids.filter(move |id| *id != leaving && !zones.contains(&&self.zones[id]))
     }
 
     /// Returns the free target of the lowest cost, if the staying members are free too. A hash breaks

@@ -224,6 +224,18 @@ fn lost_zone_is_reported_and_blocks_removals() {
 }
 
 #[test]
+fn target_that_has_just_returned_is_not_reported_as_missing() {
+    let mut fleet = Fleet::new(4, 4, 16, 1);
+    fleet.down_ids.insert(NodeId(3));
+    fleet.run_seconds(1);
+    fleet.down_ids.clear();
+    fleet.map.set_draining(NodeId(0), true).unwrap();
+    fleet.run_seconds(1);
+    let expected = BlockReason::UnstableTarget { node: NodeId(0), shard_count: 4 };
+    assert_eq!(fleet.block_reasons, [expected]);
+}
+
+#[test]
 fn pause_of_the_leader_is_not_downtime() {
     let mut detector = FailureDetector::new(Duration::from_secs(30));
     detector.record_poll(NodeId(0), false);

@@ -214,7 +214,9 @@ impl Shard {
             Phase::Probing(replies) => !replies.contains_key(peer),
             _ => !self.summaries.contains_key(peer),
         };
-        self.iter_required_peers().filter(is_missing).collect()
+        let mut missing: Vec<_> = self.iter_required_peers().filter(is_missing).collect();
+        missing.sort_unstable();
+        missing
     }
 
     pub fn has_enough_peers(&self) -> bool {
