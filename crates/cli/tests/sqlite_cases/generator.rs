@@ -182,6 +182,8 @@ impl Generator {
         let length = *[1, 1, 2, 4, 7, 11].choose(&mut self.random).unwrap();
         let generate_statement = |_| match self.random.random_range(0..100) {
             0..25 if has_transaction && length > 1 => self.expand_template(SAVEPOINT_STATEMENT),
+            // One call then has several commits, of which a later one rewrites the whole file.
+            0..6 if !has_transaction => Statement::new("VACUUM"),
             _ if keeps_structure => self.generate_statement_of_kind(false),
             // A repeated closure would find its own earlier setting.
             25..28 if form != Form::Repeatable => self.generate_setting(),

@@ -32,14 +32,6 @@ pub const SETUPS: [Setup; 4] = [
     },
 ];
 
-/// When the model undoes a call's changes of the main database, beyond what SQLite does by itself.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Undo {
-    Never,
-    IfFailed,
-    Always,
-}
-
 pub struct Prediction {
     pub outcomes: Vec<Outcome>,
     /// Whether the call succeeds. `None` if the closure ignored an error that undid a transaction, so
@@ -65,20 +57,19 @@ impl Model {
         Self { connection, has_rolled_back }
     }
 
-    pub fn run_plan(&mut self, plan: &Plan, undo: Undo) -> Prediction {
+    /// With `is_undone`, the main database keeps none of its changes, whatever SQLite commits.
+    pub fn run_plan(&mut self, plan: &Plan, is_undone: bool) -> Prediction {
         self.reset_changes();
         if plan.form != Form::Execute {
-            return self.run_transaction(plan, undo == Undo::Always);
+            return self.run_transaction(plan, is_undone);
         }
-        let snapshot = (undo != Undo::Never).then(|| {
+        let snapshot = is_undone.then(|| {
             let mut snapshot = Connection::open("").unwrap();
             copy_database(&self.connection, &mut snapshot);
             snapshot
         });
         let prediction = self.run_without_transaction(plan);
-        if let Some(snapshot) =
-            snapshot.filter(|_| undo == Undo::Always || prediction.succeeds == Some(false))
-        {
+        if let Some(snapshot) = snapshot {
             self.run_writable(|model| copy_database(&snapshot, &mut model.connection));
         }
         prediction

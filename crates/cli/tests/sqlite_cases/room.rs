@@ -16,7 +16,7 @@ use pagegate::{
 
 use crate::call::{CallResult, Form, Plan, Runs, submit_plan};
 use crate::load_contents;
-use crate::model::{Model, SETUPS, Undo};
+use crate::model::{Model, SETUPS};
 use crate::script::{Statement, list_content_queries, read_contents};
 use crate::support::{TestCluster, await_with_timeout};
 
@@ -56,13 +56,14 @@ pub struct Room {
     /// Whether the two sides have run the same statements since they opened.
     are_counters_equal: bool,
     pub cases: Vec<Case>,
-    /// Printed after a failure.
-    pub trace: Vec<String>,
+    /// Printed after a failure, if that happened in a call of this room.
+    trace: Vec<String>,
+    is_in_call: bool,
 }
 
 impl Drop for Room {
     fn drop(&mut self) {
-        if std::thread::panicking() {
+        if std::thread::panicking() && self.is_in_call {
             eprintln!("database {}:\n{}", self.database.name(), self.trace.join("\n"));
         }
         let _ = std::fs::remove_file(&self.model_path);
@@ -93,6 +94,7 @@ impl Room {
             setup_index,
             are_counters_equal: true,
             cases: Vec::new(),
+            is_in_call: false,
             trace: vec![format!("setup {setup_index}")],
         }
     }
@@ -117,6 +119,7 @@ impl Room {
         delivery: Delivery,
         takes_over: bool,
     ) {
+        self.is_in_call = true;
         self.trace.push(format!("{} calls, {delivery:?}, takes_over = {takes_over}", plans.len()));
         let (name, runs): (_, Vec<_>) =
             (self.database.name().to_string(), plans.iter().map(|_| Runs::default()).collect());
@@ -168,6 +171,7 @@ impl Room {
             }
             None => barrier.unwrap(),
         }
+        self.is_in_call = false;
     }
 
     /// Runs on the model a call whose predecessors are all there. Returns whether it must succeed.
@@ -181,13 +185,10 @@ impl Room {
             assert_eq!(case, Case::Refused, "the closure did not run");
             return false;
         };
-        let undo = match case {
-            Case::Refused => Undo::Always,
-            Case::RolledBack if plan.form == Form::Execute => Undo::Always,
-            Case::Stopped => Undo::IfFailed,
-            _ => Undo::Never,
-        };
-        let prediction = self.model.run_plan(plan, undo);
+        // A call that failed at a stop had no commit, whether or not the library had rolled it back.
+        let has_failed = matches!(case, Case::RolledBack | Case::Stopped);
+        let is_undone = case == Case::Refused || has_failed && plan.form == Form::Execute;
+        let prediction = self.model.run_plan(plan, is_undone);
         // The statements after an ignored rollback, and a refused COMMIT, run on one side only.
         let is_cut = actual.len() < plan.script.len();
         let reads_counters =
