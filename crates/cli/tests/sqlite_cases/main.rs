@@ -2,6 +2,7 @@
 
 mod call;
 mod capture;
+mod connections;
 mod differential;
 mod files;
 mod generations;

@@ -15,3 +15,11 @@ pub(super) fn find_first_keyword(mut sql: &[u8]) -> &[u8] {
         };
     }
 }
+
+/// Returns whether `sql` starts as BEGIN, COMMIT, END or ROLLBACK do.
+pub(super) fn may_control_transaction(sql: &str) -> bool {
+    let first = find_first_keyword(sql.as_bytes());
+    ["BEGIN", "COMMIT", "END", "ROLLBACK"]
+        .iter()
+        .any(|it| first.eq_ignore_ascii_case(it.as_bytes()))
+}

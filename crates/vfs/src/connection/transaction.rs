@@ -7,7 +7,8 @@ use std::ops::{Deref, DerefMut};
 
 use rusqlite::{CachedStatement, Connection, ErrorCode, Params, Result, Row, ffi};
 
-use super::state::ConnectionState;
+use super::keyword::may_control_transaction;
+use super::state::{ConnectionState, Phase};
 
 /// Runs the SQL of one call. Its methods are those of [`rusqlite::Connection`], and cache their
 /// statements.
@@ -38,6 +39,10 @@ impl<'a> Transaction<'a> {
 
     #[inline]
     fn prepare_statement(&self, sql: &str) -> Result<CachedStatement<'a>> {
+        // The authorizer does not see a statement that an earlier call has left in the cache.
+        if self.state.phase.get() == Phase::Transaction && may_control_transaction(sql) {
+            self.raw.prepare(sql).map_err(|error| self.explain_error(error))?;
+        }
         self.raw.prepare_cached(sql).map_err(|error| self.explain_error(error))
     }
 

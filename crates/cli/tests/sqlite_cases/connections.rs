@@ -1,0 +1,147 @@
+//! Results that must not depend on what the connection of a call has run before.
+
+use pagegate::rusqlite::{self, Connection};
+use pagegate::{BacklogPolicy, CallError, Database, Error};
+use pagegate_protocol::admin::Fault;
+
+use crate::support::TestCluster;
+use crate::{ModeledDatabase, build_insert_sql};
+
+/// Runs each statement in one transaction, and returns which of them succeeded.
+async fn run_statements(database: &Database, statements: &'static [&str]) -> Option<Vec<bool>> {
+    let call = database.transaction(|it| {
+        Ok::<_, rusqlite::Error>(statements.iter().map(|sql| it.execute(sql, []).is_ok()).collect())
+    });
+    call.durable().await.ok()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transaction_control_is_denied_even_if_the_statement_is_cached() {
+    let cluster = TestCluster::start().await;
+    let mut room = ModeledDatabase::create(&cluster.connect_host().await, "room").await;
+    room.run_durably(&build_insert_sql(1, 1, 10, 'a')).await;
+    const DELETE: &str = "DELETE FROM item";
+    for statements in [&[DELETE, "COMMIT"][..], &[DELETE, "ROLLBACK"], &["COMMIT", "BEGIN"]] {
+        let expected = Some(statements.iter().map(|sql| *sql == DELETE).collect());
+        assert_eq!(run_statements(&room.database, statements).await, expected, "{statements:?}");
+        let fill_cache = room.database.execute(|it| {
+            ["BEGIN", "COMMIT", "BEGIN", "ROLLBACK"]
+                .iter()
+                .try_for_each(|sql| it.execute(sql, []).map(drop))
+        });
+        fill_cache.durable().await.unwrap();
+        assert_eq!(
+            run_statements(&room.database, statements).await,
+            expected,
+            "{statements:?} again"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_transaction_changes_no_temporary_table() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host_with(|config| {
+        (config.database_backlog_mib, config.backlog_policy) = (1, BacklogPolicy::Refuse);
+    });
+    let mut room = ModeledDatabase::create(&host.await, "room").await;
+    room.run_durably(&build_insert_sql(1, 1, 10, 'a')).await;
+    room.run_durably("CREATE TEMP TABLE pending (amount); INSERT INTO pending VALUES (5)").await;
+    room.fill_backlog(&cluster).await;
+    let sql = "INSERT INTO item SELECT NULL, amount FROM pending; DELETE FROM pending";
+    let result = room.database.transaction(|it| it.execute_batch(sql)).durable().await;
+    assert!(matches!(result, Err(CallError::NotApplied(Error::Refused))), "{result:?}");
+    cluster.inject_fault(None, Fault::Clear).await;
+    room.database.ticket().await.unwrap();
+    room.run_durably(sql).await;
+    room.assert_stored_contents(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_call_undoes_a_change_of_the_page_size() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    for page_size in [512, 16384] {
+        let mut room = ModeledDatabase::create(&host, &page_size.to_string()).await;
+        room.run_durably(&build_insert_sql(1, 100, 3000, 'a')).await;
+        let sql = format!(
+            "PRAGMA page_size = {page_size}; PRAGMA auto_vacuum = FULL; VACUUM; DROP TABLE absent"
+        );
+        let result = room.database.execute(move |it| it.execute_batch(&sql)).durable().await;
+        assert!(matches!(result, Err(CallError::RolledBack(_))), "{result:?}");
+        room.run_durably("DELETE FROM item WHERE id % 3 = 0").await;
+        room.run_durably(&build_insert_sql(90, 150, 5000, 'b')).await;
+        room.assert_stored_contents(&cluster).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leaked_cursor_or_panic_does_not_reach_the_next_database() {
+    let cluster = TestCluster::start().await;
+    let (host, mut rooms) = (cluster.connect_host().await, Vec::new());
+    for label in ['a', 'b'] {
+        let mut room = ModeledDatabase::create(&host, &label.to_string()).await;
+        room.run_durably(&build_insert_sql(1, 50, 1000, label)).await;
+        room.run_durably("SELECT 1").await;
+        rooms.push(room);
+    }
+    const QUERY: &str = "SELECT substr(payload, -1) FROM item";
+    for (sql, panics) in [(QUERY, false), (QUERY, true), ("DELETE FROM item RETURNING id", true)] {
+        let call = rooms[0].database.transaction(move |it| {
+            let mut statement = it.prepare_cached(sql)?;
+            let mut rows = statement.query([])?;
+            rows.next()?;
+            std::mem::forget(rows);
+            std::mem::forget(statement);
+            assert!(!panics, "expected by the test");
+            Ok::<_, rusqlite::Error>(())
+        });
+        assert_eq!(call.durable().await.is_err(), panics);
+        let call = rooms[1]
+            .database
+            .transaction(|it| it.query_row(QUERY, [], |row| row.get::<_, String>(0)));
+        assert_eq!(call.durable().await.unwrap(), "b");
+    }
+    for room in rooms {
+        room.assert_stored_contents(&cluster).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_call_on_an_empty_database_leaves_no_setting_to_another() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let query = "SELECT encoding || page_size || auto_vacuum FROM pragma_encoding, pragma_page_size, pragma_auto_vacuum";
+    let expected: String =
+        Connection::open_in_memory().unwrap().query_one(query, [], |row| row.get(0)).unwrap();
+    for (index, sql) in
+        ["PRAGMA encoding = 'UTF-16le'", "PRAGMA page_size = 512", "PRAGMA auto_vacuum = FULL"]
+            .into_iter()
+            .enumerate()
+    {
+        let first = host.open_or_create(&format!("first-{index}")).await.unwrap();
+        let second = host.open_or_create(&format!("second-{index}")).await.unwrap();
+        let call = first.execute(move |it| {
+            it.execute_batch(&format!("{sql}; CREATE TABLE a (id); DROP TABLE absent"))
+        });
+        call.durable().await.unwrap_err();
+        let call = second.transaction(move |it| {
+            it.execute_batch("CREATE TABLE a (id)")?;
+            it.query_one(query, [], |row| row.get::<_, String>(0))
+        });
+        assert_eq!(call.durable().await.unwrap(), expected, "{sql}");
+        first
+            .transaction(|it| it.execute_batch("CREATE TABLE a (id); INSERT INTO a VALUES ('é')"))
+            .durable()
+            .await
+            .unwrap();
+        first.close().await.unwrap();
+        let first = host.open(&format!("first-{index}")).await.unwrap();
+        let call = first.transaction(|it| {
+            it.query_one("SELECT id || integrity_check FROM a, pragma_integrity_check", [], |row| {
+                row.get::<_, String>(0)
+            })
+        });
+        assert_eq!(call.durable().await.unwrap(), "éok", "{sql}");
+    }
+}
