@@ -34,6 +34,8 @@ I first thought that `RETURNING` was the whole kind. Reading `sqlite3VdbeHalt` g
   statement can be on a temporary table.
 - `PRAGMA incremental_vacuum` is such a statement, although it has no columns. My first version missed it.
 - A ticket on *another* connection resolved while the cursor was still open. It now waits for that commit through the busy handler.
+  A review then found that a reader who waits blocks that very commit, which stopped the generation. It now gets `SQLITE_BUSY` at once.
+  A ticket would be wrong if the reader is the request that holds the returned rows.
 
 I could not tell a reset from a final step in SQLite 3.55, so a deferred foreign key stops the generation even if the driver reports it.
 
@@ -78,3 +80,4 @@ but not a `%00`, and relies on private details, so I did not use it.
 
 Of the 34 new cases for discarded writes, URIs, epochs and the refusal counter that I ran against the 0.1.0 build, 33 failed. The other
 requires that an ordinary error does not stop the generation. `test_requests.py` runs seeded requests against a stock database.
+With plain tickets only, 0.1.0 fails its first seed: rows whose insert had succeeded are missing.

@@ -120,7 +120,9 @@ impl ConnectionFile {
                            commit it, or close the cursor of its RETURNING statement";
             return Err(SqlError::new(ffi::SQLITE_ERROR, message));
         }
-        binding.generation.issue_ticket(generation, || call_busy_handler(self.busy_handler))
+        // The other connection's commit needs this one's lock, so a wait under it would deadlock.
+        let wait_for_retry = || !binding.file.is_locked() && call_busy_handler(self.busy_handler);
+        binding.generation.issue_ticket(generation, wait_for_retry)
     }
 
     fn get_usable_binding(&mut self) -> Result<&mut Binding, SqlError> {

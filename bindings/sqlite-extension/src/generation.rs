@@ -77,7 +77,7 @@ impl SharedGeneration {
         {
             if !wait_for_retry() {
                 let reason = "a write on another connection has returned rows or a blob handle, \
-                              and commits only when its cursor or handle is closed";
+                              and commits only once that is closed and no connection is reading";
                 return Err(build_error(ffi::SQLITE_BUSY, reason.to_owned()));
             }
         }

@@ -159,6 +159,19 @@ def test_ticket_on_another_connection_waits_for_the_commit(cluster: Cluster, nam
         assert earlier_ticket != ticket.result() == query_value(db, TICKET)
 
 
+def test_reader_does_not_wait_for_a_commit_that_it_blocks(cluster: Cluster, name: str) -> None:
+    db, reader = open_database(cluster, name), connect(cluster.build_uri(name), 300)
+    db.execute("PRAGMA busy_timeout = 5000")
+    rows = reader.execute("SELECT id FROM t")
+    with ThreadPoolExecutor(1) as executor:
+        close = executor.submit(start_insert(db).close)
+        assert get_error_name(reader, TICKET) == "SQLITE_BUSY"
+        rows.close()
+        close.result()
+    wait_for_durability(reader)
+    assert cluster.recover_rows(name, "SELECT id FROM t") == ["1", "2", "3", "4"]
+
+
 @pytest.mark.parametrize("ends_by_close", [False, True])
 def test_open_cursor_of_an_ended_generation_counts_as_lost(
     cluster: Cluster, name: str, ends_by_close: bool

@@ -64,6 +64,10 @@ impl SharedFile {
         self.locks.lock().lock(&mut self.lock_level, level)
     }
 
+    pub fn is_locked(&self) -> bool {
+        self.lock_level != SQLITE_LOCK_NONE
+    }
+
     pub fn unlock(&mut self, level: c_int) {
         self.file.end_transaction();
         self.locks.lock().unlock(&mut self.lock_level, level);
