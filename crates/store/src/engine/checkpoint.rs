@@ -31,6 +31,12 @@ const PACED_SHARE: f64 = 0.6;
 const MAX_DELAY_PER_LOG: Duration = Duration::from_micros(2500);
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Returns whether the node refuses some records for lack of space, or soon will. It then frees
+/// space as early as it can.
+pub(super) fn is_space_scarce(outbox: &Outbox, options: &StorageOptions) -> bool {
+    outbox.spare_disk_bytes < options.reserved_disk_bytes
+}
+
 /// A point in the WAL.
 #[derive(Clone, Copy, Debug, Default)]
 struct WalMark {
@@ -174,8 +180,8 @@ impl Checkpointer {
         // Nodes that hold the same shards see the same bytes. The nonce keeps them out of step.
         let bytes = options.checkpoint_wal_bytes;
         let threshold = bytes - self.nonce.rotate_left(self.completed_count as u32) % (bytes / 4);
-        let interval =
-            if outbox.is_storage_full { RETRY_INTERVAL } else { options.checkpoint_interval };
+        let is_pressed = outbox.is_storage_full || is_space_scarce(outbox, options);
+        let interval = if is_pressed { RETRY_INTERVAL } else { options.checkpoint_interval };
         let has_work = outbox.next_lsn > self.durable.lsn
             || !self.requested_logs.is_empty()
             || !self.quiet_logs.is_empty() && now >= self.next_quiet_fold;

@@ -56,6 +56,7 @@ struct Sweep {
 pub(super) struct SpaceLimits {
     pub level_bytes: u64,
     pub cleanup_bytes: u64,
+    pub is_scarce: bool,
 }
 
 #[derive(Debug, Default)]
@@ -132,7 +133,7 @@ impl Compactor {
         self.may_start_sweeps = true;
     }
 
-    fn start_sweeps(&mut self, inventory: &Inventory, is_disk_low: bool, now: Duration) {
+    fn start_sweeps(&mut self, inventory: &Inventory, is_space_scarce: bool, now: Duration) {
         for kind in self.due_sweeps.clone().into_iter().rev() {
             // A sweep that overtook the one below it would leave that one's segments half used.
             let is_blocked = match kind {
@@ -150,7 +151,7 @@ impl Compactor {
             let mut sweep = Sweep { duration, next_start: now, ..Sweep::default() };
             if kind == SweepKind::Cleanup {
                 let percent =
-                    if is_disk_low { LOW_DISK_MIN_LIVE_PERCENT } else { MIN_LIVE_PERCENT };
+                    if is_space_scarce { LOW_DISK_MIN_LIVE_PERCENT } else { MIN_LIVE_PERCENT };
                 sweep.sparse_files = inventory.list_sparse_files(percent);
             }
             self.sweeps.insert(kind, sweep);
@@ -162,15 +163,15 @@ impl Compactor {
         &mut self,
         replica: &Replica,
         inventory: &mut Inventory,
-        (limits, is_disk_low): (SpaceLimits, bool),
+        limits: SpaceLimits,
         options: &StorageOptions,
         now: Duration,
     ) -> Option<(SweepKind, Vec<Merge>)> {
         if std::mem::take(&mut self.may_start_sweeps) {
-            self.start_sweeps(inventory, is_disk_low, now);
+            self.start_sweeps(inventory, limits.is_scarce, now);
         }
         let running_count = self.sweeps.values().filter(|sweep| sweep.is_running).count();
-        if running_count >= if is_disk_low { 1 } else { MAX_JOB_COUNT } {
+        if running_count >= if limits.is_scarce { 1 } else { MAX_JOB_COUNT } {
             return None;
         }
         let ready = self

@@ -35,6 +35,7 @@ pub(crate) struct Inventory {
     changed: BTreeSet<DatabaseId>,
     used_files: BTreeMap<FileId, UsedFile>,
     unused_files: Vec<WrittenFile>,
+    unused_bytes: u64,
     /// Oldest first, each group with the guard of the jobs that may still read it.
     retired_files: VecDeque<(FileGuard, Vec<FileId>)>,
     guard: FileGuard,
@@ -112,6 +113,7 @@ impl Inventory {
         if let Some(&UsedFile { length, live_bytes: 0 }) = self.used_files.get(&id) {
             self.used_files.remove(&id);
             self.unused_files.push(WrittenFile { id, length });
+            self.unused_bytes += length;
         }
     }
 
@@ -165,7 +167,7 @@ impl Inventory {
 
     /// Returns the space that a commit would free.
     pub fn count_unused_bytes(&self) -> u64 {
-        self.unused_files.iter().map(|file| file.length).sum()
+        self.unused_bytes
     }
 
     /// Returns the entries of a commit, all of them if `is_rewrite`, and the files that it frees.
@@ -176,11 +178,13 @@ impl Inventory {
         } else {
             changed.map(|id| (id, self.entries.get(&id).cloned())).collect()
         };
+        self.unused_bytes = 0;
         (entries, std::mem::take(&mut self.unused_files))
     }
 
     /// Takes back the files of a commit that failed.
     pub fn restore_unused_files(&mut self, files: Vec<WrittenFile>) {
+        self.unused_bytes += files.iter().map(|file| file.length).sum::<u64>();
         self.unused_files.extend(files);
     }
 

@@ -24,7 +24,7 @@ use pagegate_protocol::DatabaseId;
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{PageCondition, PageVerdict, PageView, Replica};
 
-use self::checkpoint::{Checkpointer, RETRY_INTERVAL};
+use self::checkpoint::{Checkpointer, RETRY_INTERVAL, is_space_scarce};
 use self::commit::Committer;
 pub(crate) use self::commit::remove_unused_file;
 use self::compaction::{Compactor, SpaceLimits, apply_merge};
@@ -170,7 +170,7 @@ impl Engine {
             return None;
         }
         if !self.checkpointer.prepare_commit(&mut self.committer, outbox.durable_lsn) {
-            let min_unused_bytes = if outbox.is_disk_low {
+            let min_unused_bytes = if is_space_scarce(outbox, &self.options) {
                 1
             } else {
                 UNUSED_SEGMENT_COUNT * self.options.segment_bytes
@@ -202,11 +202,13 @@ impl Engine {
     ) -> Option<Task> {
         // The cleanup frees more than it writes, so it runs on a nearly full disk too.
         let level_bytes = outbox.spare_disk_bytes;
-        let limits =
-            SpaceLimits { level_bytes, cleanup_bytes: level_bytes.max(free_disk_bytes / 4) };
+        let limits = SpaceLimits {
+            level_bytes,
+            cleanup_bytes: level_bytes.max(free_disk_bytes / 4),
+            is_scarce: is_space_scarce(outbox, &self.options),
+        };
         let Self { inventory, compactor, options, .. } = self;
-        let job =
-            compactor.take_merges(replica, inventory, (limits, outbox.is_disk_low), options, now);
+        let job = compactor.take_merges(replica, inventory, limits, options, now);
         compactor
             .sparse_tails
             .drain(..)
