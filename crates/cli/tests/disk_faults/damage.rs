@@ -31,6 +31,7 @@ enum Damage {
     LastFrame,
     LayerBlocks,
     LayerIndexes,
+    MisdirectedBlocks,
     MissingSegments,
     /// The copies whose names have this prefix.
     Catalogs(&'static str),
@@ -89,6 +90,11 @@ fn apply_damage(directory: &Path, damage: Damage, old_files: &Files) {
         Damage::LayerIndexes => {
             segments.for_each(|(path, bytes)| flip_bit(path, bytes.len() as u64 - 5));
         }
+        // Each block receives the contents of the next.
+        Damage::MisdirectedBlocks => segments.for_each(|(path, bytes)| {
+            let (first, remainder) = bytes.split_at(FRAME_ALIGNMENT.min(bytes.len() / 2));
+            fs::write(path, [remainder, first].concat()).unwrap();
+        }),
         Damage::MissingSegments => {
             segments.try_for_each(|(path, _)| fs::remove_file(path)).unwrap()
         }
@@ -143,7 +149,7 @@ async fn assert_repair(damage: Damage) {
         let expected_damage_count = match damage {
             Damage::OldCopy | Damage::Empty | Damage::LastFrame | Damage::Manifests([_]) => 0,
             Damage::Catalogs("catalog-a" | "catalog-b") => 0,
-            Damage::MissingSegments => 6,
+            Damage::MisdirectedBlocks | Damage::MissingSegments => 6,
             _ => 1,
         };
         wait_for_status(&cluster, 0, "node 0 has detected and repaired the damage", |status| {
@@ -196,6 +202,7 @@ define_repair_tests! {
     bit_flip_in_the_last_frame_is_repaired: Damage::LastFrame,
     bit_flip_in_a_block_is_repaired: Damage::LayerBlocks,
     bit_flip_in_an_index_is_repaired: Damage::LayerIndexes,
+    misdirected_blocks_are_repaired: Damage::MisdirectedBlocks,
     missing_segments_are_repaired: Damage::MissingSegments,
     bit_flip_in_catalog_a_is_repaired: Damage::Catalogs("catalog-a"),
     bit_flip_in_catalog_b_is_repaired: Damage::Catalogs("catalog-b"),

@@ -7,7 +7,7 @@ use pagegate_simulation::{RunOptions, run_seed, set_bug};
 use rayon::prelude::*;
 
 use crate::membership_safety::*;
-use crate::{exports, fault_matrix, idle_tails, membership, restarts};
+use crate::{exports, fault_matrix, idle_tails, membership, page_store, restarts};
 
 const MAX_SEED_COUNT: u64 = 5000;
 /// They need two running processes of one node, which only the model check has.
@@ -25,6 +25,14 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         | Bug::SkipStartRecordQuorum => (LOST_WRITE, None),
         Bug::AcknowledgeBeforeFsync | Bug::SendBeforeWrite | Bug::DropTailAtCheckpoint => {
             ("synced state lost", None)
+        }
+        Bug::CommitAheadOfWal => (
+            "synced state lost",
+            Some(page_store::a_commit_waits_until_the_wal_has_synced_what_its_entries_include),
+        ),
+        Bug::ReplayFromLastCapture | Bug::FailedFoldReleasesWal => ("synced state lost", None),
+        Bug::SkipDirectoryFsyncAtCommit | Bug::RemoveFilesDuringReads => {
+            ("unexplained damage", None)
         }
         Bug::ResendDifferentBytes => ("resend differs", None),
         Bug::AssumeCleanClose => ("wrong outcome", None),

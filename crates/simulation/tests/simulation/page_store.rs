@@ -276,3 +276,33 @@ fn a_delete_frees_a_disk_that_has_no_inode_left() {
     assert_eq!([A, B, C].map(|node| count_file_bytes(&simulation, node, "segment-")), [0; 3]);
     simulation.check_recovery();
 }
+
+/// After a power loss the WAL gives its unsynced LSNs to other changes, which a replay would skip
+/// if an entry claimed to include them.
+#[test]
+pub fn a_commit_waits_until_the_wal_has_synced_what_its_entries_include() {
+    let mut profile = Profile { database_count: 2, ..Profile::default() };
+    // Each job has one log, so the second is captured long after the checkpoint's start.
+    (profile.storage.segment_bytes, profile.storage.checkpoint_wal_bytes) = (1, 8 << 20);
+    let (mut simulation, first) = start_cluster_with(profile, 0);
+    let sessions = [first, simulation.open_database(0, 1)];
+    wait_for_checkpoint(&mut simulation, A);
+    let write_both = |simulation: &mut Simulation| {
+        sessions.iter().for_each(|session| _ = simulation.write_durably(*session, Write::Fill(2)));
+        simulation.run_for(SETTLE_TIME);
+    };
+    write_both(&mut simulation);
+    simulation.stall_maintenance(A, Duration::from_secs(4));
+    simulation.run_for(Duration::from_secs(3));
+    simulation.stall_wal(A, Duration::from_secs(3));
+    (0..10).for_each(|_| write_both(&mut simulation));
+    simulation.run_for(Duration::from_secs(2));
+    simulation.stop_node(A, Termination::PowerLoss);
+    simulation.stall_maintenance(A, Duration::from_secs(10));
+    simulation.start_node(A);
+    simulation.wait_until_complete();
+    write_both(&mut simulation);
+    simulation.stop_node(A, Termination::PowerLoss);
+    simulation.start_node(A);
+    simulation.check_recovery();
+}

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::{ClusterMap, DatabaseId, ShardId};
-use pagegate_replication::instrumentation::count_branch;
+use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
 use pagegate_replication::replica::{Log, Replica, ShardRecord};
 
 use super::commit::Committer;
@@ -317,7 +317,9 @@ impl Checkpointer {
         for fold in folds {
             if let Some(lsn) = fold.dirty_since {
                 replica.mark_dirty(fold.database, lsn);
-                round.needed_lsn = round.needed_lsn.min(lsn);
+                if !has_bug(Bug::FailedFoldReleasesWal) {
+                    round.needed_lsn = round.needed_lsn.min(lsn);
+                }
             }
             if fold.kept_tail.is_empty() {
                 self.requested_logs.insert(fold.database);
@@ -334,7 +336,9 @@ impl Checkpointer {
         assert!(!round.is_committing, "a checkpoint has one commit");
         round.is_committing = true;
         (committer.map, committer.shards) = (round.map.clone(), std::mem::take(&mut round.shards));
-        committer.root.wal.advance(round.needed_lsn, durable_lsn);
+        let start_lsn =
+            if has_bug(Bug::ReplayFromLastCapture) { durable_lsn } else { round.needed_lsn };
+        committer.root.wal.advance(start_lsn, durable_lsn);
         // The shard records carry the loss from here on. A node without a map has none yet.
         committer.root.has_lost_state &= committer.map.version == 0;
         true

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use pagegate_protocol::{ClusterMap, ShardId};
-use pagegate_replication::instrumentation::count_branch;
+use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
 use pagegate_replication::replica::ShardRecord;
 
 use super::inventory::Inventory;
@@ -37,7 +37,11 @@ impl Commit {
             catalog.list_file_names().iter().try_for_each(|name| directory.remove(name))?;
         }
         // The names of new files must be durable before a root that leads to them can be.
-        result.and_then(|()| directory.sync())
+        if has_bug(Bug::SkipDirectoryFsyncAtCommit) {
+            result
+        } else {
+            result.and_then(|()| directory.sync())
+        }
     }
 
     fn run_with(

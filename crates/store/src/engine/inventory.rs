@@ -15,6 +15,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use pagegate_protocol::DatabaseId;
+use pagegate_replication::instrumentation::{Bug, has_bug};
 
 use crate::pages::{Entry, Extent, FileId, FileKind, WrittenFile};
 
@@ -198,7 +199,9 @@ impl Inventory {
 
     /// Returns retired files that no job can read any more.
     pub fn take_removable_files(&mut self) -> Option<Vec<FileId>> {
-        let is_released = |(guard, _): &mut (FileGuard, _)| Arc::strong_count(&guard.0) == 1;
+        let is_released = |(guard, _): &mut (FileGuard, _)| {
+            Arc::strong_count(&guard.0) == 1 || has_bug(Bug::RemoveFilesDuringReads)
+        };
         self.retired_files.pop_front_if(is_released).map(|(_, files)| files)
     }
 }

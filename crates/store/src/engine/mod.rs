@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::DatabaseId;
-use pagegate_replication::instrumentation::count_branch;
+use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
 use pagegate_replication::replica::{PageCondition, PageVerdict, PageView, Replica};
 
 use self::checkpoint::{Checkpointer, RETRY_INTERVAL, is_space_scarce};
@@ -166,7 +166,8 @@ impl Engine {
 
     fn take_commit(&mut self, outbox: &Outbox, now: Duration) -> Option<Task> {
         // An LSN that an entry includes must never be given to another change after a crash.
-        if self.committer.is_running() || outbox.durable_lsn < self.inventory.get_end_lsn() {
+        let is_ahead = outbox.durable_lsn < self.inventory.get_end_lsn();
+        if self.committer.is_running() || is_ahead && !has_bug(Bug::CommitAheadOfWal) {
             return None;
         }
         if !self.checkpointer.prepare_commit(&mut self.committer, outbox.durable_lsn) {

@@ -23,6 +23,8 @@ mod read;
 mod source;
 mod stack;
 mod tail;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use self::entry::{BASE_LEVEL, Entry, Layer, MAX_COUNTER, TailExtent};
 pub(crate) use self::extent::{Extent, FileId, FileKind, compute_extent_checksum};
