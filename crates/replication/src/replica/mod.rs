@@ -10,6 +10,7 @@ mod joining;
 mod log;
 mod membership;
 mod pages;
+mod pulls;
 mod requests;
 mod restart;
 mod shard;

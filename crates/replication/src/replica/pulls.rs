@@ -1,0 +1,280 @@
+//! Starts, supervises and installs the copies that [`catch_up`](super::catch_up) has queued.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use pagegate_protocol::admin::ShardCondition;
+use pagegate_protocol::{
+    DatabaseId, MAX_FILE_SIZE, NodeId, PullRequest, Rank, Request, ShardId, Transfer,
+    TransferAssembler, TransferPart,
+};
+
+use super::catch_up::{Pull, Pulls};
+use super::{Replica, ReplicaOutput, TICK_INTERVAL};
+use crate::instrumentation::count_branch;
+
+/// The estimated bytes of all copies in progress, and the least that one is assumed to take.
+const PULL_BUDGET_BYTES: u64 = 128 << 20;
+const MIN_PULL_BYTES: u64 = 2 << 20;
+/// The same for the first copy of a log without pages, such as that of a deleted database.
+const EMPTY_PULL_BYTES: u64 = 128 << 10;
+/// The size of one record, by which a copy of recent changes is spaced.
+const ESTIMATED_RECORD_BYTES: u64 = 200;
+/// How long a peer may deliver no part of any copy before the request is assumed lost. It doubles
+/// with each failure.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a copy may receive no part from a peer that delivers others.
+const PART_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_DELAY: Duration = Duration::from_millis(25);
+const DISK_SPACE_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The failed copies after which a target is dropped. Its records may have reached no peer.
+const MAX_TARGET_FAILURES: u32 = 6;
+
+impl Replica {
+    /// Limits the mean rate at which this node receives paced copies. By default it is unlimited.
+    pub fn set_repair_rate(&mut self, bytes_per_s: NonZeroU64) {
+        self.pulls.repair_bytes_per_s = Some(bytes_per_s);
+    }
+
+    /// Returns whether a log lags because the disk has no space for its copy.
+    pub fn is_waiting_for_disk_space(&self) -> bool {
+        let mut lagging = self.pulls.lagging.iter().filter_map(|id| self.databases.get(id));
+        lagging.any(|database| database.catch_up.as_ref().is_some_and(|c| c.needs_disk_space))
+    }
+
+    /// Returns why the logs of `shard` are incomplete, if any is.
+    pub(super) fn find_catch_up_condition(&self, shard: ShardId) -> Option<ShardCondition> {
+        let is_confirmed = |id: &&DatabaseId| {
+            self.databases[*id].catch_up.as_ref().is_some_and(|catch_up| !catch_up.is_unconfirmed)
+        };
+        let lagging = self.pulls.lagging.range(self.map.get_id_range(shard)).filter(is_confirmed);
+        let has_no_source = |id: &&DatabaseId| {
+            let database = &self.databases[*id];
+            database.catch_up.as_ref().is_some_and(|catch_up| {
+                (database.log.pages.is_damaged() || catch_up.required.is_some())
+                    && catch_up.failure_count >= MAX_TARGET_FAILURES
+                    && !catch_up.needs_disk_space
+            })
+        };
+        match (lagging.clone().filter(has_no_source).count(), lagging.count()) {
+            (_, 0) => None,
+            (0, lagging_count) => Some(ShardCondition::CatchingUp(lagging_count as u32)),
+            (failed_count, _) => Some(ShardCondition::NoIntactCopy(failed_count as u32)),
+        }
+    }
+
+    /// Starts the queued copies that fit the budget.
+    pub(super) fn start_pulls(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
+        while self.pulls.cost_bytes < PULL_BUDGET_BYTES
+            && now >= self.pulls.next_start
+            && !output.is_overloaded()
+            && let Some((id, has_waited)) = self.pulls.pop_queued(now)
+        {
+            let Some(database) = self.databases.get_mut(&id) else { continue };
+            let Some(catch_up) = database.catch_up.as_mut().filter(|state| state.is_queued) else {
+                continue;
+            };
+            catch_up.is_queued = false;
+            self.pulls.waiting.insert(id);
+            let growth_bytes =
+                catch_up.file_size.saturating_sub(database.log.get_file_size(u64::MAX));
+            if output.is_disk_low() && !catch_up.is_essential()
+                || growth_bytes > output.get_copy_limit_bytes()
+            {
+                count_branch("catch-up: copy deferred for disk space");
+                catch_up.needs_disk_space = true;
+                catch_up.next_pull = now + DISK_SPACE_RETRY_DELAY;
+                continue;
+            }
+            let shard = &self.shards[&self.map.get_shard(id)];
+            // Until the summaries arrive, the joining node does not know what a copy would cost.
+            if shard.is_joining() && shard.get_vote().is_none() {
+                continue;
+            }
+            let is_connected = |peer: &NodeId| self.last_heard.contains_key(peer);
+            let connected = shard.iter_peers().filter(is_connected);
+            let get_cost = |peer: &NodeId| {
+                (self.pulls.sources.is_silent(*peer, now), Some(*peer) != catch_up.source)
+            };
+            let Some(node) = connected.min_by_key(get_cost) else {
+                continue;
+            };
+            let log = &database.log;
+            let mut request = PullRequest::default();
+            // A damaged log alternates, because a peer may be able to send records but no pages.
+            if !log.pages.is_damaged() || catch_up.failure_count % 4 >= 2 {
+                request = log.build_pull_request();
+            }
+            let file_size = catch_up.file_size.max(log.get_base().file_size);
+            let is_repair = log.pages.is_damaged() || !shard.is_recovered();
+            if let Some(rate) = self.pulls.repair_bytes_per_s
+                && is_repair
+                && request.head.position.index == 0
+                && shard.iter_required_peers().all(|peer| is_connected(&peer))
+            {
+                if !has_waited {
+                    catch_up.is_queued = true;
+                    self.pulls.paced_queue.push_back(id);
+                    continue;
+                }
+                count_branch("catch-up: paced copy started");
+                request.is_paced = true;
+                let start = self.pulls.next_paced_pull.max(now.saturating_sub(TICK_INTERVAL));
+                let duration = Duration::from_micros(file_size.saturating_mul(1_000_000) / rate);
+                self.pulls.next_paced_pull = start + duration;
+            }
+            if request.head.position.index > 0 {
+                let record_count = catch_up.target.1.saturating_sub(request.head.position.index);
+                let bytes = record_count.saturating_mul(ESTIMATED_RECORD_BYTES);
+                self.pulls.space_copies(bytes.min(file_size).min(MAX_FILE_SIZE), now);
+            }
+            let cost_bytes = match (request.base_index, file_size, catch_up.required) {
+                // Only a summary, which sets `required`, proves that the size is 0.
+                (0, 0, Some(_)) => EMPTY_PULL_BYTES,
+                (0, ..) => MIN_PULL_BYTES.max(file_size),
+                _ => MIN_PULL_BYTES,
+            };
+            self.last_token += 1;
+            let (token, assembler) = (self.last_token, TransferAssembler::default());
+            catch_up.pull =
+                Some(Pull { token, node, cost_bytes, assembler, last_part: now, deferred: None });
+            self.pulls.waiting.remove(&id);
+            self.pulls.by_token.insert(token, id);
+            self.pulls.cost_bytes += cost_bytes;
+            output.send_request(node, &Request::Pull { database: id, token, request });
+        }
+        self.pulls.is_start_awaited = now < self.pulls.next_start && !self.pulls.queue.is_empty();
+    }
+
+    /// Handles a part of the copy `token`, or with `None` its failure.
+    pub(super) fn handle_transfer(
+        &mut self,
+        token: u64,
+        part: Option<TransferPart>,
+        now: Duration,
+        output: &mut impl ReplicaOutput,
+    ) {
+        let Some(pull) = self.find_pull(token).filter(|pull| pull.deferred.is_none()) else {
+            return;
+        };
+        let (node, result) = (pull.node, part.map(|part| pull.assembler.add_part(part)));
+        pull.last_part = now;
+        match result {
+            Some(None) => {}
+            Some(transfer) if output.is_overloaded() => {
+                count_branch("catch-up: copy deferred by overload");
+                pull.deferred = transfer;
+            }
+            transfer => self.finish_pull(token, transfer.flatten(), now, output),
+        }
+        self.pulls.sources.record_part(node, now);
+        self.start_pulls(now, output);
+    }
+
+    fn find_pull(&mut self, token: u64) -> Option<&mut Pull> {
+        let database = self.databases.get_mut(self.pulls.by_token.get(&token)?)?;
+        database.catch_up.as_mut()?.pull.as_mut()
+    }
+
+    /// Installs the result of the copy `token`. Without one, the next copy asks another peer.
+    fn finish_pull(
+        &mut self,
+        token: u64,
+        transfer: Option<Transfer>,
+        now: Duration,
+        output: &mut impl ReplicaOutput,
+    ) {
+        let id = self.pulls.by_token[&token];
+        let shard = &self.shards[&self.map.get_shard(id)];
+        let database = self.databases.get_mut(&id).expect("a pull has a database");
+        let is_too_large = transfer
+            .as_ref()
+            .is_some_and(|it| it.count_bytes() as u64 > output.get_copy_limit_bytes());
+        let has_progressed = transfer.is_some_and(|transfer| {
+            !is_too_large && transfer.is_valid() && database.install_transfer(transfer, output)
+        });
+        self.pulls.waiting.insert(id);
+        let catch_up = database.catch_up.as_mut().expect("a pull has a catch-up");
+        let node = self.pulls.end_pull(catch_up).expect("found above").node;
+        catch_up.needs_disk_space = !has_progressed && (catch_up.needs_disk_space || is_too_large);
+        if has_progressed {
+            (catch_up.failure_count, catch_up.next_pull) = (0, now);
+            catch_up.source = Some(node);
+        } else {
+            count_branch("catch-up: copy brought nothing");
+            catch_up.failure_count += 1;
+            catch_up.next_pull = now + RETRY_DELAY * (1 << catch_up.failure_count.min(6));
+            catch_up.source = {
+                let later_peers = shard.iter_peers().skip_while(|peer| *peer != node).skip(1);
+                let mut peers = later_peers.chain(shard.iter_peers());
+                peers.find(|peer| *peer != node && self.last_heard.contains_key(peer))
+            };
+            if catch_up.failure_count >= MAX_TARGET_FAILURES {
+                catch_up.target = Rank::default();
+                self.pulls.clear_buffer(catch_up);
+            }
+        }
+        self.pulls.resume(database, output);
+        if has_progressed {
+            self.changed_logs.add(database);
+            database.acknowledge(shard.get_vote(), output);
+        }
+    }
+
+    /// Moves or fails the copies that make no progress, and queues those that are due.
+    pub(super) fn tick_pulls(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
+        for (token, id) in self.pulls.by_token.clone() {
+            self.tick_pull(token, id, now, output);
+        }
+        let Pulls { waiting, queue, .. } = &mut self.pulls;
+        waiting.retain(|id| {
+            let catch_up = self.databases.get_mut(id).and_then(|state| state.catch_up.as_mut());
+            let catch_up = catch_up.expect("a waiting database has a catch-up");
+            if !catch_up.is_queued && now >= catch_up.next_pull {
+                (catch_up.is_queued, catch_up.is_unconfirmed) = (true, false);
+                queue.push_back(*id);
+            }
+            !catch_up.is_queued
+        });
+        self.start_pulls(now, output);
+    }
+
+    fn tick_pull(
+        &mut self,
+        token: u64,
+        id: DatabaseId,
+        now: Duration,
+        output: &mut impl ReplicaOutput,
+    ) {
+        let catch_up = self.databases.get_mut(&id).and_then(|state| state.catch_up.as_mut());
+        let catch_up = catch_up.expect("by_token lists the pulls in progress");
+        let pull = catch_up.pull.as_mut().expect("by_token lists the pulls in progress");
+        if pull.deferred.is_some() {
+            if let Some(transfer) = pull.deferred.take_if(|_| !output.is_overloaded()) {
+                self.finish_pull(token, Some(transfer), now, output);
+            }
+            return;
+        }
+        let (node, last_part, sources) = (pull.node, pull.last_part, &self.pulls.sources);
+        let is_working =
+            |peer| self.last_heard.contains_key(&peer) && !sources.is_silent(peer, now);
+        let mut peers = self.shards[&self.map.get_shard(id)].iter_peers();
+        let last_heard = self.last_heard.get(&node).copied();
+        let loss_timeout = LOSS_TIMEOUT * (1 << catch_up.failure_count.min(4));
+        if last_heard.is_none() || !is_working(node) && peers.any(is_working) {
+            // The peer has failed, and not this copy, so it continues without a backoff.
+            count_branch("catch-up: copy moved from a failed peer");
+            self.pulls.end_pull(catch_up);
+            catch_up.is_queued = true;
+            self.pulls.queue.push_front(id);
+        } else if now >= last_part + PART_TIMEOUT
+            || now >= last_part.max(sources.get_last_part(node)) + loss_timeout
+        {
+            count_branch("catch-up: copy timed out");
+            self.finish_pull(token, None, now, output);
+        } else if self.pulls.sources.take_ping(node, last_part.max(last_heard.unwrap_or(now)), now)
+        {
+            self.request_map(node, output);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+# Page reads under overload
+
+## Problem
+
+Each read was sent again after 250 ms, to the next replica, and no copy was ever cancelled. Once a host's link was slow enough for reads to
+take that long, the nodes served every copy, which kept them that slow. One stall of 5 s, or a mass open, was enough.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A timeout that follows the measured latency | Not built. Nothing would bound the queue, so the latency and the timeout would rise together, and a hung node would go unnoticed for as long. |
+| Cancel the earlier copy | Not built. The cancel arrives after the reply is in the socket's buffer. |
+| A window for all reads, and a resend only when a node answers none | Kept. The queue waits on the host, where misses can pass prefetches and nothing is copied. |
+
+The window is 32 MiB for a host: 1.3 GB/s at 25 ms, and 270 ms of queue at 1 Gbit/s. A stalled node's reads leave the window, or one hung
+node would fill it. That node then gets one read at a time, with a backoff, so a stall of all three wastes at most three windows. In the
+test with simulated time, a stall of 5 s at half of the link's rate repeats 12 of 5,511 reads.
+
+## On real sockets
+
+Three nodes behind a virtual link of 500 Mbit/s with 25 ms, 600 rooms of 4 MiB on 64 MiB of cache without local files, 480 transactions/s,
+which need about nine tenths of the link. All nodes are stopped for 5 s. One run each, on a busy machine:
+
+| | Durable/s before the stall | About 8 s after it | Failed transactions |
+|---|---|---|---|
+| Release 0.1.0 | 30: it had collapsed without a fault | 18 | 14,859 |
+| With the window | 504 | 591, while the queue drains | 0 |
+
+With 60 rooms the old code did not collapse, because each room has only one miss in flight. My first two runs showed nothing: the
+workload's scans, with their read-ahead, needed more than the link in both versions.
+
+An open gives up its hot pages when their read has not been sent by the end of its attempt. The misses that follow fetch only what is used.
