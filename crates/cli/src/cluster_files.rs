@@ -201,6 +201,7 @@ fn build_node_config(specification: &ClusterSpecification, node: &NodeInfo) -> N
         listen,
         metrics_listen: None,
         data_directory: data_root.get_node_directory(node.id),
+        start_marker: None,
         shard_count: specification.shard_count,
         ca: CA_CERTIFICATE_PATH.into(),
         credential: get_relative_credential_path(Role::Node(node.id)),

@@ -95,6 +95,9 @@ pub struct NodeConfig {
     /// The `IP:PORT` of `/metrics`, `/healthz` and `/readyz`, which have no authentication.
     pub metrics_listen: Option<std::net::SocketAddr>,
     pub data_directory: PathBuf,
+    /// The file that records that the node has run, outside the data directory and its volume.
+    /// [`Self::from_file`] defaults it to the configuration's path with the extension `started`.
+    pub start_marker: Option<PathBuf>,
     #[serde(default = "get_default_shard_count")]
     pub shard_count: u32,
     /// The ranges of consecutive shards that each node has in the cluster's first map. It must be
@@ -127,7 +130,17 @@ impl NodeConfig {
         let path = path.as_ref();
         let mut config: Self = parse_file(path)?;
         config.validate().map_err(|reason| build_invalid_error(path, reason))?;
-        resolve_paths(path, [&mut config.data_directory, &mut config.ca, &mut config.credential])?;
+        let Self { data_directory, start_marker, ca, credential, .. } = &mut config;
+        let default_marker =
+            Path::new(path.file_name().unwrap_or_default()).with_extension("started");
+        let start_marker = start_marker.get_or_insert(default_marker);
+        resolve_paths(path, [&mut *data_directory, &mut *start_marker, ca, credential])?;
+        if start_marker.starts_with(&*data_directory) {
+            let reason = format!(
+                "start_marker {start_marker:?} must be outside of data_directory {data_directory:?}"
+            );
+            return Err(build_invalid_error(path, reason));
+        }
         Ok(config)
     }
 

@@ -27,6 +27,7 @@ async fn start_cluster(sizes_mib: [u64; 3]) -> (TestCluster, [Tmpfs; 3]) {
         let directory = cluster.get_node_directory(index);
         cluster.kill_node(index).unwrap();
         fs::remove_dir_all(&directory).unwrap();
+        fs::remove_file(cluster.get_node_config_path(index).with_extension("started")).unwrap();
         std::os::unix::fs::symlink(disk.get_path(), directory).unwrap();
     }
     (0..3).for_each(|index| cluster.start_node(index).unwrap());

@@ -2,8 +2,10 @@
 
 mod damage;
 mod full_disk;
+mod missing_files;
 #[path = "../support/mod.rs"]
 mod support;
+mod system_calls;
 mod tmpfs;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -40,7 +40,7 @@ pub(super) fn create_controller(
         process_nonce: adapter.get_status().process_nonce,
         options,
         configured_map: Arc::new(config.build_map()?),
-        is_first_start: true,
+        is_first_start: adapter.get_map().version == 0 && server.start_marker.is_first_start(),
     };
     let file = read_state_file(&server.directory);
     let controller = Controller::new(setup, adapter, connector, file.as_deref())?;

@@ -19,6 +19,7 @@ mod peers;
 mod read_pauses;
 mod replies;
 mod requests;
+mod start_marker;
 mod threads;
 mod workers;
 
@@ -37,6 +38,7 @@ use tokio::task::JoinSet;
 
 use self::commit_threads::CommitThreads;
 use self::faults::Faults;
+use self::start_marker::StartMarker;
 use self::workers::JobQueues;
 use crate::{
     Directory, DirectoryDisk, Identity, Node, NodeError, PathCheck, StorageOptions, Urgency,
@@ -60,6 +62,7 @@ struct Server {
     disk: Arc<DirectoryDisk>,
     directory: Directory,
     path_check: PathCheck,
+    start_marker: StartMarker,
     controller: OnceLock<Controller>,
     faults: Faults,
     monitor: monitor::Monitor,
@@ -106,6 +109,7 @@ impl Server {
     /// Returns the core's status. A node whose files are gone stops, and does not report ready.
     fn get_node_status(&self) -> NodeStatus {
         let mut status = self.node.lock().get_status();
+        self.start_marker.record_map_version(status.map_version);
         status.wal_wait = self.group_start.lock().map_or(Duration::ZERO, |start| start.elapsed());
         let (total, longest) = self.read_pauses.get_durations();
         (status.read_pause_us, status.longest_read_pause_us) =
@@ -159,6 +163,8 @@ pub async fn run_node(
         node: config.id,
         shard_count: config.shard_count,
     };
+    let marker_path = config.start_marker.as_deref().ok_or(NodeError::NoStartMarker)?;
+    let start_marker = StartMarker::new(marker_path, &identity);
     let disk = Arc::new(DirectoryDisk::lock(&config.data_directory)?);
     let directory = Directory::new(disk.clone());
     let (node, commit_loop) = tokio::task::block_in_place(|| {
@@ -184,6 +190,7 @@ pub async fn run_node(
         peers: RwLock::default(),
         disk,
         directory,
+        start_marker,
         path_check: commit_loop.get_path_check(),
         controller: OnceLock::new(),
         faults: Faults::new(config.fault_injection, config.latency),

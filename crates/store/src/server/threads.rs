@@ -60,11 +60,13 @@ fn run_ticks(server: &Server, reserve_bytes: u64) -> Result<(), StorageError> {
         server.path_check.verify_paths()?;
         let free_disk_bytes = server.directory.refill_reserve(reserve_bytes)?;
         server.replies.update_total();
-        server.update_node(|node, now| {
+        let map_version = server.update_node(|node, now| {
             node.set_drops_acks(server.faults.drops_acks());
             node.tick(free_disk_bytes, now);
             *server.urgency.lock() = node.get_urgency();
+            node.get_map().version
         });
+        server.start_marker.record_map_version(map_version);
         thread::sleep(TICK_INTERVAL);
     }
     Ok(())

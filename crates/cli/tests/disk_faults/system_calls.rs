@@ -1,0 +1,138 @@
+//! Nodes whose system calls block or fail, through the preloaded library `system_calls.c`.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use tempfile::TempDir;
+
+use crate::support::command::EXECUTABLE;
+use crate::support::ledger::{Ledger, expect_durable};
+use crate::support::{TestCluster, wait_until};
+use crate::{close_ledgers, verify_counts, wait_for_status};
+
+/// The faults of every node of a cluster.
+struct Faults(TempDir);
+
+impl Faults {
+    async fn start_cluster() -> (TestCluster, Self) {
+        let faults = Self(TempDir::new().unwrap());
+        let directory = faults.0.path();
+        fs::write(directory.join("faults.c"), include_str!("system_calls.c")).unwrap();
+        let script = format!(
+            "#!/bin/sh\nLD_PRELOAD={:?} exec {EXECUTABLE:?} \"$@\"",
+            directory.join("faults.so")
+        );
+        fs::write(directory.join("node.sh"), script).unwrap();
+        // Another thread's fork could inherit a descriptor of this process, and keep the script busy.
+        let build = "cc -shared -fPIC -DFAULT_DIRECTORY=\\\"$PWD\\\" -o faults.so faults.c && install node.sh node";
+        assert!(
+            Command::new("sh")
+                .args(["-c", build])
+                .current_dir(directory)
+                .status()
+                .unwrap()
+                .success()
+        );
+        let cluster = TestCluster::start_with(|options| {
+            (options.executable, options.storage) = (directory.join("node"), None);
+        });
+        (cluster.await, faults)
+    }
+
+    fn begin(&self, fault: &str) {
+        fs::write(self.0.path().join(fault), "").unwrap();
+    }
+
+    fn end(&self, fault: &str) {
+        fs::remove_file(self.0.path().join(fault)).unwrap();
+    }
+}
+
+/// It fails if a node acknowledges before its write or its fsync, or never calls fsync.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_ticket_waits_for_the_fsync_of_the_wal() {
+    let (cluster, faults) = Faults::start_cluster().await;
+    let mut room = Ledger::create(&cluster.connect_host().await, "room").await;
+    // The host declares its last commit durable in another frame, which would block in its place.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    faults.begin("block-wal-fsync");
+    let ticket = room.commit_next().await.unwrap();
+    let is_blocked = async {
+        for index in 0..3 {
+            wait_for_status(&cluster, index, "the fsync has blocked", |status| {
+                status.wal_wait >= Duration::from_millis(500)
+            })
+            .await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = ticket.clone() => panic!("the ticket settled without an fsync: {result:?}"),
+        () = is_blocked => faults.end("block-wal-fsync"),
+    }
+    expect_durable(vec![ticket]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wal_that_was_unreadable_once_never_replaces_later_commits() {
+    let (mut cluster, faults) = Faults::start_cluster().await;
+    let mut room = Ledger::create(&cluster.connect_host().await, "room").await;
+    room.commit_durably(100).await;
+    cluster.kill_node(0).unwrap();
+    faults.begin("fail-wal-reads");
+    cluster.start_node(0).unwrap();
+    wait_for_status(&cluster, 0, "the node reports damage", |status| status.damage_count > 0).await;
+    faults.end("fail-wal-reads");
+    cluster.wait_until_ready().await.unwrap();
+
+    cluster.kill_node(2).unwrap();
+    room.commit_durably(3).await;
+    let counts = close_ledgers(vec![room]).await;
+    (0..2).for_each(|index| cluster.kill_node(index).unwrap());
+    fs::remove_dir_all(cluster.get_node_directory(1)).unwrap();
+    (0..3).for_each(|index| cluster.start_node(index).unwrap());
+    cluster.wait_until_ready().await.unwrap();
+    verify_counts(&cluster, &counts).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unreadable_or_missing_wals_on_all_nodes_are_reported_as_lost_state() {
+    for is_missing in [false, true] {
+        let (mut cluster, faults) = Faults::start_cluster().await;
+        Ledger::create(&cluster.connect_host().await, "room").await.commit_durably(10).await;
+        for index in 0..3 {
+            cluster.kill_node(index).unwrap();
+            match is_missing {
+                true => fs::remove_file(cluster.get_node_directory(index).join("wal-0")).unwrap(),
+                false => faults.begin("fail-wal-reads"),
+            }
+        }
+        // The report outlives the start that found the damage.
+        for _ in 0..2 {
+            (0..3).for_each(|index| cluster.start_node(index).unwrap());
+            wait_for_status(&cluster, 0, "each shard waits for the operator", |status| {
+                let shards = status.incomplete_shards.iter();
+                shards.filter(|(_, why)| why.to_string().contains("lost state")).count() == 16
+            })
+            .await;
+            (0..3).for_each(|index| cluster.kill_node(index).unwrap());
+            let _ = fs::remove_file(faults.0.path().join("fail-wal-reads"));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_failed_fsync_of_the_directory_after_the_controllers_write_ends_the_node() {
+    let (mut cluster, faults) = Faults::start_cluster().await;
+    for index in 0..3 {
+        wait_for_status(&cluster, index, "a checkpoint", |status| status.checkpoint_count > 0)
+            .await;
+    }
+    let controller = cluster.get_admin().get_cluster_status().await.controller;
+    let leader = controller.unwrap().id.0 as usize;
+    faults.begin("fail-directory-fsync");
+    // An election makes a survivor write its vote. No checkpoint is due for a minute.
+    cluster.kill_node(leader).unwrap();
+    wait_until("a survivor has exited", async || !cluster.reap_exited_nodes().is_empty()).await;
+}
