@@ -69,6 +69,9 @@ impl Simulation {
         }
         for node in 0..self.nodes.len() {
             self.nodes[node].disk.clear_faults();
+            if self.nodes[node].has_lost_open_file() {
+                self.stop_node(node, Termination::Crash);
+            }
             self.stall_wal(node, Duration::ZERO);
             self.stall_maintenance(node, Duration::ZERO);
             self.start_node(node);

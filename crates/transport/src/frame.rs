@@ -134,7 +134,7 @@ impl FrameReader {
     }
 
     /// On a client, returns the next frame of replies; the end of the stream is an error. Cancel-safe.
-    pub(crate) async fn expect_frame(&mut self) -> io::Result<Bytes> {
+    pub async fn expect_frame(&mut self) -> io::Result<Bytes> {
         loop {
             let frame = self.read_frame().await?.ok_or_else(|| {
                 io::Error::new(ErrorKind::UnexpectedEof, "the peer closed the connection")

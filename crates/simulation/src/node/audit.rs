@@ -63,6 +63,17 @@ impl Simulation {
         self.check_node_status(node);
     }
 
+    /// Accepts a report of damage while an injected one remains in a file of pages. The audit of a
+    /// repair does not see it if it is in a deleted database that the node has yet to drop.
+    pub(super) fn explain_late_damage(&mut self, node: usize) {
+        let state = &mut self.nodes[node];
+        if let Some(process) = &mut state.process
+            && ["segment-", "tail-"].iter().any(|prefix| state.disk.has_damaged_file(prefix))
+        {
+            process.explained_damage_count = process.node.get_status().damage_count;
+        }
+    }
+
     /// Checks that a node finds no damage unless some was injected.
     pub(super) fn check_node_status(&self, node: usize) {
         let state = &self.nodes[node];

@@ -115,6 +115,12 @@ impl StorageNode {
         start_count == self.start_count && (self.is_running() || self.has_lost_power)
     }
 
+    /// Returns whether the process will exit because one of its open files was removed.
+    pub fn has_lost_open_file(&self) -> bool {
+        let check = self.process.as_ref().map(|process| process.commit_loop.get_path_check());
+        check.is_some_and(|check| check.verify_paths().is_err())
+    }
+
     pub fn mark_damaged(&mut self) {
         self.is_damaged = true;
         self.process.iter_mut().for_each(|process| process.audited_scrub_count = None);
@@ -372,6 +378,7 @@ impl Simulation {
                 process.job_count -= usize::from(!is_scrub);
                 process.completed_scrub_count += u64::from(is_scrub);
                 self.update_node(node, |core, now| core.complete_job(*completion, now));
+                self.explain_late_damage(node);
                 self.check_node_status(node);
                 None
             }
