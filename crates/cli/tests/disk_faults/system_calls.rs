@@ -129,7 +129,12 @@ async fn a_failed_fsync_of_the_directory_after_the_controllers_write_ends_the_no
         wait_for_status(&cluster, index, "a checkpoint", |status| status.checkpoint_count > 0)
             .await;
     }
-    let controller = cluster.get_admin().get_cluster_status().await.controller;
+    let mut controller = None;
+    wait_until("the controller has a leader", async || {
+        controller = cluster.get_admin().get_cluster_status().await.controller;
+        controller.is_some()
+    })
+    .await;
     let leader = controller.unwrap().id.0 as usize;
     faults.begin("fail-directory-fsync");
     // An election makes a survivor write its vote. No checkpoint is due for a minute.

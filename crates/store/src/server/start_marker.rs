@@ -46,8 +46,8 @@ impl StartMarker {
             Ok(true) => {}
             Ok(false) => tracing::warn!(
                 %path,
-                "the data directory is empty, but the start marker shows that the node has run before; \
-                 it recovers from its peers, unless all are empty: check the mount"
+                "the data directory has no cluster map, but the start marker shows that the node has \
+                 run before; it waits for a peer that has one; check the mount"
             ),
             Err(error) => tracing::error!(
                 %path,
