@@ -119,7 +119,8 @@ impl Node {
     }
 
     fn update_storage_state(&mut self) {
-        self.outbox.is_storage_full = self.is_wal_full() || self.is_disk_low();
+        self.outbox.is_storage_full = self.is_wal_full() || self.lacks_space_for_chunks();
+        self.outbox.is_wal_blocked = self.is_wal_blocked();
         self.outbox.is_disk_low = self.is_disk_low();
         self.has_refused_record &=
             self.count_spare_bytes() < self.options.reserved_disk_bytes / 2 * 3;

@@ -72,6 +72,8 @@ pub(crate) struct Outbox {
     pub reads: VecDeque<ReadTask>,
     /// Whether the WAL or the disk is too full for more data.
     pub is_storage_full: bool,
+    /// Whether requests that add to the WAL wait for a checkpoint.
+    pub is_wal_blocked: bool,
     pub is_disk_low: bool,
     /// The disk space that copies from peers and compactions may take.
     pub spare_disk_bytes: u64,
@@ -162,7 +164,7 @@ impl ReplicaOutput for Outbox {
     }
 
     fn is_overloaded(&self) -> bool {
-        self.defers_copies || self.is_storage_full && !self.is_disk_low || self.is_group_full()
+        self.defers_copies || self.is_wal_blocked || self.is_group_full()
     }
 
     fn is_disk_low(&self) -> bool {

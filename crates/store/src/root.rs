@@ -22,7 +22,7 @@ use crate::{BLOCK_BYTES, DataFile, Directory, NodeError, StorageError};
 /// The version of the root, and of all files that it refers to.
 const FORMAT_VERSION: u32 = 2;
 /// Increases with each change of format 2 before its release. Other revisions are refused.
-const FORMAT_REVISION: u32 = 1;
+const FORMAT_REVISION: u32 = 2;
 pub(crate) const MAGIC: &[u8; 8] = b"pagegate";
 /// The names of format 1's manifests, so that a format 1 binary finds the version and refuses it.
 pub(crate) const FILE_NAMES: [&str; 2] = ["manifest-a", "manifest-b"];
@@ -72,6 +72,9 @@ pub(crate) struct Root {
     /// The record of damage that may have lost any change. It is set before the evidence is
     /// overwritten, and cleared once the catalog's shard records carry it.
     pub has_lost_state: bool,
+    /// The end of the WAL when that damage was found. A shard record from here on proves that the
+    /// shards carry the loss, and may already have recovered from it.
+    pub lost_state_lsn: u64,
     pub migration: MigrationPhase,
     pub wal: WalAnchor,
     pub catalog: CatalogReference,
@@ -88,7 +91,7 @@ pub(crate) enum StoredRoot {
 impl Root {
     pub fn new(identity: Identity, wal: WalAnchor) -> Self {
         let (migration, catalog) = (MigrationPhase::Finished, CatalogReference::default());
-        Self { identity, sequence: 0, has_lost_state: false, migration, wal, catalog }
+        Self { identity, sequence: 0, has_lost_state: false, lost_state_lsn: 0, migration, wal, catalog }
     }
 
     fn encode(&self) -> Vec<u8> {
