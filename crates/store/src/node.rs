@@ -119,7 +119,8 @@ impl Node {
     }
 
     fn update_storage_state(&mut self) {
-        self.outbox.is_storage_full = self.is_wal_full() || self.lacks_space_for_chunks();
+        self.outbox.is_storage_full =
+            self.is_wal_full() || self.lacks_space_for_chunks() || self.has_refused_record;
         self.outbox.is_wal_blocked = self.is_wal_blocked();
         self.outbox.is_disk_low = self.is_disk_low();
         self.has_refused_record &=
@@ -263,10 +264,7 @@ impl Node {
         let disk_low = needs_space.then(|| DISK_LOW.to_owned());
         NodeStatus {
             process_nonce: self.replica.get_process_nonce(),
-            is_refusing_writes: self.is_disk_low()
-                || self.has_refused_record
-                || self.is_wal_full()
-                || self.wal_error.is_some(),
+            is_refusing_writes: needs_space || self.is_wal_full() || self.wal_error.is_some(),
             silent_peers: self.replica.list_silent_peers(),
             nodes_silent_for_hosts: self.replica.list_nodes_silent_for_hosts(),
             map_version: self.durable_map_version,

@@ -91,7 +91,15 @@ pub(crate) enum StoredRoot {
 impl Root {
     pub fn new(identity: Identity, wal: WalAnchor) -> Self {
         let (migration, catalog) = (MigrationPhase::Finished, CatalogReference::default());
-        Self { identity, sequence: 0, has_lost_state: false, lost_state_lsn: 0, migration, wal, catalog }
+        Self {
+            identity,
+            sequence: 0,
+            has_lost_state: false,
+            lost_state_lsn: 0,
+            migration,
+            wal,
+            catalog,
+        }
     }
 
     fn encode(&self) -> Vec<u8> {
