@@ -31,7 +31,6 @@ ERROR_CODES = [
     (STOPPED_CODE, "durability_timeout", "STOPPED_DURABILITY_TIMEOUT"),
     (STOPPED_CODE, "was closed", "SUPERSEDED"),
     (STOPPED_CODE, "after it had returned rows", "STOPPED_DISCARDED_WRITE"),
-    (STOPPED_CODE, "has lost a write of this process", "SUPERSEDED"),
     (STOPPED_CODE, "a write has been lost since", "SUPERSEDED"),
     ("SQLITE_BUSY", "", "REFUSED"),
     ("SQLITE_FULL", "", "TOO_LARGE"),
@@ -78,6 +77,16 @@ def connect(uri: str) -> sqlite3.Connection:
 def query_value(connection: sqlite3.Connection, sql: str, *parameters: object) -> Any:  # noqa: ANN401
     [(value,)] = connection.execute(sql, parameters).fetchall()
     return value
+
+
+def take_plain_ticket(connection: sqlite3.Connection) -> str | None:
+    """Returns None if an earlier generation has lost a write. That is no stop of this one."""
+    try:
+        return str(query_value(connection, "SELECT pagegate_ticket()"))
+    except sqlite3.OperationalError as error:
+        if "has lost a write of this process" not in str(error):
+            raise
+        return None
 
 
 def run_statement(
@@ -146,10 +155,8 @@ class Generation:
         """Takes a ticket as a pool would, on a new connection to the `latest` generation."""
         with contextlib.closing(connect(latest.uri) if latest else connect(":memory:")) as new:
             connection = new if latest else self.ticket_connection
-            if random.random() < 0.5:
-                ticket = self.take_ticket(connection)
-            else:
-                ticket = query_value(connection, "SELECT pagegate_ticket()")
+            ticket = take_plain_ticket(connection) if random.random() < 0.5 else None
+            ticket = ticket or self.take_ticket(connection)
             if not SKIPS_WAIT:
                 query_value(connection, "SELECT pagegate_wait(?)", ticket)
 
