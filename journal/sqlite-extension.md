@@ -133,3 +133,24 @@ Both bindings were timed at 5d2e5f2 and again at 2251717, on different days and 
 | The Node.js package, which has no such record | 26-29, then 41-49 | 1.86-2.12, then 1.63-1.99 | 30-31, then 32-35 |
 
 Stock SQLite slowed by more than half, so the machine explains most of the change, and the lower ratios are no gain. The second series had 116 s of steal. The record's own cost is below what this comparison can show.
+
+## On the shared VFS
+
+The change counter and the cache validation moved to `crates/vfs`, and the record of each thread's transaction is gone. I then tried two
+changes for the goal of 1.5 times stock SQLite. Each round ran every variant in turn, with 2,000 databases at 10,000 small commits/s for
+3 s, on a machine with a load average between 40 and 115. The cells are microseconds of process CPU for each commit, in the three rounds.
+
+| Variant | Python | `better-sqlite3` |
+|---|---|---|
+| `:memory:` | 31, 37, 35 | 26, 35, 38 |
+| 0.1.0 | 50, 52, 48 | 37, 44, 55 |
+| The shared VFS | 46, 54, 55 | 45, 43, 51 |
+| With `journal_mode = MEMORY` as the default; not kept | 48, 48, 50 | 41, 51, 57 |
+| With `frame_delay` of 2 ms; not kept | 39, 52, 47 | 42, 50, 50 |
+| The shared VFS with tickets | 50, 69, 63 | 57, 60, 63 |
+| The same with 2 ms; not kept | 52, 63, 58 | 55, 54, 53 |
+
+Neither the new VFS nor the journal mode differs from 0.1.0 by more than the noise. 2 ms saved 3 to 6 us on average, except for
+`better-sqlite3` without tickets, and leaves too little of a 5 ms latency budget. So nothing here is a gain, and the goal is still missed
+with tickets. In Python's profile the flusher thread has 26% of the samples, 15 points of them in the kernel, where the largest entry is the
+wake-up of the nodes on the same machine. The extension's own code in the driver's thread has 15%, and its prefetching saves SQLite about as much.
