@@ -8,6 +8,14 @@ const Sqlite = require("better-sqlite3");
 
 const engine = process.argv[2];
 const workload = JSON.parse(readFileSync("workload.json"));
+// As millions of small arrays, the arrivals would be most of the garbage collector's work.
+for (const key of ["warmup_arrivals", "arrivals"]) {
+  workload[key] = {
+    length: workload[key].length,
+    timesMs: Float64Array.from(workload[key], ([timeMs]) => timeMs),
+    roomIndexes: Uint32Array.from(workload[key], ([, roomIndex]) => roomIndex),
+  };
+}
 const { sql, moves, moves_per_commit: movesPerCommit, event_count: eventCount } = workload;
 const OPEN_CONCURRENCY = 50;
 
@@ -118,6 +126,7 @@ const readThreadCpuUs = () => parseInt(readFileSync("/proc/thread-self/schedstat
 async function applyLoad(rooms, arrivals, getStatus) {
   const hasTickets = PACKAGE_ENGINES.includes(engine) || getStatus;
   const latenciesMs = new Float64Array(hasTickets ? arrivals.length : 0);
+  const { timesMs, roomIndexes } = arrivals;
   let [index, durableCount] = [0, 0];
   const recordDurable = (arrivalMs) => {
     latenciesMs[durableCount++] = performance.now() - arrivalMs;
@@ -126,8 +135,8 @@ async function applyLoad(rooms, arrivals, getStatus) {
   const startThreadCpuUs = readThreadCpuUs();
   for (; index < arrivals.length || durableCount < latenciesMs.length; await sleep(1)) {
     const nowMs = performance.now() - startMs;
-    for (; index < arrivals.length && arrivals[index][0] <= nowMs; index++)
-      rooms[arrivals[index][1]].commit(startMs + arrivals[index][0], recordDurable);
+    for (; index < arrivals.length && timesMs[index] <= nowMs; index++)
+      rooms[roomIndexes[index]].commit(startMs + timesMs[index], recordDurable);
     while (pendingTickets.length > 0) {
       const status = getStatus.get(pendingTickets[0].ticket);
       if (status === "pending") break;
