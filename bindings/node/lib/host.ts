@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Database } from "./database.js";
 import { awaitNative, checkInteger, MAX_TIMEOUT_MS, StoppedError, UsageError } from "./errors.js";
-import { allocateDatabaseId, dispatchEvents } from "./event-loop.js";
+import { allocateDatabaseId, dispatchEvents, releaseDatabaseId } from "./event-loop.js";
 import { connect, type NativeHost } from "./native.js";
 import { getCurrentScope } from "./scope.js";
 import { Session } from "./session.js";
@@ -79,13 +79,18 @@ export class Host {
   async open(name: string, options: OpenOptions = {}): Promise<Database> {
     const { create = false } = options;
     const [epoch, pragmas] = [convertEpoch(options.epoch), convertPragmas(options.pragmas ?? {})];
-    const [id, drainCount] = [allocateDatabaseId(), this.#finishedDrainCount];
+    const drainCount = this.#finishedDrainCount;
     if (this.#databases.has(name)) await this.#waitForCloses(name);
     if (this.#startedDrainCount !== drainCount) throw createDrainError();
-    const native = await awaitNative(() => this.#native.open(id, name, create, epoch, pragmas));
-    if (this.#startedDrainCount !== drainCount) {
-      native.release();
-      throw createDrainError();
+    const id = allocateDatabaseId();
+    let native;
+    try {
+      native = await awaitNative(() => this.#native.open(id, name, create, epoch, pragmas));
+      if (this.#startedDrainCount !== drainCount) throw createDrainError();
+    } catch (error) {
+      native?.release();
+      releaseDatabaseId(id);
+      throw error;
     }
     const session = new Session(id, name, native, this.#durabilityTimeoutMs);
     const database = new Database(session, () => {

@@ -22,6 +22,7 @@ export const STATUS_FAILED = 2;
 /** See `native/notifier.rs`. */
 export const EVENT_POLL = -1;
 export const EVENT_STOP = -2;
+export const EVENT_BATCH_END = -3;
 
 /** See `native/statement.rs`. */
 export const READS_FIRST_ROW = 1;
@@ -65,13 +66,12 @@ export interface NativeHost {
 }
 
 interface Addon {
-  /** Each event is two numbers: a database's identifier, and its flushed sequence or an `EVENT_`. */
-  connect: (path: string, handleEvents: (events: number[]) => void) => Promise<NativeHost>;
+  connect: (path: string, handleEvents: (events: ArrayBuffer) => void) => Promise<NativeHost>;
   /** See `native/exports.rs` for these three. */
   submit: (
     databaseId: number,
     operation: number,
-    words: Float64Array,
+    memory: ArrayBuffer,
     wordCount: number,
   ) => boolean | ArrayBuffer;
   invokeBody: (callFunction: () => void) => void;

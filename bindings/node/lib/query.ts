@@ -74,8 +74,10 @@ export class Query implements Operation {
     const { names } = encodedNames ? this.text.updateColumns(encodedNames) : this.columns;
     let rows;
     if (mode & READS_ALL_ROWS) {
-      rows = [];
-      while (rows.length < rowCount) rows.push(readRow(response, mode, columnCount, names));
+      // An array that grows would reserve 17 elements for its first row.
+      rows = new Array<unknown>(rowCount);
+      for (let index = 0; index < rowCount; index++)
+        rows[index] = readRow(response, mode, columnCount, names);
     } else if (rowCount > 0) {
       rows = readRow(response, mode, columnCount, names);
     }

@@ -5,13 +5,14 @@
  * 1. Tasks start in the order of `enqueueTask`. A body or a barrier starts only once every earlier
  *    call has ended. A batch needs only every earlier task to have started and no body to be
  *    running, because the library's queue keeps batches in order.
- * 2. `#steps` has one handler for each step of the addon, in the same order.
+ * 2. `#steps` holds the operations that have not responded: one of a body, or any number of batches.
+ *    Their responses are handled in that order.
  * 3. After a stop, the addon's database is released only once every step that may have committed
  *    has responded, so each call learns whether it was applied.
  */
 
 import { type PagegateError, RetryableError, StoppedError } from "./errors.js";
-import { addListener, removeListener, updateBusyCount } from "./event-loop.js";
+import { addListener, releaseDatabaseId, updateBusyCount } from "./event-loop.js";
 import { type NativeDatabase, type NativeStop, POLL, submit } from "./native.js";
 import { Progress } from "./progress.js";
 import { Queue } from "./queue.js";
@@ -51,6 +52,9 @@ export class Session extends Progress {
   #hasRefusedCall = false;
   readonly #tasks = new Queue<Task>();
   readonly #steps = new Queue<StepHandler>();
+  #endedBatchCount = 0;
+  /** The responses that overtook that of an earlier batch, by the index of their batch. */
+  #earlyResponses: Map<number, WordBuffer> | undefined;
   #queuedBarrierCount = 0;
   #activeBody: ActiveBody | undefined;
   #isReady = false;
@@ -63,7 +67,7 @@ export class Session extends Progress {
     readonly durabilityTimeoutMs: number,
   ) {
     super(native);
-    addListener(id, this);
+    addListener(this);
   }
 
   get hasCalls(): boolean {
@@ -189,7 +193,7 @@ export class Session extends Progress {
   }
 
   #callAddon(operation: number): WordBuffer | undefined {
-    const result = submit(this.id, operation, sharedWords.numbers, sharedWords.index);
+    const result = submit(this.id, operation, sharedWords.memory, sharedWords.index);
     sharedWords.index = 0;
     if (typeof result !== "boolean") return new WordBuffer(result);
     return result ? sharedWords : undefined;
@@ -214,9 +218,28 @@ export class Session extends Progress {
     this.#updateBusy();
   }
 
-  pollSteps(): void {
-    for (let response; this.#steps.length > 0 && (response = this.#callAddon(POLL));)
+  handleBatchEnd(batchIndex: number, events: WordBuffer): void {
+    if (batchIndex !== this.#endedBatchCount) {
+      const response = Object.assign(new WordBuffer(events.memory), { index: events.index });
+      (this.#earlyResponses ??= new Map()).set(batchIndex, response);
+      return;
+    }
+    for (let response: WordBuffer | undefined = events; response;) {
       this.#steps.shift()?.handleResponse(response);
+      this.#earlyResponses?.delete(this.#endedBatchCount);
+      this.#endedBatchCount++;
+      response = this.#earlyResponses?.get(this.#endedBatchCount);
+    }
+    this.#continueTasks();
+  }
+
+  pollStep(): void {
+    const response = this.#activeBody && this.#steps.first && this.#callAddon(POLL);
+    if (response) this.#steps.shift()?.handleResponse(response);
+    this.#continueTasks();
+  }
+
+  #continueTasks(): void {
     this.#startTasks();
     if (this.stopError && this.#isIdle) this.#release(this.stopError);
   }
@@ -228,14 +251,14 @@ export class Session extends Progress {
     this.handleFlushed(stop.flushed);
     this.stop(error);
     if (this.#activeBody?.handleStop(error)) this.#steps.shift();
-    this.pollSteps();
+    this.pollStep();
   }
 
   #release(error: StoppedError): void {
     if (this.#isReleased) return;
     this.#isReleased = true;
-    removeListener(this.id);
     this.native.release();
+    releaseDatabaseId(this.id);
     for (const listener of this.stopListeners) listener(error);
     this.stopListeners.clear();
   }

@@ -19,7 +19,8 @@ const LONG_STRING_LENGTH = 1 << 14;
 export class WordBuffer {
   /** The index of the next word to read or write. */
   index = 0;
-  numbers!: Float64Array;
+  memory!: ArrayBuffer;
+  #numbers!: Float64Array;
   /** The lower and the upper half of each word. */
   #halves!: Int32Array;
   #bigints!: BigInt64Array;
@@ -30,7 +31,8 @@ export class WordBuffer {
   }
 
   #setMemory(memory: ArrayBuffer): void {
-    this.numbers = new Float64Array(memory);
+    this.memory = memory;
+    this.#numbers = new Float64Array(memory);
     this.#halves = new Int32Array(memory);
     this.#bigints = new BigInt64Array(memory);
     this.#bytes = Buffer.from(memory);
@@ -61,7 +63,7 @@ export class WordBuffer {
 
   writeNumber(number: number): void {
     this.#reserve(0);
-    this.numbers[this.index++] = number;
+    this.#numbers[this.index++] = number;
   }
 
   writeText(text: string): void {
@@ -113,7 +115,7 @@ export class WordBuffer {
   }
 
   readNumber(): number {
-    return this.numbers[this.index++] ?? NaN;
+    return this.#numbers[this.index++] ?? NaN;
   }
 
   readValue(): SqlValue {

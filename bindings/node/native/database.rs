@@ -1,25 +1,32 @@
 //! The JavaScript object that owns a database, and its methods that are not on the hot path.
 
-use std::cell::RefCell;
-use std::rc::{Rc, Weak};
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use napi::bindgen_prelude::PromiseRaw;
 use napi::{Env, Result};
 use napi_derive::napi;
 use pagegate::{Database, Error, Outcome, StopReason, TicketId, binding};
-use rustc_hash::FxHashMap;
 
 use crate::error::{CodedResult, Failure, convert_error, spawn_promise};
-use crate::notifier::{CallWaker, Notifier};
+use crate::notifier::Notifier;
 use crate::runner::Runner;
 
+/// The bits of a database's identifier that are its index in `RUNNERS`. See `lib/event-loop.ts`.
+const SLOT_MASK: u32 = (1 << 20) - 1;
+
 thread_local! {
-    static RUNNERS: RefCell<FxHashMap<u32, Weak<RefCell<Runner>>>> = RefCell::default();
+    static RUNNERS: RefCell<Vec<Option<Runner>>> = RefCell::default();
 }
 
-pub fn find_runner(database_id: u32) -> Option<Rc<RefCell<Runner>>> {
-    RUNNERS.with_borrow(|runners| runners.get(&database_id)?.upgrade())
+/// Returns `None` once the database has been released. `action` calls no JavaScript.
+pub fn with_runner<T>(database_id: u32, action: impl FnOnce(&mut Runner) -> T) -> Option<T> {
+    RUNNERS.with_borrow_mut(|runners| find_slot(runners, database_id)?.as_mut().map(action))
+}
+
+fn find_slot(runners: &mut [Option<Runner>], database_id: u32) -> Option<&mut Option<Runner>> {
+    let slot = runners.get_mut((database_id & SLOT_MASK) as usize)?;
+    slot.as_ref().is_some_and(|runner| runner.database_id == database_id).then_some(slot)
 }
 
 #[napi(object)]
@@ -34,24 +41,23 @@ pub struct NativeDatabase {
     database_id: u32,
     /// Any identifier of this generation.
     ticket_id: TicketId,
-    /// `None` after `release`.
-    runner: RefCell<Option<Rc<RefCell<Runner>>>>,
+    is_released: Cell<bool>,
 }
 
 impl NativeDatabase {
     pub fn new(database: Database, database_id: u32, notifier: Arc<Notifier>) -> Self {
-        binding::observe_progress(&database, notifier.clone(), database_id);
-        let ticket_id = database.ticket().id();
-        let waker = Arc::new(CallWaker { notifier, database_id }).into();
-        let runner = Rc::new(RefCell::new(Runner::new(database, waker)));
-        RUNNERS.with_borrow_mut(|runners| runners.insert(database_id, Rc::downgrade(&runner)));
-        Self { database_id, ticket_id, runner: RefCell::new(Some(runner)) }
+        let (ticket_id, index) = (database.ticket().id(), (database_id & SLOT_MASK) as usize);
+        RUNNERS.with_borrow_mut(|runners| {
+            runners.resize_with(runners.len().max(index + 1), || None);
+            runners[index] = Some(Runner::new(database, database_id, notifier));
+        });
+        Self { database_id, ticket_id, is_released: Cell::new(false) }
     }
 
     fn read_database<T>(&self, read: impl FnOnce(&Database) -> T) -> CodedResult<T> {
-        let runner = self.runner.borrow();
-        let runner = runner.as_ref().ok_or_else(|| convert_error(StopReason::Closed.into()))?;
-        Ok(read(&runner.borrow().database))
+        let read = || with_runner(self.database_id, |runner| read(&runner.database));
+        let value = (!self.is_released.get()).then(read).flatten();
+        value.ok_or_else(|| convert_error(StopReason::Closed.into()))
     }
 
     fn spawn_operation<
@@ -86,8 +92,11 @@ impl NativeDatabase {
     /// Frees the database and its connection.
     #[napi(catch_unwind)]
     pub fn release(&self) {
-        if self.runner.take().is_some() {
-            let _ = RUNNERS.try_with(|runners| runners.borrow_mut().remove(&self.database_id));
+        if !self.is_released.replace(true) {
+            let take_runner = |runners: &RefCell<Vec<_>>| {
+                find_slot(&mut runners.borrow_mut(), self.database_id)?.take()
+            };
+            drop(RUNNERS.try_with(take_runner));
         }
     }
 

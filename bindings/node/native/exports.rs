@@ -11,86 +11,61 @@ use napi::{Env, JsError};
 use napi_derive::napi;
 use pagegate::{Error, StopReason};
 
-use crate::database::find_runner;
-use crate::error::{CodedError, CodedResult, Failure};
+use crate::database::with_runner;
+use crate::error::Failure;
+use crate::node_api::{call_api, create_array_buffer};
 use crate::response::write_failure;
-use crate::words::{Word, Writer};
-
-/// A response buffer that has grown beyond this is freed after its use.
-const RETAINED_RESPONSE_WORD_COUNT: usize = 1 << 16;
+use crate::words::{RETAINED_WORD_COUNT, Word, Writer};
 
 thread_local! {
     static RESPONSE: RefCell<Writer> = RefCell::default();
     static IS_INSIDE_BODY: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Calls a Node-API function whose last parameter is its result, of initial value `$initial`.
-macro_rules! call_api {
-    ($function:ident($($argument:expr),*) -> $initial:expr) => {{
-        let mut result = $initial;
-        check_status(sys::$function($($argument,)* &mut result)).map(|()| result)
-    }};
-}
-
-fn check_status(status: sys::napi_status) -> CodedResult<()> {
-    if status == sys::Status::napi_ok {
-        return Ok(());
-    }
-    Err(CodedError::new("INTERNAL", format!("Node-API failed: {}", napi::Status::from(status))))
-}
-
 /// A panic fails only the operation's own call.
 fn run_operation(database_id: u32, operation: u32, request: &[Word], response: &mut Writer) {
-    let Some(runner) = find_runner(database_id) else {
-        return write_failure(response, Error::from(StopReason::Closed).into());
-    };
-    let mut runner = runner.borrow_mut();
-    let run = AssertUnwindSafe(|| runner.run_operation(operation, request, response));
-    if catch_unwind(run).is_err() {
-        runner.abandon_body();
-        write_failure(response, Failure::new("INTERNAL", "the addon panicked"));
+    let result = with_runner(database_id, |runner| {
+        let run = AssertUnwindSafe(|| runner.run_operation(operation, request, response));
+        catch_unwind(run).map_err(|_| runner.abandon_body())
+    });
+    match result {
+        Some(Ok(())) => {}
+        Some(Err(())) => write_failure(response, Failure::new("INTERNAL", "the addon panicked")),
+        None => write_failure(response, Error::from(StopReason::Closed).into()),
     }
 }
 
-/// `submit(databaseId, operation, words, wordCount)` runs the request at the start of `words`, and
-/// overwrites it with the response. It returns whether there is one, or the response itself as an
-/// `ArrayBuffer` if it does not fit.
+/// `submit(databaseId, operation, memory, wordCount)` runs the request at the start of the
+/// `ArrayBuffer` `memory`, and overwrites it with the response. It returns whether there is one, or
+/// the response as a new `ArrayBuffer` if it does not fit.
 ///
 /// # Safety
 /// `env` and the arguments are those of the native call that is running.
 unsafe fn submit(
     env: napi_env,
-    [database_id, operation, words, word_count]: [napi_value; 4],
-) -> CodedResult<napi_value> {
-    // SAFETY: the caller's contract. A `Float64Array` is aligned for words, and no JavaScript runs
-    // while `words` is in use.
+    [database_id, operation, memory, word_count]: [napi_value; 4],
+) -> napi::Result<napi_value> {
+    // SAFETY: the caller's contract. No JavaScript runs while `words` is in use.
     unsafe {
         let read_u32 = |value| call_api!(napi_get_value_uint32(env, value) -> 0);
         let (database_id, operation) = (read_u32(database_id)?, read_u32(operation)?);
-        let (word_count, mut kind, mut length) = (read_u32(word_count)? as usize, 0, 0);
-        let mut pointer = null_mut();
-        call_api!(
-            napi_get_typedarray_info(env, words, &mut kind, &mut length, &mut pointer, null_mut())
-                -> 0
-        )?;
-        if kind != sys::TypedarrayType::float64_array || length == 0 || word_count > length {
-            return Err(CodedError::new("INTERNAL", "words does not hold the request"));
+        let (word_count, mut pointer) = (read_u32(word_count)? as usize, null_mut());
+        let byte_count = call_api!(napi_get_arraybuffer_info(env, memory, &mut pointer) -> 0)?;
+        let (pointer, length) = (pointer.cast::<Word>(), byte_count / size_of::<Word>());
+        if length == 0 || !pointer.is_aligned() || word_count > length {
+            return Err(napi::Error::from_reason("memory does not hold the request"));
         }
-        let words = std::slice::from_raw_parts_mut(pointer.cast::<Word>(), length);
+        let words = std::slice::from_raw_parts_mut(pointer, length);
         RESPONSE.with_borrow_mut(|response| {
             run_operation(database_id, operation, &words[..word_count], response);
-            let source = response.0.as_slice();
-            if let Some(target) = words.get_mut(..source.len()) {
-                target.copy_from_slice(source);
-                return call_api!(napi_get_boolean(env, !source.is_empty()) -> null_mut());
+            if let Some(target) = words.get_mut(..response.0.len()) {
+                target.copy_from_slice(&response.0);
+                return call_api!(napi_get_boolean(env, !target.is_empty()) -> null_mut());
             }
-            let byte_count = size_of_val(source);
-            let buffer =
-                call_api!(napi_create_arraybuffer(env, byte_count, &mut pointer) -> null_mut())?;
-            pointer.cast::<u8>().copy_from_nonoverlapping(source.as_ptr().cast(), byte_count);
+            let buffer = create_array_buffer(env, &response.0);
             response.0.clear();
-            response.0.shrink_to(RETAINED_RESPONSE_WORD_COUNT);
-            Ok(buffer)
+            response.0.shrink_to(RETAINED_WORD_COUNT);
+            buffer
         })
     }
 }
@@ -100,7 +75,7 @@ unsafe fn submit(
 ///
 /// # Safety
 /// As for [`submit`].
-unsafe fn invoke_body(env: napi_env, [function]: [napi_value; 1]) -> CodedResult<napi_value> {
+unsafe fn invoke_body(env: napi_env, [function]: [napi_value; 1]) -> napi::Result<napi_value> {
     let was_inside_body = IS_INSIDE_BODY.replace(true);
     // SAFETY: the caller's contract. An exception of the function stays pending.
     let _ = unsafe { sys::napi_call_function(env, function, function, 0, null_mut(), null_mut()) };
@@ -110,7 +85,7 @@ unsafe fn invoke_body(env: napi_env, [function]: [napi_value; 1]) -> CodedResult
 
 /// # Safety
 /// As for [`submit`].
-unsafe fn is_inside_body(env: napi_env, []: [napi_value; 0]) -> CodedResult<napi_value> {
+unsafe fn is_inside_body(env: napi_env, []: [napi_value; 0]) -> napi::Result<napi_value> {
     // SAFETY: the caller's contract.
     unsafe { call_api!(napi_get_boolean(env, IS_INSIDE_BODY.get()) -> null_mut()) }
 }
@@ -120,18 +95,25 @@ unsafe fn is_inside_body(env: napi_env, []: [napi_value; 0]) -> CodedResult<napi
 unsafe fn dispatch_call<const COUNT: usize>(
     env: napi_env,
     info: napi_callback_info,
-    function: unsafe fn(napi_env, [napi_value; COUNT]) -> CodedResult<napi_value>,
+    function: unsafe fn(napi_env, [napi_value; COUNT]) -> napi::Result<napi_value>,
 ) -> napi_value {
     let (mut arguments, mut count) = ([null_mut(); COUNT], COUNT);
     // SAFETY: the caller's contract. Node-API fills missing arguments with `undefined`.
     unsafe {
         let pointer = arguments.as_mut_ptr();
-        check_status(sys::napi_get_cb_info(env, info, &mut count, pointer, null_mut(), null_mut()))
-            .and_then(|()| function(env, arguments))
-            .unwrap_or_else(|error| {
-                JsError::from(error).throw_into(env);
-                null_mut()
-            })
+        napi::check_status!(sys::napi_get_cb_info(
+            env,
+            info,
+            &mut count,
+            pointer,
+            null_mut(),
+            null_mut()
+        ))
+        .and_then(|()| function(env, arguments))
+        .unwrap_or_else(|error| {
+            JsError::from(error).throw_into(env);
+            null_mut()
+        })
     }
 }
 

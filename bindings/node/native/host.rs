@@ -13,7 +13,7 @@ use pagegate::{ConnectionSetup, DatabaseInfo, Host, HostConfig, OpenOptions};
 
 use crate::database::NativeDatabase;
 use crate::error::spawn_promise;
-use crate::notifier::Notifier;
+use crate::notifier::{Events, Notifier};
 
 /// One event loop makes few commits for each frame, so more flushers or shorter frames would cost
 /// more in wake-ups than its SQL does. See journal/node-binding.md.
@@ -56,7 +56,7 @@ pub struct HostStatistics {
 pub fn connect<'env>(
     env: &'env Env,
     config_path: String,
-    handle_events: Function<'_, Vec<f64>, ()>,
+    handle_events: Function<'_, Events, ()>,
 ) -> Result<PromiseRaw<'env, NativeHost>> {
     let notifier = Notifier::new(handle_events)?;
     let future = async move {

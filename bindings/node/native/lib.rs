@@ -1,10 +1,12 @@
 //! The native addon of the Node.js package. `lib/native.ts` declares its exports, and only the
 //! package's own TypeScript calls them.
 
+mod batch;
 mod database;
 mod error;
 mod exports;
 mod host;
+mod node_api;
 mod notifier;
 mod placement;
 mod response;

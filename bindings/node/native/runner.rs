@@ -1,22 +1,23 @@
 //! Runs the operations of one database for the event loop, whose thread never waits.
 //!
-//! An operation either responds at once or becomes a *step*: a future that JavaScript polls after
-//! each `EVENT_POLL`. Steps respond in the order in which they were submitted.
+//! An operation of a body either responds at once or becomes the *step*: a future that JavaScript
+//! polls after each `EVENT_POLL`. A batch responds with an event.
 //!
 //! Invariants, which `lib/session.ts` keeps and this module checks:
-//! 1. Between `Begin` and `Commit` or `RollBack`, a body holds the lease. It is in `body`, or in the
-//!    only step.
+//! 1. Between `BEGIN` and `COMMIT` or `ROLL_BACK`, a body holds the lease. It is in `body` or in `step`.
 //! 2. A statement runs on this thread only if the lease has pinned every page.
 
-use std::collections::VecDeque;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use pagegate::binding::{self, CallMode, Commit, Lease};
-use pagegate::{Database, Error, Gated, Transaction, rusqlite};
+use pagegate::{Database, Error, Gated, rusqlite};
 use tokio::sync::oneshot;
 
+use crate::batch::{Batch, BatchKind};
 use crate::error::Failure;
+use crate::notifier::{Notifier, StepWaker};
 use crate::response::{create_response, write_call_end, write_failure, write_success};
 use crate::statement::run_statements;
 use crate::words::{Word, Writer, build_malformed_failure};
@@ -72,17 +73,22 @@ type StepOutput = Result<(Writer, Option<BodyLease>), Failure>;
 
 pub struct Runner {
     body: Option<BodyLease>,
-    steps: VecDeque<Pin<Box<dyn Future<Output = StepOutput>>>>,
+    step: Option<Pin<Box<dyn Future<Output = StepOutput>>>>,
     waker: Waker,
+    notifier: Arc<Notifier>,
+    batch_count: u64,
+    pub database_id: u32,
     pub database: Database,
 }
 
 impl Runner {
-    pub fn new(database: Database, waker: Waker) -> Self {
-        Self { body: None, steps: VecDeque::new(), waker, database }
+    pub fn new(database: Database, database_id: u32, notifier: Arc<Notifier>) -> Self {
+        binding::observe_progress(&database, notifier.clone(), database_id);
+        let waker = Arc::new(StepWaker { notifier: notifier.clone(), database_id }).into();
+        Self { body: None, step: None, waker, notifier, batch_count: 0, database_id, database }
     }
 
-    /// Leaves `response` empty if the operation has become a step, or if a polled step is pending.
+    /// Leaves `response` empty if it comes later.
     pub fn run_operation(&mut self, operation: u32, request: &[Word], response: &mut Writer) {
         response.0.clear();
         let is_required = operation & IS_REQUIRED != 0;
@@ -91,10 +97,10 @@ impl Runner {
             RUN_STATEMENT => self.run_statement(request, response),
             COMMIT => self.commit_body(response),
             ROLL_BACK => self.roll_back_body(response),
-            kind @ (RUN_BATCH | RUN_AUTOCOMMIT) => {
-                self.submit_call(kind == RUN_BATCH, is_required, request, response)
-            }
-            POLL => self.poll_first_step(response),
+            RUN_BATCH if is_required => self.submit_batch(BatchKind::RequiredTransaction, request),
+            RUN_BATCH => self.submit_batch(BatchKind::Transaction, request),
+            RUN_AUTOCOMMIT => self.submit_batch(BatchKind::Autocommit, request),
+            POLL => self.poll_step(response),
             _ => Err(build_malformed_failure()),
         };
         result.unwrap_or_else(|failure| write_failure(response, failure));
@@ -109,20 +115,21 @@ impl Runner {
         self.body.take().ok_or_else(|| Failure::new("INTERNAL", "the transaction has been aborted"))
     }
 
-    fn push_step(
+    fn start_step(
         &mut self,
         step: impl Future<Output = StepOutput> + 'static,
         response: &mut Writer,
     ) -> Result<(), Failure> {
-        self.steps.push_back(Box::pin(step));
-        if self.steps.len() == 1 { self.poll_first_step(response) } else { Ok(()) }
+        assert!(self.step.is_none(), "an operation began before the previous one responded");
+        self.step = Some(Box::pin(step));
+        self.poll_step(response)
     }
 
-    fn poll_first_step(&mut self, response: &mut Writer) -> Result<(), Failure> {
-        let Some(mut step) = self.steps.pop_front() else { return Ok(()) };
+    fn poll_step(&mut self, response: &mut Writer) -> Result<(), Failure> {
+        let Some(mut step) = self.step.take() else { return Ok(()) };
         match step.as_mut().poll(&mut Context::from_waker(&self.waker)) {
             Poll::Ready(output) => (*response, self.body) = output?,
-            Poll::Pending => self.steps.push_front(step),
+            Poll::Pending => self.step = Some(step),
         }
         Ok(())
     }
@@ -133,7 +140,7 @@ impl Runner {
         needs_local: bool,
         response: &mut Writer,
     ) -> Result<(), Failure> {
-        assert!(self.body.is_none() && self.steps.is_empty(), "a body began during another call");
+        assert!(self.body.is_none() && self.step.is_none(), "a body began during another call");
         let prepare_lease = move |mut lease: Lease| {
             if is_required {
                 lease.set_required();
@@ -160,7 +167,7 @@ impl Runner {
             }
             Ok((create_response(), Some(body)))
         };
-        self.push_step(step, response)
+        self.start_step(step, response)
     }
 
     fn run_statement(&mut self, request: &[Word], response: &mut Writer) -> Result<(), Failure> {
@@ -174,7 +181,7 @@ impl Runner {
             body.run_statement(&request, &mut response);
             (response, Some(body))
         });
-        self.push_step(action, response)
+        self.start_step(action, response)
     }
 
     fn commit_body(&mut self, response: &mut Writer) -> Result<(), Failure> {
@@ -182,12 +189,12 @@ impl Runner {
         let body = self.take_body()?;
         if !body.is_local {
             let action = body.spawn_action(start_commit);
-            return self.push_step(async { finish_commit(action.await??).await }, response);
+            return self.start_step(async { finish_commit(action.await??).await }, response);
         }
         let mut commit = start_commit(body)?;
         match Pin::new(&mut commit).poll(&mut Context::from_waker(&self.waker)) {
             Poll::Ready(result) => write_commit_end(response, result),
-            Poll::Pending => self.push_step(finish_commit(commit), response)?,
+            Poll::Pending => self.start_step(finish_commit(commit), response)?,
         }
         Ok(())
     }
@@ -199,30 +206,11 @@ impl Runner {
         Ok(())
     }
 
-    /// Queues a whole call for the library's threads.
-    fn submit_call(
-        &mut self,
-        is_transaction: bool,
-        is_required: bool,
-        request: &[Word],
-        response: &mut Writer,
-    ) -> Result<(), Failure> {
-        let request = request.to_vec();
-        let closure = move |transaction: &Transaction<'_>| {
-            let mut results = create_response();
-            run_statements(transaction, &request, &mut results).map(|()| results)
-        };
-        let call = match (is_transaction, is_required) {
-            (true, false) => self.database.transaction(closure),
-            (true, true) => self.database.required_transaction(closure),
-            (false, _) => self.database.execute(closure),
-        };
-        let step = async move {
-            let mut response = Writer::default();
-            write_call_end(&mut response, call.await, |response, results| *response = results);
-            Ok((response, None))
-        };
-        self.push_step(step, response)
+    fn submit_batch(&mut self, kind: BatchKind, request: &[Word]) -> Result<(), Failure> {
+        let destination = (self.notifier.clone(), self.database_id, self.batch_count);
+        Batch::submit(&self.database, kind, request, destination);
+        self.batch_count += 1;
+        Ok(())
     }
 }
 

@@ -9,6 +9,9 @@ use crate::error::Failure;
 
 pub type Word = u64;
 
+/// The capacity that a reused buffer keeps after a large message.
+pub const RETAINED_WORD_COUNT: usize = 1 << 16;
+
 const TAG_NULL: u32 = 0x7FF8_0001;
 const TAG_BIGINT: u32 = 0x7FF8_0002;
 const TAG_TEXT: u32 = 0x7FF8_0003;
