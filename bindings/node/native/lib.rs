@@ -30,3 +30,8 @@ fn create_runtime() {
         create_custom_tokio_runtime(runtime);
     }
 }
+
+/// A batch is allocated on one thread and freed on another, which is slow in glibc's allocator; see
+/// journal/node-transactions.md. SQLite and Node.js keep their own.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
