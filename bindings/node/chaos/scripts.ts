@@ -75,7 +75,7 @@ export function callScript(
   db: Database,
   script: Script,
   finishBody: (result: ScriptResult) => void,
-  options: CallOptions & { isDropped?: boolean } = {},
+  { isDropped = false, ...options }: CallOptions & { isDropped?: boolean } = {},
 ): Call<ScriptResult> {
   let runCount = 0;
   const completeResult = (partial: Omit<ScriptResult, "run_count">) => {
@@ -84,7 +84,7 @@ export function callScript(
     return result;
   };
   const choice = Math.random();
-  if (choice < 0.25 && (options.required === true || !options.isDropped)) {
+  if (choice < 0.25 && (options.required === true || !isDropped)) {
     return db.synchronousTransaction(() => {
       runCount++;
       const walker = walkScript(db, script);

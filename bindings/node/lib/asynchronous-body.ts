@@ -7,8 +7,11 @@
  *    statement is pending. So a chain of statements that the function did not await is part of it.
  * 3. A failure is delivered in a round. If the function has settled by then, or never subscribes to
  *    that promise, it cannot have handled the failure, and the transaction is rolled back with it.
+ *    So it is if the failure becomes an unhandled rejection. Node.js reports those after the last
+ *    round, so a body that has received a failure commits in the next phase of the event loop.
  */
 
+import { setImmediate } from "node:timers";
 import { Body } from "./body.js";
 import { PagegateError, type StoppedError, UsageError } from "./errors.js";
 import { RUN_STATEMENT, STATUS_OK } from "./native.js";
@@ -20,11 +23,15 @@ import {
   writeSharedRequest,
 } from "./query.js";
 import { Queue } from "./queue.js";
-import { addChangedBody } from "./scheduler.js";
+import { addChangedBody, isTimeSliceOver } from "./scheduler.js";
 import { getCurrentScope, installPromiseHooks, runInScope, Scope } from "./scope.js";
 import type { Session } from "./session.js";
 import { TrackedPromise } from "./tracked-promise.js";
+import { addRejectionObserver, removeRejectionObserver } from "./unhandled-rejections.js";
 import { sharedWords, type WordBuffer } from "./words.js";
+
+/** The number of statements after which a body checks whether to yield to the event loop. */
+const TIME_CHECK_INTERVAL = 32;
 
 /** Creates the argument of a body or a savepoint, and calls its function. */
 export type ScopeFunction = (body: AsynchronousBody, scope: Scope) => unknown;
@@ -43,6 +50,9 @@ export class AsynchronousBody extends Body {
   #hasUsedSavepoint = false;
   #pendingStatements: Queue<PendingStatement> | undefined;
   #failedPromises: TrackedPromise[] | undefined;
+  /** Whether Node.js may have yet to report a delivered failure as unhandled. */
+  #hasUnreportedFailure = false;
+  #statementCount = 0;
   #isRoundRequested = false;
   /** Runs while the function awaits something other than a statement. */
   #timer: NodeJS.Timeout | undefined;
@@ -97,8 +107,13 @@ export class AsynchronousBody extends Body {
       this.#pendingStatements?.shift();
       this.#deliverFailure(statement.promise, statement.error);
       this.#startQueuedStatements();
-    } else if (this.hasSettled) {
+    } else if (this.hasSettled && (this.hasFailed || !this.#hasUnreportedFailure)) {
       this.#finishTransaction();
+    } else if (this.hasSettled) {
+      setImmediate(() => {
+        this.#hasUnreportedFailure = false;
+        this.#requestRound();
+      });
     } else {
       this.#timer = this.#timer?.refresh() ?? setTimeout(() => this.#expire(), this.timeoutMs);
     }
@@ -108,6 +123,22 @@ export class AsynchronousBody extends Body {
     if (this.hasSettled && this.state === "open") this.recordFailure(error);
     (this.#failedPromises ??= []).push(promise);
     promise.rejectSilently(error);
+    if (this.state !== "open") return;
+    this.#hasUnreportedFailure = true;
+    addRejectionObserver(this);
+  }
+
+  hasDeliveredError(error: unknown): boolean {
+    return this.#failedPromises?.some((promise) => promise.error === error) ?? false;
+  }
+
+  handleUnhandledRejection(error: unknown): void {
+    this.recordFailure(error);
+  }
+
+  #stopObserving(): void {
+    if (this.#timer) clearTimeout(this.#timer);
+    if (this.#failedPromises) removeRejectionObserver(this);
   }
 
   #finishTransaction(): void {
@@ -115,7 +146,7 @@ export class AsynchronousBody extends Body {
     if (ignored) this.recordFailure(ignored.error);
     if (this.#innermostScope !== this.scope)
       this.recordFailure(new UsageError("the body ended before its savepoint; await savepoint()"));
-    if (this.#timer) clearTimeout(this.#timer);
+    this.#stopObserving();
     this.endTransaction();
   }
 
@@ -127,13 +158,14 @@ export class AsynchronousBody extends Body {
         "rolled back; it may be waiting for a call that is queued behind it",
     );
     this.recordFailure(this.#abortError);
+    this.#stopObserving();
     this.endTransaction();
   }
 
   override handleStop(error: StoppedError): boolean {
     if (!super.handleStop(error)) return false;
     this.#abortError = error;
-    clearTimeout(this.#timer);
+    this.#stopObserving();
     for (let statement; (statement = this.#pendingStatements?.shift());)
       statement.promise.rejectSilently(error);
     return true;
@@ -176,7 +208,11 @@ export class AsynchronousBody extends Body {
   /** The caller has checked the scope. Throws if a parameter is invalid. */
   runOperation(operation: Operation): Promise<unknown> {
     writeSharedRequest(operation);
-    if (this.#pendingStatements?.first)
+    const isQueued = this.#pendingStatements?.first !== undefined;
+    const yields =
+      !isQueued && ++this.#statementCount % TIME_CHECK_INTERVAL === 0 && isTimeSliceOver();
+    if (yields) setImmediate(() => this.#startQueuedStatements());
+    if (isQueued || yields)
       return this.#addPendingStatement(operation, sharedWords.copyWords(), undefined);
     this.#requestRound();
     const response = this.session.submitOperation(RUN_STATEMENT, this);

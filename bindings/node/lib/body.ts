@@ -7,7 +7,7 @@
 
 import { AsyncResource } from "node:async_hooks";
 import { Call, readError } from "./call.js";
-import { PagegateError, type StoppedError } from "./errors.js";
+import { PagegateError, type StoppedError, UsageError } from "./errors.js";
 import { BEGIN, COMMIT, IS_REQUIRED, NEEDS_LOCAL, ROLL_BACK, STATUS_OK } from "./native.js";
 import { recordBodyStart } from "./scheduler.js";
 import { invokeOwner, Scope, type ScopeOwner } from "./scope.js";
@@ -20,6 +20,7 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
   protected state: "queued" | "beginning" | "open" | "ending" | "ended" = "queued";
   /** Whether the function has returned or thrown, and any promise of it has settled. */
   protected hasSettled = false;
+  hasCommitted = false;
   protected hasFailed = false;
   /** The function's value, or the error that rolls the call back. */
   protected result: unknown;
@@ -49,6 +50,8 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
   }
 
   addEffect(scope: Scope, apply: () => void): void {
+    if (this.state === "ended" && this.hasSettled)
+      throw new UsageError("the body or savepoint that this code belongs to was rolled back");
     (this.#effects ??= []).push({ scope, apply });
   }
 
@@ -92,6 +95,7 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
     } else if (this.hasFailed) {
       call.failWhenDurable(sequence, this.result);
     } else {
+      this.hasCommitted = true;
       session.recordCommitted(sequence);
       if (this.#effects)
         for (const { scope, apply } of this.#effects) if (!scope.isRolledBack) apply();

@@ -37,6 +37,8 @@ export function readError(response: WordBuffer, namesStatement = false): Error {
  * is `"unknown"`.
  */
 export class Call<T> extends LazyPromise<Gated<T>> {
+  /** @internal Whether the call has committed locally or failed. */
+  hasEnded = false;
   readonly #session: Session;
   readonly #isRequired: boolean;
   /** Set once the call has committed locally. */
@@ -76,6 +78,7 @@ export class Call<T> extends LazyPromise<Gated<T>> {
   /** @internal The call has committed locally. */
   complete(sequence: number, value: T): void {
     const durable = this.#durable;
+    this.hasEnded = true;
     this.#sequence = sequence;
     this.#value = value;
     this.#resolveLocal(sequence);
@@ -100,6 +103,7 @@ export class Call<T> extends LazyPromise<Gated<T>> {
   failWhenDurable(sequence: number, error: unknown): void {
     const session = this.#session;
     session.hasInterruptedCall ||= this.#isRequired;
+    this.hasEnded = true;
     session.recordCommitted(sequence);
     const rejectStopped = (stop: StoppedError) => {
       this.reject(session.describeStop(stop, sequence, false));
@@ -110,6 +114,7 @@ export class Call<T> extends LazyPromise<Gated<T>> {
   /** @internal Leaves an unhandled rejection unless the caller has subscribed, in either way. */
   reject(error: unknown): void {
     const isReportedElsewhere = this.#durable && !this.#local;
+    this.hasEnded = true;
     this.#durable?.reject(error);
     (this.#local ??= createDeferred()).reject(error);
     if (isReportedElsewhere) this.#local.promise.catch(() => undefined);

@@ -2,8 +2,10 @@ import { EventEmitter } from "node:events";
 import { AsynchronousBody } from "./asynchronous-body.js";
 import { Batch, type BatchEntry, QueryList } from "./batch.js";
 import { Call } from "./call.js";
+import { findDeadlock, recordOutgoingCall } from "./deadlocks.js";
 import {
   awaitNative,
+  checkOptions,
   checkFunction,
   checkInteger,
   MAX_TIMEOUT_MS,
@@ -14,7 +16,7 @@ import {
 import { RUN_AUTOCOMMIT, RUN_BATCH } from "./native.js";
 import { type GateSocket, OutputGate, type OutputGateOptions } from "./output-gate.js";
 import { MODE_ALL, type Operation, Script, writeSharedRequest } from "./query.js";
-import { getCurrentScope } from "./scope.js";
+import { getCurrentScope, type ScopeOwner } from "./scope.js";
 import type { Session, Task } from "./session.js";
 import { Statement } from "./statement.js";
 import { getSynchronousBody, SynchronousBody as SynchronousTask } from "./synchronous-body.js";
@@ -158,15 +160,15 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
    * Runs a script that may have its own `BEGIN`, `COMMIT` and pragmas, such as a migration. Either
    * all of its transactions are applied or none.
    */
-  executeScript(sql: string): Call<void> {
+  executeScript(sql: string, ...extraArguments: never[]): Call<void> {
     return this.#startCall("executeScript()", undefined, () =>
-      this.#createBatch(new Script(sql), RUN_AUTOCOMMIT, false),
+      this.#createBatch(new Script(sql, extraArguments), RUN_AUTOCOMMIT, false),
     );
   }
 
   /** Inside a synchronous body: runs any number of statements that have no parameters. */
-  exec(sql: string): void {
-    getSynchronousBody(this.#session, "exec()").runOperation(new Script(sql));
+  exec(sql: string, ...extraArguments: never[]): void {
+    getSynchronousBody(this.#session, "exec()").runOperation(new Script(sql, extraArguments));
   }
 
   /** Inside a synchronous body: runs `body`, and undoes only its statements and messages if it throws. */
@@ -186,11 +188,14 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     createTask: (isRequired: boolean) => CallTask,
   ): Call<T> {
     const [session, isRequired] = [this.#session, Boolean(options?.required)];
-    const nestingError = this.#findNestingError(operation);
+    const caller = getCurrentScope()?.owner;
+    const nestingError = caller && this.#findNestingError(caller, operation);
     let task;
     try {
-      const refusal = nestingError ?? session.getRefusal();
+      const refusal =
+        nestingError ?? (caller && findDeadlock(caller, session)) ?? session.getRefusal();
       if (refusal) throw refusal;
+      if (options !== undefined) checkOptions(options, ["required", "idleTimeoutMs"]);
       task = createTask(isRequired);
     } catch (error) {
       if (isRequired) session.stopForRefusal(error);
@@ -199,24 +204,25 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
       call.reject(error);
       return call;
     }
+    if (caller) recordOutgoingCall(caller, session, task.call);
     session.enqueueTask(task);
     return task.call as Call<T>;
   }
 
-  #findNestingError(operation: string): UsageError | undefined {
-    const owner = getCurrentScope()?.owner;
-    if (owner?.session === this.#session) {
+  #findNestingError(owner: ScopeOwner, operation: string): UsageError | undefined {
+    if (owner.session === this.#session) {
       const reason = "it would wait for that body; use savepoint() for a nested transaction";
       return new UsageError(
         `${operation} cannot be called inside a body of its database: ${reason}`,
       );
     }
-    if (!owner?.isSynchronous) return undefined;
+    if (!owner.isSynchronous) return undefined;
     return new UsageError(`${operation} cannot be called inside a synchronous body`);
   }
 
   #checkNotNested(operation: string): void {
-    const error = this.#findNestingError(operation);
+    const caller = getCurrentScope()?.owner;
+    const error = caller && this.#findNestingError(caller, operation);
     if (error) throw error;
   }
 

@@ -16,6 +16,7 @@ export type ErrorCode =
   | "UNSUPPORTED"
   | "ROW_COUNT_MISMATCH"
   | "BODY_TIMEOUT"
+  | "DEADLOCK"
   | "INTERRUPTED"
   | "NOT_FOUND"
   | "ALREADY_EXISTS"
@@ -99,6 +100,17 @@ export const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 export function checkFunction<T>(name: string, value: T): T {
   if (typeof value === "function") return value;
   throw new UsageError(`${name} must be a function, not ${typeof value}`);
+}
+
+/** A misspelled option would otherwise be ignored, and its guarantee with it. */
+export function checkOptions(options: unknown, knownNames: readonly string[]): void {
+  if (typeof options !== "object" || options === null)
+    throw new UsageError("options must be an object");
+  const name = Object.keys(options).find((name) => !knownNames.includes(name));
+  if (name === undefined) return;
+  throw new UsageError(
+    `unknown option ${JSON.stringify(name)}; expected one of ${knownNames.join(", ")}`,
+  );
 }
 
 export function checkInteger(name: string, value: number, min: number, max: number): number {

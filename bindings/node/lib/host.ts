@@ -1,6 +1,13 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Database } from "./database.js";
-import { awaitNative, checkInteger, MAX_TIMEOUT_MS, StoppedError, UsageError } from "./errors.js";
+import {
+  awaitNative,
+  checkInteger,
+  checkOptions,
+  MAX_TIMEOUT_MS,
+  StoppedError,
+  UsageError,
+} from "./errors.js";
 import { allocateDatabaseId, dispatchEvents, releaseDatabaseId } from "./event-loop.js";
 import { connect, type NativeHost } from "./native.js";
 import { getCurrentScope } from "./scope.js";
@@ -77,6 +84,7 @@ export class Host {
    * if it overlaps a `drain`.
    */
   async open(name: string, options: OpenOptions = {}): Promise<Database> {
+    checkOptions(options, ["create", "epoch", "pragmas"]);
     const { create = false } = options;
     const [epoch, pragmas] = [convertEpoch(options.epoch), convertPragmas(options.pragmas ?? {})];
     const drainCount = this.#finishedDrainCount;
@@ -123,6 +131,7 @@ export class Host {
 
   /** Fences the owner and deletes the database. After `RetryableError` the outcome is unknown. */
   async delete(name: string, options: DeleteOptions = {}): Promise<void> {
+    checkOptions(options, ["epoch"]);
     const epoch = convertEpoch(options.epoch);
     await this.#waitForCloses(name);
     await awaitNative(() => this.#native.delete(name, epoch));

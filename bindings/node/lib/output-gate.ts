@@ -1,6 +1,6 @@
 import { isUint8Array } from "node:util/types";
-import { checkInteger, UsageError } from "./errors.js";
-import { getCurrentScope } from "./scope.js";
+import { checkInteger, checkOptions, UsageError } from "./errors.js";
+import { getUnappliedScope } from "./scope.js";
 import type { Session } from "./session.js";
 
 /** The close code after a stop: the outcome of unanswered requests is unknown. */
@@ -48,6 +48,7 @@ export class OutputGate {
 
   /** @internal */
   constructor(session: Session, socket: GateSocket, options: OutputGateOptions) {
+    checkOptions(options, ["maxMessageCount", "maxBytes"]);
     const { maxMessageCount = 4096, maxBytes = 16 << 20 } = options;
     this.#maxMessageCount = checkInteger("maxMessageCount", maxMessageCount, 1, 2 ** 31);
     this.#maxBytes = checkInteger("maxBytes", maxBytes, 1, 2 ** 40);
@@ -94,10 +95,10 @@ export class OutputGate {
 
   #schedule(byteCount: number, release: () => void): void {
     const message = { release, byteCount };
-    const scope = getCurrentScope();
-    if (scope) {
-      if (scope.owner.session !== this.#session)
-        throw new UsageError("a body cannot use the gate of another database");
+    const scope = getUnappliedScope();
+    if (scope && scope.owner.session !== this.#session && scope.owner.isRunning)
+      throw new UsageError("a body cannot use the gate of another database");
+    if (scope?.owner.session === this.#session) {
       scope.owner.addEffect(scope, () => {
         if (this.#admitMessage(message)) this.#awaitCommits(message);
       });

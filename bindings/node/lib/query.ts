@@ -1,5 +1,6 @@
 /** One execution of a statement: its request, and the decoding of its result. */
 
+import { UsageError } from "./errors.js";
 import { IS_SCRIPT, READS_ALL_ROWS, READS_FIRST_ROW } from "./native.js";
 import { checkSql, type Columns, getSqlText, type SqlText } from "./sql-text.js";
 import type { SqlValue } from "./types.js";
@@ -29,8 +30,13 @@ export function writeSharedRequest(operation: Operation): void {
 
 /** Any number of statements without parameters. Their rows are discarded. */
 export class Script implements Operation {
-  constructor(private readonly sql: string) {
+  /** `extraArguments` are those that a JavaScript caller passed after `sql`. */
+  constructor(
+    private readonly sql: string,
+    extraArguments: unknown[] = [],
+  ) {
     checkSql(sql);
+    if (extraArguments.length > 0) throw new UsageError("a script takes no parameters");
   }
 
   writeRequest(words: WordBuffer): void {

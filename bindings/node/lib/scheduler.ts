@@ -3,9 +3,14 @@
  *
  * It works in rounds, each of which runs once the microtask queue is empty. A statement on the
  * event loop resolves in a microtask, so by then the previous body has either finished or awaits
- * something else. Either way the next one may start. A round takes no turn of the event loop.
+ * something else. Either way the next one may start.
+ *
+ * Rounds and microtasks do not return to the event loop. So after a time slice no body starts until
+ * the loop has had a turn, in which it delivers the acknowledgements of other databases.
  */
 
+import { performance } from "node:perf_hooks";
+import { setImmediate } from "node:timers";
 import { Queue } from "./queue.js";
 import { isBodyOnStack } from "./scope.js";
 
@@ -13,6 +18,8 @@ export interface RoundListener {
   /** Must not throw. */
   handleRound(): void;
 }
+
+const TIME_SLICE_MS = 4;
 
 /** Captured now, because a test's fake timers may replace them. */
 const nextTick = process.nextTick.bind(process);
@@ -24,13 +31,17 @@ const changedBodies = new Queue<RoundListener>();
 const readySessions = new Queue<RoundListener>();
 let isRoundRequested = false;
 let hasStartedBody = false;
+/** Undefined if no time slice has begun in this turn of the event loop. */
+let timeSliceEndMs: number | undefined;
+/** Whether a synchronous body has started, and its caller has not yielded to microtasks since. */
+let isInSynchronousSequence = false;
 
 /** A tick that a microtask requests runs after all microtasks; one that a tick requests does not. */
 function requestTick(): void {
   nextTick(runRound);
 }
 
-export function requestRound(): void {
+function requestRound(): void {
   if (isRoundRequested) return;
   isRoundRequested = true;
   void resolvedPromise.then(requestTick);
@@ -43,13 +54,38 @@ function runRound(): void {
   while (readySessions.length > 0 && canStartBody(false)) readySessions.shift()?.handleRound();
 }
 
+function endTimeSlice(): void {
+  timeSliceEndMs = undefined;
+  if (readySessions.length > 0) requestRound();
+}
+
+/** Begins a time slice if none has begun. */
+export function isTimeSliceOver(): boolean {
+  if (timeSliceEndMs !== undefined) return performance.now() > timeSliceEndMs;
+  timeSliceEndMs = performance.now() + TIME_SLICE_MS;
+  setImmediate(endTimeSlice);
+  return false;
+}
+
 export function canStartBody(isSynchronous: boolean): boolean {
-  return !isBodyOnStack() && (isSynchronous || !hasStartedBody);
+  if (isBodyOnStack()) return false;
+  // A caller that does not await would go on regardless, and fill its database's queue.
+  if (isSynchronous) return isInSynchronousSequence || !isTimeSliceOver();
+  return !hasStartedBody && !isTimeSliceOver();
+}
+
+function endSynchronousSequence(): void {
+  isInSynchronousSequence = false;
 }
 
 /** The round also notices if V8 terminates the body. */
 export function recordBodyStart(isSynchronous: boolean): void {
-  hasStartedBody ||= !isSynchronous;
+  if (!isSynchronous) {
+    hasStartedBody = true;
+  } else if (!isInSynchronousSequence) {
+    isInSynchronousSequence = true;
+    void resolvedPromise.then(endSynchronousSequence);
+  }
   requestRound();
 }
 

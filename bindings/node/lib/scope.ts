@@ -14,6 +14,7 @@ export interface ScopeOwner {
   readonly isSynchronous: boolean;
   /** Whether the body's function has not finished, or its transaction has not ended. */
   readonly isRunning: boolean;
+  readonly hasCommitted: boolean;
   /** Runs `apply` if the transaction commits and `scope` was not rolled back. */
   addEffect(scope: Scope, apply: () => void): void;
   /** Calls the body's function. It catches every exception. */
@@ -36,6 +37,11 @@ export class Scope {
 
   get isRolledBack(): boolean {
     return this.#isRolledBack || (this.parent?.isRolledBack ?? false);
+  }
+
+  /** Whether its statements have been committed. Code that outlives it then belongs to no body. */
+  get isApplied(): boolean {
+    return this.owner.hasCommitted && !this.isRolledBack;
   }
 
   markRolledBack(): void {
@@ -67,7 +73,8 @@ export function installPromiseHooks(): void {
   hasPromiseHooks = true;
   promiseHooks.createHook({
     init(promise) {
-      if (currentScope?.owner.isRunning) new ScopeField(promise);
+      if (currentScope && !currentScope.owner.isSynchronous && !currentScope.isApplied)
+        new ScopeField(promise);
     },
     before(promise) {
       currentScope = ScopeField.getScope(promise);
@@ -89,9 +96,20 @@ export function isBodyOnStack(): boolean {
   return false;
 }
 
+/** Returns the scope of the running code, if its body is running. */
 export function getCurrentScope(): Scope | undefined {
   isBodyOnStack();
   return currentScope?.owner.isRunning ? currentScope : undefined;
+}
+
+/** Also returns the scope of a branch that has outlived its body, unless that was committed. */
+export function getUnappliedScope(): Scope | undefined {
+  isBodyOnStack();
+  return currentScope?.isApplied ? undefined : currentScope;
+}
+
+export function getPromiseScope(promise: object): Scope | undefined {
+  return ScopeField.getScope(promise);
 }
 
 function callInvokedFunction(): void {

@@ -70,6 +70,10 @@ export class Session extends Progress {
     addListener(this);
   }
 
+  get activeBody(): object | undefined {
+    return this.#activeBody;
+  }
+
   get hasCalls(): boolean {
     return this.#tasks.length > this.#queuedBarrierCount || !this.#isIdle;
   }

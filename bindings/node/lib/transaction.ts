@@ -56,8 +56,10 @@ export class Transaction {
   }
 
   /** Runs any number of statements that have no parameters. */
-  exec(sql: string): Promise<void> {
-    return this.#start(() => this.#body.runOperation(new Script(sql))) as Promise<void>;
+  exec(sql: string, ...extraArguments: never[]): Promise<void> {
+    return this.#start(() =>
+      this.#body.runOperation(new Script(sql, extraArguments)),
+    ) as Promise<void>;
   }
 
   /** Runs `body`, and undoes only its statements and messages if it throws. */

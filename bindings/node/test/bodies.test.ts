@@ -5,7 +5,7 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { runInNewContext } from "node:vm";
-import { type Database, type Transaction, UsageError } from "pagegate";
+import { type Database, type PagegateError, type Transaction, UsageError } from "pagegate";
 import { Cluster, isPending, PADDING_SQL, RecordingSocket } from "./cluster.js";
 
 const cluster = await Cluster.start();
@@ -149,6 +149,40 @@ testBothPaths("a message leaves only if the body that sent it commits", async (d
   assert.deepEqual(socket.messages, ["from another handler"]);
 });
 
+testBothPaths("a branch that outlives its failed body sends nothing", async (db) => {
+  const socket = new RecordingSocket();
+  const gate = db.gate(socket);
+  let branch!: Promise<void>;
+  const call = db.transaction(async (tx) => {
+    branch = tx.run(INSERT, 1).then(async () => {
+      await call.catch(() => sleep(5));
+      gate.send("bought");
+    });
+    await Promise.all([branch, tx.run(FAILING_INSERT)]);
+  });
+  await assert.rejects(call, CHECK_ERROR);
+  await assert.rejects(branch, /rolled back/);
+  await db.ticket();
+  assert.deepEqual(socket.messages, []);
+});
+
+testBothPaths("of two bodies that wait for each other, one fails at once", async (db) => {
+  const other = await createDatabase();
+  const transfer = (source: Database, target: Database) =>
+    source.transaction(async (tx) => {
+      await tx.run(INSERT, 1);
+      await sleep(5);
+      await target.batch([[INSERT, 2]]);
+    });
+  const results = await Promise.allSettled([transfer(db, other), transfer(other, db)]);
+  const codes = results.map((it) =>
+    it.status === "rejected" ? (it.reason as PagegateError).code : "committed",
+  );
+  assert.deepEqual(codes.sort(), ["DEADLOCK", "committed"]);
+  const cycle = db.transaction(async () => other.transaction(async () => db.batch([])));
+  await assert.rejects(cycle, { code: "DEADLOCK" });
+});
+
 testBothPaths("a body that never finishes is rolled back, and stays without effect", async (db) => {
   const socket = new RecordingSocket();
   const gate = db.gate(socket);
@@ -282,6 +316,26 @@ test("bodies start one at a time, and the next when one awaits anything else", a
   );
   await Promise.all(calls);
   assert.deepEqual(events, ["begin 0", "end 0", "begin 1", "begin 2", "end 2", "end 1"]);
+});
+
+test("a loop of calls or statements lets the event loop run", async () => {
+  const db = await createDatabase();
+  let hasTimerFired = false;
+  const repeatUntilTimer = async (action: () => Promise<unknown>) => {
+    hasTimerFired = false;
+    setTimeout(() => (hasTimerFired = true));
+    for (let count = 0; count < 200_000 && !(hasTimerFired as boolean); count++) await action();
+    assert(hasTimerFired);
+  };
+  await repeatUntilTimer(() => db.transaction((tx) => tx.get("SELECT 1")));
+  await repeatUntilTimer(() => db.synchronousTransaction(() => 1).durable());
+  await db.transaction((tx) => repeatUntilTimer(() => tx.get("SELECT 1")));
+});
+
+test("synchronous bodies that are not awaited do not fill the queue", async () => {
+  const db = await createDatabase();
+  await sleep(1);
+  await Promise.all(Array.from({ length: 70_000 }, () => db.synchronousTransaction(() => 1)));
 });
 
 test("a queued body keeps the asynchronous context of its caller", async () => {

@@ -75,6 +75,20 @@ test("the error of a discarded call is an unhandled rejection", async () => {
     );
 });
 
+test("a statement that fails in a function which the body did not await rolls it back", async () => {
+  for (const event of ["unhandledRejection", "uncaughtException"]) {
+    const ending = `
+      process.on("${event}", () => undefined);
+      const call = db.transaction(async (tx) => {
+        ["n + 1", "missing"].forEach(async (value) => { await tx.run("UPDATE saved SET n = " + value); });
+        await tx.run("UPDATE saved SET n = n + 1");
+      });
+      console.log(await call.durable().catch((error) => error.message));`;
+    assert.equal((await runNode(writeProgram(event, ending))).stdout, "no such column: missing\n");
+    await checkStoredRow(event);
+  }
+});
+
 test("it works in worker threads, and one can be terminated with a commit in flight", async () => {
   const ending = '(await import("node:worker_threads")).parentPort.postMessage(0);';
   const source = `

@@ -236,6 +236,14 @@ test("misuse gets a UsageError", async () => {
     () => db.exec("SELECT 1;\0 SELECT 2"),
   ];
   for (const body of bodies) await assert.rejects(db.transaction(body), UsageError);
+  await assert.rejects(db.batch([], { require: true } as never), /unknown option "require"/);
+  await assert.rejects(host.open("sql", { epoc: 3 } as never), /unknown option "epoc"/);
+  const scriptArguments = ["SELECT ?", 6] as unknown as [string];
+  await assert.rejects(db.executeScript(...scriptArguments), /no parameters/);
+  await assert.rejects(
+    db.transaction((tx) => tx.exec(...scriptArguments)),
+    /no parameters/,
+  );
   await assert.rejects(host.open(7 as unknown as string), UsageError);
   await assert.rejects(host.open("sql", { epoch: -1 }), UsageError);
 });
