@@ -7,6 +7,7 @@ package_directory=$PWD
 . ./paths.sh
 
 npm ci
+../sqlite-extension/install-better-sqlite3.sh
 ./build.sh -p pagegate-actor-example
 for directory in . ../../examples/trading-game; do
     cd "$package_directory/$directory"

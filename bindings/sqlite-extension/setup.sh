@@ -8,11 +8,7 @@
 # Debian's Python can load extensions, which some other builds cannot.
 [ -x .venv/bin/pip ] || "${PAGEGATE_PYTHON:-/usr/bin/python3}" -m venv .venv
 .venv/bin/pip install --quiet --requirement requirements.txt
-# better-sqlite3 takes a minute to compile, so it is installed again only for a new lock file.
-if ! cmp -s package-lock.json node_modules/installed-lock.json; then
-    npm_config_build_from_source=true npm ci
-    cp package-lock.json node_modules/installed-lock.json
-fi
+./install-better-sqlite3.sh
 
 target_directory=$(cargo metadata --no-deps --format-version 1 |
     .venv/bin/python -c 'import json, sys; print(json.load(sys.stdin)["target_directory"])')

@@ -1,7 +1,12 @@
 /** Seeded random calls, and their results on better-sqlite3. */
 
-import Sqlite from "better-sqlite3";
+import { createRequire } from "node:module";
+import type BetterSqlite from "better-sqlite3";
 import type { SqlArgument } from "pagegate";
+
+/** The extension's tests compile it too, so both use one installation. */
+const requireDriver = createRequire(new URL("../../../sqlite-extension/", import.meta.url));
+const Sqlite = requireDriver("better-sqlite3") as typeof BetterSqlite;
 
 export const SCHEMA = `
   CREATE TABLE team (id INTEGER PRIMARY KEY, name TEXT UNIQUE);
