@@ -25,11 +25,6 @@ impl AddressRange {
         Self::from_value::<T>(value).extend(2 * size_of::<usize>(), 0)
     }
 
-    /// Returns the equally long range that follows, as the next element of an array does.
-    pub fn get_successor(self) -> Self {
-        Self { start: self.start + self.length, ..self }
-    }
-
     pub fn extend(self, preceding_bytes: usize, following_bytes: usize) -> Self {
         let length = preceding_bytes + self.length + following_bytes;
         Self { start: self.start.saturating_sub(preceding_bytes), length }

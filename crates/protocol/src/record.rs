@@ -104,18 +104,33 @@ impl Record {
         file_size: u64,
         patches: Bytes,
     ) -> Self {
-        let mut record = Self {
+        let header = Self::from_fields(generation, previous, kind, commit_sequence, file_size, 0);
+        let mut record = Self { patches, ..header };
+        record.hash = record.compute_hash();
+        record
+    }
+
+    /// Builds a record without patches, whose `hash` was computed earlier.
+    #[inline]
+    pub fn from_fields(
+        generation: Generation,
+        previous: Position,
+        kind: RecordKind,
+        commit_sequence: u64,
+        file_size: u64,
+        hash: u64,
+    ) -> Self {
+        let patches = Bytes::new();
+        Self {
             generation,
             previous,
             kind,
             commit_sequence,
             file_size,
             patches,
-            hash: 0,
+            hash,
             is_verified: false,
-        };
-        record.hash = record.compute_hash();
-        record
+        }
     }
 
     fn compute_hash(&self) -> u64 {

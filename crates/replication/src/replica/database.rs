@@ -126,9 +126,8 @@ impl Database {
     /// Returns whether the host's patches do not fit this replica's pages. A start record is still
     /// acknowledged, so that the database can be deleted, or opened through the other replicas.
     fn withholds_acknowledgements(&self) -> bool {
-        let is_start = |record: &Record| matches!(record.kind, RecordKind::Start { .. });
         self.log.pages.condition == PageCondition::Mismatched
-            && !self.log.iter_records_after(0).next_back().is_some_and(is_start)
+            && !matches!(self.log.get_last_kind(), Some(RecordKind::Start { .. }))
     }
 
     /// Acknowledges the head to its generation, if that is the owner and the replica may vote.
@@ -209,10 +208,8 @@ impl Database {
     }
 
     fn ends_with_durable_delete(&self) -> bool {
-        self.log.iter_records_after(0).last().is_some_and(|last| {
-            matches!(last.kind, RecordKind::Start { exists: false, .. })
-                && last.get_position().index == self.log.get_durable_index()
-        })
+        matches!(self.log.get_last_kind(), Some(RecordKind::Start { exists: false, .. }))
+            && self.log.get_head().position.index == self.log.get_durable_index()
     }
 
     /// Returns what the sender of `request` lacks. The patches of a snapshot come from the view.
@@ -241,7 +238,7 @@ impl Database {
             snapshot = Some(Snapshot { since_index, state: base.clone(), patch_lists: Vec::new() });
             base_index
         };
-        let records = self.log.iter_records_after(after_index).cloned().collect();
+        let records = self.log.iter_records_after(after_index).collect();
         let transfer = Transfer { snapshot, records, durable_index: self.log.get_durable_index() };
         (transfer, self.log.build_view(self.id, base_index))
     }
@@ -275,7 +272,7 @@ impl Database {
                 let start = snapshot.as_ref().map(|snapshot| snapshot.state.head.position);
                 let end = records.last().map(Record::get_position).or(start);
                 let Some(end) = end.filter(|end| self.log.contains(*end)) else { return false };
-                records.extend(self.log.iter_records_after(end.index).cloned());
+                records.extend(self.log.iter_records_after(end.index));
             }
             count_branch("catch-up: damaged pages replaced");
             durable_index = durable_index.max(self.log.get_durable_index());

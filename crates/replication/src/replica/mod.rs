@@ -11,6 +11,7 @@ mod log;
 mod membership;
 mod pages;
 mod pulls;
+mod records;
 mod requests;
 mod restart;
 mod shard;

@@ -256,8 +256,8 @@ impl Replica {
         // may have adopted the log before the delete. Otherwise the opener must make it durable.
         let is_contested = state.head.position.index > 0
             && database.is_some_and(|known| known.log.get_promised() > state.head.generation);
-        let last_record = database.and_then(|known| known.log.iter_records_after(0).last());
-        let ends_with_chunk = last_record.is_some_and(|record| record.kind == RecordKind::Chunk);
+        let last_kind = database.and_then(|known| known.log.get_last_kind());
+        let ends_with_chunk = last_kind == Some(&RecordKind::Chunk);
         let is_promised = state.exists || !only_if_exists || is_contested;
         if is_promised {
             let database = Self::get_or_insert(&mut self.databases, id);

@@ -80,9 +80,6 @@ impl<'a> Stack<'a> {
         is_needed: impl Fn(u32) -> bool,
     ) -> Self {
         let lists = groups.iter().flat_map(|group| group.iter());
-        // The lists are scattered over many frames. Independent loads overlap their cache misses.
-        let cache_lines = lists.clone().flat_map(|(_, list)| list.iter().step_by(64).take(4));
-        std::hint::black_box(cache_lines.fold(0, |sum, byte| sum ^ byte));
         self.recent = lists
             .flat_map(|(index, list)| patch::iter_patches(list).map(|patch| (*index, patch)))
             .filter(|(_, patch)| is_needed(patch.page_index))

@@ -14,24 +14,24 @@ use crate::StorageError;
 const EXTENT_BYTES: usize = 8 << 20;
 
 /// Appends `records`, which are consecutive, to `file`, and their extents to `tail`.
-pub(super) fn write_tail<'a>(
+pub(super) fn write_tail(
     file: &mut OutputFile,
     database: DatabaseId,
-    records: impl Iterator<Item = &'a Record>,
+    records: impl Iterator<Item = Record>,
     tail: &mut Vec<TailExtent>,
 ) -> Result<(), StorageError> {
     let (mut records, mut bytes) = (records.peekable(), Vec::new());
     while let Some(first) = records.next() {
-        let mut last = first;
-        codec::encode_into(first, &mut bytes);
+        let mut last = first.get_position();
+        codec::encode_into(&first, &mut bytes);
         while let Some(record) = records.next_if(|_| bytes.len() < EXTENT_BYTES) {
-            codec::encode_into(record, &mut bytes);
-            last = record;
+            codec::encode_into(&record, &mut bytes);
+            last = record.get_position();
         }
         let (offset, checksum) = (file.get_length(), compute_extent_checksum(database, &bytes));
         let extent = Extent { file: file.id, offset, length: bytes.len() as u64, checksum };
         let first_index = first.get_position().index;
-        tail.push(TailExtent { extent, first_index, last: last.get_position() });
+        tail.push(TailExtent { extent, first_index, last });
         file.append(&bytes)?;
         bytes.clear();
     }

@@ -16,7 +16,7 @@ use crate::BLOCK_BYTES;
 
 pub(crate) const HEADER_BYTES: usize = 40;
 /// The memory that a record takes beside its patches, until a checkpoint.
-const ENTRY_MEMORY_BYTES: usize = 128;
+const ENTRY_MEMORY_BYTES: usize = 32;
 
 /// Returns what a frame of `length` bytes counts towards `checkpoint_wal_bytes`: its size on disk
 /// or in memory, whichever is larger. Memory and replay time thus stay bounded for small entries.
