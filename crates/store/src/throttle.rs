@@ -109,8 +109,9 @@ mod tests {
         };
         let counts: Vec<u64> = (0..30).map(&mut count_batches).collect();
         assert_eq!(counts[..6], [1000 * BATCHES_PER_MS; 6]);
+        // One batch may fall on either side of a second's end.
         assert!(
-            counts.windows(2).all(|pair| pair[1] * 2 >= pair[0] && pair[1] <= pair[0]),
+            counts.windows(2).all(|pair| pair[1] * 2 >= pair[0] && pair[1] <= pair[0] + 1),
             "{counts:?}"
         );
         assert!((10..100).contains(&counts[29]), "{counts:?}");
