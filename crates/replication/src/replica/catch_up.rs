@@ -51,8 +51,8 @@ pub(super) struct CatchUp {
     pub file_size: u64,
     /// Whether the latest comparison found a peer's log with no pages, as after a delete.
     pub is_reported_empty: bool,
-    /// Whether a copy was deferred or dropped for lack of disk space, and none has succeeded since.
-    pub needs_disk_space: bool,
+    /// The bytes of a copy that was deferred or dropped for lack of disk space, until that space exists.
+    pub awaited_disk_bytes: Option<u64>,
     /// Records of one generation that arrived after a gap, by index, with their durable index.
     buffer: BTreeMap<u64, (Record, u64)>,
     pub pull: Option<Pull>,

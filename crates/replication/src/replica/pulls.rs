@@ -39,7 +39,9 @@ impl Replica {
     /// Returns whether a log lags because the disk has no space for its copy.
     pub fn is_waiting_for_disk_space(&self) -> bool {
         let mut lagging = self.pulls.lagging.iter().filter_map(|id| self.databases.get(id));
-        lagging.any(|database| database.catch_up.as_ref().is_some_and(|c| c.needs_disk_space))
+        lagging.any(|database| {
+            database.catch_up.as_ref().is_some_and(|c| c.awaited_disk_bytes.is_some())
+        })
     }
 
     /// Returns why the logs of `shard` are incomplete, if any is.
@@ -53,7 +55,7 @@ impl Replica {
             database.catch_up.as_ref().is_some_and(|catch_up| {
                 (database.log.pages.is_damaged() || catch_up.required.is_some())
                     && catch_up.failure_count >= MAX_TARGET_FAILURES
-                    && !catch_up.needs_disk_space
+                    && catch_up.awaited_disk_bytes.is_none()
             })
         };
         match (lagging.clone().filter(has_no_source).count(), lagging.count()) {
@@ -82,10 +84,11 @@ impl Replica {
                 || growth_bytes > output.get_copy_limit_bytes()
             {
                 count_branch("catch-up: copy deferred for disk space");
-                catch_up.needs_disk_space = true;
+                catch_up.awaited_disk_bytes = catch_up.awaited_disk_bytes.max(Some(growth_bytes));
                 catch_up.next_pull = now + DISK_SPACE_RETRY_DELAY;
                 continue;
             }
+            catch_up.awaited_disk_bytes.take_if(|bytes| *bytes <= output.get_copy_limit_bytes());
             let shard = &self.shards[&self.map.get_shard(id)];
             // Until the summaries arrive, the joining node does not know what a copy would cost.
             if shard.is_joining() && shard.get_vote().is_none() {
@@ -187,16 +190,18 @@ impl Replica {
         let id = self.pulls.by_token[&token];
         let shard = &self.shards[&self.map.get_shard(id)];
         let database = self.databases.get_mut(&id).expect("a pull has a database");
-        let is_too_large = transfer
-            .as_ref()
-            .is_some_and(|it| it.count_bytes() as u64 > output.get_copy_limit_bytes());
+        let transfer_bytes = transfer.as_ref().map(|transfer| transfer.count_bytes() as u64);
+        let dropped_bytes = transfer_bytes.filter(|bytes| *bytes > output.get_copy_limit_bytes());
         let has_progressed = transfer.is_some_and(|transfer| {
-            !is_too_large && transfer.is_valid() && database.install_transfer(transfer, output)
+            dropped_bytes.is_none()
+                && transfer.is_valid()
+                && database.install_transfer(transfer, output)
         });
         self.pulls.waiting.insert(id);
         let catch_up = database.catch_up.as_mut().expect("a pull has a catch-up");
         let node = self.pulls.end_pull(catch_up).expect("found above").node;
-        catch_up.needs_disk_space = !has_progressed && (catch_up.needs_disk_space || is_too_large);
+        catch_up.awaited_disk_bytes =
+            dropped_bytes.or(catch_up.awaited_disk_bytes).filter(|_| !has_progressed);
         if has_progressed {
             (catch_up.failure_count, catch_up.next_pull) = (0, now);
             catch_up.source = Some(node);

@@ -198,6 +198,28 @@ fn copies_are_paced_unless_a_staying_member_is_down() {
 }
 
 #[test]
+fn a_learner_reports_no_full_disk_while_its_copies_only_wait_for_their_turn() {
+    let mut profile = Profile { spare_node_count: 1, database_count: 6, ..Profile::default() };
+    profile.storage.repair_bytes_per_s = (4 << 10).try_into().unwrap();
+    let (mut simulation, _) = start_cluster_with(profile, 0);
+    for database in 1..6 {
+        let session = simulation.open_database(0, database);
+        simulation.write_durably(session, Write::Fill(4));
+    }
+    simulation.begin_replacement(SHARD, C, D);
+    simulation.publish_map(&[D]);
+    simulation.run_for(Duration::from_secs(1));
+    simulation.get_disk(D).limit_free_bytes(Some(0));
+    simulation.run_for(Duration::from_secs(10));
+    assert!(simulation.get_status(D).unwrap().disk_error.is_some());
+    simulation.get_disk(D).limit_free_bytes(None);
+    simulation.run_for(Duration::from_secs(3));
+    assert!(matches!(find_condition(&simulation, D), Some(ShardCondition::CatchingUp(2..))));
+    assert_eq!(simulation.get_status(D).unwrap().disk_error, None);
+    simulation.check_recovery();
+}
+
+#[test]
 pub fn a_node_with_a_full_wal_adopts_a_map_later() {
     let (mut simulation, session) = start_cluster_with_spares();
     simulation.stall_maintenance(C, Duration::from_secs(10));
