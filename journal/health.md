@@ -25,3 +25,14 @@ no probe, so its own list is ignored.
 The controller treats a node as down if more than half of its peers report it. With "two peers", a broken link between two of three zones would
 mark both zones as down. A WAL write of 1 s is a problem for `status`, but only one of 5 s is for the controller, which is the time that a paused
 node gets. A lower limit would abort a learner whose own copy slows its disk.
+
+## What the runs found
+
+- A generation stopped for disk space while every node was `up`. Chunks of a large commit are refused before small commits are, and each
+  checkpoint freed enough to pass the test again. A node that has refused a record now reports a full disk until 1.5 times the reserve is free.
+- [On separate machines](learners.md#on-separate-machines), a learner reported a full disk for 22 s with 7 GiB free, and the controller began to
+  replace it. Its deferred copies kept their mark until they had succeeded, and they were waiting for the repair rate.
+- `status` advised `add-node` while a suitable node was only waiting out its backoff.
+
+After a power loss of all five of those machines during a move, with one staying down, 26 of 40 shards were unavailable.
+`pagegate cluster declare-intact` took 0.7 s to make all of them available.

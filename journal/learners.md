@@ -60,6 +60,38 @@ What each clause gains by itself: with any one of these deliberate bugs, a wait 
 `CompleteOnLearnerCopy`, `FinalMergeWithoutPromises`, `CopyBeforeJointEpoch` and `CopyFromUnrecoveredMember`. `CopyFromOldIncarnation` needs two
 rollbacks, and only the simulator has that schedule.
 
+## On separate machines
+
+Five nodes of two cores in five zones, and one host of four cores, with 25 ms of injected latency and a debug build. The load was
+`pagegate-bench run workloads/peak.toml --cluster FILE --actors 200 --max-size-mib 5 --rate-scale 0.1`: 6,000 commits/s. Node 4 was being
+removed with `repair_mib_per_s = 1`, so about four shards were moving at any time. Each fault ran once, for 6 to 15 s. Both runs had no failed
+ticket and verified every database; steal was 0.2% and 0.9%.
+
+| Fault | Node | Longest ticket, until 9 s after the fault |
+|---|---|---|
+| Cut from the host | 0, the leader | 50 ms |
+| Cut from its peers | 0, the leader | 57 ms |
+| Everything that it sends is lost | 1 | 108 ms |
+| Everything that it receives is lost | 2, the leader | 91 ms |
+| 20% of its packets are lost | 2, the leader | 75 ms |
+| 700 ms of delay | 3 | 90 ms |
+| Disk at 10 operations/s and 1 MiB/s | 1 | 102 ms |
+| `fault stall-disk` | 2, the leader | 55 ms |
+| Full disk | 0, the leader; 4, leaving | 85 ms; 99 ms |
+| Paused | 0 | 55 ms |
+| Power loss and restart | 1 | 69 ms |
+| Cut from all | 4, leaving | 74 ms |
+
+Two more faults proved nothing, and were repeated in the forms above: a disk that was filled once, on which the node freed 335 MiB at once,
+and a limit of 10 operations/s alone, which `status` never showed.
+
+## Model check
+
+The new small scenarios run in the tests. Of the large ones, `learner-rollback` (18.7 million states), `joining-rollback` (5.0 million),
+`rollback-during-copy-large` (5.8 million) and `replacement-large` (0.2 million) are exhaustive. `rollback-to-old-epoch` was stopped at
+95 million states without a violation. Two scenarios were stopped without a violation and removed: a rollback of the learner from the
+first epoch on (55 million), and a host that returns to an earlier epoch during a whole replacement (211 million).
+
 ## Wrong guesses
 
 - In `copied-promise`, the rival's start record could not reach any node, so both bugs about promises passed. A bug that passes was the only sign.

@@ -39,6 +39,11 @@ number that votes has one process. Hosts therefore still compare only numbers, a
 The old rule let a member adopt a higher incarnation of its own, for an announcement that arrives after two disk losses. That member now
 repeats its restart, which needs both peers. 530 of 12,000 random seeds reach that branch.
 
+The model check runs a second process of node 0 in `running-copy`, `return-of-the-original` and `simultaneous-copies`, and catches a process that
+adopts the other's incarnation, and a peer that accepts a second nonce. Two processes can exceed each other without end, so each scenario bounds the
+incarnation. `running-copy-large` is exhaustive at 5.2 million states. With one more incarnation, it and `simultaneous-copies` were stopped at 307
+and 126 million states, without a violation.
+
 Incarnations alone let two processes exclude each other without end. So a peer first asks the node's address which process answers there.
 That check is outside the state machines, and plays no part in safety. It adds a connection and a round trip to a restart, and it means that a
 node cannot start at an address that its peers do not know.

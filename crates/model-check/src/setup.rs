@@ -38,9 +38,11 @@ pub enum SetupStep {
     Restart {
         node: Address,
     },
-    /// Starts a second process on a copy of the disk of `Scenario::copied_node`. Its probes stay in
-    /// flight.
-    StartCopy,
+    /// Starts a second process on a copy of the disk of `Scenario::copied_node`. Unless
+    /// `is_recovered`, its probes stay in flight.
+    StartCopy {
+        is_recovered: bool,
+    },
     /// Changes the map, which `nodes` adopt, and the running hosts that may. If any node adopts a
     /// learner map, every running host does.
     ChangeMap {
@@ -70,7 +72,7 @@ impl Cluster {
                 SetupStep::Restart { node } => {
                     (node, Input::Restart { disk: None }, &[0, 1, 2][..])
                 }
-                SetupStep::StartCopy => {
+                SetupStep::StartCopy { .. } => {
                     let node = self.context.scenario.copied_node.expect("a node is copied");
                     let disk = self.context.disks.intern(self.get_node(state, node).disk.clone());
                     (COPY_ADDRESS, Input::Restart { disk: Some(disk) }, &[0, 1, 2, 3][..])
@@ -98,7 +100,7 @@ impl Cluster {
                 SetupStep::Prepare { .. } => {
                     matches!(payload, Payload::Request(Request::Append { .. }))
                 }
-                SetupStep::Restart { .. } | SetupStep::StartCopy => true,
+                SetupStep::Restart { .. } | SetupStep::StartCopy { is_recovered: false } => true,
                 _ => false,
             }));
         }

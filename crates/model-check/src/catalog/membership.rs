@@ -30,17 +30,7 @@ pub fn list_large() -> Vec<Scenario> {
     (rollback.faulty_nodes, rollback.budget.backup_count) = (FOUR_NODES, 1);
     let mut learner = Scenario { name: "learner-rollback", ..build_replacement() };
     (learner.budget.rollback_count, learner.faulty_nodes) = (1, &[3]);
-    let mut earlier = Scenario { name: "earlier-epoch-large", ..build_earlier_epoch() };
-    *earlier.setup.last_mut().expect("it has a setup") = ChangeMap { change: Advance, nodes: &[1] };
-    earlier.goals.push(NEW_MEMBERS_VOTE);
-    vec![
-        replacement,
-        rollback,
-        learner,
-        earlier,
-        build_joining_rollback(),
-        build_rollback_to_old_epoch(),
-    ]
+    vec![replacement, rollback, learner, build_joining_rollback(), build_rollback_to_old_epoch()]
 }
 
 const NEW_MEMBERS_VOTE: Goal = Goal {

@@ -12,6 +12,7 @@ pub fn list_small() -> Vec<Scenario> {
         build_overlapping_restarts(),
         build_two_restarts(),
         build_running_copy(),
+        build_return_of_the_original(),
         build_simultaneous_copies(),
     ]
 }
@@ -31,11 +32,7 @@ pub fn list_large() -> Vec<Scenario> {
     power_loss.setup.push(Restart { node: 0 });
     let mut copy = Scenario { name: "running-copy-large", ..build_running_copy() };
     copy.hosts[0].nodes = &[0, 1, 3];
-    let mut returning = Scenario { name: "running-copy-and-return", ..build_running_copy() };
-    returning.max_incarnation = 3;
-    let mut copies = Scenario { name: "simultaneous-copies-large", ..build_simultaneous_copies() };
-    copies.max_incarnation = 3;
-    vec![takeover, rollbacks, overlap, power_loss, copy, returning, copies]
+    vec![takeover, rollbacks, overlap, power_loss, copy]
 }
 
 const ALL_RECOVERED: Goal = Goal {
@@ -118,8 +115,24 @@ fn build_running_copy() -> Scenario {
     let mut scenario = build_base("running-copy", &[plan_writer(1, 2, &[1, 3])]);
     (scenario.copied_node, scenario.max_incarnation) = (Some(0), 2);
     (scenario.budget.node_timeout_count, scenario.faulty_nodes) = (1, &[0]);
-    scenario.setup.push(StartCopy);
+    scenario.setup.push(StartCopy { is_recovered: false });
     scenario.goals.extend(branch_goals!["restart: repeated after another process's announcement"]);
+    scenario
+}
+
+/// A resolved commit is on node 1 and the copy of node 0. The original finds the copy's incarnation
+/// and takes over again, while the owner commits once more to node 1 and the copy.
+fn build_return_of_the_original() -> Scenario {
+    let mut scenario = build_base("return-of-the-original", &[plan_writer(1, 3, &[1, 3])]);
+    (scenario.copied_node, scenario.max_incarnation) = (Some(0), 3);
+    (scenario.budget.node_timeout_count, scenario.faulty_nodes) = (1, &[0]);
+    scenario.setup.extend([StartCopy { is_recovered: true }, Commit { host: 0, nodes: &[1, 3] }]);
+    scenario.goals.push(Goal {
+        name: "the original votes with a higher incarnation than the copy",
+        condition: |cluster, state| {
+            cluster.get_node(state, 0).incarnations.is_some_and(|known| known.slots[0] == 3)
+        },
+    });
     scenario
 }
 
@@ -127,7 +140,7 @@ fn build_running_copy() -> Scenario {
 fn build_simultaneous_copies() -> Scenario {
     let mut scenario = build_base("simultaneous-copies", &[plan_writer(1, 2, &[1, 3])]);
     (scenario.copied_node, scenario.max_incarnation) = (Some(0), 2);
-    scenario.setup.extend([StartCopy, Restart { node: 0 }]);
+    scenario.setup.extend([StartCopy { is_recovered: false }, Restart { node: 0 }]);
     scenario.goals.extend(branch_goals!["restart: repeated after another process's announcement"]);
     scenario
 }
