@@ -14,7 +14,9 @@ use crate::ticket_id::TicketId;
 #[non_exhaustive]
 pub enum Error {
     /// The backlog or the queue of calls is full. Nothing was applied, and the call can be retried.
-    #[error("the commit was refused because the backlog is full; nothing was applied")]
+    #[error(
+        "the call was refused because the backlog is full or too many calls are queued; nothing was applied"
+    )]
     Refused,
     /// The transaction can never fit the host's backlog. Nothing was applied.
     #[error(

@@ -20,6 +20,7 @@ use tokio::sync::{OnceCell, mpsc, oneshot};
 use crate::backlog::Reservation;
 use crate::cache::PageCache;
 use crate::config::{BacklogPolicy, HostConfig};
+use crate::discarded::{DiscardedFailure, DiscardedFailures};
 use crate::error::Error;
 use crate::flusher_thread::Writer;
 use crate::progress::Progress;
@@ -61,6 +62,7 @@ pub struct LocalGeneration {
     flush_reason: OnceLock<StopReason>,
     pub(crate) is_closing: AtomicBool,
     has_abandoned_call: AtomicBool,
+    discarded_failures: DiscardedFailures,
     close_result: OnceCell<Result<(), StopReason>>,
     name: DatabaseName,
     /// The log after this generation's start record.
@@ -85,6 +87,7 @@ impl LocalGeneration {
             flush_reason: OnceLock::new(),
             is_closing: AtomicBool::new(false),
             has_abandoned_call: AtomicBool::new(false),
+            discarded_failures: DiscardedFailures::default(),
             close_result: OnceCell::new(),
             name,
             opened_state,
@@ -196,6 +199,20 @@ impl LocalGeneration {
         self.has_abandoned_call.store(true, Ordering::Release);
     }
 
+    /// Records that a call failed for `cause`, and that its result was dropped unseen.
+    pub fn record_discarded_failure(&self, cause: String) {
+        if self.writer.progress.process.check_not_forked().is_ok() {
+            let database = self.name.as_str();
+            tracing::warn!(database, cause, "a call whose result was discarded was not applied");
+            self.discarded_failures.record(cause);
+        }
+    }
+
+    /// Returns a discarded failure of which no caller has been told.
+    pub fn get_discarded_failure(&self) -> Option<Arc<DiscardedFailure>> {
+        self.discarded_failures.get_unreported()
+    }
+
     pub fn has_abandoned_call(&self) -> bool {
         self.has_abandoned_call.load(Ordering::Acquire)
     }
@@ -261,6 +278,7 @@ impl LocalGeneration {
     pub(crate) fn has_unflushed_calls(&self) -> bool {
         self.get_owner().is_some_and(|owner| owner.has_calls())
             || self.has_abandoned_call()
+            || self.get_discarded_failure().is_some()
             || self.writer.progress.get_flushed() < self.get_committed()
     }
 
@@ -313,12 +331,14 @@ impl LocalGeneration {
     pub fn close(self: &Arc<Self>) -> impl Future<Output = Result<(), Error>> + Send + use<> {
         let (generation, close) = (self.clone(), self.start_close());
         async move {
-            Ok(close.await.inspect_err(|reason| {
-                if *reason != StopReason::Forked {
-                    let registry = &generation.context.registry;
-                    registry.mark_loss_reported(&generation.name, generation.get_generation());
-                }
-            })?)
+            let result = close.await;
+            if result == Err(StopReason::Forked) {
+                return Ok(result?);
+            }
+            let registry = &generation.context.registry;
+            registry.mark_loss_reported(&generation.name, generation.get_generation());
+            result?;
+            generation.get_discarded_failure().map_or(Ok(()), |failure| Err(failure.report()))
         }
     }
 

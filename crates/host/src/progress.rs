@@ -84,6 +84,7 @@ impl Progress {
     }
 
     /// Returns the reason if the generation has stopped.
+    #[inline]
     pub fn check_running(&self) -> Result<(), StopReason> {
         self.process.check_not_forked()?;
         self.stop_reason.get().map_or(Ok(()), |reason| Err(reason.clone()))

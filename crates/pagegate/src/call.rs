@@ -8,8 +8,9 @@ use std::task::{Context, Poll, Waker, ready};
 use pagegate_host::{Error, StopReason, TicketId, block_on};
 use parking_lot::Mutex;
 
-use crate::gated::Gated;
+use crate::gated::{FailureGuard, Gated};
 use crate::queue::{CallQueue, Continuation};
+use crate::reentrancy::check_not_in_closure;
 
 /// What awaiting a [`Call`] yields. The outer error means that nothing was applied.
 pub(crate) type LocalResult<T, E> = Result<Gated<Result<T, E>>, Error>;
@@ -56,9 +57,18 @@ enum Stage {
 pub(crate) struct Slot<T, E> {
     result: Option<LocalResult<T, E>>,
     waiter: Option<(Stage, Waker)>,
-    /// The SQL error of a call that was rolled back.
-    sql_error: Option<String>,
-    is_discarded: bool,
+    /// Guards the failure in `result` until the caller takes it.
+    failure: Option<Box<FailureGuard>>,
+    /// Set when the `Call` is dropped before its result was taken: whether that discards a failure.
+    is_discarded: Option<bool>,
+}
+
+impl<T, E> Slot<T, E> {
+    fn drop_failure(&mut self, is_discarded: bool) {
+        if let Some(failure) = self.failure.take().filter(|_| !is_discarded) {
+            failure.mark_delivered();
+        }
+    }
 }
 
 /// The part of a call that its caller and its job share.
@@ -71,7 +81,7 @@ pub(crate) struct CallCell<T, E, J: ?Sized = dyn Send + Sync> {
 impl<T, E, J> CallCell<T, E, J> {
     #[inline]
     pub fn new(queue: Option<Arc<CallQueue>>, job: J) -> Self {
-        let slot = Slot { result: None, waiter: None, sql_error: None, is_discarded: false };
+        let slot = Slot { result: None, waiter: None, failure: None, is_discarded: None };
         Self { slot: Mutex::new(slot), queue, job }
     }
 }
@@ -82,14 +92,24 @@ impl<T, E, J: ?Sized> CallCell<T, E, J> {
     #[inline]
     pub fn complete(
         &self,
-        result: LocalResult<T, E>,
+        mut result: LocalResult<T, E>,
         sql_error: Option<String>,
         end_turn: impl FnOnce() -> Continuation,
     ) {
+        let failure = match (&mut result, &self.queue) {
+            (Ok(gated), Some(queue)) => {
+                gated.guard_rollback(&queue.generation, sql_error);
+                gated.failure.take()
+            }
+            (Ok(gated), None) => gated.failure.take(),
+            (Err(error), queue) => {
+                queue.as_ref().map(|it| FailureGuard::new(&it.generation, error.to_string()))
+            }
+        };
         let mut slot = self.slot.lock();
-        (slot.result, slot.sql_error) = (Some(result), sql_error);
-        if slot.is_discarded {
-            self.report_discarded_failure(&slot);
+        (slot.result, slot.failure) = (Some(result), failure);
+        if let Some(is_discarded) = slot.is_discarded {
+            slot.drop_failure(is_discarded);
         }
         let continuation = end_turn();
         // A caller who waits for durability is woken once, by the flusher.
@@ -105,19 +125,6 @@ impl<T, E, J: ?Sized> CallCell<T, E, J> {
             waker.wake();
         }
     }
-
-    fn report_discarded_failure(&self, slot: &Slot<T, E>) {
-        let cause = match &slot.result {
-            // Every later barrier fails for the same reason.
-            None | Some(Err(Error::Stopped(_))) => return,
-            Some(Err(error)) => error.to_string(),
-            Some(Ok(gated)) => match gated.ticket.get_failure() {
-                Some(cause) => slot.sql_error.clone().unwrap_or(cause),
-                None => return,
-            },
-        };
-        self.queue.as_ref().inspect(|queue| queue.record_discarded_failure(&cause));
-    }
 }
 
 /// A call that has been queued or refused. Dropping it cancels nothing.
@@ -125,19 +132,22 @@ impl<T, E, J: ?Sized> CallCell<T, E, J> {
 /// [`Self::durable`] waits for the value. Awaiting the call itself waits only for the local commit,
 /// and yields the result in its gate, or the reason for which the library did not apply the call.
 ///
-/// If a call is dropped without being awaited or pushed to an [`OutputGate`](crate::OutputGate), and
-/// it fails, the database's next barrier or close fails with [`Error::DiscardedCall`].
+/// If the call fails, and it or its gated result is dropped unseen outside of an
+/// [`OutputGate`](crate::OutputGate), barriers and the close fail with [`Error::DiscardedCall`] until
+/// one of them has reported that.
 #[must_use = "the call runs regardless; await `durable()` before its result leaves the process"]
 pub struct Call<T, E = rusqlite::Error> {
     cell: Arc<CallCell<T, E>>,
     is_admitted: bool,
-    pub(crate) is_observed: bool,
+    has_result: bool,
+    /// A gate is dropped with its client, who then needs no answer.
+    pub(crate) is_in_gate: bool,
 }
 
 impl<T, E> Call<T, E> {
     #[inline]
     pub(crate) fn new(cell: Arc<CallCell<T, E>>, is_admitted: bool) -> Self {
-        Self { cell, is_admitted, is_observed: false }
+        Self { cell, is_admitted, has_result: false, is_in_gate: false }
     }
 
     /// Returns the closure's value once the call, and everything that it saw, is durable.
@@ -153,6 +163,10 @@ impl<T, E> Call<T, E> {
         block_on(self.durable())
     }
 
+    fn check_not_in_closure(&self) {
+        self.cell.queue.as_ref().inspect(|it| check_not_in_closure(it.generation.get_generation()));
+    }
+
     /// Returns false if the call was refused, because the queue is full or the generation has stopped.
     pub fn is_admitted(&self) -> bool {
         self.is_admitted
@@ -163,7 +177,6 @@ impl<T, E> Call<T, E> {
         &mut self,
         context: &mut Context<'_>,
     ) -> Poll<Result<T, CallError<E>>> {
-        self.is_observed = true;
         let mut slot = self.cell.slot.lock();
         let flush = match &mut slot.result {
             Some(Ok(gated)) => ready!(gated.poll_release(context)),
@@ -172,11 +185,14 @@ impl<T, E> Call<T, E> {
                 let previous = slot.waiter.replace((Stage::Durable, context.waker().clone()));
                 drop(slot);
                 drop(previous);
+                self.check_not_in_closure();
                 return Poll::Pending;
             }
         };
         let result = slot.result.take().expect("it was matched above");
+        slot.drop_failure(false);
         drop(slot);
+        self.has_result = true;
         let gated = result.map_err(CallError::NotApplied)?;
         Poll::Ready(match flush {
             Ok(()) => gated.into_value_without_durability().map_err(CallError::RolledBack),
@@ -192,14 +208,20 @@ impl<T, E> Future for Call<T, E> {
     type Output = Result<Gated<Result<T, E>>, Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        self.is_observed = true;
         let mut slot = self.cell.slot.lock();
-        if let Some(result) = slot.result.take() {
+        if let Some(mut result) = slot.result.take() {
+            match &mut result {
+                Ok(gated) => gated.failure = slot.failure.take(),
+                Err(_) => slot.drop_failure(false),
+            }
+            drop(slot);
+            self.has_result = true;
             return Poll::Ready(result);
         }
         let previous = slot.waiter.replace((Stage::Local, context.waker().clone()));
         drop(slot);
         drop(previous);
+        self.check_not_in_closure();
         self.cell.queue.as_ref().inspect(|queue| queue.context.executor.expedite(queue.affinity));
         Poll::Pending
     }
@@ -217,10 +239,10 @@ impl<T, E> From<Gated<Result<T, E>>> for Call<T, E> {
 impl<T, E> Drop for Call<T, E> {
     #[inline]
     fn drop(&mut self) {
-        if !self.is_observed {
+        if !self.has_result {
             let mut slot = self.cell.slot.lock();
-            slot.is_discarded = true;
-            self.cell.report_discarded_failure(&slot);
+            slot.is_discarded = Some(!self.is_in_gate);
+            slot.drop_failure(!self.is_in_gate);
         }
     }
 }

@@ -164,7 +164,7 @@ impl Database {
     /// [`Error::Stopped`] if the generation had stopped, or stops before the flush completes, and
     /// [`Error::DiscardedCall`].
     pub async fn close(self) -> Result<(), Error> {
-        self.queue.close().await
+        self.queue.generation.close().await
     }
 }
 

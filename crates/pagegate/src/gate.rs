@@ -22,7 +22,7 @@ pub trait GateMessage {
     type Output;
 
     #[doc(hidden)]
-    fn mark_observed(&mut self) {}
+    fn mark_observed(&mut self);
 
     /// Takes `message` once it is released.
     #[doc(hidden)]
@@ -37,6 +37,10 @@ impl<T> GateMessage for Gated<T> {
     type Value = T;
     type Output = Result<T, Error>;
 
+    fn mark_observed(&mut self) {
+        self.mark_delivered();
+    }
+
     fn poll_output(message: &mut Option<Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         message.as_mut().expect(MISSING_MESSAGE).poll_release(context).map(|result| {
             let gated = message.take().expect(MISSING_MESSAGE);
@@ -50,7 +54,7 @@ impl<T, E> GateMessage for Call<T, E> {
     type Output = Result<T, CallError<E>>;
 
     fn mark_observed(&mut self) {
-        self.is_observed = true;
+        self.is_in_gate = true;
     }
 
     fn poll_output(message: &mut Option<Self>, context: &mut Context<'_>) -> Poll<Self::Output> {

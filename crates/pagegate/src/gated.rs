@@ -1,9 +1,11 @@
 //! A value that is released only once its ticket resolves.
 
 use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
-use pagegate_host::{Error, block_on};
+use pagegate_host::{Error, LocalGeneration, block_on};
 use parking_lot::Mutex;
 
 use crate::ticket::Ticket;
@@ -23,6 +25,32 @@ impl<T> Value<T> {
     }
 }
 
+/// Records a call's failure as discarded if it is dropped before a caller has learned of it.
+pub(crate) struct FailureGuard {
+    generation: Arc<LocalGeneration>,
+    cause: String,
+    is_delivered: AtomicBool,
+}
+
+impl FailureGuard {
+    #[cold]
+    pub fn new(generation: &Arc<LocalGeneration>, cause: String) -> Box<Self> {
+        Box::new(Self { generation: generation.clone(), cause, is_delivered: false.into() })
+    }
+
+    pub fn mark_delivered(&self) {
+        self.is_delivered.store(true, Relaxed);
+    }
+}
+
+impl Drop for FailureGuard {
+    fn drop(&mut self) {
+        if !*self.is_delivered.get_mut() {
+            self.generation.record_discarded_failure(std::mem::take(&mut self.cause));
+        }
+    }
+}
+
 /// A value that may depend on commits that are not durable yet.
 #[must_use = "await `durable()` before the value leaves the process"]
 pub struct Gated<T> {
@@ -30,21 +58,42 @@ pub struct Gated<T> {
     pub(crate) ticket: Ticket,
     /// Whether the value is the result of the ticket's call, and so reports its rollback itself.
     is_call_result: bool,
+    pub(crate) failure: Option<Box<FailureGuard>>,
 }
 
 impl<T> Gated<T> {
     /// Withholds `value` until `ticket` resolves.
     pub fn new(value: T, ticket: Ticket) -> Self {
-        Self { value: Value::Ready(value), ticket, is_call_result: false }
+        Self { value: Value::Ready(value), ticket, is_call_result: false, failure: None }
     }
 
     #[inline]
     pub(crate) fn from_call(result: T, ticket: Ticket) -> Self {
-        Self { value: Value::Ready(result), ticket, is_call_result: true }
+        Self { value: Value::Ready(result), ticket, is_call_result: true, failure: None }
+    }
+
+    /// Makes a rollback, with its `sql_error` if any, count as discarded until it is delivered.
+    #[inline]
+    pub(crate) fn guard_rollback(
+        &mut self,
+        generation: &Arc<LocalGeneration>,
+        sql_error: Option<String>,
+    ) {
+        if self.is_call_result && !self.ticket.is_applied() {
+            let cause = sql_error.unwrap_or_else(|| "its closure returned an error".into());
+            self.failure = Some(FailureGuard::new(generation, cause));
+        }
+    }
+
+    #[inline]
+    pub(crate) fn mark_delivered(&self) {
+        self.failure.as_ref().inspect(|failure| failure.mark_delivered());
     }
 
     pub(crate) fn poll_release(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Error>> {
-        ready!(self.ticket.poll_commits(context))?;
+        let result = ready!(self.ticket.poll_commits(context));
+        self.mark_delivered();
+        result?;
         Poll::Ready(if self.is_call_result { Ok(()) } else { self.ticket.check_verdict() })
     }
 
@@ -64,11 +113,13 @@ impl<T> Gated<T> {
 
     /// Returns the ticket of the value's call. It fails if that call was rolled back.
     pub fn ticket(&self) -> Ticket {
+        self.mark_delivered();
         self.ticket.clone()
     }
 
     /// Returns whether the call has committed locally, so that an actor can update its memory.
     pub fn is_committed(&self) -> bool {
+        self.mark_delivered();
         self.ticket.is_applied()
     }
 
@@ -77,18 +128,19 @@ impl<T> Gated<T> {
     where
         T: Send + 'static,
     {
-        let Self { value, ticket, is_call_result } = self;
+        let Self { value, ticket, is_call_result, failure } = self;
         let value = Value::Deferred(Mutex::new(Box::new(move || transform(value.evaluate()))));
-        Gated { value, ticket, is_call_result }
+        Gated { value, ticket, is_call_result, failure }
     }
 
     /// Returns the value without waiting. It may describe a commit that is later lost.
     pub fn into_value_without_durability(self) -> T {
-        self.value.evaluate()
+        self.into_parts_without_durability().0
     }
 
     /// Separates the value, which may describe a commit that is later lost, from its ticket.
     pub fn into_parts_without_durability(self) -> (T, Ticket) {
+        self.mark_delivered();
         (self.value.evaluate(), self.ticket)
     }
 }

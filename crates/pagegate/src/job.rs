@@ -1,6 +1,5 @@
 //! Queues a closure, and runs it at most once on a library thread.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use pagegate_host::Error;
@@ -118,7 +117,7 @@ where
         if let Err(error) = lease.begin(mode) {
             return completion.complete(lease, Err(error), None);
         }
-        let value = match catch_unwind(AssertUnwindSafe(|| lease.run(closure))) {
+        let value = match lease.run_closure(closure) {
             Ok(Ok(value)) => value,
             failure => {
                 let sql_error = lease.get_last_error();

@@ -8,6 +8,7 @@
 //! Nothing is visible before the last step, so a call is applied as a whole or not at all. The wait
 //! for the backlog holds the turn, but neither a thread nor a connection.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -22,6 +23,7 @@ use tokio::sync::oneshot;
 
 use crate::gated::Gated;
 use crate::queue::{CallQueue, Continuation, Entry, Turn};
+use crate::reentrancy::run_as_closure;
 use crate::ticket::{Ticket, Verdict};
 
 /// The end of a call: its ticket, and the SQL error for which its commit failed, if any.
@@ -138,6 +140,16 @@ impl Lease {
     #[inline]
     pub fn run<R>(&mut self, run_statements: impl FnOnce(&Transaction<'_>) -> R) -> R {
         run_statements(&self.get_connection().get_transaction())
+    }
+
+    /// As [`Self::run`], for an application's closure, whose panic it catches.
+    #[inline]
+    pub(crate) fn run_closure<R>(
+        &mut self,
+        closure: impl FnOnce(&Transaction<'_>) -> R,
+    ) -> std::thread::Result<R> {
+        let generation = self.get_generation().get_generation();
+        run_as_closure(generation, || catch_unwind(AssertUnwindSafe(|| self.run(closure))))
     }
 
     /// Returns whether SQLite has an open transaction.

@@ -33,6 +33,7 @@ mod lease;
 mod open_options;
 mod pool;
 mod queue;
+mod reentrancy;
 mod repeatable;
 mod ticket;
 #[cfg(test)]

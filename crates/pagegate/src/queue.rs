@@ -75,8 +75,6 @@ struct State {
     close_reason: Option<StopReason>,
     /// Whether a call was refused because the generation is stopping.
     has_rejected_call: bool,
-    /// Why a call failed whose result was discarded. The next barrier reports it.
-    discarded_failure: Option<Arc<str>>,
 }
 
 /// The exclusive right to run SQL on a database. Dropping it lets the next call start.
@@ -183,20 +181,20 @@ impl CallQueue {
         }
         let mut state = self.state.lock();
         if state.call_count == 0 {
-            return Err(self.resolve_barrier(&mut state));
+            return Err(self.resolve_barrier(&state));
         }
         let (callback, value) = build_callback();
         state.entries.push_back(Entry::Barrier(callback));
         Ok(value)
     }
 
-    fn resolve_barrier(&self, state: &mut State) -> Ticket {
+    fn resolve_barrier(&self, state: &State) -> Ticket {
         let commits = self.generation.issue_ticket();
         if state.has_rejected_call || self.generation.has_abandoned_call() {
             return Ticket::new(commits.into_failed(), Verdict::Abandoned);
         }
         let verdict =
-            state.discarded_failure.take().map_or(Verdict::Prefix, Verdict::DiscardedCall);
+            self.generation.get_discarded_failure().map_or(Verdict::Prefix, Verdict::DiscardedCall);
         Ticket::new(commits, verdict)
     }
 
@@ -213,22 +211,6 @@ impl CallQueue {
         self.state.lock().close_reason.get_or_insert(StopReason::RequiredCallFailed);
         if let Err(ticket) = self.add_barrier(|| (Box::new(stop.clone()), ())) {
             stop(ticket);
-        }
-    }
-
-    pub fn record_discarded_failure(&self, cause: &str) {
-        let database = self.generation.get_name().as_str();
-        tracing::warn!(database, cause, "a call whose result was discarded was not applied");
-        self.state.lock().discarded_failure.get_or_insert_with(|| cause.into());
-    }
-
-    /// Closes the database behind its queued calls.
-    pub fn close(self: &Arc<Self>) -> impl Future<Output = Result<(), Error>> + Send + use<> {
-        let (queue, close) = (self.clone(), self.generation.close());
-        async move {
-            close.await?;
-            let failure = queue.state.lock().discarded_failure.take();
-            failure.map_or(Ok(()), |cause| Err(Error::DiscardedCall(cause.to_string())))
         }
     }
 

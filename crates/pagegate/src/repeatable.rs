@@ -1,7 +1,7 @@
 //! Runs a closure on its caller's thread. After a page miss it is rolled back, and runs again once
 //! the page has arrived, so that the thread never waits for the store.
 
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use pagegate_vfs::{CallMode, Failure, MissPolicy, Transaction, fetch_with_read_ahead};
@@ -62,7 +62,10 @@ pub(crate) async fn run_repeatable<T, E: From<rusqlite::Error>>(
         CommitStep::Ended(end) => end,
         CommitStep::Waiting(commit) => Box::pin(lease.wait_and_publish(commit)).await?,
     };
-    Ok(gate_result(value, end))
+    let sql_error = end.0.as_ref().err().map(ToString::to_string);
+    let mut gated = gate_result(value, end);
+    gated.guard_rollback(&queue.generation, sql_error);
+    Ok(gated)
 }
 
 fn run_once<T, E>(
@@ -70,13 +73,16 @@ fn run_once<T, E>(
     closure: impl Fn(&Transaction<'_>) -> Result<T, E>,
 ) -> Result<RunEnd<T, E>, Failure> {
     lease.try_begin(CallMode::Transaction)?;
-    match catch_unwind(AssertUnwindSafe(|| lease.run(closure))) {
+    match lease.run_closure(closure) {
         Ok(Ok(value)) => Ok(RunEnd::Committed(value, lease.try_commit()?)),
         failure => {
             // A miss comes first, because it may be the cause of the error or of the panic.
+            let sql_error = lease.get_last_error();
             let ticket = lease.try_roll_back()?;
             let result = failure.unwrap_or_else(|panic| resume_unwind(panic));
-            Ok(RunEnd::RolledBack(Gated::from_call(result, ticket)))
+            let mut gated = Gated::from_call(result, ticket);
+            gated.guard_rollback(lease.get_generation(), sql_error);
+            Ok(RunEnd::RolledBack(gated))
         }
     }
 }

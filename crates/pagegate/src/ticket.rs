@@ -7,10 +7,12 @@ use std::task::{Context, Poll, ready};
 
 use futures_channel::oneshot;
 use futures_util::future::{FutureExt, Shared};
-use pagegate_host::{Error, StopReason, TicketId, TicketKind, block_on};
+use pagegate_host::{DiscardedFailure, Error, StopReason, TicketId, TicketKind, block_on};
+
+use crate::reentrancy::check_not_in_closure;
 
 /// What a ticket reports once the commits that it covers are durable.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub(crate) enum Verdict {
     /// The last of the commits is the call's own.
     Commit,
@@ -19,8 +21,8 @@ pub(crate) enum Verdict {
     RolledBack,
     /// A barrier behind a call that the generation's stop or close kept from running.
     Abandoned,
-    /// A barrier behind a call that failed for this cause, and whose result was discarded.
-    DiscardedCall(Arc<str>),
+    /// A barrier behind a call that failed, and whose result was discarded.
+    DiscardedCall(Arc<DiscardedFailure>),
     /// A barrier whose calls have not run yet.
     Undetermined,
 }
@@ -82,20 +84,11 @@ impl Ticket {
 
     /// Returns whether the ticket's call changed the database, rather than only reading it.
     pub fn has_own_commit(&self) -> bool {
-        self.verdict == Verdict::Commit
+        matches!(self.verdict, Verdict::Commit)
     }
 
     pub(crate) fn is_applied(&self) -> bool {
         matches!(self.verdict, Verdict::Commit | Verdict::Prefix)
-    }
-
-    /// Describes a failure that no later barrier would report by itself.
-    pub(crate) fn get_failure(&self) -> Option<String> {
-        match &self.verdict {
-            Verdict::RolledBack => Some("its closure returned an error".into()),
-            Verdict::DiscardedCall(cause) => Some(cause.to_string()),
-            _ => None,
-        }
     }
 
     /// Blocks the thread until the ticket resolves.
@@ -113,7 +106,11 @@ impl Ticket {
         context: &mut Context<'_>,
     ) -> Poll<Result<(), StopReason>> {
         if let Some(barrier) = &mut self.barrier {
-            *self = ready!(barrier.poll_unpin(context)).unwrap_or_else(|_| {
+            let poll = barrier.poll_unpin(context);
+            if poll.is_pending() {
+                check_not_in_closure(self.commits.get_id().generation);
+            }
+            *self = ready!(poll).unwrap_or_else(|_| {
                 Self::new(self.commits.clone().into_failed(), Verdict::Abandoned)
             });
         }
@@ -125,7 +122,7 @@ impl Ticket {
         match &self.verdict {
             Verdict::Commit | Verdict::Prefix => Ok(()),
             Verdict::RolledBack => Err(Error::RolledBack),
-            Verdict::DiscardedCall(cause) => Err(Error::DiscardedCall(cause.to_string())),
+            Verdict::DiscardedCall(failure) => Err(failure.report()),
             Verdict::Abandoned | Verdict::Undetermined => unreachable!("its commits never resolve"),
         }
     }

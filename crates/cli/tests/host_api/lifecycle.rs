@@ -17,9 +17,12 @@ async fn writes_reads_and_errors_stay_gated_until_the_store_answers() {
     cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
 
     let (gate, mut receiver) = OutputGate::new(8);
-    for sql in [INSERT_ROW, "SELECT 1 FROM item WHERE 0", "INSERT INTO item VALUES (1, NULL)"] {
+    for (sql, expected) in [
+        (INSERT_ROW, Outcome::Pending),
+        ("SELECT 1 FROM item WHERE 0", Outcome::Pending),
+        ("INSERT INTO item VALUES (1, NULL)", Outcome::Lost),
+    ] {
         let gated = try_sql(&mut db, sql).await.unwrap();
-        let expected = if gated.is_committed() { Outcome::Pending } else { Outcome::Lost };
         assert_eq!(db.get_outcome(gated.ticket().id()).unwrap(), expected);
         gate.push(gated.map(|result| result.is_ok())).await.unwrap();
     }

@@ -286,3 +286,62 @@ async fn forked_child_gets_errors() {
     assert_eq!((unsafe { libc::waitpid(pid, &raw mut status, 0) }, status), (pid, 0));
     submit_sql(&db, INSERT_ROW).durable().await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn discarded_failure_stays_until_a_caller_has_received_it() {
+    let cluster = TestCluster::start().await;
+    let (host, db) = create_room(&cluster).await;
+    let is_discarded = |result| matches!(result, Err(Error::DiscardedCall(_)));
+    drop(submit_sql(&db, VIOLATE_CHECK).await.unwrap());
+    drop((db.ticket(), db.gate_value::<_, Error>(())));
+    assert!(is_discarded(db.ticket().await));
+
+    let release = block_queue(&db);
+    let call = submit_sql(&db, VIOLATE_CHECK).durable();
+    assert!(tokio::time::timeout(Duration::from_millis(10), call).await.is_err());
+    drop(release);
+    assert!(is_discarded(db.ticket().await));
+
+    // A client that has left needs no answer.
+    let (gate, receiver) = OutputGate::with_default_capacity();
+    gate.try_push(submit_sql(&db, VIOLATE_CHECK)).unwrap();
+    drop((gate, receiver));
+    db.ticket().await.unwrap();
+
+    drop(submit_sql(&db, VIOLATE_CHECK));
+    assert_eq!(host.drain(TIMEOUT).await, [db.name().clone()]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stop_ends_a_statement_that_would_never_finish() {
+    let cluster = TestCluster::start().await;
+    let (host, db) = create_room(&cluster).await;
+    let (started, has_started) = tokio::sync::oneshot::channel();
+    let endless = db.transaction(|tx| {
+        let _ = started.send(());
+        tx.execute_batch(
+            "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT max(i) FROM n",
+        )
+    });
+    let queued = submit_sql(&db, INSERT_ROW);
+    has_started.await.unwrap();
+    drop(host.open("room").await.unwrap());
+    for call in [endless, queued] {
+        let result = await_with_timeout("the call", call).await;
+        assert!(matches!(result, Err(Error::Stopped(StopReason::Fenced(_)))), "{result:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn closure_that_waits_for_its_own_database_fails_instead_of_hanging() {
+    let cluster = TestCluster::start().await;
+    let db = Arc::new(create_room(&cluster).await.1);
+    let (first, second) = (db.clone(), db.clone());
+    let calls = [
+        db.transaction(move |_| first.ticket().wait_blocking()),
+        db.transaction(move |_| Ok(submit_sql(&second, "SELECT 1").durable_blocking()?)),
+    ];
+    for call in calls {
+        assert!(matches!(await_with_timeout("the call", call).await, Err(Error::Panicked)));
+    }
+}

@@ -108,10 +108,12 @@ async fn pragma_in_a_statement_applies_to_its_database_only() {
     let host = cluster.connect_host().await;
     let (mut first, mut second) =
         (create_database(&host, "first").await, create_database(&host, "second").await);
-    let sql = "PRAGMA recursive_triggers = ON; CREATE TEMP TABLE team (id); ATTACH '' AS other";
+    let sql = "PRAGMA recursive_triggers = ON; CREATE TEMP TABLE team (id); ATTACH '' AS other;\
+        CREATE TABLE temp.team (id); EXPLAIN PRAGMA recursive_triggers = ON";
     for statement in sql.split(';') {
         let mut db = create_database(&host, statement).await;
-        submit_sql(&db, statement).durable().await.unwrap();
+        let run = move |tx: &pagegate::Transaction<'_>| tx.prepare(statement)?.exists([]);
+        db.transaction(run).durable().await.unwrap();
         let sql = "SELECT recursive_triggers + 1 - (SELECT count(*) FROM team)
             + (SELECT count(*) FROM pragma_database_list WHERE name = 'other')
             FROM pragma_recursive_triggers";
@@ -182,8 +184,46 @@ async fn row_counts_belong_to_their_database() {
             };
             let sql = "SELECT changes(), total_changes(), last_insert_rowid()";
             let counts: (i64, i64, i64) = tx.query_row(sql, [], |row| row.try_into())?;
-            Ok::<_, rusqlite::Error>((row_count, tx.total_changes(), counts))
+            let total_changes = match uses_raw_connection {
+                true => Connection::total_changes(tx),
+                false => tx.total_changes(),
+            };
+            Ok::<_, rusqlite::Error>((row_count, total_changes, counts))
         });
         assert_eq!(counts.durable().await.unwrap(), (0, 2, (0, 2, 1)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_script_restores_the_flags_that_it_changed() {
+    let cluster = TestCluster::start().await;
+    let mut db = create_database(&cluster.connect_host().await, "room").await;
+    run_durably(&mut db, "PRAGMA recursive_triggers = ON").await;
+    let script = "PRAGMA foreign_keys = OFF; PRAGMA recursive_triggers = 0; BEGIN; SELECT missing";
+    db.execute(|tx| tx.execute_batch(script)).durable().await.unwrap_err();
+    submit_sql(&db, "INSERT INTO member VALUES (99)").durable().await.unwrap_err();
+    assert_eq!(query_value::<i64>(&mut db, "PRAGMA recursive_triggers").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn setup_that_reads_its_database_configures_no_other() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    for query in ["SELECT count(*) FROM counter", "PRAGMA user_version"] {
+        let setup = ConnectionSetup::new(move |connection| {
+            let is_frozen: bool = connection.query_row(query, [], |row| row.get(0))?;
+            connection.pragma_update(None, "query_only", is_frozen)
+        });
+        let mut databases = Vec::new();
+        for sql in ["", "INSERT INTO counter VALUES (9); PRAGMA user_version = 1"] {
+            let name = format!("{query}/{}", databases.len());
+            run_durably(&mut create_database(&host, &name).await, sql).await;
+            let settings = OpenOptions::new().connection_setup(&setup);
+            databases.push(host.open_with(&name, settings).await.unwrap());
+        }
+        for index in [0, 1, 1, 0, 0, 1, 0] {
+            let is_frozen = query_value::<i64>(&mut databases[index], "PRAGMA query_only").await;
+            assert_eq!(is_frozen, index as i64, "{query}");
+        }
     }
 }

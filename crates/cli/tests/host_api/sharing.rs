@@ -210,26 +210,19 @@ async fn integrity_check_sees_pooled_commits_to_a_full_text_table() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn commit_of_one_row_leaves_the_first_page_unchanged() {
+async fn change_counter_is_not_part_of_a_commit() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;
     for page_size in [512, 4096] {
-        let (name, path) = (page_size.to_string(), cluster.get_scratch_path("export.db"));
         let sql = format!("PRAGMA page_size = {page_size}; {}", build_seed_sql(50));
-        let db = create_database(&host, &name, &sql).await;
-        let export = async || {
-            host.export(&name, &path).await.unwrap();
-            std::fs::read(&path).unwrap()
-        };
-        let before = export().await;
-        let sql = "UPDATE item SET payload = randomblob(1000) WHERE id = 30";
-        let gated = db.transaction(|tx| tx.execute(sql, [])).await.unwrap();
-        assert_eq!(gated.durable().await.unwrap(), Ok(1));
-        let after = export().await;
-        // An export has a change counter of its own.
-        let first_page = [0..24, 28..92, 96..page_size];
-        assert!(first_page.into_iter().all(|range| after[range.clone()] == before[range]));
-        assert!(after[page_size..] != before[page_size..]);
+        let mut db = create_database(&host, &page_size.to_string(), &sql).await;
+        run_durably(&mut db, "UPDATE item SET payload = zeroblob(1000) WHERE id = 30").await;
+        let committed = db.committed();
+        // SQLite increments the change counter, and the two updates cancel out.
+        let sql = "UPDATE item SET payload = randomblob(1000) WHERE id = 30;
+                   UPDATE item SET payload = zeroblob(1000) WHERE id = 30";
+        run_pooled(&mut db, |tx| tx.execute_batch(sql)).await.unwrap();
+        assert_eq!(db.committed(), committed);
         assert_store_matches(&cluster, db).await;
     }
 }
@@ -319,4 +312,80 @@ async fn fenced_generation_does_not_affect_the_others_of_its_pool() {
             == (0, 0, 0)
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statements_describe_the_schema_of_their_own_database() {
+    let cluster = TestCluster::start().await;
+    let (mut first, mut second) = create_pair(&cluster.connect_host().await, 50).await;
+    let select = "SELECT id FROM extra";
+    let roll_back = run_pooled(&mut first, |tx| {
+        tx.execute_batch("SAVEPOINT s; CREATE TABLE extra (id)")?;
+        tx.prepare_cached(select)?;
+        tx.execute_batch("ROLLBACK TO s")
+    });
+    roll_back.await.unwrap();
+    run_pooled(&mut second, |tx| tx.prepare_cached(select).map(drop)).await.unwrap_err();
+    let column_counts = run_pooled(&mut first, |tx| {
+        let count_columns = || tx.prepare("SELECT * FROM item").map(|it| it.column_count());
+        Ok((
+            count_columns()?,
+            tx.execute("ALTER TABLE item ADD COLUMN added", []).and_then(|_| count_columns())?,
+        ))
+    });
+    assert_eq!(column_counts.await, Ok((2, 3)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leaked_write_statement_commits_for_its_own_database_only() {
+    let cluster = TestCluster::start().await;
+    let (mut first, mut second) = create_pair(&cluster.connect_host().await, 50).await;
+    let leak = |tx: &Transaction<'_>| {
+        let mut statement = tx.prepare_cached("DELETE FROM item RETURNING id")?;
+        let mut rows = statement.raw_query();
+        rows.next()?;
+        std::mem::forget(rows);
+        std::mem::forget(statement);
+        Ok(())
+    };
+    run_pooled(&mut first, leak).await.unwrap();
+    assert_eq!(query_pooled::<i64>(&mut second, COUNT_ROWS).await, 3);
+    assert_eq!(query_pooled::<i64>(&mut first, COUNT_ROWS).await, 0);
+    assert_store_matches(&cluster, first).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeatable_call_that_is_dropped_during_a_fetch_applies_nothing() {
+    let cluster = TestCluster::start().await;
+    drop(create_pair(&cluster.connect_host().await, 10_000).await);
+    let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
+    let (mut first, mut second) =
+        (host.open("first").await.unwrap(), host.open("second").await.unwrap());
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    let run = |tx: &Transaction<'_>| tx.execute(INSERT_ROW, []).and(tx.execute(REWRITE_ALL, []));
+    assert_eq!(run_pooled(&mut first, run).now_or_never(), None);
+    cluster.inject_fault(None, Fault::Clear).await;
+    assert_eq!(query_pooled::<i64>(&mut second, COUNT_ROWS).await, 3);
+    assert_eq!(query_pooled::<i64>(&mut first, COUNT_ROWS).await, 10_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connections_end_with_the_last_database_of_their_pool() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let marker = std::sync::Arc::new(());
+    let weak_marker = std::sync::Arc::downgrade(&marker);
+    // Each connection's collation holds the marker.
+    let setup = pagegate::ConnectionSetup::new(move |connection| {
+        let marker = weak_marker.upgrade();
+        connection
+            .create_collation("marked", move |left, right| (&marker, left).cmp(&(&marker, right)))
+    });
+    let settings = pagegate::OpenOptions::new().create().connection_setup(&setup);
+    let first = host.open_with("first", settings.clone()).await.unwrap();
+    let second = host.open_with("second", settings).await.unwrap();
+    assert!(std::sync::Arc::strong_count(&marker) > 1);
+    drop((first, second));
+    wait_until("the connections are closed", async || std::sync::Arc::strong_count(&marker) == 1)
+        .await;
 }

@@ -47,7 +47,7 @@ pub(super) struct Lanes {
     pub lanes: Box<[Lane]>,
     /// New tasks go to the lanes below this index.
     pub active_count: CachePadded<AtomicUsize>,
-    /// The threads that the monitor has taken a lane from, and that are still running their task.
+    /// The threads that the monitor has taken a lane from while they were computing, and still are in that task.
     pub detached_count: AtomicUsize,
     pub monitor_thread: OnceLock<Thread>,
     pub is_monitor_parked: AtomicBool,
@@ -66,17 +66,21 @@ pub(super) struct Lane {
 struct Queue {
     tasks: VecDeque<Arc<dyn Task>>,
     has_thread: bool,
+    /// The thread that served the lane last.
+    worker: Option<Arc<Worker>>,
 }
 
 #[derive(Default)]
 struct Spares {
     /// The most recently used thread is last, and is the next to get a lane.
-    threads: Vec<Arc<SpareThread>>,
+    threads: Vec<Arc<Worker>>,
     thread_count: usize,
 }
 
-#[derive(Default)]
-struct SpareThread {
+pub(super) struct Worker {
+    pub thread_id: i32,
+    /// Whether `detached_count` includes it.
+    pub is_detached: AtomicBool,
     lane_index: Mutex<Option<usize>>,
     assigned: Condvar,
 }
@@ -86,7 +90,6 @@ struct Assignment {
     lanes: Arc<Lanes>,
     lane_index: usize,
     activity: u64,
-    has_yielded: bool,
 }
 
 thread_local! {
@@ -106,15 +109,19 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
         return value;
     }
     let _ = ASSIGNMENT.try_with(|assignment| {
-        if let Some(assignment) = &mut *assignment.borrow_mut() {
-            let Assignment { lanes, lane_index, activity, has_yielded } = assignment;
-            *has_yielded |= lanes.take_lane(*lane_index, *activity);
+        if let Some(assignment) = &*assignment.borrow() {
+            let Assignment { lanes, lane_index, activity } = assignment;
+            lanes.take_lane(*lane_index, *activity);
         }
     });
     pollster::block_on(future)
 }
 
 impl Lane {
+    pub fn get_worker(&self) -> Option<Arc<Worker>> {
+        self.queue.lock().worker.clone()
+    }
+
     /// Returns the number of queued tasks, and whether the lane has a thread.
     pub fn get_status(&self) -> (usize, bool) {
         let queue = self.queue.lock();
@@ -140,7 +147,18 @@ impl Lanes {
     }
 
     pub fn submit(self: &Arc<Self>, task: Arc<dyn Task>, affinity: usize) {
-        let lane_index = self.select_lane(affinity);
+        self.push_task(self.select_lane(affinity), task);
+    }
+
+    /// Distributes a lane's tasks over all lanes, because more of them may get stuck.
+    pub fn spread_tasks(self: &Arc<Self>, lane_index: usize) {
+        let tasks = std::mem::take(&mut self.lanes[lane_index].queue.lock().tasks);
+        for (task, index) in tasks.into_iter().zip(lane_index..) {
+            self.push_task(index % self.lanes.len(), task);
+        }
+    }
+
+    fn push_task(self: &Arc<Self>, lane_index: usize, task: Arc<dyn Task>) {
         let mut queue = self.lanes[lane_index].queue.lock();
         queue.tasks.push_back(task);
         if !queue.has_thread {
@@ -208,11 +226,20 @@ impl Lanes {
     }
 
     fn run_thread(self: Arc<Self>, mut lane_index: usize) {
-        let spare = Arc::new(SpareThread::default());
+        let spare = Arc::new(Worker {
+            thread_id: rustix::thread::gettid().as_raw_nonzero().get(),
+            is_detached: AtomicBool::new(false),
+            lane_index: Mutex::new(None),
+            assigned: Condvar::new(),
+        });
         let lanes = self.clone();
-        ASSIGNMENT.set(Some(Assignment { lanes, lane_index, activity: 0, has_yielded: false }));
+        ASSIGNMENT.set(Some(Assignment { lanes, lane_index, activity: 0 }));
         loop {
-            while self.take_task(lane_index).is_some_and(|task| self.run_task(lane_index, task)) {}
+            self.lanes[lane_index].queue.lock().worker = Some(spare.clone());
+            while self
+                .take_task(lane_index)
+                .is_some_and(|task| self.run_task(lane_index, &spare, task))
+            {}
             match self.wait_for_lane(&spare) {
                 Some(index) => lane_index = index,
                 None => return,
@@ -255,7 +282,7 @@ impl Lanes {
     }
 
     /// Returns whether the thread still has the lane afterwards.
-    fn run_task(&self, lane_index: usize, task: Arc<dyn Task>) -> bool {
+    fn run_task(&self, lane_index: usize, worker: &Worker, task: Arc<dyn Task>) -> bool {
         let counter = &self.lanes[lane_index].activity;
         let activity = counter.load(Acquire) + 1;
         counter.store(activity, Release);
@@ -266,17 +293,20 @@ impl Lanes {
         // The panic has been printed, and each task reports its own failure.
         drop(catch_unwind(AssertUnwindSafe(|| task.run())));
         let has_lane = counter.compare_exchange(activity, activity + 1, AcqRel, Relaxed).is_ok();
-        let take_yield = |it: &mut Option<Assignment>| {
-            it.as_mut().is_some_and(|it| std::mem::take(&mut it.has_yielded))
-        };
-        if !has_lane && !ASSIGNMENT.with_borrow_mut(take_yield) {
-            self.detached_count.fetch_sub(1, Relaxed);
+        if !has_lane {
+            self.uncount_detached(worker);
         }
         has_lane
     }
 
+    pub fn uncount_detached(&self, worker: &Worker) {
+        if worker.is_detached.swap(false, AcqRel) {
+            self.detached_count.fetch_sub(1, Relaxed);
+        }
+    }
+
     /// Returns the thread's next lane, or `None` if the thread is to end.
-    fn wait_for_lane(&self, spare: &Arc<SpareThread>) -> Option<usize> {
+    fn wait_for_lane(&self, spare: &Arc<Worker>) -> Option<usize> {
         self.spares.lock().threads.push(spare.clone());
         let mut lane_index = spare.lane_index.lock();
         let is_waiting = |index: &mut Option<_>| index.is_none() && !self.is_shut_down.load(SeqCst);

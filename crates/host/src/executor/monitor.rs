@@ -54,8 +54,16 @@ pub(super) fn run_monitor(lanes: &Arc<Lanes>) {
     }
 }
 
+/// Returns whether the kernel reports the thread as waiting for anything but a core.
+fn is_sleeping(thread_id: i32) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/self/task/{thread_id}/stat"));
+    // The state follows the thread's name, which is in parentheses.
+    status.is_ok_and(|text| text.rsplit_once(") ").is_some_and(|(_, rest)| !rest.starts_with('R')))
+}
+
 impl Monitor<'_> {
-    /// Each replacement adds a runnable thread, which makes the other tasks take longer. The limit
+    /// A sleeping thread is replaced at once. Replacing another adds a runnable thread, which makes
+    /// the other tasks take longer. The limit
     /// therefore grows faster than their number, so that an overload cannot multiply the threads.
     fn replace_stalled_threads(&mut self) {
         let Lanes { lanes, detached_count, .. } = &**self.lanes;
@@ -69,12 +77,23 @@ impl Monitor<'_> {
                 continue;
             }
             running_count += 1;
+            let Some(worker) = (tick_count > 0).then(|| lanes[lane_index].get_worker()).flatten()
+            else {
+                continue;
+            };
+            let is_sleeping = is_sleeping(worker.thread_id);
             let excess = detached_count.load(Relaxed) / lanes.len();
-            if tick_count >= (1 + excess * excess).min(MAX_STALL_TICK_COUNT) {
-                detached_count.fetch_add(1, Relaxed);
-                if !self.lanes.take_lane(lane_index, activity) {
-                    detached_count.fetch_sub(1, Relaxed);
+            if !is_sleeping {
+                if tick_count < (1 + excess * excess).min(MAX_STALL_TICK_COUNT) {
+                    continue;
                 }
+                detached_count.fetch_add(1, Relaxed);
+                worker.is_detached.store(true, SeqCst);
+            }
+            if !self.lanes.take_lane(lane_index, activity) {
+                self.lanes.uncount_detached(&worker);
+            } else if is_sleeping {
+                self.lanes.spread_tasks(lane_index);
             }
         }
         self.scale_lanes(running_count);

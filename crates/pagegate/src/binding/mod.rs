@@ -83,7 +83,7 @@ pub fn get_final_state(database: &Database) -> Option<(StopReason, u64)> {
 
 /// As [`Database::close`]. Later calls fail at once, and the future does not borrow `database`.
 pub fn start_close(database: &Database) -> impl Future<Output = Result<(), Error>> + Send + use<> {
-    database.queue.close()
+    database.queue.generation.close()
 }
 
 /// As [`Database::confirm_ownership`]. The future does not borrow `database`.

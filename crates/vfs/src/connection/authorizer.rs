@@ -91,7 +91,12 @@ fn check_pragma(
     name: &[u8],
     value: Option<&[u8]>,
 ) -> Result<bool, &'static str> {
-    let Some(value) = value else { return Ok(is_one_of(name, HISTORY_PRAGMAS)) };
+    // A setup that reads anything else may configure each database differently.
+    let is_setup = state.phase.get() == Phase::Setup;
+    let is_shared_setting = is_setup && is_one_of(name, SHAREABLE_SETTINGS);
+    let Some(value) = value else {
+        return Ok(is_one_of(name, HISTORY_PRAGMAS) || is_setup && !is_shared_setting);
+    };
     if is_one_of(name, &["foreign_keys"]) {
         if keeps_foreign_keys(state, value) {
             return Ok(false);
@@ -106,9 +111,10 @@ fn check_pragma(
     {
         return Err("SQLite cannot enforce a heap limit, because its memory statistics are off");
     }
-    let is_shareable = is_one_of(name, STATELESS_PRAGMAS)
-        || is_one_of(name, &["journal_mode"]) && is_one_of(value, &["wal", "memory"])
-        || state.phase.get() == Phase::Setup && is_one_of(name, SHAREABLE_SETTINGS);
+    state.flags.borrow_mut().record_assignment(name, value);
+    let is_shareable = is_shared_setting
+        || !is_setup && is_one_of(name, STATELESS_PRAGMAS)
+        || is_one_of(name, &["journal_mode"]) && is_one_of(value, &["wal"]);
     Ok(!is_shareable)
 }
 
@@ -129,7 +135,13 @@ fn check_action(
             state.is_aborted.set(state.is_aborted.get() && !state.is_autocommit());
             Ok(false)
         }
-        ffi::SQLITE_PRAGMA => check_pragma(state, first.unwrap_or_default(), second),
+        ffi::SQLITE_PRAGMA => Ok(check_pragma(state, first.unwrap_or_default(), second)?
+            || schema.is_some_and(|schema| is_one_of(schema, &["temp"]))),
+        ffi::SQLITE_READ => Ok(state.phase.get() == Phase::Setup),
+        ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE if first == Some(b"sqlite_master") => {
+            state.has_compiled_schema_change.set(true);
+            Ok(false)
+        }
         // The end of the call detects an attached database, because VACUUM attaches one too.
         ffi::SQLITE_ATTACH | ffi::SQLITE_DETACH if state.is_repeatable.get() => {
             Err("a repeatable transaction cannot use ATTACH or DETACH, which no rollback undoes")

@@ -1,4 +1,5 @@
-//! The commit and rollback hooks. They keep a closure from committing what SQLite or the library
+//! The connection's hooks. They end a statement when its generation stops,
+//! keep a closure from committing what SQLite or the library
 //! has already given up, and notice a rollback that the closure was not told of.
 
 use std::ffi::{c_int, c_void};
@@ -9,6 +10,9 @@ use rusqlite::ffi;
 use super::authorizer::install_authorizer;
 use super::state::{ConnectionState, FIRST_ATTACHED_INDEX, Phase};
 
+/// The number of SQLite's instructions between two checks for a stop: about 100 microseconds.
+const PROGRESS_STEP_COUNT: c_int = 10_000;
+
 /// # Safety
 /// `state` outlives its connection, which is open.
 pub(super) unsafe fn install_hooks(state: &ConnectionState) {
@@ -17,6 +21,7 @@ pub(super) unsafe fn install_hooks(state: &ConnectionState) {
     unsafe {
         ffi::sqlite3_commit_hook(handle, Some(handle_commit), context);
         ffi::sqlite3_rollback_hook(handle, Some(handle_rollback), context);
+        ffi::sqlite3_progress_handler(handle, PROGRESS_STEP_COUNT, Some(handle_progress), context);
         install_authorizer(state);
     }
 }
@@ -58,6 +63,16 @@ fn record_rollback(state: &ConnectionState) {
         }
         Phase::Library | Phase::Setup | Phase::Commit => {}
     }
+}
+
+unsafe extern "C" fn handle_progress(context: *mut c_void) -> c_int {
+    // SAFETY: `install_hooks` passed this pointer.
+    let state = unsafe { &*context.cast::<ConnectionState>() };
+    if !matches!(state.phase.get(), Phase::Transaction | Phase::Autocommit) {
+        return 0;
+    }
+    let running = state.file.borrow().get_generation().check_running();
+    c_int::from(running.map_err(|reason| state.record_failure(reason)).is_err())
 }
 
 unsafe extern "C" fn handle_commit(context: *mut c_void) -> c_int {

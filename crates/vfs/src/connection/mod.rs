@@ -2,6 +2,7 @@
 //! database with its [`SchemaKey`], until a call leaves state in it that makes it private.
 
 mod authorizer;
+mod flags;
 mod hooks;
 mod keyword;
 mod linked_vfs;

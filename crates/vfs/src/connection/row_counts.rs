@@ -1,109 +1,79 @@
 //! Keeps SQLite's counts of changed rows from passing between the databases of a connection.
 //!
-//! `last_insert_rowid` has a setter, and `total_changes()` is replaced. `sqlite3_changes` can be set
-//! only by an INSERT, UPDATE or DELETE, but the EXPLAIN of one sets it to 0 without running it. That
-//! needs a writable table in every schema, so each connection has an eponymous virtual one.
+//! `last_insert_rowid` has a setter. `sqlite3_changes` and `sqlite3_total_changes` have none, and a
+//! closure can call them on the raw connection. They read two adjacent integers of the connection's
+//! struct, whose offset an experiment finds once in each process. If it does not, no connection is
+//! shared. `journal/connection-pool.md` has the alternatives.
 
-use std::ffi::{c_char, c_int, c_void};
 use std::sync::LazyLock;
 
-use rusqlite::ffi;
+use rusqlite::{Connection, ffi};
 
-use super::state::{ConnectionState, check_code};
+/// The values of `sqlite3_changes64` and `sqlite3_total_changes64`.
+type Counters = [i64; 2];
 
-pub(super) const RESET_CHANGES_SQL: &str =
-    "EXPLAIN QUERY PLAN INSERT INTO pagegate_no_rows DEFAULT VALUES";
+static COUNTER_OFFSET: LazyLock<Option<usize>> = LazyLock::new(find_counter_offset);
 
 /// The counts that belong to a database, between two of its calls.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RowCounts {
-    pub(super) last_insert_rowid: i64,
-    pub(super) total_changes: i64,
+    last_insert_rowid: i64,
+    total_changes: i64,
 }
 
-/// # Safety
-/// `state` outlives its connection, which is open.
-pub(super) unsafe fn install_row_counts(state: &ConnectionState) -> rusqlite::Result<()> {
-    // The struct has more fields in later versions of SQLite.
-    static MODULE: LazyLock<ffi::sqlite3_module> = LazyLock::new(|| ffi::sqlite3_module {
-        iVersion: 1,
-        xConnect: Some(connect_table),
-        xBestIndex: Some(refuse_query),
-        xDisconnect: Some(disconnect_table),
-        xUpdate: Some(refuse_update),
-        // SAFETY: every field is an integer or an optional function.
-        ..unsafe { std::mem::zeroed() }
-    });
-    let (handle, context) = (state.handle.get(), std::ptr::from_ref(state).cast_mut().cast());
-    // SAFETY: the caller's contract keeps `context` valid, and the module is static.
-    unsafe {
-        let name = c"pagegate_no_rows".as_ptr();
-        check_code(ffi::sqlite3_create_module_v2(
-            handle,
-            name,
-            &*MODULE,
-            std::ptr::null_mut(),
-            None,
-        ))?;
-        check_code(ffi::sqlite3_create_function_v2(
-            handle,
-            c"total_changes".as_ptr(),
-            0,
-            ffi::SQLITE_UTF8 | ffi::SQLITE_INNOCUOUS,
-            context,
-            Some(return_total_changes),
-            None,
-            None,
-            None,
-        ))
+impl RowCounts {
+    pub(super) fn can_restore() -> bool {
+        COUNTER_OFFSET.is_some()
     }
-}
 
-unsafe extern "C" fn return_total_changes(
-    call: *mut ffi::sqlite3_context,
-    _argument_count: c_int,
-    _arguments: *mut *mut ffi::sqlite3_value,
-) {
-    // SAFETY: `install_row_counts` passed the pointer, and `call` is the running function call.
-    unsafe {
-        let state = &*ffi::sqlite3_user_data(call).cast::<ConnectionState>();
-        ffi::sqlite3_result_int64(call, state.get_total_changes());
+    pub(super) fn save(connection: &Connection) -> Self {
+        let [_, total_changes] = get_counters(connection);
+        Self { last_insert_rowid: connection.last_insert_rowid(), total_changes }
     }
-}
 
-unsafe extern "C" fn connect_table(
-    handle: *mut ffi::sqlite3,
-    _context: *mut c_void,
-    _argument_count: c_int,
-    _arguments: *const *const c_char,
-    table: *mut *mut ffi::sqlite3_vtab,
-    _message: *mut *mut c_char,
-) -> c_int {
-    // SAFETY: SQLite passes its connection and a place for the table, whose fields may be zero.
-    unsafe {
-        let code = ffi::sqlite3_declare_vtab(handle, c"CREATE TABLE x (value)".as_ptr());
-        if code == ffi::SQLITE_OK {
-            *table = Box::into_raw(Box::new(std::mem::zeroed()));
+    /// Also sets `changes()` to 0, unless the connection `keeps_change_count`.
+    pub(super) fn restore(self, connection: &Connection, keeps_change_count: bool) {
+        // SAFETY: the connection is open, and this thread holds it.
+        unsafe { ffi::sqlite3_set_last_insert_rowid(connection.handle(), self.last_insert_rowid) };
+        if let Some(offset) = *COUNTER_OFFSET {
+            // SAFETY: as above. Every connection has its counters at this offset.
+            let counters = unsafe { &mut *connection.handle().byte_add(offset).cast::<Counters>() };
+            *counters = [if keeps_change_count { counters[0] } else { 0 }, self.total_changes];
         }
-        code
     }
 }
 
-unsafe extern "C" fn disconnect_table(table: *mut ffi::sqlite3_vtab) -> c_int {
-    // SAFETY: `connect_table` created it from a `Box`.
-    drop(unsafe { Box::from_raw(table) });
-    ffi::SQLITE_OK
+fn get_counters(connection: &Connection) -> Counters {
+    [connection.changes(), connection.total_changes()].map(u64::cast_signed)
 }
 
-extern "C" fn refuse_query(_: *mut ffi::sqlite3_vtab, _: *mut ffi::sqlite3_index_info) -> c_int {
-    ffi::SQLITE_ERROR
+/// Returns the one offset at which the struct follows both counters through two changes.
+fn find_counter_offset() -> Option<usize> {
+    let connection = Connection::open_in_memory().ok()?;
+    // SAFETY: the connection is open, and SQLite has allocated and zeroed its struct.
+    let (start, length) = unsafe {
+        let handle = connection.handle();
+        (handle.cast::<u8>(), ffi::sqlite3_msize(handle.cast()) as usize)
+    };
+    let last_offset = length.checked_sub(size_of::<Counters>())?;
+    let mut offsets: Vec<_> = (0..=last_offset).step_by(align_of::<Counters>()).collect();
+    for sql in
+        ["CREATE TABLE t (n); INSERT INTO t VALUES (1), (2), (3)", "DELETE FROM t WHERE n > 1"]
+    {
+        connection.execute_batch(sql).ok()?;
+        let expected = get_counters(&connection);
+        // SAFETY: each offset is aligned, and within the allocation.
+        offsets
+            .retain(|offset| unsafe { start.add(*offset).cast::<Counters>().read() } == expected);
+    }
+    offsets.pop().filter(|_| offsets.is_empty())
 }
 
-extern "C" fn refuse_update(
-    _table: *mut ffi::sqlite3_vtab,
-    _value_count: c_int,
-    _values: *mut *mut ffi::sqlite3_value,
-    _rowid: *mut i64,
-) -> c_int {
-    ffi::SQLITE_READONLY
+#[test]
+fn restored_counts_are_those_that_sqlite_reports() {
+    let connection = Connection::open_in_memory().unwrap();
+    connection.execute_batch("CREATE TABLE t (n); INSERT INTO t VALUES (1), (2)").unwrap();
+    RowCounts { last_insert_rowid: 7, total_changes: 40 }.restore(&connection, false);
+    let sql = "SELECT changes(), total_changes(), last_insert_rowid()";
+    assert_eq!(connection.query_row(sql, [], |row| row.try_into()), Ok((0, 40, 7)));
 }

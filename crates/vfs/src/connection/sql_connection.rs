@@ -23,7 +23,7 @@ use rusqlite::{Connection, DropBehavior, OpenFlags, Statement, ffi};
 use super::hooks::install_hooks;
 use super::linked_vfs::open_with;
 use super::math_functions::register_math_functions;
-use super::row_counts::{RESET_CHANGES_SQL, RowCounts, install_row_counts};
+use super::row_counts::RowCounts;
 use super::schema_key::SchemaKey;
 use super::setup::ConnectionSetup;
 use super::state::{ConnectionState, FIRST_ATTACHED_INDEX, Phase};
@@ -58,6 +58,7 @@ pub struct SqlConnection {
     state: Rc<ConnectionState>,
     has_changed_schema: bool,
     is_shared: bool,
+    mode: CallMode,
 }
 
 /// These borrow the connection. Creating a `Transaction` parses BEGIN, so one serves every call.
@@ -65,7 +66,6 @@ struct Handles {
     transaction: rusqlite::Transaction<'static>,
     begin: Statement<'static>,
     commit: Statement<'static>,
-    reset_changes: Statement<'static>,
 }
 
 // SAFETY: `Connection` is `Send`, and everything that borrows it or shares `state` moves with it.
@@ -104,8 +104,8 @@ impl SqlConnection {
             let (slot_bytes, slot_count) = LOOKASIDE_SLOTS;
             ffi::sqlite3_db_config(connection.handle(), option, buffer, slot_bytes, slot_count);
             install_hooks(&state);
-            install_row_counts(&state)?;
         }
+        state.is_private.set(!RowCounts::can_restore());
         register_math_functions(&connection)?;
         connection.set_prepared_statement_cache_capacity(OWN_STATEMENT_CACHE_CAPACITY);
         connection.execute_batch(&format!(
@@ -123,6 +123,7 @@ impl SqlConnection {
                 state,
                 has_changed_schema: false,
                 is_shared: false,
+                mode: CallMode::Transaction,
             })),
             Err(error) => {
                 // SAFETY: the pointer came from a `Box`, and nothing borrows it any longer.
@@ -208,13 +209,15 @@ impl SqlConnection {
         counts: RowCounts,
     ) -> Result<(), Failure> {
         let state = &*self.state;
-        let result = self.handles.begin_call(mode, state.keeps_change_count.get());
+        self.mode = mode;
+        counts.restore(&self.handles.transaction, state.keeps_change_count.get());
+        state.flags.borrow_mut().keep_assignments();
+        let result = match mode {
+            CallMode::Transaction => self.handles.begin.raw_execute().map(drop),
+            CallMode::Autocommit => Ok(()),
+        };
         self.check_failure()?;
         result?;
-        // SAFETY: the connection is open.
-        unsafe { ffi::sqlite3_set_last_insert_rowid(state.handle.get(), counts.last_insert_rowid) };
-        let excess = state.get_total_changes() - counts.total_changes;
-        state.total_changes_offset.set(state.total_changes_offset.get() + excess);
         state.is_repeatable.set(is_repeatable);
         state.phase.set(match mode {
             CallMode::Transaction => Phase::Transaction,
@@ -229,8 +232,7 @@ impl SqlConnection {
     }
 
     pub fn get_row_counts(&self) -> RowCounts {
-        let last_insert_rowid = self.get_connection().last_insert_rowid();
-        RowCounts { last_insert_rowid, total_changes: self.state.get_total_changes() }
+        RowCounts::save(self.get_connection())
     }
 
     /// Returns the message of the last statement, if that failed.
@@ -305,6 +307,12 @@ impl SqlConnection {
             let _ = self.get_connection().execute_batch("ROLLBACK");
         }
         self.state.file.borrow_mut().discard_staging();
+        if self.mode == CallMode::Autocommit {
+            let assignments = self.state.flags.borrow_mut().undo_assignments();
+            for (name, value) in assignments {
+                let _ = self.get_connection().pragma_update(None, name, value);
+            }
+        }
         if resets_schema {
             let _ = self.reset_schema();
         }
@@ -357,6 +365,9 @@ impl SqlConnection {
         if is_reusable {
             state.file.borrow_mut().unbind();
         }
+        if state.has_compiled_schema_change.take() {
+            self.get_connection().flush_prepared_statement_cache();
+        }
         state.is_aborted.set(false);
         state.has_discarded_rows.set(false);
         is_reusable
@@ -374,19 +385,7 @@ impl Handles {
         transaction.set_drop_behavior(DropBehavior::Ignore);
         let (begin, mut commit) = (connection.prepare("BEGIN")?, connection.prepare("COMMIT")?);
         commit.raw_execute()?;
-        let reset_changes = connection.prepare(RESET_CHANGES_SQL)?;
-        Ok(Self { transaction, begin, commit, reset_changes })
-    }
-
-    fn begin_call(&mut self, mode: CallMode, keeps_change_count: bool) -> rusqlite::Result<()> {
-        if mode == CallMode::Transaction {
-            self.begin.raw_execute()?;
-        }
-        if self.transaction.changes() != 0 && !keeps_change_count {
-            self.reset_changes.raw_query().next()?;
-            assert_eq!(self.transaction.changes(), 0, "SQLite kept the last call's row count");
-        }
-        Ok(())
+        Ok(Self { transaction, begin, commit })
     }
 }
 

@@ -5,6 +5,7 @@ use std::ffi::CStr;
 
 use rusqlite::ffi;
 
+use super::flags::FlagLog;
 use crate::commit::PendingCommit;
 use crate::file::{DatabaseFile, Failure};
 
@@ -44,8 +45,9 @@ pub(super) struct ConnectionState {
     pub denial: Cell<Option<&'static str>>,
     /// The number of `Statement`s that exist.
     pub statement_count: Cell<usize>,
-    /// What `sqlite3_total_changes` has counted for other databases, less this one's earlier calls.
-    pub total_changes_offset: Cell<i64>,
+    /// This call has compiled a schema change, so cached statements may describe another schema.
+    pub has_compiled_schema_change: Cell<bool>,
+    pub flags: RefCell<FlagLog>,
 }
 
 impl ConnectionState {
@@ -66,12 +68,6 @@ impl ConnectionState {
     pub fn is_autocommit(&self) -> bool {
         // SAFETY: the connection is open whenever it runs a callback or a call.
         unsafe { ffi::sqlite3_get_autocommit(self.handle.get()) != 0 }
-    }
-
-    pub fn get_total_changes(&self) -> i64 {
-        // SAFETY: as in `is_autocommit`.
-        let total = unsafe { ffi::sqlite3_total_changes64(self.handle.get()) };
-        total - self.total_changes_offset.get()
     }
 
     /// Iterates over the statements that have started, and have neither finished nor been reset.
@@ -112,11 +108,3 @@ impl ConnectionState {
 
 /// The index of the first attached schema, after `main` and `temp`.
 pub(super) const FIRST_ATTACHED_INDEX: i32 = 2;
-
-/// Converts the result of a call to SQLite.
-pub(super) fn check_code(code: i32) -> rusqlite::Result<()> {
-    match code {
-        ffi::SQLITE_OK => Ok(()),
-        _ => Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)),
-    }
-}

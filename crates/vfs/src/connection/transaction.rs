@@ -10,8 +10,8 @@ use rusqlite::{CachedStatement, Connection, ErrorCode, Params, Result, Row, ffi}
 use super::keyword::may_control_transaction;
 use super::state::{ConnectionState, Phase};
 
-/// Runs the SQL of one call. Its methods are those of [`rusqlite::Connection`], and cache their
-/// statements.
+/// Runs the SQL of one call. Its methods are those of [`rusqlite::Connection`], and all but
+/// `prepare` and `execute_batch` cache their statements.
 ///
 /// It also dereferences to a [`rusqlite::Transaction`], for every other method and for functions
 /// that take one. That works as on any connection, but the database then keeps the connection to
@@ -26,15 +26,20 @@ impl<'a> Transaction<'a> {
     /// As [`Connection::prepare_cached`].
     #[inline]
     pub fn prepare_cached(&self, sql: &str) -> Result<Statement<'a>> {
-        let statement = self.prepare_statement(sql)?;
-        let statement_count = &self.state.statement_count;
-        statement_count.set(statement_count.get() + 1);
-        Ok(Statement { statement, statement_count })
+        Ok(self.count_statement(Prepared::Cached(self.prepare_statement(sql)?)))
     }
 
-    /// The same as [`Self::prepare_cached`].
+    /// As [`Connection::prepare`]: it compiles `sql` each time, so its columns are always current.
     pub fn prepare(&self, sql: &str) -> Result<Statement<'a>> {
-        self.prepare_cached(sql)
+        let statement = self.raw.prepare(sql).map_err(|error| self.explain_error(error))?;
+        Ok(self.count_statement(Prepared::Uncached(statement)))
+    }
+
+    #[inline]
+    fn count_statement(&self, statement: Prepared<'a>) -> Statement<'a> {
+        let statement_count = &self.state.statement_count;
+        statement_count.set(statement_count.get() + 1);
+        Statement { statement, statement_count }
     }
 
     #[inline]
@@ -65,7 +70,7 @@ impl<'a> Transaction<'a> {
         params: P,
         map_row: F,
     ) -> Result<T> {
-        self.prepare_statement(sql)?.query_row(params, map_row)
+        self.prepare_statement(sql)?.query_row(params, map_row).map_err(|it| self.explain_error(it))
     }
 
     /// As [`Connection::query_one`].
@@ -75,7 +80,7 @@ impl<'a> Transaction<'a> {
         params: P,
         map_row: F,
     ) -> Result<T> {
-        self.prepare_statement(sql)?.query_one(params, map_row)
+        self.prepare_statement(sql)?.query_one(params, map_row).map_err(|it| self.explain_error(it))
     }
 
     /// Returns the rowid of this generation's last insert, or 0.
@@ -90,7 +95,7 @@ impl<'a> Transaction<'a> {
 
     /// Returns the number of rows that this generation has changed.
     pub fn total_changes(&self) -> u64 {
-        self.state.get_total_changes().cast_unsigned()
+        self.raw.total_changes()
     }
 
     /// As [`Connection::is_autocommit`].
@@ -150,9 +155,14 @@ impl fmt::Debug for Transaction<'_> {
     }
 }
 
-/// A cached [`rusqlite::Statement`].
+enum Prepared<'a> {
+    Cached(CachedStatement<'a>),
+    Uncached(rusqlite::Statement<'a>),
+}
+
+/// Dereferences to a [`rusqlite::Statement`].
 pub struct Statement<'a> {
-    statement: CachedStatement<'a>,
+    statement: Prepared<'a>,
     statement_count: &'a Cell<usize>,
 }
 
@@ -160,26 +170,32 @@ impl<'a> Deref for Statement<'a> {
     type Target = rusqlite::Statement<'a>;
 
     fn deref(&self) -> &Self::Target {
-        &self.statement
+        match &self.statement {
+            Prepared::Cached(statement) => statement,
+            Prepared::Uncached(statement) => statement,
+        }
     }
 }
 
 impl DerefMut for Statement<'_> {
     fn deref_mut(&mut self) -> &mut Self::Target {
-        &mut self.statement
+        match &mut self.statement {
+            Prepared::Cached(statement) => statement,
+            Prepared::Uncached(statement) => statement,
+        }
     }
 }
 
 impl Drop for Statement<'_> {
     fn drop(&mut self) {
         // This resets the statement even if its rows were leaked. Its next user would receive them.
-        drop(self.statement.raw_query());
+        drop(self.raw_query());
         self.statement_count.set(self.statement_count.get() - 1);
     }
 }
 
 impl fmt::Debug for Statement<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.statement.fmt(formatter)
+        (**self).fmt(formatter)
     }
 }
