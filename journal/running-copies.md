@@ -44,6 +44,10 @@ adopts the other's incarnation, and a peer that accepts a second nonce. Two proc
 incarnation. `running-copy-large` is exhaustive at 5.2 million states. With one more incarnation, it and `simultaneous-copies` were stopped at 307
 and 126 million states, without a violation.
 
+The searches with restarts have grown: `two-rollbacks` from 0.3 to 9.1 million states, and `overlapping-restarts` from 1.1 to 8.1 million. The likely
+cause, which was not isolated, is that states now differ in their nonces, and that a late announcement repeats a restart. The large variants of
+those two were not run again.
+
 Incarnations alone let two processes exclude each other without end. So a peer first asks the node's address which process answers there.
 That check is outside the state machines, and plays no part in safety. It adds a connection and a round trip to a restart, and it means that a
 node cannot start at an address that its peers do not know.
