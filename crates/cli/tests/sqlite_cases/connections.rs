@@ -145,3 +145,35 @@ async fn failed_call_on_an_empty_database_leaves_no_setting_to_another() {
         assert_eq!(call.durable().await.unwrap(), "éok", "{sql}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn temporary_trigger_and_undone_schema_change_stay_with_their_database() {
+    let cluster = TestCluster::start().await;
+    let (host, mut rooms) = (cluster.connect_host().await, Vec::new());
+    for name in ["trigger", "undone", "plain"] {
+        let mut room = ModeledDatabase::create(&host, name).await;
+        room.run_durably("CREATE TABLE item (id); CREATE TABLE audit (id)").await;
+        room.run_durably("INSERT INTO item VALUES (1)").await;
+        rooms.push(room);
+    }
+    let sql =
+        "CREATE TEMP TRIGGER note AFTER INSERT ON item BEGIN INSERT INTO audit VALUES (0); END";
+    rooms[0].run_durably(sql).await;
+    let call = rooms[1]
+        .database
+        .execute(|it| it.execute_batch("CREATE TABLE extra (id); DROP TABLE absent"));
+    call.durable().await.unwrap_err();
+    // SQLite compiles this without reading the file, so only its parsed schema decides.
+    let call = rooms[1]
+        .database
+        .transaction(|it| Ok::<_, rusqlite::Error>(it.prepare("SELECT * FROM extra").is_ok()));
+    assert!(!call.durable().await.unwrap());
+    for sql in ["INSERT INTO item VALUES (2)", "CREATE TABLE extra (other)"] {
+        for room in &mut rooms {
+            room.run_durably(sql).await;
+        }
+    }
+    for room in rooms {
+        room.assert_stored_contents(&cluster).await;
+    }
+}

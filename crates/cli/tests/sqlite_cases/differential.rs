@@ -278,7 +278,7 @@ async fn run_sharing_databases(fixture: &Fixture, seed: u64, thread_index: u64) 
         for run in &mut runs {
             match step {
                 0..66 => run.run_queued_calls().await,
-                66..74 if run.generator.random.random_bool(0.3) => {
+                66..74 if run.generator.random.random_bool(0.6) => {
                     let statement = match run.generator.random.random() {
                         true => run.generator.generate_setting(),
                         false => run.generator.generate_pragma(),

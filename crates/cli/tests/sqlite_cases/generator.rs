@@ -76,7 +76,12 @@ const PRAGMA_STATEMENTS: &[&str] = &[
 const SETTING_STATEMENTS: &[&str] = &[
     "PRAGMA {recursive_triggers|case_sensitive_like|reverse_unordered_selects} = {ON|OFF}",
     "PRAGMA {defer_foreign_keys|query_only|query_only} = {ON|OFF|OFF|OFF}",
-    "CREATE TEMP TRIGGER note AFTER INSERT ON player BEGIN INSERT INTO audit (length) VALUES (0); END",
+    "CREATE TEMP TRIGGER note AFTER INSERT ON t1 BEGIN INSERT INTO audit (length) VALUES (0); END",
+];
+
+const UNDONE_STATEMENTS: &[&str] = &[
+    "{CREATE TABLE undone (id)|CREATE INDEX index_0 ON $table (number)|DROP TABLE $table}",
+    "ALTER TABLE $table ADD COLUMN extra DEFAULT $key",
 ];
 
 /// The words of the statements that change the schema or the connection.
@@ -180,10 +185,13 @@ impl Generator {
         let form = forms.choose_weighted(&mut self.random, |entry| entry.0).unwrap().1;
         let has_transaction = form != Form::Execute || self.random.random();
         let length = *[1, 1, 2, 4, 7, 11].choose(&mut self.random).unwrap();
+        let returns_error = self.random.random_bool(0.15);
         let generate_statement = |_| match self.random.random_range(0..100) {
             0..25 if has_transaction && length > 1 => self.expand_template(SAVEPOINT_STATEMENT),
             // One call then has several commits, of which a later one rewrites the whole file.
             0..6 if !has_transaction => Statement::new("VACUUM"),
+            // A schema change that is undone must leave no trace in the connection.
+            25..50 if keeps_structure && returns_error => self.choose_statement(UNDONE_STATEMENTS),
             _ if keeps_structure => self.generate_statement_of_kind(false),
             // A repeated closure would find its own earlier setting.
             25..28 if form != Form::Repeatable => self.generate_setting(),
@@ -195,7 +203,7 @@ impl Generator {
             plan.script.push(self.expand_template("{COMMIT|COMMIT|COMMIT|END|ROLLBACK|SELECT 1}"));
             plan.may_leave_transaction_open = self.random.random();
         }
-        plan.returns_error = self.random.random_bool(0.15);
+        plan.returns_error = returns_error;
         // The model stops at the rollback, so it would miss a later pragma.
         let has_pragma = plan.script.iter().any(|statement| statement.sql.starts_with("PRAGMA"));
         plan.ignores_rollback = form != Form::Execute && !has_pragma && self.random.random();
