@@ -1,0 +1,75 @@
+# Checks for results that are false
+
+## The problem
+
+The first release passed its differential tests and chaos runs of hundreds of thousands of tickets, and still reported writes that had not happened:
+a durable ticket for a statement that a deferred constraint had undone, `Survived` for a rolled-back trade, another result on a shared connection.
+The checkers called the API in the one way that works. Every statement was read to its end, no write violated a constraint, every ticket came from its own
+call, and the pooled test left out the pragmas that a shared connection ignored.
+
+## The chaos run
+
+A history now also has writes that violate a constraint in a statement or at the commit, abandoned statements, ignored errors, a connection setting, tickets
+taken elsewhere, and bursts of queued calls, some dropped and some required. Six promises are new, and each has a mutated history that must violate it.
+
+Runs of 20-25 s on `3c25492`, with the patch in [experiments/false-results](../experiments/false-results). Each cell is violations of cases:
+
+| Promise | Rust alone | All three interfaces | Cause |
+|---|---|---|---|
+| ReportedViolation | 27 of 241 | Rust 20 of 157 | `query_row` on `RETURNING` hid the failed commit |
+| NotAppliedOutcome | 121 of 122 | Rust 90 of 90 | A rollback's identifier named the commits before it |
+| ConnectionSetting | 82 of 418 | Rust 15 of 96 | A pooled connection ignored the pragma |
+| SingleRun | | Node.js 662 of 3,771 | The body ran again after a page miss |
+| Durability | | Extension 10 of 360 | A ticket taken on another thread after a reopen |
+
+No other promise was violated. That release has no queue, so QueueOrder and RequiredCall had no case.
+
+**Bursts on a host that refuses are always required.** A dropped call that is refused leaves a hole that no history records, and the possible states
+become all subsets. A required refusal stops the generation, so they stay prefixes.
+
+**A mistake in the driver protocol.** It told the extension's driver to report a refused plain `pagegate_ticket()` as a stop. That refusal belongs to the name,
+not to the running generation, so two runs had 8 and 44 false violations of PermanentStop. The driver now falls back to the generation's ticket, which
+claims as much.
+
+## The differential tests
+
+The old tests awaited each call and then ran it on stock SQLite. With a queue, refusals and takeovers, the test cannot know beforehand which calls the
+model should keep. It now makes a batch of calls, collects what the caller was told, resolves unknown outcomes in the next generation, and only then runs the
+batch on the model, undoing what was reported as not applied. Any false report shows as different contents.
+
+They were not adapted to `3c25492`, whose API has none of the results that they check. Ten bugs were planted in the new library instead. The number is the first
+failing seed, and an empty cell is a bug that needs a second database:
+
+| Planted bug | One database | Databases that share |
+|---|---|---|
+| The setup is not in the pool's key | | 1 |
+| A pragma leaves the connection shared | | 0 |
+| A rollback after returned rows is a success | Fails | Fails |
+| `changes()` is not reset | 0 | 0 |
+| `last_insert_rowid()` is not restored | 11 | 0 |
+| A required call's failure stops nothing | 1 | 0 |
+| An unknown outcome is reported as not applied | 0 | 0 |
+| A dropped call's failure is hidden | 0 | 0 |
+| A temporary trigger leaves the connection shared | **Missed** | **Missed** |
+| The parsed schema survives an undone `execute` | **Missed** | **Missed** |
+
+More triggers and undone schema changes in the generator did not catch the last two. SQLite notices a stale schema as soon as a statement runs, so that one shows
+only in `prepare`. Why the random test misses the trigger is not known; a database may get its own last connection back more often than the test assumes.
+A directed test catches both.
+
+### Defects found in the new library
+
+| Found by | Defect |
+|---|---|
+| 7 of the first 300 seeds | After an R*Tree write, a failed `INSERT OR ROLLBACK` left SQLite with a read lock in autocommit mode. The library took the connection for unusable and stopped the generation. |
+| 3 of the first 15 seeds | `total_changes()` counted the runs of a repeatable closure that a page miss had ended. |
+| Reading the authorizer | A `COMMIT` that an earlier `execute` had cached was not denied in a transaction, so the result depended on the connection. |
+
+None reported a write that had not happened.
+
+### Wrong guesses in the oracle
+
+- "Nothing is applied after a call that failed at a stop." A read or a rollback fails with the commits before it, which may survive, as may later ones.
+- "The model can predict whether such a call was rolled back." Not if its closure ignored an error. The model then kept writes that were never applied, and
+  a seed failed only when the fence came at that call. A call that fails at a stop has no commit, so the model now always undoes it.
+- A refused call behind a lost commit saw that commit, so its outcomes cannot be compared.
