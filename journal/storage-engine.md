@@ -1,5 +1,7 @@
 # The storage engine
 
+The layout that this entry chose was replaced; see [page-store-layout.md](page-store-layout.md).
+
 ## Problem
 
 A replica may spend 3 us of CPU and 900 bytes of disk on a commit. A tenth of the commits of `peak.toml` change a few bytes of a page

@@ -102,6 +102,9 @@ impl<'a> StoredView<'a> {
     /// Returns patch lists that bring any state from `since_index` on up to the view. Each patch
     /// that holds a whole page is verified.
     pub fn read_changes(&mut self, since_index: u64) -> Result<Vec<Bytes>, PageError> {
+        // Each window of pages would otherwise read a small part of every layer.
+        let changed_layers = self.layers.iter().filter(|layer| layer.last_change > since_index);
+        self.source.preload(changed_layers.map(|layer| &layer.extent));
         let (stack, page_count) =
             (self.open_stack(since_index, |_| true)?, count_pages(self.view.file_size));
         let changed: Vec<_> = if since_index == 0 {
