@@ -76,7 +76,14 @@ against 152. The number of layers moves like the digits of a counter in base 8, 
 minutes, and a new base costs one read for each of its scattered layers. A database of 5 MiB does that about 12 times less often. It is
 the better case for a start and for the scrub, which I did not measure at the real size.
 
-REAL_RUN
+On real processes, `many-databases.toml` with nine tenths of each database as zeros ran 25,000 databases at 250,000 commits a second for
+180 s, and verified. One node had a loop device to itself, with the WAL on it and the kernel's cache on. That device completed 467 to
+1,293 operations a second, in periods of 10 s. The machine's load was up to 108, so the ticket p99 of 2.5 s says nothing, and the WAL
+wrote about half of the 500 groups a second that it may. At 500, the WAL is 1,500 operations as the kernel counts them, which with the
+worst tenth above would be at the limit of 3,000, and with the mean about 2,150.
+
+A first attempt limited the host's local files to 8 GiB, for 21 GiB of databases. The host then read 2 KB from each replica for each
+commit, and three quarters of the commits failed.
 
 ## What did not help
 

@@ -117,7 +117,7 @@ pub enum ShardCondition {
     WaitingForPeers(Vec<NodeId>),
     /// These members lost state, which is more than the failure model covers.
     WaitingForOperator(Vec<NodeId>),
-    /// This many databases lag behind a peer or have a damaged page image.
+    /// This many databases lag behind a peer or have damaged or unconfirmed pages.
     CatchingUp(u32),
     /// This many databases are damaged or missing here, and no peer has supplied an intact copy.
     NoIntactCopy(u32),
@@ -151,7 +151,7 @@ impl fmt::Display for ShardCondition {
             Self::NoIntactCopy(count) => write!(
                 formatter,
                 "no peer has supplied an intact copy of {count} damaged or missing databases; if \
-                 their page images are damaged on two members, restore a disk, or empty both \
+                 their pages are damaged on two members, restore a disk, or empty both \
                  disks and run `pagegate cluster accept-loss`"
             ),
         }

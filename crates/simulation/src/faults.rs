@@ -35,8 +35,8 @@ pub enum Fault {
     RollBack,
     Wipe,
     CorruptWal,
-    CorruptImage,
-    LoseImage,
+    CorruptSegment,
+    LoseSegment,
     CorruptManifest,
     CorruptBothManifests,
     /// A block of any file overwrites a block of a file of this kind.
@@ -86,8 +86,8 @@ impl Fault {
         (Self::RollBack, 6),
         (Self::Wipe, 4),
         (Self::CorruptWal, 3),
-        (Self::CorruptImage, 3),
-        (Self::LoseImage, 1),
+        (Self::CorruptSegment, 3),
+        (Self::LoseSegment, 1),
         (Self::CorruptManifest, 1),
         (Self::CorruptBothManifests, 1),
         (Self::MisdirectWrite(FileKind::Wal), 3),
@@ -282,7 +282,7 @@ impl Simulation {
         }
         let prefix = match fault {
             Fault::CorruptWal => "wal-",
-            Fault::CorruptImage | Fault::LoseImage => "segment-",
+            Fault::CorruptSegment | Fault::LoseSegment => "segment-",
             Fault::CorruptManifest | Fault::CorruptBothManifests => "manifest-",
             Fault::MisdirectWrite(kind)
             | Fault::LoseWrite(kind)
@@ -327,12 +327,12 @@ impl Simulation {
                 // Most of a small frame is padding.
                 disk.flip_bit(name, offset / 4096 * 4096 + offset % 64);
             }
-            Fault::CorruptImage => {
-                count_branch("fault: bit flipped in an image");
+            Fault::CorruptSegment => {
+                count_branch("fault: bit flipped in a segment");
                 disk.flip_bit(name, offset);
             }
-            Fault::LoseImage => {
-                count_branch("fault: image file lost");
+            Fault::LoseSegment => {
+                count_branch("fault: segment lost");
                 disk.lose_file(name);
             }
             Fault::CorruptManifest => {

@@ -171,7 +171,7 @@ impl ReplicaOutput for Outbox {
         self.is_disk_low
     }
 
-    /// A copy is written to the WAL and then to an image.
+    /// A copy is written to the WAL and then to a segment.
     fn get_copy_limit_bytes(&self) -> u64 {
         let limit = (self.spare_disk_bytes / 2).saturating_sub(self.open.frame.len() as u64);
         limit.max(MIN_COPY_LIMIT_BYTES)
