@@ -1,0 +1,83 @@
+# Review of the queued-call API for false results
+
+## Problem
+
+The tests of 0.1.0 called the API in the one way that worked, and missed durable tickets for writes that never happened. After the
+redesign, a model reviewer that had written none of the code tried to get a false result from each interface. A false result is a
+write reported as durable that is absent, or as lost that is present; a closure that runs twice; a result that depends on a shared
+connection or a cold page; state that passes between databases; a hang; or one database that delays another.
+
+## Method
+
+The cases ran on debug builds against local clusters of three nodes with a round trip of 5 ms, on a heavily loaded machine, so the
+times below show only orders of magnitude. The first Rust pass, and the first pass of each other interface, used only the manual. Later
+Rust and Node.js cases also used the source. Findings are from `fe9c113` and `0475ee8`; each fix was checked with its original case at `ae4da6e`.
+
+| Interface | Cases | Reference |
+|---|---|---|
+| Rust | 45 SQL scenarios, most on two interleaved databases; 44 programs | Stock SQLite on a file; the next generation's rows |
+| Extension | 40 Python and 17 `better-sqlite3` programs | The recovered rows |
+| Shell | 40 scripts; stalls, a fence and closed output | The `sqlite3` shell |
+| Node.js | 35 programs, one of which runs 27 bodies on a local and on a cold database | `better-sqlite3`; the recovered rows |
+
+## Findings
+
+| Interface | Input | Result before | State |
+|---|---|---|---|
+| Rust | A call fails, and its result is dropped after a timeout or after `call.await?`; or an unrelated barrier takes the error | The writer's barrier, the close and `drain` succeeded | Fixed |
+| Rust | `tx.prepare` after `ALTER TABLE`, or after another database's rolled-back `CREATE TABLE` | The old columns; a table that did not exist | Fixed |
+| Rust | `total_changes()` through `&Connection` | Another database's count of 50 | Fixed |
+| Rust | A setup that reads its database | Another database's `query_only` | Fixed |
+| Rust | `PRAGMA temp.user_version`; `journal_mode = MEMORY` after a setup with `TRUNCATE` | The setting vanished | Fixed |
+| Rust, Node.js | The manual's migration script fails after `PRAGMA foreign_keys = OFF` | The next call committed an orphan | Fixed |
+| Rust, Node.js | A fence during an endless statement | The queued calls never failed | Fixed |
+| Rust | A closure waits for a later call of its own database | A deadlock | Fixed: it panics with the cause |
+| Rust | 60 closures sleep, on 4 cores | Another database's commit took 1,887 ms | Fixed: 12 ms |
+| Rust | `tokio::spawn` in a closure, which worked in 0.1.0 | A panic, and no upgrade step | The changelog has the step |
+| Node.js | One branch of `Promise.all` fails, and another later sends through a gate | The client got the message of a rolled-back body | Fixed |
+| Node.js | A statement fails inside `forEach(async ...)`, and the body awaits a later one | Durable without that row | Fixed |
+| Node.js | A loop of `await db.transaction(...)` | Another database waited for all 3 s | Fixed: 59 ms |
+| Node.js | Two bodies call each other's database | Both waited for their timeout | Fixed: `DEADLOCK` |
+| Node.js | A misspelled option; parameters for a script | Ignored; NULL was inserted | Fixed |
+| Extension | A reader takes a ticket while an autocommit `RETURNING` waits for its lock | The generation stopped | Fixed |
+
+These remain:
+
+- In Rust, `let _call = db.transaction(...)` that fails is not reported by a barrier or the close while the variable lives. The
+  error belongs to whoever holds the call.
+- A barrier's `Outcome::Lost` means that at least one of its calls is absent. Others may have survived.
+- An endless statement ends only when its generation stops, and `durability_timeout` does not stop it.
+- In Node.js, a statement that fails after another has won their `Promise.race` counts as handled, and the rest commits. A message
+  from a timer callback is not part of the body that set the timer, so it leaves after a rollback too.
+- A database with a malformed schema cannot be opened in Rust to repair it. `PRAGMA foreign_keys = OFF` inside a transaction can say only "not
+  authorized" when it is stepped through a statement.
+
+## What found nothing
+
+- **Outcomes under a fence.** Twelve databases each ran 40 rounds of 300 queued calls, with failures and schema changes, against a concurrent
+  open. In three runs of 144,000 calls, every call's result and outcome agreed with the recovered rows.
+- **Rust:** temporary objects, attached files, encodings, page sizes, vacuum modes, constant views and virtual tables beside a shared
+  connection; discarded schema changes; leaked statements; deferred constraints behind `RETURNING`; a refused commit that also wrote a temporary
+  table; panics in destructors; interrupts; cancelled opens and fetches; a drop followed by an open; 300 cold calls in a stall.
+- **Extension:** no false ticket from open cursors, blob handles, savepoints, pending FTS5 writes, a full backlog, the backup API, a close, reopen
+  or higher epoch during a `RETURNING`, two clusters, or a fork. The price is a stopped generation even if the driver did report the error.
+- **Shell:** every difference from `sqlite3` was an error, a declined pragma, a withheld row, the format of a value, or a kept CR in a literal. No row left during a stall.
+- **Node.js:** the 27 bodies had the same results on a local and on a cold database. Mutated parameters, getters, `AsyncLocalStorage`,
+  terminated workers and outcomes under dropped acknowledgements were right.
+- **Programs of 0.1.0:** the README's program ran unchanged, the actor example ran after adding `move`, and the snippets of the Rust manual compiled
+  after replacing `pooled_transaction`.
+
+## The ported tests
+
+Six checks of `host_api` had become less strict. One masked exactly the change counter that it was meant to check, and one took its expectation
+from the code under test. Four had lost their subject: the end of a pool's connections, a call dropped during a fetch, the commit of a leaked
+write statement, and unusual statements that leave state in a connection. All have replacements, the last for two of the five statements named.
+
+## Lessons
+
+The replication path and the quorum's outcomes gave no false result. The findings were in conveniences above them: a statement cache behind
+`prepare`, one slot for a discarded error, a scope that ended before its promises did. The interleaved SQL scenarios found little, because
+they ran each statement to its end. The leaks showed in metadata and in methods that bypass SQL.
+
+One suspicion was wrong. In the first run under a fence, 66 barriers survived behind a call that was not applied. After the check excluded
+closures that fail by themselves, whose callers had received an error, there were none.
