@@ -44,7 +44,7 @@ failing seed, and an empty cell is a bug that needs a second database:
 |---|---|---|
 | The setup is not in the pool's key | | 1 |
 | A pragma leaves the connection shared | | 0 |
-| A rollback after returned rows is a success | Fails | Fails |
+| A rollback after returned rows is a success | 1 | 6 |
 | `changes()` is not reset | 0 | 0 |
 | `last_insert_rowid()` is not restored | 11 | 0 |
 | A required call's failure stops nothing | 1 | 0 |
@@ -61,7 +61,7 @@ A directed test catches both.
 
 | Found by | Defect |
 |---|---|
-| 7 of the first 300 seeds | After an R*Tree write, a failed `INSERT OR ROLLBACK` left SQLite with a read lock in autocommit mode. The library took the connection for unusable and stopped the generation. |
+| At least 7 of 300 seeds | After an R*Tree write, a failed `INSERT OR ROLLBACK` left SQLite with a read lock in autocommit mode. The library took the connection for unusable and stopped the generation. |
 | 3 of the first 15 seeds | `total_changes()` counted the runs of a repeatable closure that a page miss had ended. |
 | Reading the authorizer | A `COMMIT` that an earlier `execute` had cached was not denied in a transaction, so the result depended on the connection. |
 

@@ -32,6 +32,15 @@ pub const SETUPS: [Setup; 4] = [
     },
 ];
 
+/// Each boolean pragma that a script may change, and a query for its value.
+const FLAG_QUERIES: [(&str, &str); 5] = [
+    ("case_sensitive_like", "SELECT 'a' NOT LIKE 'A'"),
+    ("foreign_keys", "PRAGMA foreign_keys"),
+    ("query_only", "PRAGMA query_only"),
+    ("recursive_triggers", "PRAGMA recursive_triggers"),
+    ("reverse_unordered_selects", "PRAGMA reverse_unordered_selects"),
+];
+
 pub struct Prediction {
     pub outcomes: Vec<Outcome>,
     /// Whether the call succeeds. `None` if the closure ignored an error that undid a transaction, so
@@ -66,13 +75,23 @@ impl Model {
         let snapshot = is_undone.then(|| {
             let mut snapshot = Connection::open("").unwrap();
             copy_database(&self.connection, &mut snapshot);
-            snapshot
+            (snapshot, self.format_flag_pragmas())
         });
         let prediction = self.run_without_transaction(plan);
-        if let Some(snapshot) = snapshot {
+        if let Some((snapshot, flag_pragmas)) = snapshot {
             self.run_writable(|model| copy_database(&snapshot, &mut model.connection));
+            self.connection.execute_batch(&flag_pragmas).unwrap();
         }
         prediction
+    }
+
+    /// Returns the SQL that restores the flags which a failed `execute` must leave as they were.
+    fn format_flag_pragmas(&self) -> String {
+        let format_pragma = |(name, query): (&str, &str)| {
+            let value: bool = self.connection.query_one(query, [], |row| row.get(0)).unwrap();
+            format!("PRAGMA {name} = {value};")
+        };
+        FLAG_QUERIES.map(format_pragma).concat()
     }
 
     fn run_transaction(&self, plan: &Plan, is_undone: bool) -> Prediction {
