@@ -4,6 +4,8 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use pagegate_transport::NodeConfig;
@@ -24,7 +26,7 @@ pub fn run_store(config_path: impl AsRef<Path>) -> Result<()> {
     initialize_logging("info", LogFormat::Text);
     let config = NodeConfig::from_file(config_path)?;
     raise_open_file_limit();
-    delay_memory_purge();
+    spawn_memory_purge().context("cannot start a thread")?;
     let pid_path = get_pid_path(config_path);
     let Some(pid_file) = lock_pid_file(&pid_path, &config.data_directory)? else {
         return serve_until_shutdown(config);
@@ -39,7 +41,7 @@ pub fn run_store(config_path: impl AsRef<Path>) -> Result<()> {
 
 fn serve_until_shutdown(config: NodeConfig) -> Result<()> {
     let id = config.id;
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let core_count = thread::available_parallelism().map_or(1, usize::from);
     let (min_count, max_count) = RUNTIME_THREAD_COUNTS.into_inner();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((core_count / CORES_PER_RUNTIME_THREAD).clamp(min_count, max_count))
@@ -53,14 +55,25 @@ fn serve_until_shutdown(config: NodeConfig) -> Result<()> {
     result.with_context(|| format!("node {id}"))
 }
 
-/// Keeps freed memory for longer than a checkpoint cycle. Otherwise each cycle returns its records'
-/// memory to the kernel and faults it in again, which triples the cost of an append.
-fn delay_memory_purge() {
-    const PURGE_DELAY_MS: std::ffi::c_long = 15_000;
+/// Returns freed memory to the kernel once a minute, on a thread of its own. By default the
+/// allocator does so after a second, on the next thread that frees memory. That can be a commit
+/// thread with the node's lock, and the next checkpoint cycle then faults the memory in again.
+fn spawn_memory_purge() -> io::Result<()> {
+    const PURGE_INTERVAL: Duration = Duration::from_secs(60);
+    // A negative delay would disable the explicit purge too.
+    const UNREACHED_DELAY_MS: std::ffi::c_long = 3_600_000;
     // SAFETY: no other thread has started, and the option takes any number of milliseconds.
     unsafe {
-        libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, PURGE_DELAY_MS)
+        libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, UNREACHED_DELAY_MS)
     };
+    let purge = || {
+        loop {
+            thread::sleep(PURGE_INTERVAL);
+            // SAFETY: any thread may call it at any time.
+            unsafe { libmimalloc_sys::mi_collect(true) };
+        }
+    };
+    thread::Builder::new().name("store-purge".to_owned()).spawn(purge).map(drop)
 }
 
 /// Overwrites in place, because a rename would detach the lock from the path.
