@@ -58,3 +58,37 @@ queueing is the likely cause; I did not isolate it.
 
 [Copy operations](copy-operations.md) later removed the disk's bandwidth as a limit, and [tail-latency.md](tail-latency.md) continues from there.
 The dispatch thread now also prefetches the logs of a batch, which it finds by hash: 3,748 samples became 2,417 in 3 s at 187,000 commits/s.
+
+## Commit threads, and a WAL limit without a stop
+
+The dispatch thread cost a wake-up and a move of every request between cores. Peers' copies were encrypted on the hosts' two threads, 128 of
+their requests ran under one lock, and at its WAL limit a node read nothing until its checkpoint ended.
+
+| Change | Reason |
+|---|---|
+| A connection's task applies its own requests, on a thread with its own runtime | No hand-over. A database has one connection, so its log stays on one core. |
+| Every socket is registered with a commit thread, and its task moves away at its first read, pull or status request | TLS cannot change its socket, and the role is unknown before the handshake. The extra wake-up thus falls on peers and page replies. |
+| A peer's request or a read takes the lock alone, and hands it to a waiting thread | Commits wait for one of them, not for 128. |
+| Background threads run at nice 10 | They keep a tenth of a contended core. `SCHED_IDLE` would need a scheduler of ours for the reserved share. A thread cannot regain its priority, so urgent jobs go to a second pool. |
+| From two thirds of the WAL limit, `b` bytes cost hosts `4 s * b * (1 / free - 3 / limit)`, at most 100 ms for each batch | The cost rises from 0, and the limit is approached ever more slowly. In the unit test's model, 600,000 commits/s without any checkpoint run at full rate for 8 s and are still read after 30 s. |
+| Small batches are packed into runs of 16 KiB | 32 bytes for each record instead of 128, no frame stays in memory, and a fold visits runs under the lock. |
+| A thread purges the allocator once a minute | mimalloc's source shows that it purges all free memory on the next thread that frees a page. |
+
+All figures are from `measure_node` (`crates/cli/examples`): one node on tmpfs, 2,000 databases, three patches in each commit. Compilers kept the
+machine at a load of 20 to 115 on 32 cores, so differences below 20% mean nothing, and no latency here decides anything. Each figure is one run.
+
+| Build | Commit threads | CPU for each append at 600,000/s, us | Most appends/s | CPU at that rate, us |
+|---|--:|---|---|---|
+| Commit threads | 1 | 2.36, 1.90 | 654,000 | 2.37 |
+| | 4 | | 1,180,000 | 1.87 |
+| And runs | 1 | 2.38, 1.70, 1.86, 1.78 | 705,000, 778,000, 991,000 | 2.27, 1.70, 1.33 |
+| | 4 | 2.45 | 1,116,000 | 1.65 |
+
+- **Both goals are missed**: 1.5 us, and 2,000,000 appends a second.
+- **I expected runs to save 0.7 us.** The two alternated pairs at 600,000/s differ by less than 0.05 us. The checkpoint's share of the profile
+  fell from 31% to 21%, in two runs with different numbers of threads.
+- **I expected four threads to double the rate.** They added 13% and cost 0.7 us for each append, so a node now has at most four, and two up to
+  17 cores. About a third of the node's CPU runs under its one lock. More capacity needs a lock for each group of shards.
+- **What remains is memory latency.** The prefetch of logs is 10% of the profile, and two thirds of the decoder's 10% is one load from its table of
+  generations. Huge pages and a prefetch for that table were not tried. Encoding the WAL's entry and the acknowledgement takes about 5%.
+- **Not measured by themselves**: removing the dispatch thread, the priorities and the purge. One acknowledgement for each frame was not built.

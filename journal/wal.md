@@ -13,7 +13,7 @@ been synced. Each of these lost a durable commit without an error:
 | A second power loss during a start | The start rewrote the last acknowledged frame in place. |
 | All three data directories are empty | That looked like a first start. |
 
-A group of 4 GiB panicked, and the WAL alone took up to 4,000 disk calls a second.
+A group of 4 GiB panicked, and the WAL alone took 1,300 to 3,000 disk operations a second.
 
 ## Which frames count
 
@@ -70,7 +70,8 @@ disk and faults were ported to `3c25492`, with one new fault at a time and 2,000
 
 The failures without progress were not traced one by one. No seed of that run read a wrong page, although a misdirected block can cause that.
 
-A server that never calls fsync is outside the simulator's reach. `a_ticket_waits_for_the_fsync_of_the_wal` blocks the system call in real nodes.
+A server that never calls fsync is outside the simulator's reach. `a_ticket_waits_for_the_fsync_of_the_wal` blocks the system call in real nodes, and
+failed for both a server without fsync and one that sends before it writes.
 
 ## Bugs and wrong guesses
 
@@ -80,4 +81,4 @@ A server that never calls fsync is outside the simulator's reach. `a_ticket_wait
 | A repaired node that restarted before its next checkpoint reported its loss again, so a second lost disk stopped the shard. | A test on real nodes. The simulator's audit waits for that checkpoint. |
 | With space for commits but not for an import, a delete freed nothing for a whole checkpoint interval. | Tests that took 60 s longer |
 | I expected random seeds to catch a start that skips its fsync. None of 3,000 did, because the next frame's fsync covers the same file. It has a scenario. | |
-| 29 of 20,000 seeds failed at first, nearly all in the audit: with 20 databases the scrub never pauses, so no node was idle. | |
+| 29 of 20,000 seeds failed at first, all in the audit of a repair: with 20 databases the scrub never pauses, and an idle node keeps an unreadable block after its last frame. | |

@@ -4,23 +4,30 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
+use pagegate_protocol::admin::Fault;
+use pagegate_transport::ClusterConfig;
 use tempfile::TempDir;
 
 use crate::support::command::EXECUTABLE;
 use crate::support::ledger::{Ledger, expect_durable};
-use crate::support::{TestCluster, wait_until};
-use crate::{close_ledgers, verify_counts, wait_for_status};
+use crate::support::{TestCluster, UNTIL_CLEARED, wait_until};
+use crate::{close_ledgers, get_node_status, verify_counts, wait_for_status};
 
 /// The faults of every node of a cluster.
 struct Faults(TempDir);
 
 impl Faults {
     async fn start_cluster() -> (TestCluster, Self) {
+        Self::start_cluster_with("", None).await
+    }
+
+    /// Each node starts after the shell command `setup`.
+    async fn start_cluster_with(setup: &str, storage: Option<toml::Table>) -> (TestCluster, Self) {
         let faults = Self(TempDir::new().unwrap());
         let directory = faults.0.path();
         fs::write(directory.join("faults.c"), include_str!("system_calls.c")).unwrap();
         let script = format!(
-            "#!/bin/sh\nLD_PRELOAD={:?} exec {EXECUTABLE:?} \"$@\"",
+            "#!/bin/sh\n{setup}\nLD_PRELOAD={:?} exec {EXECUTABLE:?} \"$@\"",
             directory.join("faults.so")
         );
         fs::write(directory.join("node.sh"), script).unwrap();
@@ -35,7 +42,7 @@ impl Faults {
                 .success()
         );
         let cluster = TestCluster::start_with(|options| {
-            (options.executable, options.storage) = (directory.join("node"), None);
+            (options.executable, options.storage) = (directory.join("node"), storage);
         });
         (cluster.await, faults)
     }
@@ -140,4 +147,46 @@ async fn a_failed_fsync_of_the_directory_after_the_controllers_write_ends_the_no
     // An election makes a survivor write its vote. No checkpoint is due for a minute.
     cluster.kill_node(leader).unwrap();
     wait_until("a survivor has exited", async || !cluster.reap_exited_nodes().is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn more_connections_than_descriptors_leave_checkpoints_running() {
+    let storage = toml::toml! { checkpoint_interval = "100ms" };
+    let (cluster, _faults) = Faults::start_cluster_with("ulimit -n 128", Some(storage)).await;
+    let mut room = Ledger::create(&cluster.connect_host().await, "room").await;
+    let address = &ClusterConfig::from_file(cluster.get_config_path()).unwrap().nodes[0].address;
+    let connect = |_| std::net::TcpStream::connect(address).unwrap();
+    let _connections: Vec<_> = (0..150).map(connect).collect();
+    let manifest_path = cluster.get_node_directory(0).join("manifest-b");
+    for _ in 0..3 {
+        let manifest = fs::read(&manifest_path).unwrap();
+        room.commit_durably(5).await;
+        wait_until("a checkpoint", async || {
+            let descriptors = format!("/proc/{}/fd", cluster.get_node_pid(0).unwrap());
+            let descriptor_count = fs::read_dir(descriptors).unwrap().count();
+            assert!(descriptor_count < 128, "connections took every descriptor");
+            fs::read(&manifest_path).unwrap() != manifest
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_reports_the_time_in_which_it_did_not_read() {
+    let cluster = TestCluster::start_with(|options| options.storage = None).await;
+    let database = cluster.connect_host().await.open_or_create("large").await.unwrap();
+    assert_eq!(get_node_status(&cluster, 0).await.read_pause_us, 0);
+    cluster.inject_fault(Some(0), Fault::StallDisk(UNTIL_CLEARED)).await;
+    // This is more than the open group of a node holds.
+    for index in 0..24 {
+        let sql = format!("CREATE TABLE t{index} AS SELECT randomblob(1000000)");
+        database.transaction(move |tx| tx.execute_batch(&sql)).durable().await.unwrap();
+    }
+    wait_for_status(&cluster, 0, "a read pause", |status| status.longest_read_pause_us > 200_000)
+        .await;
+    cluster.inject_fault(Some(0), Fault::Clear).await;
+    wait_for_status(&cluster, 0, "the node has caught up", |status| status.wal_bytes > 24_000_000)
+        .await;
+    let status = get_node_status(&cluster, 0).await;
+    assert!(status.read_pause_us >= status.longest_read_pause_us, "{status:?}");
 }

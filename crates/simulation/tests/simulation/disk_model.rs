@@ -1,10 +1,11 @@
 //! The simulated disk loses what a real one may lose, and nothing else.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use pagegate_simulation::SimulatedDisk;
 use pagegate_store::CacheMode::Cached;
-use pagegate_store::Disk;
+use pagegate_store::{Directory, Disk, StorageError};
 
 /// Returns a disk with one synced file of two blocks of ones.
 fn create_disk(seed: u64) -> SimulatedDisk {
@@ -55,4 +56,22 @@ fn a_second_fsync_does_not_store_the_blocks_of_a_failed_one() {
     assert_eq!(read_file(&disk), [2; 8192]);
     disk.evict_clean_blocks();
     assert!(read_file(&disk).contains(&1));
+}
+
+#[test]
+fn only_a_handle_with_the_reserve_writes_to_a_disk_without_bytes_and_inodes() {
+    let disk = SimulatedDisk::new(0);
+    let directory = Directory::new(Arc::new(disk.clone()));
+    directory.refill_reserve(8 * 4096).unwrap();
+    disk.limit_free_bytes(Some(0));
+    disk.limit_free_inodes(Some(0));
+    assert_eq!(directory.refill_reserve(8 * 4096), Ok(0));
+    let result = directory.replace_file("file", &[1; 8192]);
+    assert!(matches!(result, Err(StorageError::Retryable(_))), "{result:?}");
+    directory.with_reserve().replace_file("file", &[1; 8192]).unwrap();
+    directory.refill_reserve(8 * 4096).unwrap();
+    assert_eq!(disk.list_files("reserve-").len(), 6);
+    disk.clear_faults();
+    directory.refill_reserve(8 * 4096).unwrap();
+    assert_eq!(disk.list_files("reserve-").len(), 8);
 }

@@ -9,10 +9,11 @@ use std::thread::{self, JoinHandle};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-/// All threads share the node's lock, which more than this many would only wait for.
-const MAX_THREAD_COUNT: usize = 8;
-/// The other cores are left to the WAL, checkpoints, reads and peers.
-const CORES_PER_THREAD: usize = 4;
+/// Returns 1 below 8 cores, 2 up to 17, and at most 4. The threads decrypt and verify in parallel,
+/// but share the node's lock, so each further one adds less capacity and costs CPU.
+fn count_threads() -> usize {
+    (thread::available_parallelism().map_or(1, usize::from) / 2).isqrt().clamp(1, 4)
+}
 
 /// Dropping it ends the threads' tasks, and waits for the threads.
 pub(super) struct CommitThreads {
@@ -24,9 +25,8 @@ pub(super) struct CommitThreads {
 
 impl CommitThreads {
     pub fn spawn() -> io::Result<Self> {
-        let core_count = thread::available_parallelism().map_or(1, usize::from);
         let mut pool = Self { runtimes: Vec::new(), stop_senders: Vec::new(), threads: Vec::new() };
-        for _ in 0..(core_count / CORES_PER_THREAD).clamp(1, MAX_THREAD_COUNT) {
+        for _ in 0..count_threads() {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let (stop_sender, stop_receiver) = oneshot::channel();
             pool.runtimes.push(Arc::new(runtime.handle().clone()));
