@@ -19,7 +19,7 @@ use crate::generator::Generator;
 use crate::model::SETUPS;
 use crate::room::{Case, Delivery, Room};
 use crate::script::{Statement, read_contents};
-use crate::support::TestCluster;
+use crate::support::{TestCluster, await_with_timeout};
 
 const SEEDS_VARIABLE: &str = "PAGEGATE_TEST_SEEDS";
 const STEP_COUNT: usize = 50;
@@ -157,6 +157,11 @@ impl<'a> Run<'a> {
     }
 
     async fn move_database(&mut self, host_index: usize) {
+        // A host keeps the pages of a closed database, for its next open there.
+        if self.generator.random.random() {
+            let close = pagegate::binding::start_close(&self.room.database);
+            await_with_timeout("a close", close).await.unwrap();
+        }
         if self.generator.random.random() {
             self.fixture.hosts[host_index].discard_local_state(self.room.database.name().as_str());
         }
