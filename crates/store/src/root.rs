@@ -141,8 +141,12 @@ pub(crate) struct RootFiles {
 }
 
 impl RootFiles {
-    /// Returns the newest intact root. It changes no file.
-    pub fn read(directory: &Directory) -> Result<(StoredRoot, Self), NodeError> {
+    /// Returns the newest intact root. One of another node than `identity` is returned only if no
+    /// copy has that identity, since a block of a shared device can be misdirected. It changes no file.
+    pub fn read(
+        directory: &Directory,
+        identity: &Identity,
+    ) -> Result<(StoredRoot, Self), NodeError> {
         let (mut copies, mut manifests) = (Vec::new(), Vec::new());
         for name in FILE_NAMES {
             let copy = match directory.read_file(name) {
@@ -161,7 +165,8 @@ impl RootFiles {
                 StoredRoot::Missing => count_branch("root: copy missing or damaged"),
             }
         }
-        let newest = copies.into_iter().max_by_key(|(_, root)| root.sequence);
+        let newest =
+            copies.into_iter().max_by_key(|(_, root)| (root.identity == *identity, root.sequence));
         let kept_name = newest.as_ref().map(|(name, _)| *name);
         let mut names = FILE_NAMES.to_vec();
         names.sort_by_key(|name| Some(*name) == kept_name);

@@ -1,4 +1,4 @@
-//! Data directories that disappear, under a running node or between two starts.
+//! Files that disappear or are replaced, under a running node or between two starts.
 
 use std::fs;
 use std::time::Duration;
@@ -63,4 +63,26 @@ async fn three_missing_mounts_give_no_cluster_until_the_data_returns() {
     (0..3).for_each(|index| cluster.start_node(index).unwrap());
     cluster.wait_until_ready().await.unwrap();
     verify_counts(&cluster, &counts).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_later_root_of_a_peer_in_one_copy_is_replaced() {
+    let storage = toml::toml! { checkpoint_interval = "100ms" scrub_interval = "100ms" };
+    let mut cluster = TestCluster::start_with(|options| options.storage = Some(storage)).await;
+    let mut room = Ledger::create(&cluster.connect_host().await, "room").await;
+    room.commit_durably(10).await;
+    cluster.kill_node(0).unwrap();
+    let count = get_node_status(&cluster, 1).await.checkpoint_count;
+    wait_for_status(&cluster, 1, "later checkpoints", |status| {
+        status.checkpoint_count > 2 * count + 10
+    })
+    .await;
+    cluster.pause_node(1).unwrap();
+    let [own, peer] = [0, 1].map(|index| cluster.get_node_directory(index).join("manifest-b"));
+    fs::write(own, fs::read(peer).unwrap()).unwrap();
+    cluster.resume_node(1).unwrap();
+    cluster.start_node(0).unwrap();
+    cluster.wait_until_ready().await.unwrap();
+    cluster.kill_node(2).unwrap();
+    verify_counts(&cluster, &close_ledgers(vec![room]).await).await;
 }

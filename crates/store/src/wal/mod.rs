@@ -77,7 +77,7 @@ impl WalAnchor {
 
 /// Durably starts an empty WAL in place of any earlier one. `nonce` must be random.
 pub fn create_wal(directory: &Directory, nonce: u64) -> Result<WalAnchor, StorageError> {
-    let (mut files, _) = RootFiles::read(&directory.with_reserve())?;
+    let (mut files, _) = RootFiles::read(&directory.with_reserve(), nonce)?;
     files.write(&WalRoot { wal_id: nonce, ..WalRoot::default() })?;
     Ok(WalAnchor { wal_id: nonce, start_lsn: 0, synced_lsn: 0 })
 }

@@ -41,7 +41,7 @@ pub fn replay_wal(
         return Err(StorageError::Damaged(format!("the checkpoint has an invalid {anchor:?}")));
     }
     let directory = directory.with_reserve();
-    let (root_files, stored_root) = RootFiles::read(&directory)?;
+    let (root_files, stored_root) = RootFiles::read(&directory, wal_id)?;
     let mut replay = Replay {
         next_lsn: start_lsn,
         replayed_bytes: 0,
@@ -51,7 +51,7 @@ pub fn replay_wal(
         root: WalRoot { wal_id, trimmed_lsn: start_lsn, ..WalRoot::default() },
         tail: None,
     };
-    match stored_root.filter(|root| root.wal_id == wal_id) {
+    match stored_root {
         None => replay.report_damage("no file wal-root-N has an intact root for this checkpoint"),
         Some(root) => {
             if root.trimmed_lsn > start_lsn {

@@ -100,14 +100,19 @@ fn read_copy(file: &DataFile) -> Result<Option<(Sequence, WalRoot)>, StorageErro
 }
 
 impl RootFiles {
-    /// Returns the files, and the newest intact root.
-    pub fn read(directory: &Directory) -> Result<(Self, Option<WalRoot>), StorageError> {
+    /// Returns the files, and the newest intact root of the WAL `wal_id`.
+    pub fn read(
+        directory: &Directory,
+        wal_id: u64,
+    ) -> Result<(Self, Option<WalRoot>), StorageError> {
         let (mut copies, mut obsolete_names, mut last_file_number) = (Vec::new(), Vec::new(), 0);
         for name in directory.list()? {
             let Some(number) = parse_file_number(&name, FILE_PREFIX) else { continue };
             last_file_number = number.clamp(last_file_number, MAX_COUNTER);
             match directory.open_direct(&name) {
-                Ok(file) => copies.push((read_copy(&file)?, file)),
+                Ok(file) => {
+                    copies.push((read_copy(&file)?.filter(|(_, root)| root.wal_id == wal_id), file))
+                }
                 Err(StorageError::Damaged(_)) => obsolete_names.push(name),
                 Err(error) => return Err(error),
             }

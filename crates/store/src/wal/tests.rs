@@ -158,6 +158,20 @@ fn one_copy_of_the_root_is_enough_and_the_other_is_restored() {
 }
 
 #[test]
+fn the_later_root_of_another_wal_in_one_copy_is_ignored() {
+    let other = MemoryDisk::default();
+    let anchor = create_wal(&open_directory(&other), 8).unwrap();
+    let mut writer = open_writer(replay_changes(&other, anchor).0, 1);
+    (0..10).for_each(|_| writer.write_root().unwrap());
+    let mut model = Model::with_frames(3);
+    for name in ["wal-root-1", "wal-root-2"] {
+        let root = other.copy_files()[name].clone();
+        let result = model.restart_with(|files| drop(files.insert(name.to_owned(), root)));
+        assert_eq!(result, (false, Vec::new()));
+    }
+}
+
+#[test]
 fn frames_that_were_unreadable_once_do_not_replace_those_with_their_lsns() {
     let mut model = Model::with_frames(3);
     let old_segment = model.disk.copy_files()["wal-0"].clone();
