@@ -53,8 +53,7 @@ pub async fn print_status(
     let Some(name) = name else {
         print_report(&cluster, None, is_json)?;
         let (count, total_count) = (cluster.unavailable_shards, cluster.shard_count);
-        // A program that reads the JSON form finds the count there.
-        anyhow::ensure!(is_json || count == 0, "{count} of {total_count} shards are unavailable");
+        anyhow::ensure!(count == 0, "{count} of {total_count} shards are unavailable");
         return Ok(());
     };
     let shard = admin.get_map().get_shard(name.to_id());

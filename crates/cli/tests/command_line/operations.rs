@@ -5,9 +5,14 @@ use serde_json::Value;
 use crate::support::command::{Invocation, format_path};
 use crate::support::{TestCluster, wait_until};
 
+/// Returns the report of `status --json`, and asserts that the exit code agrees with it.
 async fn get_status(cluster: &TestCluster) -> Value {
-    let output = cluster.build_command(&["status", "--json"]).expect_success().await;
-    serde_json::from_str(&output).unwrap()
+    let completion = cluster.build_command(&["status", "--json"]).run().await;
+    let status: Value = serde_json::from_str(&completion.stdout).unwrap();
+    let expected_code = i32::from(status["unavailable_shards"] != 0);
+    assert_eq!(completion.status.code(), Some(expected_code), "{completion:?}");
+    assert!(!completion.stderr.contains("no storage node answered"), "{completion:?}");
+    status
 }
 
 #[tokio::test]
@@ -30,7 +35,9 @@ async fn status_explains_a_waiting_shard_and_declare_intact_ends_the_wait() {
         cluster.build_command(&["status"]).run().await.stdout.contains("waiting for node 2")
     })
     .await;
-    assert_eq!(get_status(&cluster).await["unavailable_shards"], 16);
+    let command = cluster.build_command(&["status", "--json"]);
+    let output = command.expect_failure("16 of 16 shards are unavailable").await;
+    assert_eq!(serde_json::from_str::<Value>(&output).unwrap()["unavailable_shards"], 16);
 
     cluster.build_command(&["cluster", "declare-intact", "--node", "1"]).expect_success().await;
     assert_eq!(cluster.run_sql("room", "UPDATE t SET x = x + 1 RETURNING x").await, "6\n");
