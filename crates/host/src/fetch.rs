@@ -1,6 +1,8 @@
 //! Fetches absent pages from the store. The task that asked for the pages installs them, so the
 //! flusher thread never waits for a database's lock or for the local disk.
 
+use std::sync::Arc;
+
 use pagegate_protocol::{FetchedPage, Page, count_pages};
 use pagegate_replication::client::ReadPriority;
 
@@ -18,7 +20,7 @@ impl LocalGeneration {
     /// Fetches `page_index` and the pages that are likely to be needed next. `plan_read_ahead`
     /// returns absent pages, the most likely first, starting with `page_index` if it is absent.
     pub async fn fetch_missing_page(
-        &self,
+        self: &Arc<Self>,
         page_index: u32,
         plan_read_ahead: impl FnOnce(&PageCache) -> Vec<u32>,
     ) -> Result<(), Error> {
@@ -52,6 +54,8 @@ impl LocalGeneration {
             Error::Unavailable(format!("a replica's reply lacks page {page_index}"))
         })?;
         self.install_pages(&[missed_page], request_sequence);
+        // A damaged local page may have caused the miss.
+        self.start_prefetch();
         Ok(())
     }
 
@@ -59,7 +63,7 @@ impl LocalGeneration {
     ///
     /// # Errors
     /// [`Error::Unavailable`] if the host cannot keep all of them.
-    pub async fn fetch_all_pages(&self) -> Result<(), Error> {
+    pub async fn fetch_all_pages(self: &Arc<Self>) -> Result<(), Error> {
         let initial_loss_count = self.cache.lock().loss_count;
         loop {
             let (page_index, loss_count) = {

@@ -49,8 +49,8 @@ pub(crate) struct GenerationContext {
     pub registry: Registry<LocalGeneration>,
     /// Receives each generation that is used after it was idle.
     pub activations: mpsc::UnboundedSender<Weak<LocalGeneration>>,
-    /// Receives a generation and the page at which its background copy continues.
-    pub prefetch_jobs: mpsc::UnboundedSender<(Weak<LocalGeneration>, u32)>,
+    /// Receives each generation whose background copy continues.
+    pub prefetch_jobs: mpsc::UnboundedSender<Weak<LocalGeneration>>,
 }
 
 pub struct LocalGeneration {

@@ -1,5 +1,7 @@
 //! Copies the pages of opened databases to the local files in the background. It costs no CPU once
-//! every database is complete.
+//! every database is complete, and starts again for a database whose local pages are damaged.
+//!
+//! Invariant: a generation has at most one job, queued or in flight.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -17,8 +19,8 @@ use crate::generation::LocalGeneration;
 /// A demand fetch may queue behind this many requests of the background copy.
 const MAX_CONCURRENT_PREFETCH_COUNT: usize = 8;
 
-/// A database and the page at which its copy continues.
-type PrefetchJob = (Weak<LocalGeneration>, u32);
+/// A database whose copy continues at its cache's `copy_index`.
+type PrefetchJob = Weak<LocalGeneration>;
 
 pub(crate) fn start_prefetcher(
     runtime: &Handle,
@@ -35,42 +37,50 @@ pub(crate) fn start_prefetcher(
 async fn run_prefetcher(mut jobs: mpsc::UnboundedReceiver<PrefetchJob>, bytes_per_s: usize) {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_PREFETCH_COUNT));
     let mut next_request_time = Instant::now();
-    while let Some((weak_generation, start_index)) = jobs.recv().await {
+    while let Some(weak_generation) = jobs.recv().await {
         tokio::time::sleep_until(next_request_time).await;
         let permit = permits.clone().acquire_owned().await;
         let Some(generation) = weak_generation.upgrade() else { continue };
-        let Some(prefetch) = generation.plan_prefetch(start_index) else { continue };
+        let Some(prefetch) = generation.plan_prefetch() else { continue };
         let duration_s = (prefetch.pages.len() * PAGE_SIZE) as f64 / bytes_per_s as f64;
         next_request_time = Instant::now() + Duration::from_secs_f64(duration_s);
         tokio::spawn(async move {
-            let next_index = prefetch.next_index;
-            let next_index = match generation.run_prefetch(prefetch).await {
-                Ok(true) => next_index,
-                Err(error) if error.is_retryable() => start_index,
-                Ok(false) | Err(_) => return,
-            };
+            let start_index = prefetch.pages[0];
+            match generation.run_prefetch(prefetch).await {
+                Ok(true) => {}
+                Err(error) if error.is_retryable() => {
+                    let mut cache = generation.cache.lock();
+                    cache.copy_index = cache.copy_index.min(Some(start_index));
+                }
+                Ok(false) | Err(_) => generation.cache.lock().copy_index = None,
+            }
             drop(permit);
-            drop(generation.context.prefetch_jobs.send((weak_generation, next_index)));
+            drop(generation.context.prefetch_jobs.send(weak_generation));
         });
     }
 }
 
 impl LocalGeneration {
-    /// Starts the background copy of the absent pages.
+    /// Starts the background copy of the absent pages, unless it runs or has ended.
     pub(crate) fn start_prefetch(self: &Arc<Self>) {
-        drop(self.context.prefetch_jobs.send((Arc::downgrade(self), 0)));
+        let mut cache = self.cache.lock();
+        if cache.copy_index.is_some() && !std::mem::replace(&mut cache.has_copy_job, true) {
+            drop(self.context.prefetch_jobs.send(Arc::downgrade(self)));
+        }
     }
 
-    /// Returns the first absent pages from `start_index` on for which the local files have space.
-    fn plan_prefetch(&self, start_index: u32) -> Option<Prefetch> {
+    /// Returns the next absent pages for which the local files have space. `None` ends the job.
+    fn plan_prefetch(&self) -> Option<Prefetch> {
         self.check_running().ok()?;
         let mut cache = self.cache.lock();
-        let candidates = start_index..count_pages(cache.get_file_size());
+        let page_count = count_pages(cache.get_file_size());
+        let candidates = cache.copy_index.unwrap_or(page_count)..page_count;
         let mut pages: Vec<_> =
             candidates.filter(|index| cache.is_absent(*index)).take(REQUEST_PAGE_COUNT).collect();
         pages.retain(|index| cache.allocate_local_page(*index));
-        Some(Prefetch {
-            next_index: pages.last()? + 1,
+        cache.copy_index = pages.last().map(|index| index + 1);
+        cache.has_copy_job = !pages.is_empty();
+        cache.has_copy_job.then(|| Prefetch {
             pages,
             min_flushed: cache.get_eviction_sequence(),
             request_sequence: cache.get_sequence(),
@@ -100,8 +110,6 @@ impl LocalGeneration {
 /// One request of the background copy.
 struct Prefetch {
     pages: Vec<u32>,
-    /// Where the next request starts.
-    next_index: u32,
     min_flushed: u64,
     request_sequence: u64,
 }

@@ -1,6 +1,8 @@
 //! Chooses the pages to fetch together with a missed one. It reads SQLite's structures only as
 //! hints: any bytes are safe, and a wrong guess costs a page or a round trip.
 
+use std::sync::Arc;
+
 use pagegate_protocol::{PAGE_SIZE, Page, count_pages};
 use rustc_hash::FxHashSet;
 
@@ -22,7 +24,7 @@ const CELL_POINTERS_OFFSET: usize = 12;
 /// Fetches `page_index` and the pages that are likely to be needed next. `miss_count` is the number
 /// of earlier misses of the same transaction.
 pub async fn fetch_with_read_ahead(
-    generation: &LocalGeneration,
+    generation: &Arc<LocalGeneration>,
     page_index: u32,
     miss_count: u32,
 ) -> Result<(), Error> {

@@ -1,6 +1,7 @@
 //! The host library's public interface, against real storage processes.
 
 mod backlog;
+mod cache_disk;
 mod files;
 mod lifecycle;
 mod pages;

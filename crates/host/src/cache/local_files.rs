@@ -215,10 +215,19 @@ impl LocalPages {
         }
     }
 
-    /// Removes every page of the extent that holds `page_index`.
-    pub fn remove_extent(&mut self, page_index: u32) {
-        if let Some(Some(extent)) = self.extents.get_mut(split_index(page_index).0) {
-            extent.checksums.fill(ABSENT);
+    /// Removes every page of the extent that holds the damaged `page_index`, and of each other
+    /// extent whose first stored page is damaged too. It reads one page of each extent.
+    pub fn remove_damaged_extents(&mut self, page_index: u32) {
+        let mut page = [0; PAGE_SIZE];
+        for position in 0..self.extents.len() {
+            let start_index = (position * EXTENT_PAGE_COUNT) as u32;
+            let is_damaged = position == split_index(page_index).0
+                || (start_index..start_index + EXTENT_PAGE_COUNT as u32)
+                    .find(|index| self.contains(*index))
+                    .is_some_and(|index| !self.read(index, &mut page));
+            if let Some(extent) = self.extents[position].as_mut().filter(|_| is_damaged) {
+                extent.checksums.fill(ABSENT);
+            }
         }
     }
 

@@ -43,6 +43,10 @@ pub struct PageCache {
     local_page_count: u32,
     /// The number of times that a page became absent.
     pub loss_count: u64,
+    /// The page at which the background copy continues, or `None` once it has ended.
+    pub(crate) copy_index: Option<u32>,
+    /// Whether the background copy has a job, queued or in flight.
+    pub(crate) has_copy_job: bool,
     local: LocalPages,
     budget: Arc<MemoryBudget>,
 }
@@ -74,6 +78,8 @@ impl PageCache {
             has_overdraft: false,
             local_page_count: 0,
             loss_count: 0,
+            copy_index: Some(0),
+            has_copy_job: false,
             local,
             budget,
         }
@@ -188,7 +194,8 @@ impl PageCache {
         }
         tracing::warn!(page_index, "the local copy of a page is damaged and will be fetched again");
         // Damage is rarely confined to a page, and each page found alone would cost a round trip.
-        self.local.remove_extent(page_index);
+        self.local.remove_damaged_extents(page_index);
+        self.copy_index = Some(0);
         self.remove_slot(slot_index);
         for slot in &mut self.slots {
             slot.is_saved &= self.local.contains(slot.page_index);

@@ -50,6 +50,20 @@ fn corrupt_local_page_becomes_absent() {
 }
 
 #[test]
+fn damaged_page_removes_the_damaged_extents_only() {
+    let files = create_files(4);
+    let mut cache = create_cache(&files, &Arc::new(MemoryBudget::new(100)));
+    for page_index in [1, 2, 300] {
+        assert!(cache.save_page(page_index, &[1; PAGE_SIZE], 0));
+    }
+    files.corrupt_files();
+    assert!(cache.save_page(600, &[2; PAGE_SIZE], 0));
+    assert_eq!(cache.get_page(2), None);
+    assert!(cache.is_absent(1) && cache.is_absent(300));
+    assert_eq!(cache.get_page(600), Some(&[2; PAGE_SIZE]));
+}
+
+#[test]
 fn memory_is_bounded_and_shared_fairly() {
     let (files, budget) = (create_files(0), Arc::new(MemoryBudget::new(400)));
     let mut caches: [_; 4] = std::array::from_fn(|_| create_cache(&files, &budget));
