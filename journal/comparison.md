@@ -18,6 +18,18 @@ All pages must agree in everything else, or the summary begins again. A test wit
 names and repairs an empty disk in under 50 s. That also needed a tick that no longer visits every lagging log, and a smaller estimate for
 the copy of a log without pages: at 2 MiB each, only 64 were in flight.
 
+On real processes, release 0.1.0 created and deleted 320,000 names in one shard, beside one live database, and was restarted. The second
+run used the development profile, at a load average above 100 on 32 cores:
+
+| | 256 shards, when the pages were written | 1 shard, with the new storage engine and learners |
+|---|---|---|
+| Release 0.1.0, 20 s after its restart | 1 shard unavailable | 1 shard unavailable |
+| Upgrade, until `wait-ready` succeeds | 7.1 s | 12.8 s |
+| Restart of all three nodes | 4.3 s | 14.8 s |
+| Repair of a node from an empty directory | 21.1 s | 55.5 s |
+
+Each time the live database kept its row, and every node ended with 320,001 logs.
+
 ## Comparison: only what has changed
 
 | Option | Result |

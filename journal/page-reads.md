@@ -30,4 +30,18 @@ which need about nine tenths of the link. All nodes are stopped for 5 s. One run
 With 60 rooms the old code did not collapse, because each room has only one miss in flight. My first two runs showed nothing: the
 workload's scans, with their read-ahead, needed more than the link in both versions.
 
+I repeated this on the same link once the storage engine and the host's executor had changed, and added a mass open. The new code ran in the
+development profile, and the machine's load average was above 100 on 32 cores. One run each, of 40 s; all four verified their databases.
+
+| Case | Build | Durable/s before | Afterwards | Failed transactions |
+|---|---|---|---|---|
+| 600 rooms of 4 MiB, no local files, 288 transactions/s, all nodes stopped for 5 s | Release 0.1.0 | Under 30 | Under 20, with the link full until the end | 0; tickets took up to 44 s |
+| | With the window | 250-305 | Up to 690; p99 under 350 ms from 6 s after the stall, and 180 ms after 7 s | 0 |
+| 2,000 rooms of 2 MiB, 512 MiB of local files, 290 transactions/s, all reopened at once without local state | Release 0.1.0 | 65-100 | Under 40, with the link full until the end | 3,932 |
+| | With the window | 260-340 | p99 of 4.6 s in the first second, and 140 ms after 5 s | 0 |
+
+The release had again collapsed before either event, so its rows show the overload and not the event. The mass open took about 0.7 GiB of the
+link, and the link was back at its earlier 5 MiB/s after 18 s. The stall's recovery misses the target of 3 s: the load needs well over half of this
+link, so the 5 s of arrivals take about as long again to serve.
+
 An open gives up its hot pages when their read has not been sent by the end of its attempt. The misses that follow fetch only what is used.

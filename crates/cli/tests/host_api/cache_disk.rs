@@ -74,13 +74,11 @@ async fn rooms_that_exceed_both_caches_commit_within_the_memory_limit() {
                 (config.page_cache_mib, config.local_file_limit_mib) = (1, local_file_limit_mib);
             })
             .await;
-        let start = std::time::Instant::now();
         let rooms =
             run_in_each_room(&host, |host, name| scan_and_commit(host, name, is_repeatable)).await;
         let peak_bytes = rooms.iter().map(|(_, peak_bytes)| *peak_bytes).max().unwrap();
         let fetched_count = host.get_statistics().fetched_page_count as usize;
         let case = format!("{local_file_limit_mib} MiB, is_repeatable = {is_repeatable}");
-        eprintln!("FIGURES {case} {peak_bytes} {fetched_count} {:?}", start.elapsed());
         assert!(peak_bytes <= MAX_CACHED_BYTES, "{case}: {peak_bytes} bytes were cached");
         assert!(fetched_count <= 3 * ROOM_COUNT * ROOM_PAGE_COUNT, "{case}: {fetched_count} pages");
     }
@@ -141,7 +139,6 @@ async fn lost_local_pages_are_fetched_in_few_round_trips() {
         row_count
     });
     assert_eq!(gated.await.unwrap().durable().await.unwrap(), Ok(5000));
-    eprintln!("FIGURES {run_count:?} {blocking_page_count:?} {}", count_fetched());
     assert_eq!(blocking_page_count.load(Relaxed), 0, "the call blocked its caller's thread");
     assert!((2..=6).contains(&run_count.load(Relaxed)), "{run_count:?} runs");
     assert!(load_items(&mut db).await == items);
