@@ -1,5 +1,7 @@
 # The Node.js binding
 
+This is the first design. [node-transactions.md](node-transactions.md) replaces its bodies, and keeps its tickets.
+
 ## Waiting without blocking
 
 `better-sqlite3` runs a statement anywhere and returns its result. Here a statement may need a remote page or backlog
