@@ -73,3 +73,15 @@ None reported a write that had not happened.
 - "The model can predict whether such a call was rolled back." Not if its closure ignored an error. The model then kept writes that were never applied, and
   a seed failed only when the fence came at that call. A call that fails at a stop has no commit, so the model now always undoes it.
 - A refused call behind a lost commit saw that commit, so its outcomes cannot be compared.
+
+### One failure that is not explained
+
+At `08cadac`, seed 13 of the shared test failed once, on a machine with a load average above 100: the sixth outcome of a call was the integer 0, and 1 on the
+model. Its trace was not kept, and about 80 further runs of that seed passed. In a passing run, the only call whose sixth outcome is 1 is
+`SELECT count(*) FROM player WHERE name LIKE 'A%2'`, on a database without pragmas and after two takeovers. If it was that call, the library returned a wrong
+result; which commits survive a takeover depends on timing, so it may have been another. Later commits draw other calls for that seed.
+
+## The result on the new library
+
+At `08cadac`, two chaos runs with two hosts of each interface violated no promise and exercised all 32: 8,316 tickets with fixed membership, and 42,499 while
+nodes were added, removed and destroyed.
