@@ -12,6 +12,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
+use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{DatabaseName, Generation, LogState, Timeline};
 use pagegate_replication::client::{StopReason, compute_commit_charge};
 use parking_lot::Mutex;
@@ -53,6 +54,8 @@ pub(crate) struct GenerationContext {
     pub prefetch_jobs: mpsc::UnboundedSender<Weak<LocalGeneration>>,
 }
 
+/// The fields that every commit uses come first.
+#[repr(C)]
 pub struct LocalGeneration {
     pub cache: Mutex<PageCache>,
     pub(crate) writer: Writer,
@@ -102,6 +105,20 @@ impl LocalGeneration {
 
     pub(crate) fn get_owner(&self) -> Option<Arc<dyn GenerationOwner>> {
         self.owner.get()?.upgrade()
+    }
+
+    /// Returns the memory that every commit uses.
+    pub fn list_working_set(self: &Arc<Self>) -> [AddressRange; 3] {
+        let hot_bytes = std::mem::offset_of!(Self, is_closing);
+        let this = AddressRange { start: Arc::as_ptr(self).addr(), length: hot_bytes };
+        let Writer { progress, account, .. } = &self.writer;
+        let counts = 2 * size_of::<usize>();
+        [this.extend(counts, 0), AddressRange::from_arc(progress), AddressRange::from_arc(account)]
+    }
+
+    /// Requests the flusher's inbox, which the threads of other databases write to as well.
+    pub fn prefetch_inbox(&self) {
+        self.writer.prefetch_inbox();
     }
 
     pub fn get_name(&self) -> &DatabaseName {

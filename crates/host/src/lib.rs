@@ -38,7 +38,7 @@ pub use config::{BacklogPolicy, HostConfig};
 pub use discarded::DiscardedFailure;
 pub use download::PageIterator;
 pub use error::Error;
-pub use executor::{Executor, Task, block_on, get_lane_index};
+pub use executor::{Executor, Task, WorkingSet, block_on, get_lane_index};
 pub use generation::{GenerationOwner, LocalGeneration};
 pub use host::Host;
 pub use pagegate_replication::client::{StopReason, compute_commit_charge};

@@ -55,6 +55,8 @@ enum Stage {
 }
 
 pub(crate) struct Slot<T, E> {
+    /// Set until the result arrives.
+    queue: Option<Arc<CallQueue>>,
     result: Option<LocalResult<T, E>>,
     waiter: Option<(Stage, Waker)>,
     /// Guards the failure in `result` until the caller takes it.
@@ -64,6 +66,16 @@ pub(crate) struct Slot<T, E> {
 }
 
 impl<T, E> Slot<T, E> {
+    /// Returns the previous waiter, to be dropped outside of the lock.
+    fn set_waiter(&mut self, stage: Stage, waker: &Waker) -> Option<(Stage, Waker)> {
+        let queue = self.queue.as_ref().expect("a call is not polled after it has resolved");
+        check_not_in_closure(queue.generation.get_generation());
+        if stage == Stage::Local {
+            queue.context.executor.expedite(queue.affinity);
+        }
+        self.waiter.replace((stage, waker.clone()))
+    }
+
     fn drop_failure(&mut self, is_discarded: bool) {
         if let Some(failure) = self.failure.take().filter(|_| !is_discarded) {
             failure.mark_delivered();
@@ -74,15 +86,14 @@ impl<T, E> Slot<T, E> {
 /// The part of a call that its caller and its job share.
 pub(crate) struct CallCell<T, E, J: ?Sized = dyn Send + Sync> {
     slot: Mutex<Slot<T, E>>,
-    queue: Option<Arc<CallQueue>>,
     pub job: J,
 }
 
 impl<T, E, J> CallCell<T, E, J> {
     #[inline]
     pub fn new(queue: Option<Arc<CallQueue>>, job: J) -> Self {
-        let slot = Slot { result: None, waiter: None, failure: None, is_discarded: None };
-        Self { slot: Mutex::new(slot), queue, job }
+        let slot = Slot { queue, result: None, waiter: None, failure: None, is_discarded: None };
+        Self { slot: Mutex::new(slot), job }
     }
 }
 
@@ -96,7 +107,9 @@ impl<T, E, J: ?Sized> CallCell<T, E, J> {
         sql_error: Option<String>,
         end_turn: impl FnOnce() -> Continuation,
     ) {
-        let failure = match (&mut result, &self.queue) {
+        let mut slot = self.slot.lock();
+        let queue = slot.queue.take();
+        let failure = match (&mut result, &queue) {
             (Ok(gated), Some(queue)) => {
                 gated.guard_rollback(&queue.generation, sql_error);
                 gated.failure.take()
@@ -106,7 +119,6 @@ impl<T, E, J: ?Sized> CallCell<T, E, J> {
                 queue.as_ref().map(|it| FailureGuard::new(&it.generation, error.to_string()))
             }
         };
-        let mut slot = self.slot.lock();
         (slot.result, slot.failure) = (Some(result), failure);
         if let Some(is_discarded) = slot.is_discarded {
             slot.drop_failure(is_discarded);
@@ -163,10 +175,6 @@ impl<T, E> Call<T, E> {
         block_on(self.durable())
     }
 
-    fn check_not_in_closure(&self) {
-        self.cell.queue.as_ref().inspect(|it| check_not_in_closure(it.generation.get_generation()));
-    }
-
     /// Returns false if the call was refused, because the queue is full or the generation has stopped.
     pub fn is_admitted(&self) -> bool {
         self.is_admitted
@@ -182,10 +190,9 @@ impl<T, E> Call<T, E> {
             Some(Ok(gated)) => ready!(gated.poll_release(context)),
             Some(Err(_)) => Ok(()),
             None => {
-                let previous = slot.waiter.replace((Stage::Durable, context.waker().clone()));
+                let previous = slot.set_waiter(Stage::Durable, context.waker());
                 drop(slot);
                 drop(previous);
-                self.check_not_in_closure();
                 return Poll::Pending;
             }
         };
@@ -218,11 +225,9 @@ impl<T, E> Future for Call<T, E> {
             self.has_result = true;
             return Poll::Ready(result);
         }
-        let previous = slot.waiter.replace((Stage::Local, context.waker().clone()));
+        let previous = slot.set_waiter(Stage::Local, context.waker());
         drop(slot);
         drop(previous);
-        self.check_not_in_closure();
-        self.cell.queue.as_ref().inspect(|queue| queue.context.executor.expedite(queue.affinity));
         Poll::Pending
     }
 }

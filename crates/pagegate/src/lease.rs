@@ -285,7 +285,7 @@ impl Lease {
         }
         let queue = self.turn.queue.clone();
         let task = Arc::new(LeaseTask(Mutex::new(Some((self, continue_call)))));
-        queue.context.executor.submit(task, queue.affinity);
+        queue.context.executor.submit(task, queue.affinity, Default::default());
     }
 
     /// Ends the call and its turn, unless they have ended.

@@ -11,7 +11,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use pagegate_host::{Error, Executor, GenerationOwner, LocalGeneration, StopReason, Task};
+use pagegate_host::{
+    Error, Executor, GenerationOwner, LocalGeneration, StopReason, Task, WorkingSet,
+};
 use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_vfs::ConnectionSetup;
 use parking_lot::{Mutex, MutexGuard};
@@ -65,6 +67,8 @@ pub(crate) struct CallQueue {
     pub context: Arc<QueueContext>,
     pub setup: Option<ConnectionSetup>,
     pub affinity: usize,
+    /// A copy, so that scheduling reads nothing of the generation.
+    generation_working_set: [AddressRange; 3],
 }
 
 #[derive(Default)]
@@ -90,7 +94,7 @@ pub(crate) struct Continuation {
     barriers: Vec<(BarrierCallback, Ticket)>,
     closes: Vec<oneshot::Sender<()>>,
     request: Option<(oneshot::Sender<Turn>, Turn)>,
-    scheduled: Option<Arc<CallQueue>>,
+    scheduled: Option<(Arc<CallQueue>, WorkingSet)>,
 }
 
 impl CallQueue {
@@ -99,9 +103,16 @@ impl CallQueue {
         context: Arc<QueueContext>,
         setup: Option<ConnectionSetup>,
     ) -> Arc<Self> {
+        let generation_working_set = generation.list_working_set();
         let affinity = context.queue_count.fetch_add(1, Relaxed);
-        let queue =
-            Arc::new(Self { generation, state: Mutex::default(), context, setup, affinity });
+        let queue = Arc::new(Self {
+            generation,
+            state: Mutex::default(),
+            context,
+            setup,
+            affinity,
+            generation_working_set,
+        });
         queue.generation.set_owner(Arc::downgrade(&queue) as _);
         queue
     }
@@ -234,7 +245,13 @@ impl CallQueue {
             }
         }
         assert_eq!(state.entries.is_empty(), state.call_count == 0, "a call is unaccounted for");
-        continuation.scheduled = (state.call_count > 0).then(|| self.clone());
+        if let Some(entry @ Entry::Job(job)) = state.entries.front() {
+            let [generation, progress, account] = self.generation_working_set;
+            let job = AddressRange::from_value(&**job).extend(2 * size_of::<usize>(), 0);
+            let (queue, entry) = (AddressRange::from_arc(self), AddressRange::from_value(entry));
+            let working_set = [queue, entry, job, generation, progress, account];
+            continuation.scheduled = Some((self.clone(), working_set));
+        }
         continuation
     }
 
@@ -258,7 +275,7 @@ impl Task for CallQueue {
     }
 
     fn prefetch(&self) {
-        AddressRange::from_value(self).extend(2 * size_of::<usize>(), 0).prefetch_for_write();
+        self.generation.cache.try_lock().inspect(|cache| cache.prefetch_frequent_pages());
     }
 }
 
@@ -323,8 +340,8 @@ impl Drop for Continuation {
         if let Some((sender, turn)) = self.request.take() {
             drop(sender.send(turn));
         }
-        if let Some(queue) = self.scheduled.take() {
-            queue.context.executor.submit(queue.clone(), queue.affinity);
+        if let Some((queue, working_set)) = self.scheduled.take() {
+            queue.context.executor.submit(queue.clone(), queue.affinity, working_set);
         }
     }
 }

@@ -112,7 +112,7 @@ impl DatabaseFile {
         if !self.has_changed_generation {
             self.predictor.prefetch_pages();
         } else {
-            generation.cache.lock().prefetch_frequent_pages();
+            generation.cache.lock().begin_transaction();
         }
     }
 
@@ -264,6 +264,9 @@ impl DatabaseFile {
         self.is_size_queried = false;
         let Some(staging) = &self.staging else { return Ok(true) };
         let is_resized = staging.file_size != staging.committed_size;
+        if self.admitted.is_none() {
+            self.get_generation().prefetch_inbox();
+        }
         if staging.get_header().is_some_and(|header| header[FORMAT_VERSION_RANGE].contains(&2)) {
             return Err(Error::Unsupported("journal_mode=WAL").into());
         }

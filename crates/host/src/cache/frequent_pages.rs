@@ -32,6 +32,13 @@ impl FrequentPages {
         None
     }
 
+    /// As [`Self::find_slot`], without counting a use.
+    pub fn peek_slot(&self, page_index: u32, slots: &[Slot]) -> Option<usize> {
+        let entry = self.page_indexes.iter().position(|listed| *listed == page_index)?;
+        let slot_index = self.slot_indexes[entry] as usize;
+        (slots.get(slot_index)?.page_index == page_index).then_some(slot_index)
+    }
+
     /// Lists `slot` in place of the least used page.
     pub fn insert(&mut self, slot_index: usize, slot: &Slot) {
         let entry = (0..ENTRY_COUNT).min_by_key(|entry| self.scores[*entry]).unwrap_or_default();
@@ -40,14 +47,17 @@ impl FrequentPages {
         self.addresses[entry] = slot.page.as_ptr().addr();
     }
 
-    /// Prefetches for a new transaction, and lowers the weight of the earlier ones.
-    pub fn begin_transaction(&mut self, slots: &[Slot]) {
+    /// Lowers the weight of the earlier transactions.
+    pub fn begin_transaction(&mut self) {
+        self.scores.iter_mut().for_each(|score| *score -= score.div_ceil(8));
+    }
+
+    pub fn prefetch_pages(&self, slots: &[Slot]) {
         for entry in (0..ENTRY_COUNT).filter(|entry| self.scores[*entry] > USE_SCORE) {
             if let Some(slot) = slots.get(self.slot_indexes[entry] as usize) {
                 AddressRange::from_value(slot).prefetch();
                 AddressRange { start: self.addresses[entry], length: PREFETCHED_BYTES }.prefetch();
             }
         }
-        self.scores.iter_mut().for_each(|score| *score -= score.div_ceil(8));
     }
 }

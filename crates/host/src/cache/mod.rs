@@ -10,6 +10,7 @@
 mod frequent_pages;
 mod local_files;
 mod memory;
+mod page_buffer;
 
 use std::ptr::from_ref;
 use std::sync::Arc;
@@ -17,7 +18,8 @@ use std::sync::Arc;
 use frequent_pages::FrequentPages;
 pub use local_files::{LocalFiles, LocalPages};
 pub use memory::MemoryBudget;
-use pagegate_protocol::patch::{Patch, ZERO_PAGE};
+use page_buffer::PageBuffer;
+use pagegate_protocol::patch::Patch;
 use pagegate_protocol::{DatabaseName, Page, count_pages, cpu_cache};
 use rustc_hash::FxHashMap;
 
@@ -52,7 +54,7 @@ pub struct PageCache {
 }
 
 struct Slot {
-    page: Box<Page>,
+    page: PageBuffer,
     page_index: u32,
     is_referenced: bool,
     /// Whether the local files hold this page.
@@ -144,7 +146,9 @@ impl PageCache {
 
     /// Returns the page if it is in memory, without counting a use.
     pub fn peek_page(&self, page_index: u32) -> Option<&Page> {
-        self.slot_indexes.get(&page_index).map(|index| &*self.slots[*index as usize].page)
+        let slot_index = self.frequent_pages.peek_slot(page_index, &self.slots);
+        let slot_index = slot_index.or_else(|| Some(*self.slot_indexes.get(&page_index)? as usize));
+        slot_index.map(|index| &*self.slots[index].page)
     }
 
     /// Iterates over the pages in memory, the earliest installed ones first.
@@ -170,8 +174,14 @@ impl PageCache {
     }
 
     /// Loads the start of the most often used pages into the CPU's cache.
-    pub fn prefetch_frequent_pages(&mut self) {
-        self.frequent_pages.begin_transaction(&self.slots);
+    pub fn prefetch_frequent_pages(&self) {
+        self.frequent_pages.prefetch_pages(&self.slots);
+    }
+
+    /// As [`Self::prefetch_frequent_pages`], once for each transaction.
+    pub fn begin_transaction(&mut self) {
+        self.frequent_pages.prefetch_pages(&self.slots);
+        self.frequent_pages.begin_transaction();
     }
 
     /// Loads the page into the CPU's cache if it is in memory, and returns the path to it.
@@ -286,7 +296,7 @@ impl PageCache {
                 slot_index
             }
             None => {
-                let page = Box::new(ZERO_PAGE);
+                let page = PageBuffer::allocate();
                 self.slots.push(Slot { page, page_index, is_referenced: true, is_saved: false });
                 self.budget.update_count(self.slots.len() - 1, self.slots.len());
                 self.slots.len() - 1
@@ -340,7 +350,7 @@ impl PageCache {
 
     fn save_slot(&mut self, slot_index: usize) -> bool {
         let Slot { page, page_index, is_saved, .. } = &mut self.slots[slot_index];
-        *is_saved = *is_saved || self.local.write(*page_index, std::slice::from_ref(page));
+        *is_saved = *is_saved || self.local.write(*page_index, std::slice::from_ref(&**page));
         *is_saved
     }
 

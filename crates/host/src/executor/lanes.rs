@@ -18,6 +18,7 @@ use std::thread::Thread;
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
+use pagegate_protocol::cpu_cache::AddressRange;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 /// How long a thread without work sleeps before it gives up its lane. Tasks that arrive meanwhile
@@ -39,8 +40,18 @@ const STACK_BYTES: usize = 8 << 20;
 
 pub trait Task: Send + Sync {
     fn run(self: Arc<Self>);
-    /// Loads what `run` uses first into the CPU's cache.
+    /// Loads into the CPU's cache what `run` reaches through its working set. It is called one task
+    /// ahead, and must not block.
     fn prefetch(&self) {}
+}
+
+/// The memory that a task uses first. It is loaded into the CPU's cache two tasks ahead: with
+/// thousands of databases, each range would otherwise cost a miss that waits for the previous one.
+pub type WorkingSet = [AddressRange; 6];
+
+pub(super) struct QueuedTask {
+    pub task: Arc<dyn Task>,
+    pub working_set: WorkingSet,
 }
 
 pub(super) struct Lanes {
@@ -64,7 +75,7 @@ pub(super) struct Lane {
 
 #[derive(Default)]
 struct Queue {
-    tasks: VecDeque<Arc<dyn Task>>,
+    tasks: VecDeque<QueuedTask>,
     has_thread: bool,
     /// The thread that served the lane last.
     worker: Option<Arc<Worker>>,
@@ -146,7 +157,7 @@ impl Lanes {
         affinity % self.active_count.load(Relaxed)
     }
 
-    pub fn submit(self: &Arc<Self>, task: Arc<dyn Task>, affinity: usize) {
+    pub fn submit(self: &Arc<Self>, task: QueuedTask, affinity: usize) {
         self.push_task(self.select_lane(affinity), task);
     }
 
@@ -158,7 +169,7 @@ impl Lanes {
         }
     }
 
-    fn push_task(self: &Arc<Self>, lane_index: usize, task: Arc<dyn Task>) {
+    fn push_task(self: &Arc<Self>, lane_index: usize, task: QueuedTask) {
         let mut queue = self.lanes[lane_index].queue.lock();
         queue.tasks.push_back(task);
         if !queue.has_thread {
@@ -251,23 +262,32 @@ impl Lanes {
     fn take_task(&self, lane_index: usize) -> Option<Arc<dyn Task>> {
         let lane = &self.lanes[lane_index];
         let mut queue = lane.queue.lock();
-        if queue.tasks.is_empty() {
+        let was_empty = queue.tasks.is_empty();
+        if was_empty {
             let stolen = MutexGuard::unlocked(&mut queue, || self.steal_tasks(lane_index));
             queue.tasks.extend(stolen);
         }
         if queue.tasks.is_empty() {
             lane.nap_ended.wait_for(&mut queue, NAP_DURATION);
         }
-        let task = queue.tasks.pop_front();
+        let new_tasks = queue.tasks.iter().take(3).skip(if was_empty { 0 } else { 2 });
+        let mut working_sets = [WorkingSet::default(); 3];
+        working_sets.iter_mut().zip(new_tasks).for_each(|(set, task)| *set = task.working_set);
+        let task = queue.tasks.pop_front().map(|queued| queued.task);
         queue.has_thread = task.is_some();
-        if let Some(next_task) = queue.tasks.front() {
-            next_task.prefetch();
-        }
+        let next_task = queue.tasks.front().map(|queued| queued.task.clone());
+        drop(queue);
+        working_sets
+            .as_flattened()
+            .iter()
+            .filter(|it| it.length > 0)
+            .for_each(|range| range.prefetch_for_write());
+        next_task.inspect(|task| task.prefetch());
         task
     }
 
     /// Takes the older half of the first long queue.
-    fn steal_tasks(&self, thief_index: usize) -> Vec<Arc<dyn Task>> {
+    fn steal_tasks(&self, thief_index: usize) -> Vec<QueuedTask> {
         let active_count = self.active_count.load(Relaxed);
         let victim_indexes = (1..=active_count).map(|offset| (thief_index + offset) % active_count);
         for victim_index in victim_indexes {

@@ -12,9 +12,9 @@ mod tests;
 
 use std::sync::Arc;
 
-pub use lanes::{Task, block_on, get_lane_index};
+pub use lanes::{Task, WorkingSet, block_on, get_lane_index};
 
-use self::lanes::Lanes;
+use self::lanes::{Lanes, QueuedTask};
 
 /// Its threads end after it is dropped and their queues are empty.
 pub struct Executor(Arc<Lanes>);
@@ -32,8 +32,8 @@ impl Executor {
     }
 
     /// Queues `task`. Tasks with equal `affinity` tend to run on one thread.
-    pub fn submit(&self, task: Arc<dyn Task>, affinity: usize) {
-        self.0.submit(task, affinity);
+    pub fn submit(&self, task: Arc<dyn Task>, affinity: usize, working_set: WorkingSet) {
+        self.0.submit(QueuedTask { task, working_set }, affinity);
     }
 
     /// Ends the nap of the thread for `affinity`, because a caller waits for one of its tasks.

@@ -17,7 +17,11 @@ impl Task for FunctionTask {
 }
 
 fn submit(executor: &Executor, affinity: usize, function: impl FnOnce() + Send + 'static) {
-    executor.submit(Arc::new(FunctionTask(Mutex::new(Some(Box::new(function))))), affinity);
+    executor.submit(
+        Arc::new(FunctionTask(Mutex::new(Some(Box::new(function))))),
+        affinity,
+        Default::default(),
+    );
 }
 
 #[test]

@@ -88,6 +88,11 @@ impl Writer {
         self.receive_response(response)
     }
 
+    pub fn prefetch_inbox(&self) {
+        pagegate_protocol::cpu_cache::AddressRange::from_value(&self.guard.flusher.inbox)
+            .prefetch_for_write();
+    }
+
     /// Ends the session without a flush.
     pub fn abort(&self) {
         self.guard.flusher.submit(Command::Close { session: self.guard.session, responder: None });

@@ -1,0 +1,143 @@
+//! The memory of cached pages, in chunks of one huge page each.
+//!
+//! A commit reads four or five pages that have left the CPU's caches. From the C heap, each would
+//! straddle two entries of the TLB, and the heap would grow by one `mprotect` for each. The first use
+//! of a huge page can take 10 ms in a virtual machine, so a background thread prepares the next chunk.
+
+use std::alloc::{Layout, handle_alloc_error};
+use std::ops::{Deref, DerefMut};
+use std::ptr::NonNull;
+
+use pagegate_protocol::{PAGE_SIZE, Page};
+use parking_lot::Mutex;
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
+
+const CHUNK_BYTES: usize = 2 << 20;
+const CHUNK_PAGE_COUNT: usize = CHUNK_BYTES / PAGE_SIZE;
+
+/// A process with fewer chunks than this uses small pages, and touches only those that it needs.
+const SMALL_CHUNK_COUNT: usize = 8;
+
+/// Free pages beyond this many return to the kernel.
+const MAX_RESIDENT_FREE_COUNT: usize = 4 * CHUNK_PAGE_COUNT;
+
+/// The addresses of free pages. Chunks are never unmapped, so the hosts of a process share them.
+struct FreePages {
+    resident: Vec<usize>,
+    /// Pages whose next use takes a page fault.
+    released: Vec<usize>,
+    chunk_count: usize,
+    is_preparing_chunk: bool,
+}
+
+static FREE_PAGES: Mutex<FreePages> = Mutex::new(FreePages {
+    resident: Vec::new(),
+    released: Vec::new(),
+    chunk_count: 0,
+    is_preparing_chunk: false,
+});
+
+/// One page, with arbitrary contents at first.
+pub(super) struct PageBuffer(NonNull<Page>);
+
+// SAFETY: it owns its page, as a `Box` would.
+unsafe impl Send for PageBuffer {}
+
+impl PageBuffer {
+    pub fn allocate() -> Self {
+        let mut free = FREE_PAGES.lock();
+        if free.resident.is_empty() && free.released.is_empty() {
+            free.chunk_count += 1;
+            free.released.extend(list_pages(map_chunk()));
+        }
+        let address = free.resident.pop().or_else(|| free.released.pop()).expect("it was refilled");
+        if free.resident.len() + free.released.len() < CHUNK_PAGE_COUNT
+            && free.chunk_count >= SMALL_CHUNK_COUNT
+            && !std::mem::replace(&mut free.is_preparing_chunk, true)
+        {
+            drop(free);
+            // If no thread starts, every later chunk has small pages.
+            drop(std::thread::Builder::new().name("pagegate-pages".into()).spawn(prepare_chunk));
+        }
+        Self(NonNull::new(std::ptr::with_exposed_provenance_mut(address)).expect("it is mapped"))
+    }
+}
+
+/// Returns the address of a new chunk, which is aligned to its size.
+fn map_chunk() -> usize {
+    let protection = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: the kernel chooses the address. The unused half is never touched.
+    let mapping = unsafe {
+        mmap_anonymous(std::ptr::null_mut(), 2 * CHUNK_BYTES, protection, MapFlags::PRIVATE)
+    };
+    let start = mapping.unwrap_or_else(|_| handle_alloc_error(Layout::new::<[u8; CHUNK_BYTES]>()));
+    start.expose_provenance().next_multiple_of(CHUNK_BYTES)
+}
+
+fn list_pages(chunk_address: usize) -> impl Iterator<Item = usize> {
+    (0..CHUNK_PAGE_COUNT).rev().map(move |index| chunk_address + index * PAGE_SIZE)
+}
+
+fn prepare_chunk() {
+    let chunk_address = map_chunk();
+    // SAFETY: the chunk is mapped, and nothing uses it yet. Without huge pages it still works.
+    unsafe {
+        let chunk = std::ptr::with_exposed_provenance_mut(chunk_address);
+        let _ = madvise(chunk, CHUNK_BYTES, Advice::LinuxHugepage);
+        let _ = madvise(chunk, CHUNK_BYTES, Advice::LinuxPopulateWrite);
+    }
+    let mut free = FREE_PAGES.lock();
+    free.resident.extend(list_pages(chunk_address));
+    free.chunk_count += 1;
+    free.is_preparing_chunk = false;
+}
+
+impl Deref for PageBuffer {
+    type Target = Page;
+
+    fn deref(&self) -> &Page {
+        // SAFETY: the page is mapped and initialized, and has no other owner.
+        unsafe { self.0.as_ref() }
+    }
+}
+
+impl DerefMut for PageBuffer {
+    fn deref_mut(&mut self) -> &mut Page {
+        // SAFETY: as for `deref`.
+        unsafe { self.0.as_mut() }
+    }
+}
+
+impl Drop for PageBuffer {
+    fn drop(&mut self) {
+        let address = self.0.as_ptr().expose_provenance();
+        let mut free = FREE_PAGES.lock();
+        if free.resident.len() < MAX_RESIDENT_FREE_COUNT {
+            return free.resident.push(address);
+        }
+        drop(free);
+        // The kernel would round the length up to its own page size, and discard other pages too.
+        if rustix::param::page_size() == PAGE_SIZE {
+            // SAFETY: nothing uses the page. It reads as zeros afterwards.
+            let _ = unsafe { madvise(self.0.as_ptr().cast(), PAGE_SIZE, Advice::LinuxDontNeed) };
+        }
+        FREE_PAGES.lock().released.push(address);
+    }
+}
+
+#[test]
+fn buffers_never_overlap_across_growth_release_and_reuse() {
+    for round in 0..2u32 {
+        let fill = |index: u32| {
+            let mut buffer = PageBuffer::allocate();
+            buffer.as_chunks_mut().0.fill((index + round).to_le_bytes());
+            buffer
+        };
+        let mut buffers: Vec<_> = (0..8000).map(|index| (index, fill(index))).collect();
+        buffers.retain(|(index, _)| index % 4 == 0);
+        buffers.extend((8000..9000).map(|index| (index, fill(index))));
+        for (index, buffer) in &buffers {
+            assert!(buffer.as_chunks().0.iter().all(|it| *it == (index + round).to_le_bytes()));
+        }
+    }
+}
