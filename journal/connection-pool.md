@@ -68,3 +68,20 @@ The benchmark verified on the first run, and a reviewer then found five ways in 
 | SQLite does not call the authorizer for a function in a CHECK constraint, so `changes()` worked there. | The two functions are replaced. |
 | FTS5's part of `integrity_check` used a stale structure on the own connection. | Its schema is reset. |
 | `sqlite_stat4` without `sqlite_stat1` was shared. | Any statistics table prevents sharing. |
+
+## The library decides
+
+Leaving the choice to the caller was wrong. `pooled_transaction` ignored the pragmas, functions and temporary triggers of the database's own connection, so the
+same SQL deleted other rows or corrupted an index, and the default call stayed slow. The objection above, that `&Connection` can change a connection unnoticed,
+has a simple answer: the closure gets a wrapper, and *dereferencing* it makes the connection the database's own. The authorizer does the same for SQL that leaves state.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How is SQLite's cache invalidated? | The read of the change counter, answered from the generation and sequence that the cache reflects. One piece of code serves the library and the extension, and a pool's only database keeps its cache. | `SQLITE_FCNTL_RESET_CACHE`, which SQLite 3.40.0 lacks |
+| How are leaked statements found? | A count of the wrappers, and SQLite's transaction state | Walking all statements after each call: 39% of the samples with an ORM's hundreds |
+| A schema change | Runs on the shared connection. The VFS sees the header change, and the next call reads the new key. | Refusing it |
+| `changes()` and `total_changes()` | Writing SQLite's two counters, at an offset that an experiment finds at startup. Without a unique offset nothing is shared. | Replacing the SQL functions, and zeroing the count with the `EXPLAIN` of an insert into a virtual table. That used only public interfaces and worked, but `Connection::total_changes` on the raw connection still returned another database's count. |
+
+The differential test then found that an R*Tree keeps SQLite's read lock after a conflict rollback, that a cached `COMMIT` bypasses the authorizer, and that a rerun
+counted its abandoned rows. A model reviewer found that a cached `prepare` described another database's rolled-back table, and that a setup which reads its database
+configured others. Virtual tables and statistics still prevent sharing: statistics change query plans, and with them the order of unordered rows.
