@@ -40,13 +40,16 @@ pub(crate) fn is_format1_file(name: &str) -> bool {
 }
 
 /// Saves the newest of the manifest's `copies` and returns its map, unless none of them decodes.
+/// A copy with `identity` takes precedence over that of another node.
 pub(crate) fn begin_migration(
     directory: &Directory,
     copies: &[Vec<u8>],
     identity: &Identity,
 ) -> Result<Option<Arc<ClusterMap>>, NodeError> {
     let manifests = copies.iter().filter_map(|bytes| Some((Manifest::decode(bytes)?, bytes)));
-    let Some((manifest, bytes)) = manifests.max_by_key(|(manifest, _)| manifest.sequence) else {
+    let newest = manifests
+        .max_by_key(|(manifest, _)| (manifest.get_identity() == *identity, manifest.sequence));
+    let Some((manifest, bytes)) = newest else {
         return Ok(None);
     };
     manifest.get_identity().require(identity)?;

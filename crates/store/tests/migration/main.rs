@@ -184,3 +184,41 @@ fn a_changed_byte_in_any_file_of_one_node_is_repaired() {
         assert_expected_databases(&mut start_cluster(directories, 1));
     }
 }
+
+/// Returns directories of format 1, and of format 2 in which the root of node 1 has the highest sequence.
+fn load_both_formats() -> [[Files; 3]; 2] {
+    let mut migrated = start_cluster(load_directories(), 1).copy_directories();
+    for nonce in 2..8 {
+        let [_, restarted, _] =
+            Cluster::recover(migrated.clone(), nonce).unwrap().copy_directories();
+        migrated[1] = restarted;
+    }
+    [load_directories(), migrated]
+}
+
+#[test]
+fn a_copy_of_the_root_that_holds_the_root_of_a_peer_is_replaced() {
+    for directories in load_both_formats() {
+        for (target, source) in [(0, 1), (1, 0), (1, 2), (2, 1)] {
+            for name in ["manifest-a", "manifest-b"] {
+                let mut directories = directories.clone();
+                let root = directories[source][name].clone();
+                directories[target].insert(name.to_owned(), root);
+                let mut cluster = start_cluster(directories, 10);
+                assert_expected_databases(&mut cluster);
+                assert_eq!(list_damage_counts(&cluster), [0; 3]);
+                let files = &cluster.copy_directories()[target];
+                assert!(files["manifest-a"] == files["manifest-b"]);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_directory_of_a_peer_is_refused() {
+    for mut directories in load_both_formats() {
+        directories.swap(0, 1);
+        let error = Cluster::start(directories, 10).err().expect("node 0 refuses to start");
+        assert!(error.to_string().contains("belongs to node 1"), "{error}");
+    }
+}
