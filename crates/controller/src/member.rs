@@ -128,6 +128,11 @@ impl Controller {
         }
     }
 
+    /// Replaces the state file with the state in memory, which ends any damage to the file.
+    pub async fn rewrite_state_file(&self) -> std::io::Result<()> {
+        self.storage.rewrite_file().await
+    }
+
     /// Returns whether this node leads the controller, and a quorum has recently confirmed that.
     pub fn is_leader(&self) -> bool {
         self.leader_status.lock().is_some()

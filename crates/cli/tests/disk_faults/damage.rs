@@ -239,6 +239,23 @@ async fn scrub_repairs_closed_databases_on_each_running_node_in_turn() {
     verify_counts(&cluster, &counts).await;
 }
 
+/// The file changes only with the leader or the map, so damage to each voter's could accumulate.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_controller_file_of_each_running_node_is_rewritten_in_turn() {
+    let storage = toml::toml! { scrub_interval = "100ms" };
+    let cluster = TestCluster::start_with(|options| options.storage = Some(storage)).await;
+    for index in [0, 1, 2, 0] {
+        let path = cluster.get_node_directory(index).join("controller");
+        fs::write(&path, b"damaged").unwrap();
+        crate::support::wait_until("the controller's file is intact", async || {
+            let bytes = fs::read(&path).unwrap();
+            let (contents, checksum) = bytes.split_last_chunk().unwrap_or((&[], &[1; 4]));
+            bytes.starts_with(b"PGCONTRL") && *checksum == compute_checksum(contents).to_le_bytes()
+        })
+        .await;
+    }
+}
+
 /// A node without a root has no map either, and learns its shards from the controller.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_cluster_that_lost_every_root_waits_for_an_operator_across_restarts() {

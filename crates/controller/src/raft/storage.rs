@@ -62,6 +62,11 @@ impl Storage {
         self.update_file(move |file| file.incarnations.merge(&incarnations)).await
     }
 
+    /// Writes the file with its current contents.
+    pub async fn rewrite_file(&self) -> io::Result<()> {
+        self.update_file(|_| ()).await
+    }
+
     pub fn expect_state(&self) -> Arc<State> {
         self.get_state().expect(HAS_STATE)
     }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use pagegate_controller::{Controller, ControllerOptions, ControllerSetup, LocalNode};
 use pagegate_protocol::admin::NodeStatus;
@@ -12,6 +13,7 @@ use super::Server;
 use crate::{Directory, NodeError, StorageError};
 
 const STATE_FILE_NAME: &str = "controller";
+const MIN_REWRITE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The server owns the controller, and Raft's tasks can outlive both for a moment.
 struct Adapter(Weak<Server>);
@@ -46,6 +48,17 @@ pub(super) fn create_controller(
     let controller = Controller::new(setup, adapter, connector, file.as_deref())?;
     server.controller.get_or_init(|| controller);
     Ok(())
+}
+
+/// Rewrites the state file once in each `scrub_interval`, and never returns. Only a start reads
+/// the file, so the damage of several voters would otherwise accumulate until they restart together.
+pub(super) async fn rewrite_state_file_periodically(server: Arc<Server>, scrub_interval: Duration) {
+    loop {
+        tokio::time::sleep(scrub_interval.max(MIN_REWRITE_INTERVAL)).await;
+        if let Err(error) = server.get_controller().rewrite_state_file().await {
+            tracing::warn!(%error, "cannot rewrite the controller's state file");
+        }
+    }
 }
 
 impl Server {

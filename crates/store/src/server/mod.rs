@@ -222,6 +222,8 @@ pub async fn run_node(
         acceptor,
         commit_threads.clone(),
     ));
+    tasks
+        .spawn(controller::rewrite_state_file_periodically(server.clone(), options.scrub_interval));
     tasks.spawn(monitor::run_monitor(server.clone(), metrics_listener));
 
     let result = tokio::select! {
