@@ -122,6 +122,10 @@ impl Root {
             Err(FileError::UnsupportedVersion(found)) => {
                 return Err(NodeError::UnsupportedFormat { found, supported: FORMAT_VERSION });
             }
+            // A write replaces only the first block, so it does not remove bytes after that block.
+            Err(FileError::Damaged) if bytes.len() > BLOCK_BYTES => {
+                return Self::decode(bytes[..BLOCK_BYTES].to_vec());
+            }
             Err(FileError::Damaged) => return Ok(StoredRoot::Missing),
         }
         Ok(match codec::decode_file::<([u8; 4], Self)>(MAGIC, FORMAT_VERSION, &bytes) {

@@ -222,3 +222,19 @@ fn the_directory_of_a_peer_is_refused() {
         assert!(error.to_string().contains("belongs to node 1"), "{error}");
     }
 }
+
+/// A running node overwrites only the first block of each copy, so such bytes stay until its next start.
+#[test]
+fn bytes_after_the_block_of_each_root_are_no_loss() {
+    let mut directories = start_cluster(load_directories(), 1).copy_directories();
+    for files in &mut directories {
+        files.get_mut("manifest-a").unwrap().push(7);
+        files.get_mut("manifest-b").unwrap().extend([0; 4096]);
+    }
+    let mut cluster = start_cluster(directories, 2);
+    assert_expected_databases(&mut cluster);
+    assert_eq!(list_damage_counts(&cluster), [0; 3]);
+    for files in cluster.copy_directories() {
+        assert_eq!([files["manifest-a"].len(), files["manifest-b"].len()], [4096; 2]);
+    }
+}
