@@ -48,7 +48,7 @@ impl PageBuffer {
         let mut free = FREE_PAGES.lock();
         if free.resident.is_empty() && free.released.is_empty() {
             free.chunk_count += 1;
-            free.released.extend(list_pages(map_chunk()));
+            free.released.extend(list_pages(map_chunk(Advice::Normal)));
         }
         let address = free.resident.pop().or_else(|| free.released.pop()).expect("it was refilled");
         if free.resident.len() + free.released.len() < CHUNK_PAGE_COUNT
@@ -64,13 +64,16 @@ impl PageBuffer {
 }
 
 /// Returns the address of a new chunk, which is aligned to its size.
-fn map_chunk() -> usize {
+fn map_chunk(advice: Advice) -> usize {
     let protection = ProtFlags::READ | ProtFlags::WRITE;
     // SAFETY: the kernel chooses the address. The unused half is never touched.
     let mapping = unsafe {
         mmap_anonymous(std::ptr::null_mut(), 2 * CHUNK_BYTES, protection, MapFlags::PRIVATE)
     };
     let start = mapping.unwrap_or_else(|_| handle_alloc_error(Layout::new::<[u8; CHUNK_BYTES]>()));
+    // SAFETY: the range is the new mapping. Advice for all of it lets the kernel merge neighbouring
+    // mappings, whose number is limited. Without huge pages the chunk still works.
+    let _ = unsafe { madvise(start, 2 * CHUNK_BYTES, advice) };
     start.expose_provenance().next_multiple_of(CHUNK_BYTES)
 }
 
@@ -79,11 +82,10 @@ fn list_pages(chunk_address: usize) -> impl Iterator<Item = usize> {
 }
 
 fn prepare_chunk() {
-    let chunk_address = map_chunk();
-    // SAFETY: the chunk is mapped, and nothing uses it yet. Without huge pages it still works.
+    let chunk_address = map_chunk(Advice::LinuxHugepage);
+    // SAFETY: the chunk is mapped, and nothing uses it yet.
     unsafe {
         let chunk = std::ptr::with_exposed_provenance_mut(chunk_address);
-        let _ = madvise(chunk, CHUNK_BYTES, Advice::LinuxHugepage);
         let _ = madvise(chunk, CHUNK_BYTES, Advice::LinuxPopulateWrite);
     }
     let mut free = FREE_PAGES.lock();
