@@ -216,6 +216,16 @@ test("pragmas that are declared at open hold for that database only", async () =
   await assert.rejects(host.open("pragmas", { pragmas: { foreign_key: 1 } }), /no such pragma/);
 });
 
+test("VACUUM INTO and ATTACH reach a local file, for that database only", async () => {
+  const path = join(cluster.directory, "copy-of-attaching.db");
+  const attaching = await host.openOrCreate("attaching");
+  await attaching.execute("CREATE TABLE item AS SELECT 7 AS n").durable();
+  await attaching.execute("VACUUM INTO ?", path).durable();
+  await attaching.execute("ATTACH ? AS other", path).durable();
+  assert.deepEqual(await attaching.execute("SELECT n FROM other.item").durable(), [{ n: 7 }]);
+  await assert.rejects(db.execute("SELECT n FROM other.item"), /no such table/);
+});
+
 test("execute runs one statement outside a transaction", async () => {
   await (await db.execute("VACUUM")).durable();
   await assert.rejects(db.execute("BEGIN"), /transaction/);

@@ -199,7 +199,8 @@ class Generation:
                 self.pool[index] = connect(self.uri)
             raise
         try:
-            ticket = self.take_ticket(random.choice([connection, self.ticket_connection]))
+            ticket = take_plain_ticket(connection) if random.random() < 0.5 else None
+            ticket = ticket or self.take_ticket(random.choice([connection, self.ticket_connection]))
         except sqlite3.Error as error:
             return {"unticketed": convert_error(error)}
         self.waiter.submit(self.report_ticket, command_id, ticket)

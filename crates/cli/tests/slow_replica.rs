@@ -35,7 +35,8 @@ async fn slow_replica_leaves_the_memory_of_the_host_level_and_catches_up() {
         for _ in 0..size_mib {
             let mut tickets = vec![room.commit_next().await.unwrap()];
             for _ in 0..(1 << 20) / COMMIT_BYTES {
-                let gated = room.database.repeatable_transaction(|tx| tx.execute_batch(&sql)).await;
+                let sql = sql.clone();
+                let gated = room.database.transaction(move |tx| tx.execute_batch(&sql)).await;
                 tickets.push(gated.unwrap().ticket());
             }
             expect_durable(tickets).await;

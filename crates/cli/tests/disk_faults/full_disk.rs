@@ -83,7 +83,7 @@ async fn assert_delete_ends_the_outage(sizes_mib: [u64; 3], restarts_nodes: bool
     assert!(durable_count > 30, "{durable_count}");
     let status = cluster.build_command(&["status"]).run().await;
     assert!(status.stdout.contains("disk is nearly full"), "{status:?}");
-    assert!(status.stderr.contains("shards are unavailable"), "{status:?}");
+    status.assert_failure("shards are unavailable");
     if restarts_nodes {
         (0..3).for_each(|index| cluster.kill_node(index).unwrap());
         (0..3).for_each(|index| cluster.start_node(index).unwrap());

@@ -36,6 +36,9 @@ async fn every_combination_of_modes_is_captured_or_declined() {
                     it.query_one("PRAGMA journal_mode", [], |row| row.get::<_, String>(0))
                 });
                 let actual_mode = call.durable().await.unwrap();
+                let is_declined = ["WAL", "OFF"].contains(&journal_mode);
+                let is_applied = actual_mode.eq_ignore_ascii_case(journal_mode);
+                assert_eq!(is_applied, !is_declined, "{name}: journal_mode is {actual_mode}");
                 assert!(!["wal", "off"].contains(&actual_mode.as_str()), "{name}");
                 room.try_sql(&build_insert_sql(1, 50, 1000, 'a')).await.unwrap();
                 room.try_sql("BEGIN; DELETE FROM item; ROLLBACK").await.unwrap();

@@ -43,8 +43,13 @@ async fn flusher_panic_fails_blocked_writers_and_new_tickets() {
     let pending_ticket = awaiting.database.ticket();
     let mut awaiting_write = pin!(awaiting.try_sql("DELETE FROM item"));
     assert!(awaiting_write.as_mut().now_or_never().is_none());
-    let call = blocking.database.execute(|it| it.execute_batch("DELETE FROM item"));
+    let (sender, has_started) = tokio::sync::oneshot::channel();
+    let call = blocking.database.execute(move |it| {
+        sender.send(()).unwrap();
+        it.execute_batch("DELETE FROM item")
+    });
     let blocking_write = tokio::task::spawn_blocking(move || call.durable_blocking());
+    await_with_timeout("the blocking writer to start", has_started).await.unwrap();
 
     let (mut stopped, waker) = (pin!(trigger.stopped()), Waker::from(Arc::new(PanickingWaker)));
     assert!(stopped.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
