@@ -177,3 +177,43 @@ async fn temporary_trigger_and_undone_schema_change_stay_with_their_database() {
         room.assert_stored_contents(&cluster).await;
     }
 }
+
+/// SQLite ignores this pragma while a statement runs, but marks the built-in `LIKE` of the whole
+/// process as case-sensitive. The query planner then skips matching rows of an index.
+#[tokio::test(flavor = "multi_thread")]
+async fn like_pragma_during_a_statement_is_denied_and_changes_no_other_database() {
+    const PRAGMA: &str = "PRAGMA case_sensitive_like = ON";
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let count_matches = async |name: &str| {
+        let call = host.open_or_create(name).await.unwrap().transaction(|it| {
+            it.execute_batch("CREATE TABLE player (name TEXT UNIQUE)")?;
+            it.execute_batch("INSERT INTO player VALUES ('axe')")?;
+            let query = "SELECT count(*) FROM player WHERE name LIKE 'A%'";
+            it.query_one(query, [], |row| row.get::<_, i64>(0))
+        });
+        call.durable().await.unwrap()
+    };
+    assert_eq!(count_matches("before").await, 1);
+
+    let database = host.open_or_create("changed").await.unwrap();
+    let call = database.transaction(|it| {
+        let mut statement = it.prepare("VALUES (1), (2)")?;
+        let mut rows = statement.query([])?;
+        rows.next()?;
+        Ok::<_, rusqlite::Error>(it.execute_batch(PRAGMA))
+    });
+    let result = call.durable().await.unwrap();
+    assert_eq!(count_matches("after").await, 1);
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains("case_sensitive_like while a statement is running"), "{message}");
+
+    // The second execution comes from the statement cache.
+    for _ in 0..2 {
+        let call = database.transaction(|it| {
+            it.execute(PRAGMA, [])?;
+            it.query_one("SELECT 'a' LIKE 'A'", [], |row| row.get::<_, bool>(0))
+        });
+        assert!(!call.durable().await.unwrap());
+    }
+}

@@ -10,7 +10,7 @@ use pagegate::rusqlite::functions::FunctionFlags;
 use pagegate::rusqlite::{self, Connection};
 
 use crate::call::{Form, Plan};
-use crate::script::{Outcome, run_on_connection};
+use crate::script::{Outcome, run_on_model};
 
 pub type Setup = fn(&Connection) -> rusqlite::Result<()>;
 
@@ -98,7 +98,7 @@ impl Model {
         let connection = &self.connection;
         connection.execute_batch("BEGIN").unwrap();
         let outcomes = plan.run_body(|statements, observe| {
-            run_on_connection(connection, statements, &mut |statement, outcome, may_roll_back| {
+            run_on_model(connection, statements, &mut |statement, outcome, may_roll_back| {
                 observe(statement, outcome, may_roll_back) && !connection.is_autocommit()
             });
         });
@@ -116,20 +116,16 @@ impl Model {
         let succeeds = Cell::new(Some(true));
         self.has_rolled_back.store(false, Ordering::Relaxed);
         let outcomes = plan.run_body(|statements, observe| {
-            run_on_connection(
-                &self.connection,
-                statements,
-                &mut |statement, outcome, may_roll_back| {
-                    if self.has_rolled_back.swap(false, Ordering::Relaxed)
-                        && statement.sql != "ROLLBACK"
-                    {
-                        // After a success, the caller believes in a write that SQLite undid at the reset.
-                        let is_hidden = outcome.is_ok() || succeeds.get() == Some(false);
-                        succeeds.set(is_hidden.then_some(false));
-                    }
-                    observe(statement, outcome, may_roll_back)
-                },
-            );
+            run_on_model(&self.connection, statements, &mut |statement, outcome, may_roll_back| {
+                if self.has_rolled_back.swap(false, Ordering::Relaxed)
+                    && statement.sql != "ROLLBACK"
+                {
+                    // After a success, the caller believes in a write that SQLite undid at the reset.
+                    let is_hidden = outcome.is_ok() || succeeds.get() == Some(false);
+                    succeeds.set(is_hidden.then_some(false));
+                }
+                observe(statement, outcome, may_roll_back)
+            });
         });
         if plan.returns_error || !self.connection.is_autocommit() {
             succeeds.set(Some(false));

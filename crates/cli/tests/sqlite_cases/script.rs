@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use pagegate::Transaction;
 use pagegate::rusqlite::types::ValueRef;
-use pagegate::rusqlite::{self, Connection, ErrorCode, Row, Rows, params_from_iter};
+use pagegate::rusqlite::{self, Connection, ErrorCode, Row, Rows, ffi, params_from_iter};
 
 /// How the caller runs a statement.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -60,6 +60,8 @@ pub struct RowDigest {
 /// The rows of a statement, or its error message.
 pub type Outcome = Result<RowDigest, String>;
 
+const DENIAL_MESSAGE: &str = "not authorized";
+
 /// The rows of each table, by its query.
 pub type Contents = BTreeMap<String, RowDigest>;
 
@@ -103,6 +105,10 @@ fn query_digest(connection: &Connection, sql: &str) -> rusqlite::Result<RowDiges
 /// Returns SQLite's message, which is the same whether preparing or running the statement failed.
 fn describe_error(error: rusqlite::Error) -> String {
     match error {
+        // The library adds its reason only on some paths.
+        error if error.sqlite_error_code() == Some(ErrorCode::AuthorizationForStatementDenied) => {
+            DENIAL_MESSAGE.to_owned()
+        }
         rusqlite::Error::SqlInputError { msg, .. } => msg,
         error => error.to_string(),
     }
@@ -112,14 +118,24 @@ fn describe_error(error: rusqlite::Error) -> String {
 /// its error. Returns whether the script continues.
 pub type Observer<'a> = &'a mut dyn FnMut(&Statement, Outcome, bool) -> bool;
 
+/// Returns whether the library must deny `sql`. On the model it would change the results of `LIKE`
+/// on every connection of the process.
+fn predict_denial(connection: &Connection, sql: &str) -> bool {
+    sql.starts_with("PRAGMA case_sensitive_like =") && connection.is_busy()
+}
+
 /// The two types have the same methods, and no common trait.
 macro_rules! define_script_runner {
-    ($name:ident, $connection:ty) => {
+    ($name:ident, $connection:ty, $is_denied:expr) => {
         pub fn $name(connection: &$connection, statements: &[Statement], observe: Observer<'_>) {
             let Some((statement, later_statements)) = statements.split_first() else { return };
             let (sql, digest) = (statement.sql.as_str(), RowDigest::default());
             let mut has_run_later_statements = false;
             let mut run_statement = || match statement.mode {
+                _ if $is_denied(connection, sql) => {
+                    let code = ffi::Error::new(ffi::SQLITE_AUTH);
+                    Err(rusqlite::Error::SqliteFailure(code, None))
+                }
                 Mode::First => connection.query_row(sql, statement.get_parameters(), |row| {
                     RowDigest::default().add_row(row)
                 }),
@@ -149,8 +165,9 @@ macro_rules! define_script_runner {
     };
 }
 
-define_script_runner!(run_on_connection, Connection);
-define_script_runner!(run_on_transaction, Transaction<'_>);
+define_script_runner!(run_on_model, Connection, predict_denial);
+define_script_runner!(run_on_connection, Connection, |_, _| false);
+define_script_runner!(run_on_transaction, Transaction<'_>, |_, _| false);
 
 /// Returns a query for the schema of the main database, and one for each of its tables.
 pub fn list_content_queries(connection: &Connection) -> rusqlite::Result<Vec<String>> {

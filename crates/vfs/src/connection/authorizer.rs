@@ -105,6 +105,13 @@ fn check_pragma(
                         execute, or in the connection's setup");
         }
     }
+    // SQLite then fails to replace the function, and sets the flags of the built-in one, which all
+    // connections of the process share. Their planners would skip matching rows of an index.
+    if is_one_of(name, &["case_sensitive_like"]) && state.iter_running_statements().next().is_some()
+    {
+        return Err("SQLite cannot change case_sensitive_like while a statement is running; \
+                    change it at the start of a call, or in the connection's setup");
+    }
     if is_one_of(name, &["hard_heap_limit", "soft_heap_limit"])
         && value != b"0"
         && ARE_HEAP_LIMITS_IGNORED.load(Relaxed)
