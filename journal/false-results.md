@@ -74,12 +74,28 @@ None reported a write that had not happened.
   a seed failed only when the fence came at that call. A call that fails at a stop has no commit, so the model now always undoes it.
 - A refused call behind a lost commit saw that commit, so its outcomes cannot be compared.
 
-### One failure that is not explained
+### A pragma of one database changed the results of all others
 
-At `08cadac`, seed 13 of the shared test failed once, on a machine with a load average above 100: the sixth outcome of a call was the integer 0, and 1 on the
-model. Its trace was not kept, and about 80 further runs of that seed passed. In a passing run, the only call whose sixth outcome is 1 is
-`SELECT count(*) FROM player WHERE name LIKE 'A%2'`, on a database without pragmas and after two takeovers. If it was that call, the library returned a wrong
-result; which commits survive a takeover depends on timing, so it may have been another. Later commits draw other calls for that seed.
+At `08cadac`, seed 13 of the shared test failed once on a loaded machine: `SELECT count(*) FROM player WHERE name LIKE 'A%2'` returned 0, and 1 on the
+model. The library's result was wrong, and the cause was in another test of the same process.
+
+`PRAGMA case_sensitive_like` replaces the connection's `like` function, which fails while a statement is running. `sqlite3RegisterLikeFunctions` ignores that
+failure (read in 3.39.2, 3.50.2 and 3.55.0), looks the function up, and sets `SQLITE_FUNC_CASE` on what it finds: the built-in definition, which the whole process
+shares. From then on every planner turns `LIKE 'A%'` into a case-sensitive range of a `BINARY` index, and misses `axe2`. Seed 15 of the one-database test
+ran that pragma during a statement, so the shared test failed only if the other test had come that far. The model was usually as wrong as the library. It differed
+once it had its own `like`, which it gets when it restores its flags after a failed `execute`.
+
+| Run at `08cadac` | Failures |
+|---|---|
+| Seed 13 of the shared test alone, up to 12 processes on 6 cores | 0 of 51, and 0 of about 80 before |
+| The same after that pragma on an unrelated in-memory connection | 3 of 3, with the same outcome index and values |
+| Both tests with their default seeds, `--test-threads=1` | 1 of 1, at seed 1 with `LIKE 'a%1'` |
+
+The wrong guesses were a stale cache after a takeover, and a connection that passed between two setups. Repeating the failing seed alone, as the test's own
+message advises, cannot find state that another test leaves in the process.
+
+The authorizer now denies the pragma while a statement is running, and the model predicts that denial instead of running it. A connection that the application
+opens itself in the same copy of SQLite can still set the flag.
 
 ## The result on the new library
 
