@@ -97,6 +97,19 @@ message advises, cannot find state that another test leaves in the process.
 The authorizer now denies the pragma while a statement is running, and the model predicts that denial instead of running it. A connection that the application
 opens itself in the same copy of SQLite can still set the flag.
 
+### Three seeds that still differ
+
+After that fix, 428 further seeds of the one-database test and 462 of the shared test ran. Three fail on every replay, and none is a default seed. Each follows a
+`DROP TABLE` that fails on both sides. No statement succeeded on one side only, and no table's rows differed up to that point.
+
+| Test and seed | Library | Model | Cause |
+|---|---|---|---|
+| Shared, 1021 | "database table is locked" | "database schema has changed" | The library's `execute` caches its statement. The seed passes if the model's does too. |
+| Shared, 3079 | `total_changes()` is 5,151 | 5,147 | It grows by 4 in a `DROP TABLE` of a table that is already dropped, after an FTS5 delete. Probably a cached statement flushes FTS5 before it notices the new schema. |
+| One database, 3067 | "database schema has changed" | "vtable constructor failed" | Not isolated. It is a `DROP TABLE` of the FTS5 table, after another one failed under an open cursor. |
+
+The model still compiles `execute` and `query_row` each time, because only then can it show a wrong result of a cached statement.
+
 ## The result on the new library
 
 At `08cadac`, two chaos runs with two hosts of each interface violated no promise and exercised all 32: 8,316 tickets with fixed membership, and 42,499 while
