@@ -5,7 +5,7 @@ the library's doc comments.
 
 ## Promises
 
-`crates/bench/src/chaos/checker/report.rs` has the 26 checks.
+`crates/bench/src/chaos/checker/report.rs` has the 32 checks.
 
 | Source | Checks |
 |---|---|
@@ -16,11 +16,12 @@ the library's doc comments.
 | Brief: nothing silently dropped; rule 5 | RefusalLeavesNoTrace, BoundedBacklog, LargeTransaction |
 | Rule 4, `get_outcome` | SurvivedOutcome, LostOutcome |
 | Rule 12 | ExactContents on hosts with a 1 MiB cache, FreshExport, DurableExport, JustifiedFence |
+| Queued calls and shared connections | ReportedViolation, NotAppliedOutcome, QueueOrder, RequiredCall, SingleRun, ConnectionSetting |
 | Interface and doc comments | StaleEpoch, ConfirmOwnership, FreshCatalog, Delete, AtomicImport, ExpectedErrors, Progress |
 
 Observable but not checked here: promises about time (a commit does no I/O, a stop comes after `durability_timeout`, busy
 databases do not starve quiet ones), memory returning to the budget, Rust's `OutputGate`, `drain` and `execute_blocking`.
-The calls on one handle are sequential, so calls queued in Node.js and threads that share a generation of the extension are not covered. The backlog bound is the library's own statistic, not RSS. Expiry of outcomes is an error only with
+Outside of a burst of queued calls, the calls on one handle are sequential, so threads that share a generation of the extension are not covered. The backlog bound is the library's own statistic, not RSS. Expiry of outcomes is an error only with
 fewer than 4 intervening opens, a limit from when one open that retried could use several of the 16 entries.
 
 ## Design
@@ -225,3 +226,88 @@ and none was durable.
 - That the new error is never missing. The driver takes each ticket on the transaction's connection; `test_thread_history.py`, since replaced by `test_losses.py`, covered the other case.
 - That an export fences no owner. JustifiedFence accepts any earlier failed open as the cause, and an abandoned open is one. The history also does not
   record whether an export made an open. `an_export_does_not_fence_an_open_in_progress` and the simulation cover both.
+
+## The check after the rewrite, at commits 38b7a03 and 342c486
+
+A fifth checker (a model that wrote none of the system) repeated the check after the host library, the storage engine, the wire format and
+membership changes were rewritten. It found no defect in the product, and one in the Node.js driver. Each run exercised all 32 checks.
+
+Four nodes had 2 cores each, and the host machines 4. Round trips were 15 to 25 ms, with 128 shards, 64 databases and seed 27. The nodes' `checkpoint_interval`
+was 1, 3, 7 and 60 s, so that power losses met both checkpoints and long WALs. `failure_timeout` was 5 s, so ordinary faults moved shards: the map reached version
+378 in run 1 and 769 in run 2. Histories were on a disk that kept unsynced writes.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Build | Nodes and addon: 38b7a03, release. Rust hosts and extension: builds from a few minutes earlier. | 342c486, debug | The same, with the corrected driver |
+| Load | 400 s, 9 hosts on 3 machines | 320 s, 9 hosts on 3 machines | 100 s, 12 hosts on 2 machines |
+| Power losses: every machine, all nodes, one node, one host machine | 10, 3, 2, 3 | 5, 3, 1, 1 | 5, 0, 0, 7 |
+| Pauses (of all nodes) | 7 (3) | 3 (1) | |
+| Partitions (one-way) | 8 (4) | 4 (2) | |
+| Slow disks | One node at 20 operations per second, 3 times | That once, and all nodes at 60 twice, each time ending in a power loss of every machine | |
+| Full disks | One node, 4 times | One node once, and all nodes once, with a power loss while they were full | |
+| Lost machines | | A node, back with an empty disk 45 s later; a host machine, frozen and destroyed after its history was copied | |
+| Violations as reported | 176 of ExactContents, in two databases | 13 of ExactContents, in one database | 0 |
+
+No node exited by itself or logged damage, and no operator command was needed. The logs of the replaced node's first machine were not read after run 2.
+The cases of each check, over all bindings:
+
+| Check | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Tickets | 448,760 | 349,050 | 83,958 |
+| Durability | 12,481 | 9,367 | 5,010 |
+| CommitPrefix | 12,491 | 9,378 | 5,023 |
+| ExactContents | 57,612 | 44,830 | 13,267 |
+| ReadOwnWrites | 427,006 | 334,943 | 75,931 |
+| TicketSequence | 453,931 | 355,195 | 86,358 |
+| TicketOrder | 2,753 | 3,924 | 843 |
+| PermanentStop | 27,614 | 20,992 | 14,216 |
+| WaitersAnswered | 110,051 | 85,487 | 35,193 |
+| SingleWriter | 6,437 | 4,920 | 2,253 |
+| GenerationOrder | 16,571 | 12,119 | 7,442 |
+| StaleEpoch | 3,718 | 2,490 | 1,816 |
+| JustifiedFence | 6,256 | 4,398 | 4,127 |
+| ConfirmOwnership | 2,084 | 1,556 | 803 |
+| SurvivedOutcome | 39,708 | 31,073 | 9,611 |
+| LostOutcome | 1,516 | 1,459 | 1,099 |
+| RefusalLeavesNoTrace | 4,952 | 3,544 | 1,735 |
+| RollbackLeavesNoTrace | 38,110 | 29,528 | 7,063 |
+| ReportedViolation | 16,665 | 12,919 | 3,063 |
+| NotAppliedOutcome | 1,153 | 905 | 287 |
+| QueueOrder | 3,022 | 2,362 | 552 |
+| RequiredCall | 8,540 | 6,609 | 2,199 |
+| SingleRun | 288,042 | 223,802 | 58,251 |
+| ConnectionSetting | 58,807 | 46,024 | 7,171 |
+| BoundedBacklog | 4,503 | 3,467 | 1,474 |
+| LargeTransaction | 780 | 570 | 138 |
+| FreshExport | 735 | 602 | 225 |
+| DurableExport | 911 | 730 | 256 |
+| FreshCatalog | 803 | 661 | 154 |
+| Delete | 267 | 190 | 48 |
+| AtomicImport | 329 | 275 | 121 |
+| ExpectedErrors | 58,835 | 46,012 | 28,873 |
+| Progress | 250 | 214 | 149 |
+
+### Calls that the history could not show
+
+In each of the three databases, reads had wrong digests from one point on, in later generations too, which looked like a hole in the commits. That point
+was always a burst of calls that were not required, on the Node.js host with a 1 MiB cache and no local files, which lost power before the burst returned.
+
+That host rejects a `synchronousTransaction` whose database does not fit, as documented, and the next call of the burst still commits. The driver reports a burst's results
+together at its end. Without them, the checker assumes that a prefix of the calls committed, and so replays the rejected ones. The driver already avoided synchronous
+calls whose results it drops, for this reason, but a power loss drops all results.
+
+The alternative was a commit that got its sequence number and was then lost from the middle. The sequence numbers rule that out, and they fix how many calls made no commit.
+A search over the subsets of that size then had to match the digests:
+
+| Run | Calls up to the recovered one | Commits | Subsets searched | The only subset that matches every later read | Violations without it, with it |
+|---|---|---|---|---|---|
+| 1 | 15 | 14 | 14 | Call 6 | 111, 0 |
+| 1 | 33 | 28 | 201,376 | Calls 0, 4, 16, 22, 26 | 65, 0 |
+| 2 | 47 | 44 | 15,180 | Calls 1, 2, 15 | 13, 0 |
+
+With those calls removed from the histories, the unchanged checker reports no violation in either run. That the calls were rejected with an error is an inference, since no record of
+their results exists; the same host recorded that rejection for calls just before each burst.
+
+The driver now makes no synchronous call in a burst that is not required. The checker is unchanged. The cost is that chaos runs no longer mix both forms in such a burst; required
+bursts still do. Recording each result as it arrives would only narrow the window, and a subset search in the checker is exponential. Run 3 gave four Node.js hosts those limits and cut their
+power 12 times. It did not repeat the other faults.
