@@ -14,7 +14,7 @@ Single runs on the 32-core development machine, while it was loaded with other w
 
 ## On an idle machine
 
-The range of three runs, all verified. [docs/performance.md](../docs/performance.md#against-the-baseline) has the hardware, and later
+The range of three runs, all verified. [figures-of-0.1.0.md](figures-of-0.1.0.md#against-the-baseline) has the hardware, and later
 runs of this tag against the current version.
 
 | Load | Durable commits/s | Ticket p50 ms | Ticket p99 ms | Commit p99 us | Host CPU us | Wire bytes |

@@ -35,7 +35,7 @@ differences below 2 us mean nothing. The three nodes shared two cores, which set
 
 Library threads cost no more than the tokio worker, and only they isolate a long statement, so they are the default. The second wake-up costs about 2 us.
 Both forms cost more than the private executor did: tokio's tasks, channel and wake-ups are a quarter of the profile, and the old benchmark had none of them.
-[Performance](../docs/performance.md) has the full size.
+[peak-load.md](peak-load.md) has the full size.
 
 ### What each change gained
 

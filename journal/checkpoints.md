@@ -57,5 +57,5 @@ the case.
 
 A node that returns after 5 s at peak load lacks three million records of 2,000 databases. It asked for 64 copies at once. A peer clones each
 copy's records under its lock, and the receiver's WAL groups can reach 16 MiB, while every ticket depends on those two peers and on the shared disk.
-Copies now start at 256 MiB/s of their estimated size, which is about one each millisecond. [docs/performance.md](../docs/performance.md) has the
+Copies now start at 256 MiB/s of their estimated size, which is about one each millisecond. [figures-of-0.1.0.md](figures-of-0.1.0.md) has the
 timeline of a killed node.

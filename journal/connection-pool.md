@@ -31,7 +31,7 @@ The Node.js package and the extension keep prepared statements in the applicatio
 
 ## Results
 
-`peak.toml --max-size-mib 1 --actors 1000 --host-cores 8` on tmpfs and a busy machine, under a profiler. [Performance](../docs/performance.md) has the full size.
+`peak.toml --max-size-mib 1 --actors 1000 --host-cores 8` on tmpfs and a busy machine, under a profiler. [figures-of-0.1.0.md](figures-of-0.1.0.md) has the full size.
 
 | Each on top of the previous one | Host CPU, us | Kept |
 |---|---|---|

@@ -91,7 +91,7 @@ nodes over loopback, and its own wake-up.
 
 ## What remains
 
-[docs/performance.md](../docs/performance.md) has the current figures. A profile at 187,000 commits/s, before the last table's changes:
+[figures-of-0.1.0.md](figures-of-0.1.0.md) has the figures of that release. A profile at 187,000 commits/s, before the last table's changes:
 
 | Part | us |
 |---|---|

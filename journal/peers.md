@@ -1,6 +1,6 @@
 # Measuring SlateDB
 
-[Performance](../docs/performance.md) has the comparison. This is how the peer's engine came to its settings. The runs here are single ones of
+[figures-of-0.1.0.md](figures-of-0.1.0.md) has the comparison. This is how the peer's engine came to its settings. The runs here are single ones of
 `peak.toml --engine slatedb --latency 25ms --host-threads 4`, on four cores of a busy machine.
 
 ## Its highest rate was unknown

@@ -17,7 +17,7 @@ with 2,000 actors. By encoding, about 228 are patches, 64 the `Append` around th
 | Copy operations for rows that shift | 150 to 170 | Rejected at first, because I thought that patches would no longer merge. Kept later; see [copy-operations.md](copy-operations.md). |
 
 The savings are by encoding, which `crates/protocol/tests/compact.rs` asserts. The current measurement is in
-[docs/performance.md](../docs/performance.md).
+[figures-of-0.1.0.md](figures-of-0.1.0.md).
 
 ## A flaw found while designing the fourth option
 

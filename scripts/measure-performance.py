@@ -2,7 +2,7 @@
 """Runs experiments of docs/performance.md, and prints one table row for each run.
 
 The groups `load`, `faults` and `ten-minutes` also replace their part of
-docs/plots/measurements.json, from which plot-performance.py draws. A run that lost over 2% of the
+target/plots/measurements.json, from which plot-performance.py draws. A run that lost over 2% of the
 machine's time to steal is printed, repeated, and not plotted. Arguments after `--` are passed to
 `pagegate-bench run`, and replace the experiment's own.
 """
@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 ROOT = Path(__file__).resolve().parent.parent
+MEASUREMENTS_PATH = ROOT / "target/plots/measurements.json"
 PEAK_RATE = 600_000
 RATES = (60_000, 150_000, 300_000, 450_000, PEAK_RATE)
 FAULT_START_S = 2
@@ -168,6 +169,7 @@ def update_measurements(path: Path, group: str, reports: dict[str, list[Report]]
     measurements = json.loads(path.read_text()) if path.exists() else {}
     measurements[group] = [build_entry(label, runs) for label, runs in reports.items()]
     text = json.dumps(measurements, separators=(",", ":"))
+    path.parent.mkdir(parents=True, exist_ok=True)
     path.write_text(text.replace('{"label"', '\n{"label"') + "\n")
 
 
@@ -176,7 +178,7 @@ def main() -> None:
     parser.add_argument("groups", nargs="+", choices=GROUPS)
     parser.add_argument("--repeats", type=int, default=1, help="runs of each experiment")
     parser.add_argument("--executable", type=Path, default=ROOT / "target/release/pagegate-bench")
-    parser.add_argument("--measurements", type=Path, default=ROOT / "docs/plots/measurements.json")
+    parser.add_argument("--measurements", type=Path, default=MEASUREMENTS_PATH)
     parser.add_argument("--reports", type=Path, help="append each full report to this file")
     separator_index = [*sys.argv, "--"].index("--")
     options = parser.parse_args(sys.argv[1:separator_index])

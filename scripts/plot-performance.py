@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/performance.md from docs/plots/measurements.json."""
+"""Draws plots from target/plots/measurements.json."""
 
 import json
 from pathlib import Path
@@ -9,7 +9,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator, NullFormatter, StrMethodFormatter
 
-PLOT_DIRECTORY = Path(__file__).resolve().parent.parent / "docs/plots"
+PLOT_DIRECTORY = Path(__file__).resolve().parent.parent / "target/plots"
 TARGET_P99_MS = 30
 
 
