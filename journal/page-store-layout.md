@@ -85,6 +85,25 @@ worst tenth above would be at the limit of 3,000, and with the mean about 2,150.
 A first attempt limited the host's local files to 8 GiB, for 21 GiB of databases. The host then read 2 KB from each replica for each
 commit, and three quarters of the commits failed.
 
+## On separate machines, with capped disks
+
+Three nodes and five hosts of 8 cores each, at about `38b7a03`. The injected 25 ms came on top of the network's 2 to 3 ms. The workload was
+`many-databases.toml` with `zeroblob(210)` as each plot's state, so that it fitted the nodes' 8 GiB. Each run measured 150 s after 20 s of
+warm-up, verified, and had no failed transaction and no read pause. The cap was 3,000 IOPS and 125 MiB/s on all three nodes. Device operations
+are the reads, writes and flushes of `/proc/diskstats` in periods of 5 s, with the WAL.
+
+| Run | Databases | Capped seconds | Ticket p99 of each 30 s, ms | Device operations a second | Hosts' steal |
+|---|---|---|---|---|---|
+| 1 | 16,000 | 20 to 115 | 34.5, **63.2**, 38.4, 33.0, 32.4 | 1,370 to 1,730 on node 0 | 1.1% |
+| 2 | 16,000 | The warm-up, and up to 90 | 37.3, 41.3, 38.6, 36.8, 38.9 | 1,460 to 1,800 | 13% |
+| 3 | 25,000 | None | 38.1, 38.1, 36.9, 38.0, 37.7 | 1,270 to 1,850 | 6.9% |
+
+- The budget of 3,000 operations holds with 25,000 databases. Ticket p99 is 7 to 8 ms above 30 ms, of which the network is 2 to 3.
+- The two capped runs disagree. In run 2, each capped period is within 5 ms of each period without the cap. In run 1, one second in five from
+  32 to 56 had a p99 of 61 to 87 ms. Node 1 lost 366 s to steal in that run and its writes fell to a quarter, so tickets probably depended
+  on both other nodes. I did not find what repeats every 5 s. Nothing paces the writes of checkpoints or compaction, so a burst can use up the cap.
+- Runs 2 and 3 had more steal than the 2% of a valid run, and no run was long enough to compact much.
+
 ## What did not help
 
 - **Skipping up to 256 KiB instead of 64 KiB between blocks.** A cold open took 45 reads instead of 62, but 4.5 MiB instead of 2.0. At
@@ -98,5 +117,7 @@ commit, and three quarters of the commits failed.
   issued together.
 - Capturing a job's logs holds the node's lock in proportion to its records. With 25,000 databases, about one job in ten held it for
   more than 2 ms of CPU, and the longest of a run for 13 to 46 ms, on the loaded machine.
+- At peak load with three nodes on one disk, ticket p99 rises three to six times once compaction frees as much as checkpoints write
+  ([peak-load.md](peak-load.md)). The first things to try are separate disks, to confirm the cause, and a limit on compaction's bytes in flight.
 - Nothing slows the hosts when compaction falls behind on a saturated disk. Layers then accumulate until the disk is nearly full.
 - The chunks of an unfinished import stay in memory, as well as in their tail, until the next open or a delete.
