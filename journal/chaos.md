@@ -230,7 +230,7 @@ and none was durable.
 ## The check after the rewrite, at commits 38b7a03 and 342c486
 
 A fifth checker (a model that wrote none of the system) repeated the check after the host library, the storage engine, the wire format and
-membership changes were rewritten. It found no defect in the product, and one in the Node.js driver. Each run exercised all 32 checks.
+membership changes were rewritten. It found no defect in the product, and one in the checker's model of a Node.js burst. Each run exercised all 32 checks.
 
 Four nodes had 2 cores each, and the host machines 4. Round trips were 15 to 25 ms, with 128 shards, 64 databases and seed 27. The nodes' `checkpoint_interval`
 was 1, 3, 7 and 60 s, so that power losses met both checkpoints and long WALs. `failure_timeout` was 5 s, so ordinary faults moved shards: the map reached version
@@ -238,7 +238,7 @@ was 1, 3, 7 and 60 s, so that power losses met both checkpoints and long WALs. `
 
 | | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
-| Build | Nodes and addon: 38b7a03, release. Rust hosts and extension: builds from a few minutes earlier. | 342c486, debug | The same, with the corrected driver |
+| Build | Nodes and addon: 38b7a03, release. Rust hosts and extension: builds from a few minutes earlier. | 342c486, debug | The same, with a narrower workload |
 | Load | 400 s, 9 hosts on 3 machines | 320 s, 9 hosts on 3 machines | 100 s, 12 hosts on 2 machines |
 | Power losses: every machine, all nodes, one node, one host machine | 10, 3, 2, 3 | 5, 3, 1, 1 | 5, 0, 0, 7 |
 | Pauses (of all nodes) | 7 (3) | 3 (1) | |
@@ -308,6 +308,7 @@ A search over the subsets of that size then had to match the digests:
 With those calls removed from the histories, the unchanged checker reports no violation in either run. That the calls were rejected with an error is an inference, since no record of
 their results exists; the same host recorded that rejection for calls just before each burst.
 
-The driver now makes no synchronous call in a burst that is not required. The checker is unchanged. The cost is that chaos runs no longer mix both forms in such a burst; required
-bursts still do. Recording each result as it arrives would only narrow the window, and a subset search in the checker is exponential. Run 3 gave four Node.js hosts those limits and cut their
-power 12 times. It did not repeat the other faults.
+For run 3, the driver made no synchronous call in a burst that is not required (`97e9c5f`). That run gave four Node.js hosts those limits and cut their
+power 12 times, without the other faults. The change was then reverted: it removed the failing case from the workload, and the defect is in the checker's
+model. So the checker can still report a false ExactContents for such a burst. Recording each result as it arrives would only narrow the window, and a
+search of all subsets is exponential. The remaining option is to record in the history which calls were synchronous, and to search only those.

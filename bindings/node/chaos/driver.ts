@@ -158,7 +158,7 @@ class Room implements GateSocket {
 
   async #runBurst(calls: BurstCall[], required: boolean): Promise<unknown> {
     const results = calls.map(async ({ script, is_dropped: isDropped }) => {
-      const call = callScript(this.db, script, () => undefined, { required, isInBurst: true });
+      const call = callScript(this.db, script, () => undefined, { required, isDropped });
       if (!isDropped) return call.durable().then(() => "durable", describeFailedCall);
       call.catch(() => undefined);
       return "dropped";

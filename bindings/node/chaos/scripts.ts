@@ -70,13 +70,12 @@ function* walkScript(
 /**
  * The form is chosen at random. `finishBody` is the last thing that the body does. A synchronous
  * body is refused if its database cannot be local, so it is used only if the checker can learn that.
- * It cannot in a burst of calls that are not required: a host that is killed records no result.
  */
 export function callScript(
   db: Database,
   script: Script,
   finishBody: (result: ScriptResult) => void,
-  { isInBurst = false, ...options }: CallOptions & { isInBurst?: boolean } = {},
+  { isDropped = false, ...options }: CallOptions & { isDropped?: boolean } = {},
 ): Call<ScriptResult> {
   let runCount = 0;
   const completeResult = (partial: Omit<ScriptResult, "run_count">) => {
@@ -85,7 +84,7 @@ export function callScript(
     return result;
   };
   const choice = Math.random();
-  if (choice < 0.25 && (options.required === true || !isInBurst)) {
+  if (choice < 0.25 && (options.required === true || !isDropped)) {
     return db.synchronousTransaction(() => {
       runCount++;
       const walker = walkScript(db, script);
