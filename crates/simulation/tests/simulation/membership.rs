@@ -174,18 +174,24 @@ fn a_host_finds_its_shard_through_a_node_that_was_never_a_member() {
     simulation.check_recovery();
 }
 
+/// Starts to replace C with D, which must copy six databases at `repair_bytes_per_s`.
+fn start_paced_replacement(repair_bytes_per_s: u64) -> Simulation {
+    let mut profile = Profile { spare_node_count: 1, database_count: 6, ..Profile::default() };
+    profile.storage.repair_bytes_per_s = repair_bytes_per_s.try_into().unwrap();
+    let (mut simulation, _) = start_cluster_with(profile, 0);
+    for database in 1..6 {
+        let session = simulation.open_database(0, database);
+        simulation.write_durably(session, Write::Fill(4));
+    }
+    simulation.begin_replacement(SHARD, C, D);
+    simulation.publish_map(&[D]);
+    simulation
+}
+
 #[test]
 fn copies_are_paced_unless_a_staying_member_is_down() {
     for stops_member in [false, true] {
-        let mut profile = Profile { spare_node_count: 1, database_count: 6, ..Profile::default() };
-        profile.storage.repair_bytes_per_s = (16 << 10).try_into().unwrap();
-        let (mut simulation, _) = start_cluster_with(profile, 0);
-        for database in 1..6 {
-            let session = simulation.open_database(0, database);
-            simulation.write_durably(session, Write::Fill(4));
-        }
-        simulation.begin_replacement(SHARD, C, D);
-        simulation.publish_map(&[D]);
+        let mut simulation = start_paced_replacement(16 << 10);
         simulation.run_for(Duration::from_millis(2500));
         assert_eq!(find_condition(&simulation, D), Some(ShardCondition::CatchingUp(3)));
         if stops_member {
@@ -199,15 +205,7 @@ fn copies_are_paced_unless_a_staying_member_is_down() {
 
 #[test]
 fn a_learner_reports_no_full_disk_while_its_copies_only_wait_for_their_turn() {
-    let mut profile = Profile { spare_node_count: 1, database_count: 6, ..Profile::default() };
-    profile.storage.repair_bytes_per_s = (4 << 10).try_into().unwrap();
-    let (mut simulation, _) = start_cluster_with(profile, 0);
-    for database in 1..6 {
-        let session = simulation.open_database(0, database);
-        simulation.write_durably(session, Write::Fill(4));
-    }
-    simulation.begin_replacement(SHARD, C, D);
-    simulation.publish_map(&[D]);
+    let mut simulation = start_paced_replacement(4 << 10);
     simulation.run_for(Duration::from_secs(1));
     simulation.get_disk(D).limit_free_bytes(Some(0));
     simulation.run_for(Duration::from_secs(10));
