@@ -53,6 +53,7 @@ pub fn is_segment_file(name: &str) -> bool {
 pub struct WalAnchor {
     wal_id: u64,
     start_lsn: u64,
+    /// An LSN below which every change was synced.
     synced_lsn: u64,
 }
 
@@ -60,11 +61,6 @@ impl WalAnchor {
     /// Returns the LSN at which a replay starts.
     pub fn get_start_lsn(&self) -> u64 {
         self.start_lsn
-    }
-
-    /// Returns an LSN below which every change was synced.
-    pub fn get_synced_lsn(&self) -> u64 {
-        self.synced_lsn
     }
 
     /// Records that a checkpoint covers the changes below `start_lsn`, and that those below
