@@ -101,7 +101,8 @@ are the reads, writes and flushes of `/proc/diskstats` in periods of 5 s, with t
 - The budget of 3,000 operations holds with 25,000 databases. Ticket p99 is 7 to 8 ms above 30 ms, of which the network is 2 to 3.
 - The two capped runs disagree. In run 2, each capped period is within 5 ms of each period without the cap. In run 1, one second in five from
   32 to 56 had a p99 of 61 to 87 ms. Node 1 lost 366 s to steal in that run and its writes fell to a quarter, so tickets probably depended
-  on both other nodes. I did not find what repeats every 5 s. Nothing paces the writes of checkpoints or compaction, so a burst can use up the cap.
+  on both other nodes. I did not find what repeats every 5 s. Checkpoints and compaction are paced only between jobs, and a
+  compaction job reads 16 MiB, so one job can use up the cap.
 - Runs 2 and 3 had more steal than the 2% of a valid run, and no run was long enough to compact much.
 
 ## What did not help
