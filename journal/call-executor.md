@@ -88,5 +88,5 @@ The largest remaining parts, of 25 us: page copies 3.0, the kernel's wake-ups 2.
 `let _ = db.transaction(...)` followed by a successful barrier would report a failed write as durable. The first rule failed the next barrier once, if the
 call had never been polled. A model reviewer found five ways around it: another barrier took the error, a dropped barrier lost it, a timeout counted as
 a poll, the gated result was dropped instead, and `drain` said nothing. Now a guard travels with the error until a caller has it, and every barrier fails
-until one has returned the cause. A call that is still held does not fail a barrier: its holder may be a task that has not been polled yet, and the
-barrier's result would depend on the scheduler.
+until one has returned the cause. A call that is still held at first did not fail a barrier, because the barrier's result
+would depend on the scheduler. That [was a false result too](false-results-review.md#a-failed-call-that-is-held).

@@ -43,14 +43,25 @@ Rust and Node.js cases also used the source. Findings are from `fe9c113` and `04
 
 These remain:
 
-- In Rust, `let _call = db.transaction(...)` that fails is not reported by a barrier or the close while the variable lives. The
-  error belongs to whoever holds the call.
+- In Rust, a failed call that was pushed to an `OutputGate` does not fail a barrier, even if the gate is never read. See below.
 - A barrier's `Outcome::Lost` means that at least one of its calls is absent. Others may have survived.
 - An endless statement ends only when its generation stops, and `durability_timeout` does not stop it.
 - In Node.js, a statement that fails after another has won their `Promise.race` counts as handled, and the rest commits. A message
   from a timer callback is not part of the body that set the timer, so it leaves after a rollback too.
 - A database with a malformed schema cannot be opened in Rust to repair it. `PRAGMA foreign_keys = OFF` inside a transaction can say only "not
   authorized" when it is stepped through a statement.
+
+## A failed call that is held
+
+`let _call = db.transaction(...)` that failed did not fail a barrier or the close while the variable lived, because a failure was recorded only
+when its result was dropped. A test even asserted that. A failure is now recorded when it occurs, and removed when its error is received. A barrier
+covers the failures before it, and decides when its result is first read, so `let barrier = db.ticket(); call.durable().await; barrier.await`
+still succeeds. Two alternatives were rejected:
+
+- *A call that has been polled counts as observed.* `timeout(&mut call)` followed by a barrier would succeed again. The price of the strict rule is
+  that a barrier can fail while another task is about to receive the same error.
+- *A call in a gate counts as unobserved until it is received.* With one gate for each player, one player's refused purchase would fail the
+  `gate_value` messages of all others whenever that player's socket is slow. A push names the observer explicitly.
 
 ## What found nothing
 

@@ -57,8 +57,9 @@ pub enum Error {
     /// The closure panicked. Nothing was applied, and the database stays usable.
     #[error("the closure panicked; nothing was applied")]
     Panicked,
-    /// An earlier call was not applied, and its result had been dropped without being awaited.
-    #[error("a call whose result was discarded was not applied: {0}")]
+    /// An earlier call was not applied, and no caller has observed its error: its result was dropped,
+    /// or is still held.
+    #[error("a call whose result was not observed was not applied: {0}")]
     DiscardedCall(String),
     /// One of the library's own statements failed, for example on a corrupt database.
     #[error("SQLite error: {0}")]

@@ -20,8 +20,8 @@ use tokio::sync::{OnceCell, mpsc, oneshot};
 
 use crate::backlog::Reservation;
 use crate::cache::PageCache;
+use crate::call_failures::{CallFailures, CoveredFailures};
 use crate::config::{BacklogPolicy, HostConfig};
-use crate::discarded::{DiscardedFailure, DiscardedFailures};
 use crate::error::Error;
 use crate::flusher_thread::Writer;
 use crate::progress::Progress;
@@ -65,7 +65,7 @@ pub struct LocalGeneration {
     flush_reason: OnceLock<StopReason>,
     pub(crate) is_closing: AtomicBool,
     has_abandoned_call: AtomicBool,
-    discarded_failures: DiscardedFailures,
+    call_failures: Arc<CallFailures>,
     close_result: OnceCell<Result<(), StopReason>>,
     name: DatabaseName,
     /// The log after this generation's start record.
@@ -90,7 +90,7 @@ impl LocalGeneration {
             flush_reason: OnceLock::new(),
             is_closing: AtomicBool::new(false),
             has_abandoned_call: AtomicBool::new(false),
-            discarded_failures: DiscardedFailures::default(),
+            call_failures: Arc::default(),
             close_result: OnceCell::new(),
             name,
             opened_state,
@@ -216,18 +216,14 @@ impl LocalGeneration {
         self.has_abandoned_call.store(true, Ordering::Release);
     }
 
-    /// Records that a call failed for `cause`, and that its result was dropped unseen.
-    pub fn record_discarded_failure(&self, cause: String) {
-        if self.writer.progress.process.check_not_forked().is_ok() {
-            let database = self.name.as_str();
-            tracing::warn!(database, cause, "a call whose result was discarded was not applied");
-            self.discarded_failures.record(cause);
-        }
+    /// Returns `None` in a forked child, where another thread of the parent may have held their lock.
+    pub fn get_call_failures(&self) -> Option<&Arc<CallFailures>> {
+        self.writer.progress.process.check_not_forked().ok().map(|()| &self.call_failures)
     }
 
-    /// Returns a discarded failure of which no caller has been told.
-    pub fn get_discarded_failure(&self) -> Option<Arc<DiscardedFailure>> {
-        self.discarded_failures.get_unreported()
+    /// Returns the unobserved failures that a barrier behind every ended call covers.
+    pub fn cover_failures(&self) -> Option<CoveredFailures> {
+        self.get_call_failures()?.cover()
     }
 
     pub fn has_abandoned_call(&self) -> bool {
@@ -295,7 +291,7 @@ impl LocalGeneration {
     pub(crate) fn has_unflushed_calls(&self) -> bool {
         self.get_owner().is_some_and(|owner| owner.has_calls())
             || self.has_abandoned_call()
-            || self.get_discarded_failure().is_some()
+            || self.cover_failures().is_some()
             || self.writer.progress.get_flushed() < self.get_committed()
     }
 
@@ -355,7 +351,7 @@ impl LocalGeneration {
             let registry = &generation.context.registry;
             registry.mark_loss_reported(&generation.name, generation.get_generation());
             result?;
-            generation.get_discarded_failure().map_or(Ok(()), |failure| Err(failure.report()))
+            generation.cover_failures().map_or(Ok(()), |failures| failures.report())
         }
     }
 

@@ -6,9 +6,9 @@
 
 mod backlog;
 pub mod cache;
+mod call_failures;
 mod catalog;
 mod config;
-mod discarded;
 mod download;
 mod error;
 mod executor;
@@ -33,9 +33,9 @@ mod unit_tests;
 mod upload;
 
 pub use backlog::Reservation;
+pub use call_failures::{CallFailures, CoveredFailures};
 pub use catalog::{DatabaseInfo, DatabaseStatus};
 pub use config::{BacklogPolicy, HostConfig};
-pub use discarded::DiscardedFailure;
 pub use download::PageIterator;
 pub use error::Error;
 pub use executor::{Executor, Task, WorkingSet, block_on, get_lane_index};

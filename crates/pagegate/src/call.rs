@@ -61,8 +61,8 @@ pub(crate) struct Slot<T, E> {
     waiter: Option<(Stage, Waker)>,
     /// Guards the failure in `result` until the caller takes it.
     failure: Option<Box<FailureGuard>>,
-    /// Set when the `Call` is dropped before its result was taken: whether that discards a failure.
-    is_discarded: Option<bool>,
+    /// Whether an output gate has taken the call. Its receiver is then responsible for a failure.
+    is_in_gate: bool,
 }
 
 impl<T, E> Slot<T, E> {
@@ -76,8 +76,8 @@ impl<T, E> Slot<T, E> {
         self.waiter.replace((stage, waker.clone()))
     }
 
-    fn drop_failure(&mut self, is_discarded: bool) {
-        if let Some(failure) = self.failure.take().filter(|_| !is_discarded) {
+    fn deliver_failure(&mut self) {
+        if let Some(failure) = self.failure.take() {
             failure.mark_delivered();
         }
     }
@@ -92,14 +92,14 @@ pub(crate) struct CallCell<T, E, J: ?Sized = dyn Send + Sync> {
 impl<T, E, J> CallCell<T, E, J> {
     #[inline]
     pub fn new(queue: Option<Arc<CallQueue>>, job: J) -> Self {
-        let slot = Slot { queue, result: None, waiter: None, failure: None, is_discarded: None };
+        let slot = Slot { queue, result: None, waiter: None, failure: None, is_in_gate: false };
         Self { slot: Mutex::new(slot), job }
     }
 }
 
 impl<T, E, J: ?Sized> CallCell<T, E, J> {
     /// Stores the result. `end_turn` runs before the caller can see it, so that a barrier which the
-    /// caller takes next finds the call ended, and after a discarded failure has been recorded.
+    /// caller takes next finds the call ended, and after a failure has been recorded.
     #[inline]
     pub fn complete(
         &self,
@@ -120,8 +120,8 @@ impl<T, E, J: ?Sized> CallCell<T, E, J> {
             }
         };
         (slot.result, slot.failure) = (Some(result), failure);
-        if let Some(is_discarded) = slot.is_discarded {
-            slot.drop_failure(is_discarded);
+        if slot.is_in_gate {
+            slot.deliver_failure();
         }
         let continuation = end_turn();
         // A caller who waits for durability is woken once, by the flusher.
@@ -144,22 +144,26 @@ impl<T, E, J: ?Sized> CallCell<T, E, J> {
 /// [`Self::durable`] waits for the value. Awaiting the call itself waits only for the local commit,
 /// and yields the result in its gate, or the reason for which the library did not apply the call.
 ///
-/// If the call fails, and it or its gated result is dropped unseen outside of an
-/// [`OutputGate`](crate::OutputGate), barriers and the close fail with [`Error::DiscardedCall`] until
-/// one of them has reported that.
+/// If the call fails, later barriers and the close fail with [`Error::DiscardedCall`] until the error
+/// has been received, the call has been pushed to an [`OutputGate`](crate::OutputGate), or one of them
+/// has reported it. That holds whether the call is held or dropped.
 #[must_use = "the call runs regardless; await `durable()` before its result leaves the process"]
 pub struct Call<T, E = rusqlite::Error> {
     cell: Arc<CallCell<T, E>>,
     is_admitted: bool,
-    has_result: bool,
-    /// A gate is dropped with its client, who then needs no answer.
-    pub(crate) is_in_gate: bool,
 }
 
 impl<T, E> Call<T, E> {
     #[inline]
     pub(crate) fn new(cell: Arc<CallCell<T, E>>, is_admitted: bool) -> Self {
-        Self { cell, is_admitted, has_result: false, is_in_gate: false }
+        Self { cell, is_admitted }
+    }
+
+    /// Passes the responsibility for a failure to the receiver of an output gate.
+    pub(crate) fn mark_in_gate(&mut self) {
+        let mut slot = self.cell.slot.lock();
+        slot.is_in_gate = true;
+        slot.deliver_failure();
     }
 
     /// Returns the closure's value once the call, and everything that it saw, is durable.
@@ -197,9 +201,8 @@ impl<T, E> Call<T, E> {
             }
         };
         let result = slot.result.take().expect("it was matched above");
-        slot.drop_failure(false);
+        slot.deliver_failure();
         drop(slot);
-        self.has_result = true;
         let gated = result.map_err(CallError::NotApplied)?;
         Poll::Ready(match flush {
             Ok(()) => gated.into_value_without_durability().map_err(CallError::RolledBack),
@@ -214,15 +217,14 @@ impl<T, E> Call<T, E> {
 impl<T, E> Future for Call<T, E> {
     type Output = Result<Gated<Result<T, E>>, Error>;
 
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let mut slot = self.cell.slot.lock();
         if let Some(mut result) = slot.result.take() {
             match &mut result {
                 Ok(gated) => gated.failure = slot.failure.take(),
-                Err(_) => slot.drop_failure(false),
+                Err(_) => slot.deliver_failure(),
             }
             drop(slot);
-            self.has_result = true;
             return Poll::Ready(result);
         }
         let previous = slot.set_waiter(Stage::Local, context.waker());
@@ -238,17 +240,6 @@ impl<T, E> From<Gated<Result<T, E>>> for Call<T, E> {
         let cell = Arc::new(CallCell::new(None, ()));
         cell.complete(Ok(gated), None, Continuation::default);
         Self::new(cell, true)
-    }
-}
-
-impl<T, E> Drop for Call<T, E> {
-    #[inline]
-    fn drop(&mut self) {
-        if !self.has_result {
-            let mut slot = self.cell.slot.lock();
-            slot.is_discarded = Some(!self.is_in_gate);
-            slot.drop_failure(!self.is_in_gate);
-        }
     }
 }
 

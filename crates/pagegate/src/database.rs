@@ -95,7 +95,8 @@ impl Database {
     /// Returns a barrier: a ticket that resolves once every earlier call has run and every commit so
     /// far is durable. Each call's own result tells whether that call was applied.
     ///
-    /// It fails after a stop, even if all commits were durable, and with [`Error::DiscardedCall`].
+    /// It fails after a stop, even if all commits were durable, and with [`Error::DiscardedCall`] if
+    /// an earlier call has failed and no caller has observed its error.
     pub fn ticket(&self) -> Ticket {
         self.queue.issue_barrier()
     }

@@ -54,7 +54,7 @@ impl<T, E> GateMessage for Call<T, E> {
     type Output = Result<T, CallError<E>>;
 
     fn mark_observed(&mut self) {
-        self.is_in_gate = true;
+        self.mark_in_gate();
     }
 
     fn poll_output(message: &mut Option<Self>, context: &mut Context<'_>) -> Poll<Self::Output> {

@@ -25,28 +25,33 @@ impl<T> Value<T> {
     }
 }
 
-/// Records a call's failure as discarded if it is dropped before a caller has learned of it.
+/// A call's failure, which fails barriers and the close until a caller has observed it.
 pub(crate) struct FailureGuard {
     generation: Arc<LocalGeneration>,
-    cause: String,
+    index: u64,
     is_delivered: AtomicBool,
 }
 
 impl FailureGuard {
     #[cold]
     pub fn new(generation: &Arc<LocalGeneration>, cause: String) -> Box<Self> {
-        Box::new(Self { generation: generation.clone(), cause, is_delivered: false.into() })
+        let index = generation.get_call_failures().map_or(0, |failures| failures.record(cause));
+        Box::new(Self { generation: generation.clone(), index, is_delivered: false.into() })
     }
 
     pub fn mark_delivered(&self) {
         self.is_delivered.store(true, Relaxed);
+        self.generation.get_call_failures().inspect(|it| it.mark_observed(self.index));
     }
 }
 
 impl Drop for FailureGuard {
     fn drop(&mut self) {
-        if !*self.is_delivered.get_mut() {
-            self.generation.record_discarded_failure(std::mem::take(&mut self.cause));
+        let failures =
+            self.generation.get_call_failures().filter(|_| !*self.is_delivered.get_mut());
+        if let Some(cause) = failures.and_then(|failures| failures.mark_discarded(self.index)) {
+            let database = self.generation.get_name().as_str();
+            tracing::warn!(database, cause, "a call whose result was discarded was not applied");
         }
     }
 }
@@ -72,7 +77,7 @@ impl<T> Gated<T> {
         Self { value: Value::Ready(result), ticket, is_call_result: true, failure: None }
     }
 
-    /// Makes a rollback, with its `sql_error` if any, count as discarded until it is delivered.
+    /// Makes a rollback, with its `sql_error` if any, count as unobserved until it is delivered.
     #[inline]
     pub(crate) fn guard_rollback(
         &mut self,

@@ -204,8 +204,8 @@ impl CallQueue {
         if state.has_rejected_call || self.generation.has_abandoned_call() {
             return Ticket::new(commits.into_failed(), Verdict::Abandoned);
         }
-        let verdict =
-            self.generation.get_discarded_failure().map_or(Verdict::Prefix, Verdict::DiscardedCall);
+        let failures = self.generation.cover_failures().map(Arc::new);
+        let verdict = failures.map_or(Verdict::Prefix, Verdict::FailedCalls);
         Ticket::new(commits, verdict)
     }
 

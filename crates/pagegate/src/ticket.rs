@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 
 use futures_channel::oneshot;
 use futures_util::future::{FutureExt, Shared};
-use pagegate_host::{DiscardedFailure, Error, StopReason, TicketId, TicketKind, block_on};
+use pagegate_host::{CoveredFailures, Error, StopReason, TicketId, TicketKind, block_on};
 
 use crate::reentrancy::check_not_in_closure;
 
@@ -21,8 +21,8 @@ pub(crate) enum Verdict {
     RolledBack,
     /// A barrier behind a call that the generation's stop or close kept from running.
     Abandoned,
-    /// A barrier behind a call that failed, and whose result was discarded.
-    DiscardedCall(Arc<DiscardedFailure>),
+    /// A barrier behind calls that failed, and whose errors had not been observed when it was reached.
+    FailedCalls(Arc<CoveredFailures>),
     /// A barrier whose calls have not run yet.
     Undetermined,
 }
@@ -69,7 +69,7 @@ impl Ticket {
     pub fn id(&self) -> TicketId {
         self.inspect(|ticket| {
             let kind = match ticket.verdict {
-                Verdict::Commit | Verdict::Prefix => TicketKind::Commits,
+                _ if ticket.is_applied() => TicketKind::Commits,
                 Verdict::Undetermined => TicketKind::Undetermined,
                 _ => TicketKind::NotApplied,
             };
@@ -88,7 +88,11 @@ impl Ticket {
     }
 
     pub(crate) fn is_applied(&self) -> bool {
-        matches!(self.verdict, Verdict::Commit | Verdict::Prefix)
+        match &self.verdict {
+            Verdict::Commit | Verdict::Prefix => true,
+            Verdict::FailedCalls(failures) => failures.are_observed(),
+            Verdict::RolledBack | Verdict::Abandoned | Verdict::Undetermined => false,
+        }
     }
 
     /// Blocks the thread until the ticket resolves.
@@ -122,7 +126,7 @@ impl Ticket {
         match &self.verdict {
             Verdict::Commit | Verdict::Prefix => Ok(()),
             Verdict::RolledBack => Err(Error::RolledBack),
-            Verdict::DiscardedCall(failure) => Err(failure.report()),
+            Verdict::FailedCalls(failures) => failures.report(),
             Verdict::Abandoned | Verdict::Undetermined => unreachable!("its commits never resolve"),
         }
     }

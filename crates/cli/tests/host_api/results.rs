@@ -124,11 +124,41 @@ async fn discarded_failure_fails_the_next_barrier_or_the_close() {
     assert!(matches!(&error, Error::DiscardedCall(cause) if cause.contains("CHECK")), "{error}");
     db.ticket().await.unwrap();
 
-    let ended = submit_sql(&db, "INSERT INTO missing VALUES (1)");
-    db.ticket().await.unwrap();
-    drop(ended);
+    drop(submit_sql(&db, "INSERT INTO missing VALUES (1)"));
     let error = db.close().await.unwrap_err();
     assert!(matches!(&error, Error::DiscardedCall(cause) if cause.contains("missing")), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn held_failure_fails_barriers_and_the_close_until_it_is_observed() {
+    let cluster = TestCluster::start().await;
+    let (host, mut db) = create_room(&cluster).await;
+    let is_unobserved = |result| matches!(result, Err(Error::DiscardedCall(_)));
+    let call = submit_sql(&db, VIOLATE_CHECK);
+    let (first, second) = (db.ticket(), db.ticket());
+    assert!(is_unobserved(first.clone().await) && !second.is_durable());
+    assert_eq!(db.get_outcome(second.id()).unwrap(), Outcome::Lost);
+    db.ticket().await.unwrap();
+    assert!(matches!(call.durable().await, Err(CallError::RolledBack(_))));
+    // A result is final, and a barrier without one counts the failure as observed now.
+    assert!(is_unobserved(first.await));
+    second.await.unwrap();
+
+    // A barrier neither covers nor reports a later failure.
+    let (earlier, covering) = (db.ticket(), (submit_sql(&db, VIOLATE_CHECK), db.ticket()));
+    let _gated = submit_sql(&db, VIOLATE_CHECK).await.unwrap();
+    earlier.await.unwrap();
+    assert!(is_unobserved(covering.1.await));
+    assert!(is_unobserved(db.gate_value::<_, Error>(()).durable().await.map_err(Error::from)));
+
+    let _gated = db.repeatable_transaction(|tx| tx.execute(VIOLATE_CHECK, [])).await.unwrap();
+    assert!(is_unobserved(db.ticket().await));
+    let _call = db.transaction(|_| -> Result<(), Error> { panic!("expected by the test") });
+    assert!(is_unobserved(db.close().await));
+
+    let db = host.open("room").await.unwrap();
+    let _call = submit_sql(&db, VIOLATE_CHECK);
+    assert_eq!(host.drain(TIMEOUT).await, [db.name().clone()]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,102 @@
+//! The failed calls of a generation whose error no caller has observed.
+//!
+//! Failures are numbered as they occur. A barrier covers a range of those numbers, and fails if one
+//! of them is still unobserved when the barrier's result is first read.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+
+use crate::error::Error;
+
+#[derive(Debug, Default)]
+pub struct CallFailures(Mutex<State>);
+
+#[derive(Debug, Default)]
+struct State {
+    /// The cause of each unobserved failure, by index.
+    causes: BTreeMap<u64, String>,
+    next_index: u64,
+    /// A barrier has reported the failures below this index, so no later barrier covers them.
+    reported_end: u64,
+    /// The end of the latest barrier's range.
+    covered_end: u64,
+    /// A discarded failure at or above `covered_end`. It stands for all such failures.
+    discarded_index: Option<u64>,
+    barrier_count: usize,
+}
+
+impl CallFailures {
+    /// Returns the index of the new failure.
+    pub fn record(&self, cause: String) -> u64 {
+        let mut state = self.0.lock();
+        let index = state.next_index;
+        state.next_index += 1;
+        state.causes.insert(index, cause);
+        index
+    }
+
+    pub fn mark_observed(&self, index: u64) {
+        self.0.lock().causes.remove(&index);
+    }
+
+    /// Records that failure `index` can no longer be observed. Returns its cause, unless a barrier
+    /// has reported it.
+    pub fn mark_discarded(&self, index: u64) -> Option<String> {
+        let mut state = self.0.lock();
+        if index >= state.covered_end
+            && let Some(previous_index) = state.discarded_index.replace(index)
+        {
+            state.causes.remove(&previous_index);
+        }
+        state.causes.get(&index).filter(|_| index >= state.reported_end).cloned()
+    }
+
+    /// Returns the failures that a barrier covers if it follows every call so far.
+    pub fn cover(self: &Arc<Self>) -> Option<CoveredFailures> {
+        let mut state = self.0.lock();
+        let range = state.reported_end..state.next_index;
+        state.causes.range(range.clone()).next()?;
+        (state.covered_end, state.discarded_index) = (range.end, None);
+        state.barrier_count += 1;
+        Some(CoveredFailures { failures: self.clone(), range, reported_cause: OnceLock::new() })
+    }
+}
+
+/// The failures that one barrier covers.
+#[derive(Debug)]
+pub struct CoveredFailures {
+    failures: Arc<CallFailures>,
+    range: Range<u64>,
+    reported_cause: OnceLock<Option<String>>,
+}
+
+impl CoveredFailures {
+    /// Returns whether [`Self::report`] would succeed.
+    pub fn are_observed(&self) -> bool {
+        let is_empty = self.failures.0.lock().causes.range(self.range.clone()).next().is_none();
+        self.reported_cause.get().map_or(is_empty, Option::is_none)
+    }
+
+    /// Returns the barrier's result for a caller, who thereby knows of the failures. It is final.
+    pub fn report(&self) -> Result<(), Error> {
+        let cause = self.reported_cause.get_or_init(|| {
+            let mut state = self.failures.0.lock();
+            state.reported_end = state.reported_end.max(self.range.end);
+            state.causes.range(self.range.clone()).next_back().map(|(_, cause)| cause.clone())
+        });
+        cause.clone().map_or(Ok(()), |cause| Err(Error::DiscardedCall(cause)))
+    }
+}
+
+impl Drop for CoveredFailures {
+    fn drop(&mut self) {
+        let state = &mut *self.failures.0.lock();
+        state.barrier_count -= 1;
+        if state.barrier_count == 0 {
+            state.causes = state.causes.split_off(&state.reported_end);
+        }
+    }
+}
