@@ -95,7 +95,17 @@ The wrong guesses were a stale cache after a takeover, and a connection that pas
 message advises, cannot find state that another test leaves in the process.
 
 The authorizer now denies the pragma while a statement is running, and the model predicts that denial instead of running it. A connection that the application
-opens itself in the same copy of SQLite can still set the flag.
+opens itself in the same copy of SQLite could still set the flag, so each of pagegate's connections, the extension's too, has its own `like` (`crates/vfs/src/like.rs`).
+
+| Option | Result |
+|---|---|
+| Run `PRAGMA case_sensitive_like = OFF` at each open | SQLite registers that definition without `SQLITE_DETERMINISTIC`, so a partial index or a generated column with `LIKE` becomes a malformed schema |
+| Register a function over `sqlite3_strlike` | Correct, but the planner uses an index only for a definition with the internal flag `SQLITE_FUNC_LIKE` |
+| The same, then run the pragma with `OFF` during a statement (chosen) | The defect itself sets that flag on the new definition. If SQLite fixes the defect, results stay right and the tests of the query plan fail |
+| Give every connection of the process its own definition with an automatic extension | Changes the application's connections, and misses those that are already open |
+
+A property test compares the function with the built-in one. On a connection of the extension, the application's own pragma during a statement
+still misleads that connection's planner, as it does on a local file.
 
 ### Three seeds that still differ
 

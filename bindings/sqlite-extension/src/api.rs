@@ -9,6 +9,7 @@ use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicPtr, Ordering};
 
+use pagegate::binding::{LikeRoutines, SqliteLibrary};
 use pagegate::rusqlite::ffi::{
     self, sqlite3, sqlite3_context, sqlite3_stmt, sqlite3_value, sqlite3_vfs,
 };
@@ -73,6 +74,30 @@ pub fn log_error(error: &SqlError) {
     unsafe {
         let log = get_routine::<Log>(ROUTINES.load(Ordering::Acquire), LOG_INDEX);
         log(error.code, c"%s".as_ptr(), error.format_message().as_ptr());
+    }
+}
+
+/// The SQLite of the loading process.
+pub struct LoadingSqlite;
+
+impl SqliteLibrary for LoadingSqlite {
+    fn get_like_routines() -> LikeRoutines {
+        let routines = ROUTINES.load(Ordering::Acquire);
+        // SAFETY: `install_routines` has accepted a version that has these entries.
+        unsafe {
+            LikeRoutines {
+                context_db_handle: get_routine(routines, 149),
+                create_function_v2: get_routine(routines, 162),
+                exec: get_routine(routines, 55),
+                limit: get_routine(routines, 151),
+                result_error: get_routine(routines, 80),
+                result_int: get_routine(routines, 82),
+                strlike: get_routine(routines, 211),
+                value_bytes: get_routine(routines, 103),
+                value_text: get_routine(routines, 109),
+                value_type: get_routine(routines, 113),
+            }
+        }
     }
 }
 

@@ -20,7 +20,7 @@ use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{null, null_mut};
 use std::sync::atomic::{AtomicPtr, Ordering};
 
-use pagegate::binding::build_vfs;
+use pagegate::binding::{build_vfs, define_like};
 use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_vfs};
 
 use crate::api::Routines;
@@ -106,6 +106,7 @@ unsafe fn bind_main_database(connection: *mut sqlite3) -> Result<(), SqlError> {
     unsafe {
         if let Some(file) = ConnectionFile::find_main_file(connection) {
             file.bind()?;
+            SqlError::check_code(define_like::<api::LoadingSqlite>(connection), "define LIKE")?;
             // The first statement overrides a default of the build. The second reads the page size,
             // which the unbound file could not supply. If it fails, the first query reads it.
             for sql in [c"PRAGMA main.locking_mode = NORMAL", c"PRAGMA main.schema_version"] {

@@ -3,6 +3,7 @@
 import itertools
 import random
 import sqlite3
+import sys
 from pathlib import Path
 
 import pytest
@@ -167,3 +168,28 @@ def test_change_counter_is_not_part_of_a_commit(cluster: Cluster, name: str) -> 
         assert query_value(connect(cluster.build_uri(name)), "PRAGMA user_version") == user_version
     wait_for_durability(writer)
     assert cluster.recover_rows(name, "SELECT * FROM t, pragma_user_version") == ["7|2"]
+
+
+LIKE_PROGRAM = """
+import sqlite3, sys
+local = sqlite3.connect(":memory:")
+local.enable_load_extension(True)
+local.load_extension(sys.argv[1])
+remote = sqlite3.connect(sys.argv[2], uri=True)
+remote.executescript('''
+    CREATE TABLE player (name TEXT UNIQUE, title TEXT COLLATE NOCASE UNIQUE);
+    CREATE INDEX administrator ON player (name) WHERE title LIKE 'admin%';
+    INSERT INTO player VALUES ('axe', 'axe');''')
+cursor = local.execute("VALUES (1), (2), (3)")
+local.execute("PRAGMA case_sensitive_like = ON")
+print(remote.execute("SELECT count(*) FROM player WHERE name LIKE 'A%'").fetchall())
+print(remote.execute("EXPLAIN QUERY PLAN SELECT * FROM player WHERE title LIKE 'A%'").fetchall())
+"""
+
+
+def test_like_pragma_on_a_local_connection_changes_no_result(cluster: Cluster, name: str) -> None:
+    # The pragma changes the built-in function for the rest of the process.
+    arguments = [sys.executable, "-c", LIKE_PROGRAM, cluster.library, cluster.build_uri(name)]
+    rows, plan = cluster.run_program(arguments).stdout.splitlines()
+    assert rows == "[(1,)]"
+    assert "(title>? AND title<?)" in plan

@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 pub use pagegate_host::{ProgressObserver, block_on};
 pub use pagegate_vfs::{
-    CallMode, MainFile, Router, SqliteHeader, UNSUPPORTED_CODE, build_vfs, finish_read,
+    CallMode, LikeRoutines, MainFile, Router, SqliteHeader, SqliteLibrary, UNSUPPORTED_CODE,
+    build_vfs, define_like, finish_read,
 };
 use rusqlite::ffi;
 pub use shared::*;

@@ -105,8 +105,8 @@ fn check_pragma(
                         execute, or in the connection's setup");
         }
     }
-    // SQLite then fails to replace the function, and sets the flags of the built-in one, which all
-    // connections of the process share. Their planners would skip matching rows of an index.
+    // SQLite then fails to replace the function, but marks it as case-sensitive. The planner would
+    // skip matching rows of an index.
     if is_one_of(name, &["case_sensitive_like"]) && state.iter_running_statements().next().is_some()
     {
         return Err("SQLite cannot change case_sensitive_like while a statement is running; \

@@ -31,6 +31,7 @@ use super::transaction::Transaction;
 use crate::commit::PendingCommit;
 use crate::file::{Failure, MissPolicy};
 use crate::header::SqliteHeader;
+use crate::like::{LinkedSqlite, define_like};
 
 /// An ORM has hundreds of statements. A host has few shared connections, but may have thousands of
 /// others.
@@ -107,6 +108,11 @@ impl SqlConnection {
         }
         state.is_private.set(!RowCounts::can_restore());
         register_math_functions(&connection)?;
+        // SAFETY: the connection is open, and has run no statement.
+        match unsafe { define_like::<LinkedSqlite>(connection.handle()) } {
+            ffi::SQLITE_OK => {}
+            code => return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)),
+        }
         connection.set_prepared_statement_cache_capacity(OWN_STATEMENT_CACHE_CAPACITY);
         connection.execute_batch(&format!(
             "PRAGMA main.journal_mode = MEMORY; PRAGMA main.synchronous = OFF;
