@@ -34,6 +34,7 @@ the [manual](../README.md) describes the current product.
 - [Moves](moves.md)
 - [The Node.js binding](node-binding.md)
 - [Transactions in Node.js](node-transactions.md)
+- [Failures that a Node.js program never sees](node-unseen-failures.md)
 - [Metrics, readiness and certificates](operations.md)
 - [Outcomes across clean closes](outcomes.md)
 - [Page reads under overload](page-reads.md)

@@ -36,6 +36,7 @@ Rust and Node.js cases also used the source. Findings are from `fe9c113` and `04
 | Rust | `tokio::spawn` in a closure, which worked in 0.1.0 | A panic, and no upgrade step | The changelog has the step |
 | Node.js | One branch of `Promise.all` fails, and another later sends through a gate | The client got the message of a rolled-back body | Fixed |
 | Node.js | A statement fails inside `forEach(async ...)`, and the body awaits a later one | Durable without that row | Fixed |
+| Node.js | A statement fails after losing a `Promise.race`; a timer of a rolled-back body sends; a ticket follows an unhandled call | Durable success | [Fixed later](node-unseen-failures.md) |
 | Node.js | A loop of `await db.transaction(...)` | Another database waited for all 3 s | Fixed: 59 ms |
 | Node.js | Two bodies call each other's database | Both waited for their timeout | Fixed: `DEADLOCK` |
 | Node.js | A misspelled option; parameters for a script | Ignored; NULL was inserted | Fixed |
@@ -46,8 +47,6 @@ These remain:
 - In Rust, a failed call that was pushed to an `OutputGate` does not fail a barrier, even if the gate is never read. See below.
 - A barrier's `Outcome::Lost` means that at least one of its calls is absent. Others may have survived.
 - An endless statement ends only when its generation stops, and `durability_timeout` does not stop it.
-- In Node.js, a statement that fails after another has won their `Promise.race` counts as handled, and the rest commits. A message
-  from a timer callback is not part of the body that set the timer, so it leaves after a rollback too.
 - A database with a malformed schema cannot be opened in Rust to repair it. `PRAGMA foreign_keys = OFF` inside a transaction can say only "not
   authorized" when it is stepped through a statement.
 

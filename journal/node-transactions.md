@@ -62,8 +62,7 @@ A review of that version from the manual alone found four gaps:
 | A loop of awaited calls never left the microtask queue, and delayed other databases' tickets by 3 s. | Time slices of 4 ms |
 | Two bodies that called each other's database waited 30 s. | A wait-for graph |
 
-Still open: `Promise.race` subscribes to its losers, so their failures count as handled. An exception of the application, rather than
-of a statement, in a helper that the body did not await does not roll it back.
+`Promise.race` subscribes to its losers, so their failures counted as handled. [Unseen failures](node-unseen-failures.md) has the fix.
 
 ## Speed
 

@@ -5,8 +5,8 @@
  * 1. Statements run, and their promises settle, in the order of the calls.
  * 2. The transaction ends in a round of the scheduler in which the function has settled and no
  *    statement is pending. So a chain of statements that the function did not await is part of it.
- * 3. A failure is delivered in a round. If the function has settled by then, or never subscribes to
- *    that promise, it cannot have handled the failure, and the transaction is rolled back with it.
+ * 3. A failure is delivered in a round. If the function has settled by then, or `StatementFailure`
+ *    finds no evidence that it handled the failure, the transaction is rolled back with it.
  *    So it is if the failure becomes an unhandled rejection. Node.js reports those after the last
  *    round, so a body that has received a failure commits in the next phase of the event loop.
  */
@@ -26,6 +26,7 @@ import { Queue } from "./queue.js";
 import { addChangedBody, isTimeSliceOver } from "./scheduler.js";
 import { getCurrentScope, installPromiseHooks, runInScope, Scope } from "./scope.js";
 import type { Session } from "./session.js";
+import { StatementFailure } from "./statement-failure.js";
 import { TrackedPromise } from "./tracked-promise.js";
 import { addRejectionObserver, removeRejectionObserver } from "./unhandled-rejections.js";
 import { sharedWords, type WordBuffer } from "./words.js";
@@ -43,13 +44,18 @@ interface PendingStatement {
   /** Set while it is queued. */
   request: Uint8Array | undefined;
   error: unknown;
+  readonly scope: Scope;
+  /** Whether the function continued while this statement or an earlier one was in flight. */
+  isAbandoned: boolean;
 }
 
 export class AsynchronousBody extends Body {
   #innermostScope = this.scope;
   #hasUsedSavepoint = false;
   #pendingStatements: Queue<PendingStatement> | undefined;
-  #failedPromises: TrackedPromise[] | undefined;
+  #failures: StatementFailure[] | undefined;
+  /** The value of `promiseCount` when the function began to wait for a library thread. */
+  #waitingPromiseCount: number | undefined;
   /** Whether Node.js may have yet to report a delivered failure as unhandled. */
   #hasUnreportedFailure = false;
   #statementCount = 0;
@@ -103,15 +109,24 @@ export class AsynchronousBody extends Body {
     if (this.state !== "open") return;
     const statement = this.#pendingStatements?.first;
     if (statement) {
-      if (statement.error === undefined) return;
+      if (statement.error === undefined) {
+        this.#waitingPromiseCount ??= this.promiseCount;
+        return;
+      }
       this.#pendingStatements?.shift();
-      this.#deliverFailure(statement.promise, statement.error);
+      this.#deliverFailure(
+        statement.promise,
+        statement.error,
+        statement.scope,
+        statement.isAbandoned,
+      );
       this.#startQueuedStatements();
     } else if (this.hasSettled && (this.hasFailed || !this.#hasUnreportedFailure)) {
       this.#finishTransaction();
     } else if (this.hasSettled) {
       setImmediate(() => {
         this.#hasUnreportedFailure = false;
+        for (const failure of this.#failures ?? []) failure.checkReceivers();
         this.#requestRound();
       });
     } else {
@@ -119,17 +134,22 @@ export class AsynchronousBody extends Body {
     }
   }
 
-  #deliverFailure(promise: TrackedPromise, error: unknown): void {
+  #deliverFailure(
+    promise: TrackedPromise,
+    error: unknown,
+    scope: Scope,
+    isAbandoned = false,
+  ): void {
     if (this.hasSettled && this.state === "open") this.recordFailure(error);
-    (this.#failedPromises ??= []).push(promise);
     promise.rejectSilently(error);
     if (this.state !== "open") return;
+    (this.#failures ??= []).push(new StatementFailure(error, promise, scope, isAbandoned));
     this.#hasUnreportedFailure = true;
     addRejectionObserver(this);
   }
 
   hasDeliveredError(error: unknown): boolean {
-    return this.#failedPromises?.some((promise) => promise.error === error) ?? false;
+    return this.#failures?.some((failure) => failure.error === error) ?? false;
   }
 
   handleUnhandledRejection(error: unknown): void {
@@ -138,12 +158,14 @@ export class AsynchronousBody extends Body {
 
   #stopObserving(): void {
     if (this.#timer) clearTimeout(this.#timer);
-    if (this.#failedPromises) removeRejectionObserver(this);
+    if (!this.#failures) return;
+    removeRejectionObserver(this);
+    for (const failure of this.#failures.splice(0).reverse()) failure.stopObserving();
   }
 
   #finishTransaction(): void {
-    const ignored = this.#failedPromises?.find(({ isSubscribed }) => !isSubscribed);
-    if (ignored) this.recordFailure(ignored.error);
+    const unhandled = this.#failures?.find(({ isHandled }) => !isHandled);
+    if (unhandled && !this.hasFailed) this.recordFailure(unhandled.describeUnhandled());
     if (this.#innermostScope !== this.scope)
       this.recordFailure(new UsageError("the body ended before its savepoint; await savepoint()"));
     this.#stopObserving();
@@ -201,7 +223,9 @@ export class AsynchronousBody extends Body {
     error: unknown,
   ): Promise<unknown> {
     const promise = TrackedPromise.create();
-    (this.#pendingStatements ??= new Queue()).push({ promise, operation, request, error });
+    const scope = this.#innermostScope;
+    const statement = { promise, operation, request, error, scope, isAbandoned: false };
+    (this.#pendingStatements ??= new Queue()).push(statement);
     return promise;
   }
 
@@ -232,6 +256,8 @@ export class AsynchronousBody extends Body {
       super.handleResponse(response);
       return;
     }
+    if ((this.#waitingPromiseCount ?? Infinity) < this.promiseCount)
+      for (const statement of this.#pendingStatements ?? []) statement.isAbandoned = true;
     this.#completeFirstStatement(response);
     this.#startQueuedStatements();
   }
@@ -246,6 +272,7 @@ export class AsynchronousBody extends Body {
   }
 
   #startQueuedStatements(): void {
+    this.#waitingPromiseCount = undefined;
     for (let statement; (statement = this.#pendingStatements?.first)?.request;) {
       sharedWords.clear().writeWords(statement.request);
       statement.request = undefined;
@@ -268,7 +295,7 @@ export class AsynchronousBody extends Body {
       },
       (error: unknown) => {
         this.#leaveScope(scope);
-        this.#deliverFailure(promise, error);
+        this.#deliverFailure(promise, error, parent);
       },
     );
     return promise;

@@ -21,6 +21,7 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
   /** Whether the function has returned or thrown, and any promise of it has settled. */
   protected hasSettled = false;
   hasCommitted = false;
+  promiseCount = 0;
   protected hasFailed = false;
   /** The function's value, or the error that rolls the call back. */
   protected result: unknown;
@@ -47,6 +48,10 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
 
   get isRunning(): boolean {
     return this.state === "open" || !this.hasSettled;
+  }
+
+  get hasEnded(): boolean {
+    return this.state === "ended";
   }
 
   addEffect(scope: Scope, apply: () => void): void {

@@ -44,6 +44,7 @@ export class Call<T> extends LazyPromise<Gated<T>> {
   /** Set once the call has committed locally. */
   #sequence: number | undefined;
   #value: T | undefined;
+  #isSubscribed = false;
   #local: Deferred<Gated<T>> | undefined;
   #durable: Deferred<T> | undefined;
 
@@ -58,12 +59,14 @@ export class Call<T> extends LazyPromise<Gated<T>> {
   durable(): Promise<T> {
     if (this.#sequence !== undefined)
       return this.#session.waitFor(this.#sequence, this.#value as T);
+    this.#isSubscribed = true;
     if (this.#local) return this.#local.promise.then((gated) => gated.durable());
     return (this.#durable ??= createDeferred()).promise;
   }
 
   /** @internal */
   protected getPromise(): Promise<Gated<T>> {
+    this.#isSubscribed = true;
     if (!this.#local) {
       this.#local = createDeferred();
       if (this.#sequence !== undefined) this.#resolveLocal(this.#sequence);
@@ -118,5 +121,8 @@ export class Call<T> extends LazyPromise<Gated<T>> {
     this.#durable?.reject(error);
     (this.#local ??= createDeferred()).reject(error);
     if (isReportedElsewhere) this.#local.promise.catch(() => undefined);
+    // A stop fails every later ticket by itself.
+    if (!(error instanceof StoppedError && (this.#session.stopError ?? this.#session.closingError)))
+      this.#session.unhandledCalls.observeRejection(error, () => this.#isSubscribed);
   }
 }

@@ -57,6 +57,7 @@ function isAsynchronous(body: TransactionBody<unknown>): boolean {
 export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
   readonly #session: Session;
   #closing: Promise<void> | undefined;
+  #hasDiscardedCall = false;
 
   /** @internal `recordUnnoticedLoss` is called if commits are lost and nothing is told. */
   constructor(session: Session, recordUnnoticedLoss: () => void) {
@@ -106,7 +107,8 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
   get hasUnflushedCalls(): boolean {
     const session = this.#session;
     const flushed = session.stopError ? session.flushed : session.native.getFlushed();
-    return session.hasCalls || session.hasInterruptedCall || flushed < session.committed;
+    const hasLostCall = session.hasInterruptedCall || this.#hasDiscardedCall;
+    return session.hasCalls || hasLostCall || flushed < session.committed;
   }
 
   prepare<Row = SqlRow>(sql: string): Statement<Row> {
@@ -228,12 +230,13 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
 
   /**
    * Returns a ticket for the commits of every call made so far, including those that are queued.
-   * After a stop it fails, even if all were durable.
+   * After a stop it fails, even if all were durable. It fails with `DISCARDED_CALL` if one of them
+   * was rejected, nothing handled that, and no earlier ticket has reported it.
    */
   ticket(): Ticket {
     this.#checkNotNested("ticket()");
     const session = this.#session;
-    const ticket = new Ticket(session);
+    const ticket = new Ticket(session, true);
     session.runAfterCalls((isInterrupted) => {
       let stopError = session.getStopError();
       if (isInterrupted)
@@ -270,7 +273,8 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
 
   /**
    * Finishes the calls made so far, waits until every commit is durable, and stops the generation.
-   * Rejects with `StoppedError` if it stopped for another reason.
+   * Rejects with `StoppedError` if it stopped for another reason, and with `DISCARDED_CALL` as
+   * `ticket` does.
    */
   close(): Promise<void> {
     this.#checkNotNested("close()");
@@ -279,6 +283,8 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
 
   async #flushAndClose(): Promise<void> {
     const session = this.#session;
+    const { unhandledCalls } = session;
+    const { reportedCount } = unhandledCalls;
     session.closingError ??= new StoppedError("STOPPED_CLOSED", "the database was closed");
     await new Promise((resolve) => session.runAfterCalls(resolve));
     if (this.stopError) throw this.stopError;
@@ -287,6 +293,10 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     } finally {
       session.pollStop();
     }
+    await new Promise<void>((resolve) => unhandledCalls.runWhenDecided(resolve));
+    const error = unhandledCalls.takeError(reportedCount);
+    this.#hasDiscardedCall = error !== undefined;
+    if (error) throw error;
   }
 
   #warnOfLoss(error: StoppedError): void {

@@ -17,6 +17,7 @@ export type ErrorCode =
   | "ROW_COUNT_MISMATCH"
   | "BODY_TIMEOUT"
   | "DEADLOCK"
+  | "DISCARDED_CALL"
   | "INTERRUPTED"
   | "NOT_FOUND"
   | "ALREADY_EXISTS"

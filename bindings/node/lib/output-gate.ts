@@ -1,9 +1,10 @@
 import { isUint8Array } from "node:util/types";
+import { getUnappliedOrigin, trackCallbackOrigins } from "./callback-origin.js";
 import { checkInteger, checkOptions, UsageError } from "./errors.js";
-import { getUnappliedScope } from "./scope.js";
+import { getUnappliedScope, type Scope } from "./scope.js";
 import type { Session } from "./session.js";
 
-/** The close code after a stop: the outcome of unanswered requests is unknown. */
+/** The close code after a stop or an unhandled call: unanswered requests have unknown outcomes. */
 export const CLOSE_CODE_STOPPED = 4001;
 /** The close code after the gate's bound was exceeded or the socket failed to send. */
 export const CLOSE_CODE_OVERFLOW = 4002;
@@ -31,6 +32,8 @@ interface Message {
   /** Sends the data or closes the socket. */
   readonly release: () => void;
   readonly byteCount: number;
+  /** It is not sent if `UnhandledCalls.count` exceeds this. */
+  readonly maxUnhandledCallCount: number;
 }
 
 /**
@@ -55,6 +58,7 @@ export class OutputGate {
     if (socket.readyState === SOCKET_CONNECTING) throw new UsageError("socket is not open yet");
     this.#session = session;
     this.#socket = socket;
+    trackCallbackOrigins();
     if (session.stopError || socket.readyState !== SOCKET_OPEN) {
       this.#handleStop();
       return;
@@ -71,8 +75,8 @@ export class OutputGate {
   }
 
   /**
-   * Queues `data` behind every transaction that was started before. Inside a body, it is queued
-   * only if that transaction commits.
+   * Queues `data` behind every transaction that was started before. Inside a body, or a callback
+   * that a body scheduled, it is queued only if that transaction commits.
    */
   send(data: string | Uint8Array): void {
     if (typeof data !== "string" && !isUint8Array(data)) {
@@ -94,20 +98,41 @@ export class OutputGate {
   }
 
   #schedule(byteCount: number, release: () => void): void {
-    const message = { release, byteCount };
     const scope = getUnappliedScope();
+    const isInBody = scope?.owner.session === this.#session;
+    const maxUnhandledCallCount = isInBody ? Infinity : this.#session.unhandledCalls.count;
+    const message = { release, byteCount, maxUnhandledCallCount };
     if (scope && scope.owner.session !== this.#session && scope.owner.isRunning)
       throw new UsageError("a body cannot use the gate of another database");
-    if (scope?.owner.session === this.#session) {
+    if (isInBody) {
       scope.owner.addEffect(scope, () => {
         if (this.#admitMessage(message)) this.#awaitCommits(message);
       });
+    } else {
+      this.#queueMessage(message, scope ?? getUnappliedOrigin());
+    }
+  }
+
+  /** `origin` is the scope whose callback or branch sent the message, if that has not committed. */
+  #queueMessage(message: Message, origin?: Scope): void {
+    if (origin?.owner.hasEnded) {
+      const warning =
+        "a message was not sent: the body that scheduled its callback was rolled back";
+      process.emitWarning(warning, "PagegateWarning");
+    } else if (origin && origin.owner.session !== this.#session) {
+      origin.owner.addEffect(origin, () => this.#queueMessage(message));
     } else if (this.#admitMessage(message)) {
       this.#session.runAfterCalls((isInterrupted) => {
+        if (origin && !origin.isApplied) this.#removeMessage(message);
         // After an interrupted call the generation stops, which closes the socket.
-        if (!isInterrupted) this.#awaitCommits(message);
+        else if (!isInterrupted) this.#awaitCommits(message);
       });
     }
+  }
+
+  #removeMessage({ byteCount }: Message): void {
+    this.#messageCount--;
+    this.#byteCount -= byteCount;
   }
 
   #admitMessage({ byteCount }: Message): boolean {
@@ -123,22 +148,30 @@ export class OutputGate {
   /** `committed` never falls, and waiters run in order, so messages need no queue of their own. */
   #awaitCommits(message: Message): void {
     const session = this.#session;
-    session.addWaiter(session.committed, message, this.#releaseMessage, this.#handleStop);
+    session.addWaiter(session.committed, message, this.#handleDurable, this.#handleStop);
   }
 
-  readonly #releaseMessage = ({ release, byteCount }: Message): void => {
+  readonly #handleDurable = (message: Message): void => {
+    this.#session.unhandledCalls.runWhenDecided(() => this.#releaseMessage(message));
+  };
+
+  #releaseMessage(message: Message): void {
+    if (this.#session.unhandledCalls.count > message.maxUnhandledCallCount)
+      this.#abort(CLOSE_CODE_STOPPED, "an earlier call failed");
     if (this.#isClosed) return;
-    this.#messageCount--;
-    this.#byteCount -= byteCount;
+    this.#removeMessage(message);
     try {
-      release();
+      message.release();
     } catch {
       this.#abort(CLOSE_CODE_OVERFLOW, "the socket failed");
     }
-  };
+  }
 
+  /** The messages that are already durable leave first. */
   readonly #handleStop = (): void => {
-    this.#abort(CLOSE_CODE_STOPPED, "the database stopped");
+    this.#session.unhandledCalls.runWhenDecided(() => {
+      this.#abort(CLOSE_CODE_STOPPED, "the database stopped");
+    });
   };
 
   #abort(code: number, reason: string): void {

@@ -1,5 +1,6 @@
 import { StoppedError } from "./errors.js";
 import type { NativeDatabase } from "./native.js";
+import { UnhandledCalls } from "./unhandled-calls.js";
 
 interface Waiter {
   sequence: number;
@@ -14,6 +15,7 @@ export class Progress {
   committed: number;
   flushed: number;
   stopError: StoppedError | undefined;
+  readonly unhandledCalls = new UnhandledCalls();
   /** A linked list, ordered by sequence and then by arrival. An array takes two more cache misses. */
   #firstWaiter: Waiter | undefined;
   #lastWaiter: Waiter | undefined;

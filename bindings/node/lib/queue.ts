@@ -26,6 +26,10 @@ export class Queue<T> {
     this.length--;
     return node.item;
   }
+
+  *[Symbol.iterator](): Iterator<T> {
+    for (let node = this.#first; node; node = node.next) yield node.item;
+  }
 }
 
 interface Node<T> {

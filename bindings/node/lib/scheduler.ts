@@ -11,6 +11,7 @@
 
 import { performance } from "node:perf_hooks";
 import { setImmediate } from "node:timers";
+import { clearCallbackOrigin } from "./callback-origin.js";
 import { Queue } from "./queue.js";
 import { isBodyOnStack } from "./scope.js";
 
@@ -49,6 +50,7 @@ function requestRound(): void {
 
 function runRound(): void {
   isRoundRequested = hasStartedBody = false;
+  clearCallbackOrigin();
   isBodyOnStack();
   for (let count = changedBodies.length; count > 0; count--) changedBodies.shift()?.handleRound();
   while (readySessions.length > 0 && canStartBody(false)) readySessions.shift()?.handleRound();

@@ -15,6 +15,10 @@ export interface ScopeOwner {
   /** Whether the body's function has not finished, or its transaction has not ended. */
   readonly isRunning: boolean;
   readonly hasCommitted: boolean;
+  /** Whether its transaction has been committed or rolled back. */
+  readonly hasEnded: boolean;
+  /** The number of promises that its code has created, which grows whenever that continues. */
+  promiseCount: number;
   /** Runs `apply` if the transaction commits and `scope` was not rolled back. */
   addEffect(scope: Scope, apply: () => void): void;
   /** Calls the body's function. It catches every exception. */
@@ -53,6 +57,8 @@ let currentScope: Scope | undefined;
 /** The body whose function is on the stack, unless it was terminated. Bodies never nest there. */
 let invokedOwner: ScopeOwner | undefined;
 let hasPromiseHooks = false;
+/** Set from the start of an `await` until that creates its first promise. */
+let awaitedPromise: { receivers: Promise<unknown>[] } | undefined;
 
 /** A constructor that returns its argument lets a subclass add a private field to that object. */
 const ReturnArgument = function (target: object) {
@@ -67,14 +73,26 @@ class ScopeField extends ReturnArgument {
   }
 }
 
+/** If `promise` is being awaited, adds the promise of the async function to its receivers. */
+export function observeNextAwait(promise: NonNullable<typeof awaitedPromise>): void {
+  awaitedPromise = promise;
+}
+
+function recordAwait(parent: Promise<unknown> | undefined): void {
+  if (parent && parent !== (awaitedPromise as unknown)) awaitedPromise?.receivers.push(parent);
+  awaitedPromise = undefined;
+}
+
 /** Programs without an asynchronous body do not pay for the hooks. */
 export function installPromiseHooks(): void {
   if (hasPromiseHooks) return;
   hasPromiseHooks = true;
   promiseHooks.createHook({
-    init(promise) {
-      if (currentScope && !currentScope.owner.isSynchronous && !currentScope.isApplied)
-        new ScopeField(promise);
+    init(promise, parent: Promise<unknown> | undefined) {
+      if (awaitedPromise) recordAwait(parent);
+      if (!currentScope || currentScope.owner.isSynchronous || currentScope.isApplied) return;
+      currentScope.owner.promiseCount++;
+      new ScopeField(promise);
     },
     before(promise) {
       currentScope = ScopeField.getScope(promise);
@@ -106,6 +124,11 @@ export function getCurrentScope(): Scope | undefined {
 export function getUnappliedScope(): Scope | undefined {
   isBodyOnStack();
   return currentScope?.isApplied ? undefined : currentScope;
+}
+
+/** Returns the scope of the running code in any state, and has no side effect. */
+export function getRunningScope(): Scope | undefined {
+  return currentScope;
 }
 
 export function getPromiseScope(promise: object): Scope | undefined {

@@ -44,10 +44,14 @@ export class Ticket extends LazyPromise<void> {
   /** Starts the wait of `#promise`, if that was created before the sequence was known. */
   #startWait: (() => void) | undefined;
 
-  /** @internal */
-  constructor(progress: Progress) {
+  /** For a ticket of `Database.ticket()`, the number of unhandled calls that had been reported. */
+  #reportedCallCount: number | undefined;
+
+  /** @internal A barrier also fails behind a call whose failure nothing handled. */
+  constructor(progress: Progress, isBarrier = false) {
     super();
     this.#progress = progress;
+    if (isBarrier) this.#reportedCallCount = progress.unhandledCalls.reportedCount;
   }
 
   /**
@@ -77,6 +81,9 @@ export class Ticket extends LazyPromise<void> {
   }
 
   get isDurable(): boolean {
+    const { isUndecided, count } = this.#progress.unhandledCalls;
+    if (this.#reportedCallCount !== undefined && (isUndecided || count > this.#reportedCallCount))
+      return false;
     return !this.#stopError && (this.#sequence ?? Infinity) <= this.#progress.flushed;
   }
 
@@ -86,10 +93,26 @@ export class Ticket extends LazyPromise<void> {
       this.#startWait = () => {
         const [progress, stopError] = [this.#progress, this.#stopError];
         if (stopError) reject(progress.describeStop(stopError, this.sequence, this.#isApplied));
-        else progress.addWaiter(this.sequence, undefined, resolve, reject);
+        else progress.addWaiter(this.sequence, undefined, handleDurable, reject);
       };
+      const handleDurable = () => this.#checkEarlierCalls(resolve, reject);
       if (this.#sequence !== undefined) this.#startWait();
     }));
+  }
+
+  #checkEarlierCalls(resolve: () => void, reject: (error: Error) => void): void {
+    const [{ unhandledCalls }, initialCount] = [this.#progress, this.#reportedCallCount];
+    if (initialCount === undefined) {
+      resolve();
+      return;
+    }
+    unhandledCalls.runWhenDecided(() => {
+      const error = unhandledCalls.takeError(initialCount);
+      if (error) reject(error);
+      else resolve();
+      // A ticket that has resolved stays durable.
+      if (!error) this.#reportedCallCount = undefined;
+    });
   }
 
   override toString(): string {

@@ -2,11 +2,12 @@
 
 import assert from "node:assert/strict";
 import { AsyncLocalStorage } from "node:async_hooks";
+import { stat } from "node:fs";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { runInNewContext } from "node:vm";
 import { type Database, type PagegateError, type Transaction, UsageError } from "pagegate";
-import { Cluster, isPending, PADDING_SQL, RecordingSocket } from "./cluster.js";
+import { Cluster, isPending, PADDING_SQL, RecordingSocket, waitUntil } from "./cluster.js";
 
 const cluster = await Cluster.start();
 const host = await cluster.connectHost();
@@ -98,6 +99,140 @@ testBothPaths("an error that the body did not await rolls it back", async (db) =
   assert.deepEqual(await readLog(db), []);
 });
 
+async function insertThroughHelper(tx: Transaction): Promise<void> {
+  try {
+    await tx.run(FAILING_INSERT);
+  } finally {
+    await Promise.resolve();
+  }
+}
+
+testBothPaths("an error that a promise combinator discards rolls the body back", async (db) => {
+  const startFailures: ((tx: Transaction) => Promise<unknown>)[] = [
+    (tx) => tx.run(FAILING_INSERT),
+    (tx) => tx.run(FAILING_INSERT).then(String),
+    (tx) => tx.run(FAILING_INSERT).finally(String),
+    (tx) => tx.run(FAILING_INSERT).catch((error: unknown) => Promise.reject(error as Error)),
+    (tx) => Promise.resolve().then(() => tx.run(FAILING_INSERT)),
+    (tx) => new Promise((resolve, reject) => void tx.run(FAILING_INSERT).then(resolve, reject)),
+    (tx) => tx.savepoint(() => tx.run(FAILING_INSERT)),
+    insertThroughHelper,
+  ];
+  const combinators: ((failing: Promise<unknown>) => Promise<unknown>)[] = [
+    (failing) => Promise.race([Promise.resolve(), failing]),
+    (failing) => Promise.any([failing, sleep(1)]),
+    (failing) => Promise.allSettled([failing]),
+    (failing) => Promise.all([Promise.reject(new Error("first")), failing]).catch(String),
+  ];
+  for (const startFailure of startFailures) {
+    for (const combine of combinators) {
+      const call = db.transaction(async (tx) => {
+        await tx.run(INSERT, 1);
+        const failing = startFailure(tx);
+        await combine(failing);
+        await Promise.allSettled([failing]);
+        await tx.run(INSERT, 2);
+      });
+      await assert.rejects(call, CHECK_ERROR, `${String(startFailure)}; ${String(combine)}`);
+    }
+  }
+  assert.deepEqual(await readLog(db), []);
+});
+
+test("a statement that fails after the body stopped waiting for it rolls it back", async () => {
+  const db = await createDatabase(false);
+  const { call } = await cluster.runStalled(async () => {
+    let hasTimedOut = false;
+    const call = db.transaction(async (tx) => {
+      const slow = tx.run("INSERT INTO log SELECT -sum(length(data)) FROM padding");
+      await new Promise((resolve, reject) => {
+        slow.then(resolve, (error: unknown) => reject(new Error("failed", { cause: error })));
+        setTimeout(resolve, 1);
+      });
+      hasTimedOut = true;
+      await tx.run(INSERT, 1);
+    });
+    await waitUntil(() => hasTimedOut);
+    return { call };
+  });
+  await assert.rejects(call, CHECK_ERROR);
+});
+
+testBothPaths("an error that the body catches or examines lets it commit", async (db) => {
+  const ignoreFailure = async (start: () => Promise<unknown>) => {
+    try {
+      await start();
+    } catch {
+      await sleep(1);
+    }
+  };
+  const handlers: ((tx: Transaction) => Promise<unknown>)[] = [
+    (tx) => ignoreFailure(() => tx.run(FAILING_INSERT)),
+    (tx) => ignoreFailure(() => tx.run(INSERT, NaN)),
+    (tx) => ignoreFailure(() => tx.run(FAILING_INSERT).then(String)),
+    (tx) => ignoreFailure(() => tx.savepoint(insertThroughHelper)),
+    (tx) => ignoreFailure(async () => tx.savepoint(() => Promise.reject(new Error("refused")))),
+    (tx) => Promise.all([tx.run(FAILING_INSERT).catch(String), tx.get("SELECT 1")]),
+    (tx) => tx.run(FAILING_INSERT).then(String).catch(String),
+    (tx) => assert.rejects(insertThroughHelper(tx), CHECK_ERROR),
+    async (tx) => {
+      const [result] = await Promise.allSettled([tx.run(FAILING_INSERT), tx.get("SELECT 1")]);
+      assert(result.status === "rejected");
+      assert.equal((result.reason as PagegateError).code, CHECK_ERROR.code);
+    },
+  ];
+  for (const [index, handle] of handlers.entries()) {
+    await db.transaction(async (tx) => {
+      await handle(tx);
+      await tx.run(INSERT, index);
+    });
+  }
+  assert.deepEqual(await readLog(db), [...handlers.keys()]);
+});
+
+testBothPaths("a callback sends only if the body that scheduled it commits", async (db) => {
+  const socket = new RecordingSocket();
+  const gate = db.gate(socket);
+  const schedulers: ((callback: () => void) => unknown)[] = [
+    (callback) => setTimeout(callback, 1),
+    (callback) => setImmediate(() => void sleep(1).then(() => setTimeout(callback))),
+    (callback) => process.nextTick(callback),
+    (callback) => queueMicrotask(callback),
+    (callback) => stat(".", callback),
+  ];
+  for (const schedule of schedulers) {
+    for (const form of ["synchronous", "asynchronous", "awaited"]) {
+      for (const sql of ["SELECT 1", FAILING_INSERT]) {
+        let sending!: Promise<void>;
+        const scheduleMessage = () => {
+          sending = new Promise((resolve) => {
+            schedule(() => {
+              gate.send(sql);
+              resolve();
+            });
+          });
+        };
+        const call =
+          form === "synchronous"
+            ? db.transaction(() => {
+                scheduleMessage();
+                db.exec(sql);
+              })
+            : db.transaction(async (tx) => {
+                scheduleMessage();
+                if (form === "awaited") await sending;
+                await tx.exec(sql);
+              });
+        const hasCommitted = await call.then(Boolean, () => false);
+        await sending;
+        gate.send("next");
+        await db.ticket();
+        assert.deepEqual(socket.messages.splice(0), hasCommitted ? [sql, "next"] : ["next"]);
+      }
+    }
+  }
+});
+
 testBothPaths("statements that the body did not await are part of it", async (db) => {
   await db.transaction((tx) => {
     const insertInTurn = async () => {
@@ -127,7 +262,8 @@ testBothPaths("a handled error and a failed savepoint undo only their own part",
       tx.savepoint(() => tx.run(INSERT, 3)),
       tx.savepoint(() => tx.run(INSERT, 4)),
     ]);
-    assert.deepEqual([first.status, second.status], ["fulfilled", "rejected"]);
+    assert(first.status === "fulfilled" && second.status === "rejected");
+    assert.equal((second.reason as PagegateError).code, "USAGE");
   });
   assert.deepEqual(await readLog(db), [1, 3]);
   assert.deepEqual(socket.messages, ["kept"]);

@@ -32,7 +32,8 @@ function runNode(...nodeArguments: string[]) {
 function writeProgram(name: string, ending: string, beforeCommit = ""): string {
   const source = `
     import { Host } from "pagegate";
-    const db = await (await Host.connect()).openOrCreate("${name}");
+    const host = await Host.connect();
+    const db = await host.openOrCreate("${name}");
     ${beforeCommit}
     await db.transaction(() => db.exec("CREATE TABLE saved AS SELECT 42 AS n"));
     ${ending}`;
@@ -87,6 +88,38 @@ test("a statement that fails in a function which the body did not await rolls it
     assert.equal((await runNode(writeProgram(event, ending))).stdout, "no such column: missing\n");
     await checkStoredRow(event);
   }
+});
+
+test("a call whose failure nothing handled fails the next ticket, message and close", async () => {
+  const ending = `
+    process.on("unhandledRejection", () => undefined);
+    const report = (promise) => promise.then(() => "ok", (error) => error.code + " " + error.cause.code);
+    const results = [];
+    const calls = [
+      () => db.transaction((tx) => tx.run("SELECT missing")),
+      () => db.transaction(() => db.exec("SELECT missing")).durable(),
+      () => db.batch([["SELECT missing"]]).then(String),
+      () => db.batch("not an array"),
+      () => db.batch([["SELECT missing"]]).catch(String),
+    ];
+    for (const startCall of calls) {
+      const socket = { readyState: 1, bufferedAmount: 0, addEventListener() {} };
+      socket.send = socket.close = (value) => results.push(value);
+      const held = startCall();
+      db.gate(socket).send("sent");
+      results.push(await report(db.ticket()), await report(db.ticket()));
+    }
+    const held = calls[0]();
+    results.push(await report(db.close()));
+    const other = await host.openOrCreate("unhandled-other");
+    other.batch([["SELECT missing"]]);
+    results.push(await host.drain(60_000));
+    console.log(JSON.stringify(results));`;
+  const failed = [4001, "DISCARDED_CALL SQLITE_ERROR", "ok"];
+  assert.deepEqual(JSON.parse((await runNode(writeProgram("unhandled", ending))).stdout), [
+    ...[...failed, ...failed, ...failed, 4001, "DISCARDED_CALL USAGE", "ok", "sent", "ok", "ok"],
+    ...[4001, "DISCARDED_CALL SQLITE_ERROR", ["unhandled-other"]],
+  ]);
 });
 
 test("it works in worker threads, and one can be terminated with a commit in flight", async () => {

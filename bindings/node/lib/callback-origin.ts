@@ -1,0 +1,46 @@
+/**
+ * Tells which body scheduled the running callback, directly or through other callbacks. Sockets
+ * and other handles that a body creates are not followed, because they serve later requests too.
+ */
+
+import { createHook, executionAsyncResource } from "node:async_hooks";
+import { getRunningScope, type Scope } from "./scope.js";
+
+const ORIGIN = Symbol("pagegate.origin");
+const CALLBACK_TYPES = /^(Timeout|Immediate|TickObject|Microtask|ZLIB)$|REQ/;
+
+interface Resource {
+  [ORIGIN]?: Scope | undefined;
+}
+
+const hook = createHook({
+  init(_asyncId, type, _triggerAsyncId, resource: Resource) {
+    const scope = getRunningScope();
+    const isPromise = type === "PROMISE";
+    // `scope.ts` follows the promises of an asynchronous body.
+    if (isPromise && scope && !scope.owner.isSynchronous) return;
+    const origin = scope ?? (executionAsyncResource() as Resource)[ORIGIN];
+    if (origin && !origin.isApplied && (isPromise || CALLBACK_TYPES.test(type)))
+      resource[ORIGIN] = origin;
+  },
+});
+let isEnabled = false;
+
+/** Programs without a gate do not pay for the hook. */
+export function trackCallbackOrigins(): void {
+  isEnabled = true;
+  hook.enable();
+}
+
+/** Returns the scope that scheduled the running callback, unless that has been committed. */
+export function getUnappliedOrigin(): Scope | undefined {
+  const origin = getRunningScope() ? undefined : (executionAsyncResource() as Resource)[ORIGIN];
+  return origin?.isApplied ? undefined : origin;
+}
+
+/** Called by a callback of this package that serves other calls than the one that scheduled it. */
+export function clearCallbackOrigin(): void {
+  if (!isEnabled) return;
+  const resource = executionAsyncResource() as Resource;
+  resource[ORIGIN] &&= undefined;
+}
