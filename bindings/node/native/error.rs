@@ -29,7 +29,9 @@ impl From<Error> for Failure {
             Error::Sql(error) => return error.into(),
             Error::Stopped(StopReason::Fenced(_)) => "STOPPED_FENCED",
             Error::Stopped(StopReason::Contradiction { .. }) => "STOPPED_CONTRADICTION",
-            Error::Stopped(StopReason::DurabilityTimeout) => "STOPPED_DURABILITY_TIMEOUT",
+            Error::Stopped(StopReason::DurabilityTimeout | StopReason::ImportTimeout(_)) => {
+                "STOPPED_DURABILITY_TIMEOUT"
+            }
             Error::Stopped(StopReason::Closed) => "STOPPED_CLOSED",
             Error::Stopped(StopReason::RequiredCallFailed) => "STOPPED_REQUIRED_CALL",
             Error::Stopped(_) => "STOPPED_INTERNAL_FAILURE",

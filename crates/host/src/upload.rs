@@ -60,7 +60,7 @@ pub(crate) async fn upload_database(
     let ticket = Ticket::new(writer.progress.clone(), opened.state.commit_sequence + 1);
     let position = writer.close().await;
     ticket.await.map_err(|error| match (error, flusher.find_refusal()) {
-        (StopReason::DurabilityTimeout, Some(refusal)) => StopReason::ImportRefused(refusal),
+        (StopReason::DurabilityTimeout, Some(refusal)) => StopReason::ImportTimeout(refusal),
         (error, _) => error,
     })?;
     if let Some(position) = position {

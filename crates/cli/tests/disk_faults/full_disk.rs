@@ -268,4 +268,5 @@ async fn an_import_that_does_not_fit_names_the_full_disk() {
         cluster.connect_host_with(|config| config.durability_timeout = Duration::from_secs(3));
     let error = host.await.import(&path, "room").await.unwrap_err().to_string();
     assert!(error.contains("disk is nearly full"), "{error}");
+    assert!(error.contains("either complete or absent"), "{error}");
 }

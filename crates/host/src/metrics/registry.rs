@@ -56,7 +56,7 @@ impl HostMetrics {
         let label = match reason {
             StopReason::Closed => "closed",
             StopReason::Fenced(_) => "fenced",
-            StopReason::DurabilityTimeout | StopReason::ImportRefused(_) => "durability_timeout",
+            StopReason::DurabilityTimeout | StopReason::ImportTimeout(_) => "durability_timeout",
             StopReason::Contradiction { .. } => "contradiction",
             StopReason::FlusherFailed => "flusher_failed",
             StopReason::RequiredCallFailed => "required_call_failed",

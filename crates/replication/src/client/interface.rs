@@ -131,8 +131,13 @@ pub enum StopReason {
     Contradiction { node: NodeId, index: u64 },
     #[error("the store made no progress within durability_timeout")]
     DurabilityTimeout,
-    #[error("the store refused the import for all of durability_timeout ({0})")]
-    ImportRefused(String),
+    /// [`Self::DurabilityTimeout`] of an import, with the reason for which a node last declined a
+    /// record. The nodes may still hold the import.
+    #[error(
+        "the store made no progress within durability_timeout ({0}); the imported database is \
+         either complete or absent"
+    )]
+    ImportTimeout(String),
     #[error("the flusher terminated unexpectedly")]
     FlusherFailed,
     #[error("a required call was not applied")]

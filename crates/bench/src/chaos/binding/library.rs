@@ -23,7 +23,9 @@ impl From<Error> for Failure {
             Error::Refused => Self::Refused,
             Error::TooLarge { .. } => Self::TooLarge,
             Error::Stopped(StopReason::Fenced(generation)) => Self::Fenced(generation.into()),
-            Error::Stopped(StopReason::DurabilityTimeout) => Self::DurabilityTimeout,
+            Error::Stopped(StopReason::DurabilityTimeout | StopReason::ImportTimeout(_)) => {
+                Self::DurabilityTimeout
+            }
             Error::Stopped(StopReason::RequiredCallFailed) => Self::RequiredCallFailed,
             Error::Unavailable(reason) => Self::Unavailable(reason),
             Error::NotFound(_) => Self::NotFound,
