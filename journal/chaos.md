@@ -310,5 +310,23 @@ their results exists; the same host recorded that rejection for calls just befor
 
 For run 3, the driver made no synchronous call in a burst that is not required (`97e9c5f`). That run gave four Node.js hosts those limits and cut their
 power 12 times, without the other faults. The change was then reverted: it removed the failing case from the workload, and the defect is in the checker's
-model. So the checker can still report a false ExactContents for such a burst. Recording each result as it arrives would only narrow the window, and a
-search of all subsets is exponential. The remaining option is to record in the history which calls were synchronous, and to search only those.
+model. The options for the checker:
+
+| Option | Result |
+|---|---|
+| Record each result as it arrives | Only narrows the window: a later call can be durable before the line is on the disk. |
+| Search all subsets of the burst | Exponential. The second case above had 201,376. |
+| Record which calls were synchronous, and search only those | About 12 of 48 calls, but each subset needs a replay of all later generations, because a read covers only some tables. |
+| **Record which calls were synchronous, and let each call set its bit in a row of the database** | Chosen. Every read returns that row, so no search is needed. |
+
+The checker omits a call only if the burst has no response, the call was synchronous and not required, and a read shows a later call's bit without its own. Any other missing
+call is still replayed, and so is a call whose bit is set. A call whose bit is clear but whose rows are present fails too
+(`unanswered_burst_may_skip_only_refusable_calls_that_left_no_trace`). The workload keeps its quarter of synchronous calls.
+
+### An import that was "refused" and then existed
+
+A short run failed AtomicImport and ExpectedErrors. One node was restarting and another was cut off for longer than `durability_timeout`, so an import timed out, correctly.
+To name a full disk, the library replaced that timeout with `ImportRefused` whenever some node had recently declined a record, here with "restarted, and waiting for node 2".
+The nodes held the import, and it appeared after the fault. So the message was false, and Node.js gave it a generic code. It is now `ImportTimeout`, which says that the
+database is complete or absent, and has the code of any other durability timeout. The Rust client of the chaos run classifies it as the Node.js driver does.
+The checks are unchanged. Returning the plain timeout and logging the cause was the other option; a program without a log subscriber would then not learn of the full disk.

@@ -19,6 +19,7 @@ import { callScript, isConstraintError, type Script, type ScriptResult } from ".
 interface BurstCall {
   script: Script;
   is_dropped: boolean;
+  is_synchronous: boolean;
 }
 
 type HandleCommand = { handle: number } & (
@@ -157,8 +158,9 @@ class Room implements GateSocket {
   }
 
   async #runBurst(calls: BurstCall[], required: boolean): Promise<unknown> {
-    const results = calls.map(async ({ script, is_dropped: isDropped }) => {
-      const call = callScript(this.db, script, () => undefined, { required, isDropped });
+    const results = calls.map(async ({ script, is_dropped: isDropped, is_synchronous }) => {
+      const options = { required, isSynchronous: is_synchronous };
+      const call = callScript(this.db, script, () => undefined, options);
       if (!isDropped) return call.durable().then(() => "durable", describeFailedCall);
       call.catch(() => undefined);
       return "dropped";
@@ -219,7 +221,14 @@ const rooms = new Map<number, Room>();
 const host = await Host.connect();
 printLine({
   name: "node",
-  capabilities: ["catalog", "confirm_ownership", "get_peak_backlog", "statement_modes", "calls"],
+  capabilities: [
+    "catalog",
+    "confirm_ownership",
+    "get_peak_backlog",
+    "statement_modes",
+    "calls",
+    "synchronous_calls",
+  ],
 });
 // The host may exit before it has read every reply.
 process.stdout.on("error", () => process.exit());

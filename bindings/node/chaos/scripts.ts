@@ -67,15 +67,15 @@ function* walkScript(
   return { state, results };
 }
 
-/**
- * The form is chosen at random. `finishBody` is the last thing that the body does. A synchronous
- * body is refused if its database cannot be local, so it is used only if the checker can learn that.
- */
+/** The form is random unless given. `finishBody` is the last thing that the body does. */
 export function callScript(
   db: Database,
   script: Script,
   finishBody: (result: ScriptResult) => void,
-  { isDropped = false, ...options }: CallOptions & { isDropped?: boolean } = {},
+  {
+    isSynchronous = Math.random() < 0.25,
+    ...options
+  }: CallOptions & { isSynchronous?: boolean } = {},
 ): Call<ScriptResult> {
   let runCount = 0;
   const completeResult = (partial: Omit<ScriptResult, "run_count">) => {
@@ -83,8 +83,7 @@ export function callScript(
     finishBody(result);
     return result;
   };
-  const choice = Math.random();
-  if (choice < 0.25 && (options.required === true || !isDropped)) {
+  if (isSynchronous) {
     return db.synchronousTransaction(() => {
       runCount++;
       const walker = walkScript(db, script);
@@ -103,12 +102,13 @@ export function callScript(
       }
     }, options);
   }
+  const yieldsToEventLoop = Math.random() < 1 / 3;
   return db.transaction(async (tx) => {
     runCount++;
     const walker = walkScript(db, script);
     for (let step = walker.next(); ;) {
       if (step.done) return completeResult(step.value);
-      if (choice < 0.5) await new Promise(setImmediate);
+      if (yieldsToEventLoop) await new Promise(setImmediate);
       const request = step.value;
       const promise: Promise<unknown> =
         request.method === "exec"

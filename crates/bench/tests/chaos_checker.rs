@@ -2,7 +2,9 @@
 //! promise, and each mutation of it must violate a particular one.
 
 use pagegate_bench::chaos::checker::{Promise, check_history};
-use pagegate_bench::chaos::contents::{EMPTY_STATE, Model, Snapshot, Write, WriteId, WriteSize};
+use pagegate_bench::chaos::contents::{
+    BurstMark, EMPTY_STATE, Model, Snapshot, Write, WriteId, WriteSize,
+};
 use pagegate_bench::chaos::history::CallResult::{Dropped, Durable, NotApplied, Unknown};
 use pagegate_bench::chaos::history::{
     Call, CallResult, Failure, Generation, Outcome, Process, Request, Response, Timestamp,
@@ -96,7 +98,7 @@ impl History {
         self.add_call(
             label,
             Some("fourth"),
-            Request::Burst { writes, is_required, violating_index },
+            Request::Burst { writes, is_required, violating_index, refusable_indexes: Vec::new() },
             response,
         );
     }
@@ -353,6 +355,35 @@ fn write_without_a_ticket_may_survive_but_a_failed_one_may_not() {
         history.add_write("first", 1, response);
         history.add_open("second", SECOND, 1, &[1]);
         assert_eq!(history.list_violated(), expected);
+    }
+}
+
+#[test]
+fn unanswered_burst_may_skip_only_refusable_calls_that_left_no_trace() {
+    let violation = [Promise::ExactContents];
+    for (refusable_index, applied_mask, recovered_ids, expected) in [
+        (1, 0b101, &[20, 22][..], &[][..]),
+        (1, 0b111, &[20, 21, 22], &[]),
+        (1, 0b001, &[20], &[]),
+        // A call that cannot be refused is missing.
+        (0, 0b101, &[20, 22], &violation),
+        // A call was applied only in part.
+        (1, 0b111, &[20, 22], &violation),
+        (1, 0b101, &[20, 21, 22], &violation),
+    ] {
+        let mut history = History(Process::default());
+        history.add_open("fourth", FOURTH, 0, &[]);
+        history.add_burst("burst", &[20, 21, 22], None, Response::Done);
+        let burst = history.get_call("burst");
+        burst.response = None;
+        let Request::Burst { refusable_indexes, .. } = &mut burst.request else { unreachable!() };
+        refusable_indexes.push(refusable_index);
+        let sequence = recovered_ids.len() as u64;
+        history.add_open("fifth", FIFTH, sequence, recovered_ids);
+        let last_burst = Some(BurstMark { first_write_id: 20, applied_mask });
+        let snapshot = Snapshot { last_burst, ..build_snapshot(recovered_ids) };
+        history.set_response("fifth read", Response::Gated { sequence, snapshot });
+        assert_eq!(history.list_violated(), expected, "{applied_mask:b}, {recovered_ids:?}");
     }
 }
 

@@ -39,6 +39,7 @@ impl Client {
         Dialect {
             has_modes: self.binding.has_capability(Capability::StatementModes),
             has_calls: self.binding.has_capability(Capability::Calls),
+            has_synchronous_calls: self.binding.has_capability(Capability::SynchronousCalls),
         }
     }
 

@@ -143,6 +143,15 @@ impl Write {
     }
 }
 
+/// Which calls of a burst were applied, as they recorded it in the database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BurstMark {
+    /// Identifies the burst.
+    pub first_write_id: WriteId,
+    /// Bit `i` is set by call `i`.
+    pub applied_mask: u64,
+}
+
 /// What a call found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -155,6 +164,8 @@ pub struct Snapshot {
     pub is_case_sensitive: Option<bool>,
     /// How often the call's body began, if the binding promises to run it once.
     pub run_count: Option<u32>,
+    /// The last burst that applied a call, if this call is a read.
+    pub last_burst: Option<BurstMark>,
 }
 
 /// Returns the CRC-32 of zlib, which Node.js and Python have built in.

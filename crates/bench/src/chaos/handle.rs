@@ -124,12 +124,20 @@ impl Handle {
             dropped_flags.iter().map(|_| Write::generate(WriteSize::Small)).collect();
         let calls = dropped_flags.into_iter().enumerate().map(|(index, is_dropped)| {
             let violation = violation.filter(|it| it.0 == index).map(|it| it.1);
-            BurstCall { script: Script::from_write(writes[index], violation, dialect), is_dropped }
+            let script = Script::from_write(writes[index], violation, dialect)
+                .with_burst_mark(writes[0].id, index);
+            // The refusal of a dropped call that is not required would appear in no response.
+            let is_synchronous = dialect.has_synchronous_calls
+                && (is_required || !is_dropped)
+                && rand::random_bool(0.25);
+            BurstCall { script, is_dropped, is_synchronous }
         });
-        let command =
-            Command::Burst { handle: self.open_index, is_required, calls: calls.collect() };
-        let request =
-            Request::Burst { writes, is_required, violating_index: violation.map(|it| it.0) };
+        let calls: Vec<_> = calls.collect();
+        let refusable_indexes =
+            (0..calls.len()).filter(|index| calls[*index].is_synchronous && !is_required).collect();
+        let command = Command::Burst { handle: self.open_index, is_required, calls };
+        let violating_index = violation.map(|it| it.0);
+        let request = Request::Burst { writes, is_required, violating_index, refusable_indexes };
         self.run_call(request, command, NO_TABLES).await;
     }
 

@@ -42,6 +42,8 @@ pub enum Request {
         is_required: bool,
         /// The write that violates a constraint. Only a required burst has one.
         violating_index: Option<usize>,
+        /// The calls that may be refused without a stop, while later ones commit.
+        refusable_indexes: Vec<usize>,
     },
     /// Takes a ticket outside of any call, and waits for it.
     Barrier,
@@ -205,6 +207,14 @@ impl Call {
             (Some((time, Response::Failed(failure) | Response::Unticketed(failure))), _)
             | (Some((time, Response::Burst { barrier: Err(failure), .. })), _)
             | (_, Some((time, Err(failure)))) => Some((*time, failure)),
+            _ => None,
+        }
+    }
+
+    /// Returns what a transaction or an export found.
+    pub fn get_snapshot(&self) -> Option<&Snapshot> {
+        match self.get_response()? {
+            Response::Gated { snapshot, .. } | Response::Exported(snapshot) => Some(snapshot),
             _ => None,
         }
     }

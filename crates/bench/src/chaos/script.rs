@@ -7,13 +7,14 @@ use rusqlite::{ErrorCode, Result, ToSql, params_from_iter};
 use serde::{Deserialize, Serialize};
 
 use super::contents::{
-    EMPTY_STATE, RowChange, Snapshot, Splice, TABLE_COUNT, TABLES, Write, WriteId, WriteSize,
-    compute_checksum, compute_row_hash,
+    BurstMark, EMPTY_STATE, RowChange, Snapshot, Splice, TABLE_COUNT, TABLES, Write, WriteId,
+    WriteSize, compute_checksum, compute_row_hash,
 };
 
 const SCHEMA: &str = "
     CREATE TABLE head (key INTEGER PRIMARY KEY, write_id INTEGER NOT NULL,
         reference CHECK (reference != 2) REFERENCES head DEFERRABLE INITIALLY DEFERRED);
+    CREATE TABLE burst (key INTEGER PRIMARY KEY, first_write_id INTEGER, applied_mask INTEGER);
     CREATE TABLE small (key INTEGER PRIMARY KEY, value BLOB NOT NULL);
     CREATE INDEX small_by_value ON small (value);
     CREATE TABLE medium (key INTEGER PRIMARY KEY, value BLOB NOT NULL);
@@ -21,6 +22,13 @@ const SCHEMA: &str = "
     CREATE TABLE document (key INTEGER PRIMARY KEY, value BLOB NOT NULL);";
 
 const INTEGRITY_SQL: &str = "PRAGMA integrity_check";
+
+/// Marks the row of table `burst` among the results of a read.
+const BURST_LABEL: &str = "burst";
+
+const BURST_SQL: &str = "
+    INSERT INTO burst VALUES (0, ?1, ?2) ON CONFLICT DO UPDATE
+    SET first_write_id = ?1, applied_mask = iif(first_write_id = ?1, applied_mask, 0) | ?2";
 
 const CASE_SENSITIVE: &str = "case-sensitive";
 const CASE_INSENSITIVE: &str = "case-insensitive";
@@ -85,6 +93,8 @@ pub(super) struct Dialect {
     /// Whether the binding has a call queue: one connection state for each handle, and an error for
     /// a commit that fails after its statement was abandoned.
     pub has_calls: bool,
+    /// Whether the binding has a form of call that is refused if its database cannot be local.
+    pub has_synchronous_calls: bool,
 }
 
 #[derive(Serialize)]
@@ -164,6 +174,13 @@ impl Script {
         if is_single_statement { script } else { script.with_setting_query(dialect) }
     }
 
+    /// Makes the script also record that it is call `index` of the burst with `first_write_id`.
+    pub fn with_burst_mark(mut self, first_write_id: WriteId, index: usize) -> Self {
+        self.add_statement(BURST_SQL, [Integer(first_write_id as i64), Integer(1 << index)]);
+        self.statements.rotate_right(1);
+        self
+    }
+
     pub fn from_setting(is_case_sensitive: bool, dialect: Dialect) -> Self {
         let mut script = Self::default();
         script.add_statement(format!("PRAGMA case_sensitive_like = {is_case_sensitive}"), []);
@@ -188,6 +205,8 @@ impl Script {
         if selection == [true; TABLE_COUNT] {
             script.add_statement(INTEGRITY_SQL, []);
         }
+        let sql = format!("SELECT '{BURST_LABEL}', first_write_id, applied_mask FROM burst");
+        script.add_statement(sql, []);
         script
     }
 
@@ -266,8 +285,17 @@ impl ScriptResult {
             Some(Value::Text(text)) if text == CASE_INSENSITIVE => Some(false),
             _ => None,
         };
+        let last_burst = self.results.iter().find_map(|rows| match rows.first()?[..] {
+            [
+                Value::Text(ref label),
+                Value::Integer(first_write_id),
+                Value::Integer(applied_mask),
+            ] if label == BURST_LABEL => Some(BurstMark { first_write_id, applied_mask }),
+            _ => None,
+        });
         let (state, run_count) = (self.state, self.run_count);
-        let mut snapshot = Snapshot { state, is_case_sensitive, run_count, ..Snapshot::default() };
+        let mut snapshot =
+            Snapshot { state, is_case_sensitive, run_count, last_burst, ..Snapshot::default() };
         if snapshot.state == EMPTY_STATE {
             return snapshot;
         }

@@ -170,7 +170,7 @@ async fn run_burst(
 ) -> Result<Reply, Failure> {
     let mut results = vec![CallResult::Dropped; calls.len()];
     let (gate, mut receiver) = OutputGate::with_default_capacity();
-    for (index, BurstCall { script, is_dropped }) in calls.into_iter().enumerate() {
+    for (index, BurstCall { script, is_dropped, .. }) in calls.into_iter().enumerate() {
         let closure = move |transaction: &Transaction<'_>| {
             script.run_with(|sql| transaction.prepare_cached(sql))
         };

@@ -91,6 +91,7 @@ pub(super) struct BurstCall {
     pub script: Script,
     /// Whether the caller discards the result.
     pub is_dropped: bool,
+    pub is_synchronous: bool,
 }
 
 /// The commands that some bindings lack.
@@ -107,6 +108,8 @@ pub(super) enum Capability {
     StatementModes,
     /// `Burst`, and connection settings that hold for one handle.
     Calls,
+    /// `BurstCall::is_synchronous`.
+    SynchronousCalls,
 }
 
 #[derive(Debug, Deserialize)]
@@ -184,7 +187,7 @@ impl Binding {
 
     pub fn has_capability(&self, capability: Capability) -> bool {
         match self {
-            Self::Library(_) => true,
+            Self::Library(_) => capability != Capability::SynchronousCalls,
             Self::Driver(driver) => driver.greeting.capabilities.contains(&capability),
         }
     }

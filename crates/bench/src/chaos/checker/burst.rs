@@ -1,7 +1,7 @@
 //! The calls of a burst: which of them may have been applied, and the promises about their results.
 
 use super::{Promise, Report};
-use crate::chaos::contents::Write;
+use crate::chaos::contents::{BurstMark, Write};
 use crate::chaos::history::{Call, CallResult, Failure, Request, Response};
 
 pub(super) struct Burst {
@@ -18,7 +18,7 @@ pub(super) struct Burst {
 impl Burst {
     /// Returns `None` unless `call` is a burst.
     pub fn from_call(call: &Call) -> Option<Self> {
-        let Request::Burst { writes, is_required, violating_index } = &call.request else {
+        let Request::Burst { writes, is_required, violating_index, .. } = &call.request else {
             return None;
         };
         let (results, is_barrier_durable) = match call.get_response() {
@@ -47,6 +47,22 @@ impl Burst {
         }
         Some(burst)
     }
+}
+
+/// Returns the writes of `call` that were refused, if it is a burst whose results are not in the
+/// history. Such a write is refusable, and one of `marks` shows a later write without it.
+pub(super) fn infer_refused_writes(call: &Call, marks: &[BurstMark]) -> Vec<Write> {
+    let Request::Burst { writes, refusable_indexes, .. } = &call.request else { return Vec::new() };
+    if matches!(call.get_response(), Some(Response::Burst { .. })) {
+        return Vec::new();
+    }
+    let is_skipped = |index: &&usize| {
+        marks.iter().any(|mark| {
+            let suffix = mark.applied_mask >> **index;
+            mark.first_write_id == writes[0].id && suffix != 0 && suffix & 1 == 0
+        })
+    };
+    refusable_indexes.iter().filter(is_skipped).map(|index| writes[*index]).collect()
 }
 
 /// Checks the bursts among `calls`, which are those of one generation.

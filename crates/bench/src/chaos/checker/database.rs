@@ -2,12 +2,12 @@
 
 use std::collections::HashSet;
 
-use super::burst::Burst;
+use super::burst::{Burst, infer_refused_writes};
 use super::session::Session;
 use super::states::StateTree;
 use super::{Promise, Report};
 use crate::chaos::contents::{EMPTY_STATE, Write};
-use crate::chaos::history::{Call, Failure, Generation, Request, Response};
+use crate::chaos::history::{Call, Failure, Generation, Request};
 
 /// A delete that may have taken effect. It reports no generation, so the opens around it bound one.
 pub(super) struct Deletion<'a> {
@@ -40,6 +40,7 @@ pub(super) struct DatabaseHistory<'a> {
 impl<'a> DatabaseHistory<'a> {
     pub fn new(mut sessions: Vec<Session<'a>>, host_calls: Vec<&'a Call>) -> Self {
         sessions.sort_by_key(|session| session.generation);
+        remove_refused_writes(&mut sessions, &host_calls);
         let deletes = host_calls.iter().filter(|call| {
             call.request == Request::Delete && call.get_failure() != Some(&Failure::NotFound)
         });
@@ -79,11 +80,7 @@ impl<'a> DatabaseHistory<'a> {
         let session_calls = || self.sessions.iter().flat_map(|session| &session.calls);
         let mut visible_states = HashSet::new();
         for call in session_calls().chain(&self.host_calls) {
-            let Some(Response::Gated { snapshot, .. } | Response::Exported(snapshot)) =
-                call.get_response()
-            else {
-                continue;
-            };
+            let Some(snapshot) = call.get_snapshot() else { continue };
             visible_states.insert(snapshot.state);
             let expected = self.states.get_digests(snapshot.state);
             if expected.is_none() || snapshot.digests.iter().any(Option::is_some) {
@@ -121,5 +118,17 @@ impl<'a> DatabaseHistory<'a> {
             let holds = !visible_states.contains(&write.id);
             report.check_call(promise, holds, call, format_args!("a later call saw the write"));
         }
+    }
+}
+
+/// Removes the refused writes of each burst whose host died before it had recorded the results.
+fn remove_refused_writes(sessions: &mut [Session<'_>], host_calls: &[&Call]) {
+    let calls = sessions.iter().flat_map(|session| &session.calls).chain(host_calls);
+    let mut marks: Vec<_> = calls.filter_map(|call| call.get_snapshot()?.last_burst).collect();
+    marks.dedup();
+    for session in sessions {
+        let refused: Vec<_> =
+            session.calls.iter().flat_map(|call| infer_refused_writes(call, &marks)).collect();
+        session.writes.retain(|write| !refused.contains(write));
     }
 }
