@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use pagegate_protocol::{DatabaseName, LogState, PAGE_SIZE};
 use pagegate_replication::client::{OpenMode, OpenRequest, StopReason};
+use pagegate_replication::page_copy::PageCopy;
 
 use crate::cache::{LocalFiles, LocalPages, MemoryBudget, PageCache};
 use crate::catalog::{self, DatabaseInfo, DatabaseStatus};
@@ -14,6 +15,7 @@ use crate::download::{self, PageIterator};
 use crate::error::Error;
 use crate::flusher_thread::build_open_request;
 use crate::generation::{GenerationContext, LocalGeneration};
+use crate::handover::{Prefetch, Prefetches};
 use crate::query::query_latest_state;
 use crate::registry::Registry;
 use crate::runtime::BackgroundRuntime;
@@ -25,6 +27,7 @@ pub struct Host {
     pub(crate) context: Arc<GenerationContext>,
     pub(crate) memory: Arc<MemoryBudget>,
     pub(crate) local_files: Arc<LocalFiles>,
+    prefetches: Arc<Prefetches>,
 }
 
 impl Host {
@@ -48,7 +51,7 @@ impl Host {
             ),
             store,
         };
-        Ok(Self { context: Arc::new(context), memory, local_files })
+        Ok(Self { context: Arc::new(context), memory, local_files, prefetches: Arc::default() })
     }
 
     pub fn get_config(&self) -> &HostConfig {
@@ -98,10 +101,16 @@ impl Host {
         self.wait_for_pending_closes(&name).await;
         let retained = self.local_files.take_retained(&name);
         request.cached_head_hash = retained.as_ref().map(|(head_hash, _)| *head_hash);
-        let (writer, opened) = store.select_flusher().open(request, store.create_account()).await?;
+        let (copy, flusher) = self.prefetches.take_copy(&name).await.unzip();
+        request.copy = copy.as_ref().map(PageCopy::get_version);
+        let flusher = flusher.unwrap_or_else(|| store.select_flusher().clone());
+        let (writer, mut opened) = flusher.open(request, store.create_account()).await?;
 
-        let local = match retained {
-            Some((_, local)) if opened.is_cache_valid => local,
+        let local = match (retained, copy.zip(opened.changes.take())) {
+            (Some((_, local)), _) if opened.is_cache_valid => local,
+            (_, Some((copy, changes))) => {
+                store.runtime.run_blocking(move || copy.into_opened_pages(&changes)).await
+            }
             _ => LocalPages::new(self.local_files.clone()),
         };
         let LogState { file_size, commit_sequence, .. } = opened.state;
@@ -121,6 +130,14 @@ impl Host {
                 let _ = self.get_runtime().apply_timeout(timeout, generation.start_close()).await;
             }
         }
+    }
+
+    /// Copies the pages of `name` to the local files, and keeps them current until an open on this
+    /// host takes them or every result for that name is dropped.
+    pub async fn prefetch(&self, name: DatabaseName) -> Result<Arc<Prefetch>, Error> {
+        let prefetch = self.prefetches.start(name, self.get_store()?, &self.local_files);
+        prefetch.wait_for_download().await?;
+        Ok(prefetch)
     }
 
     pub async fn list(&self) -> Result<Vec<DatabaseInfo>, Error> {

@@ -185,6 +185,7 @@ impl Host {
                     epoch: None,
                     counter_hint: plan.counter_hint,
                     cached_head_hash: None,
+                    copy: None,
                 };
                 client.open(id, request, now, output);
             }

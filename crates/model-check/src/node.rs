@@ -95,6 +95,7 @@ impl ReplicaOutput for Output<'_> {
                     format!("a page of {view:?} is missing or fails its checksum"),
                 ),
             },
+            ReadKind::Changes(_) => unreachable!("no scenario has a prefetch"),
             ReadKind::Digest { .. } => unreachable!("no scenario has migrated pages"),
             ReadKind::Transfer(mut transfer) => {
                 if let Some(snapshot) = &mut transfer.snapshot {

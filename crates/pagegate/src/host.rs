@@ -11,6 +11,7 @@ use pagegate_protocol::DatabaseName;
 use crate::database::Database;
 use crate::files;
 use crate::open_options::{OpenOptions, OpenSettings};
+use crate::prefetch::Prefetch;
 use crate::queue::{CallQueue, QueueContext};
 
 /// The threads, connections, page cache and backlog budget that the databases of one
@@ -68,6 +69,21 @@ impl Host {
         let OpenSettings { options, setup } = settings.into();
         let generation = self.inner.open(name.parse()?, options.create, options.epoch).await?;
         Database::open(CallQueue::new(generation, self.context.clone(), setup)).await
+    }
+
+    /// Copies a database to this host's local files, without fencing or delaying its owner, and
+    /// returns once its pages are local. They then follow the owner's durable commits, until the
+    /// result is dropped or this host opens the database. That open takes no longer than any other,
+    /// and its calls wait for no page.
+    ///
+    /// Any number of prefetches can run at once. They share the capacity that the network has to
+    /// spare, the earliest first. Dropping the future ends the prefetch.
+    ///
+    /// # Errors
+    /// [`Error::InvalidName`], [`Error::NotFound`], [`Error::Unavailable`] after `open_timeout`
+    /// without progress, and [`Error::Io`] if the local files have no space for the database.
+    pub async fn prefetch(&self, name: &str) -> Result<Prefetch, Error> {
+        Ok(Prefetch { inner: self.inner.prefetch(name.parse()?).await? })
     }
 
     /// Lists the databases in the order of their names, without fencing any. The list reflects

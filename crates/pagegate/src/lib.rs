@@ -32,6 +32,7 @@ mod job;
 mod lease;
 mod open_options;
 mod pool;
+mod prefetch;
 mod queue;
 mod reentrancy;
 mod repeatable;
@@ -51,6 +52,7 @@ pub use pagegate_host::{
 };
 pub use pagegate_protocol::{DatabaseName, Generation, MAX_FILE_SIZE, NameError, Timeline};
 pub use pagegate_vfs::{ConnectionSetup, Statement, Transaction};
+pub use prefetch::Prefetch;
 pub use rusqlite;
 pub use ticket::Ticket;
 

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminReply, AdminRequest};
 use crate::{
-    ClusterMap, DatabaseId, DatabaseName, Generation, Head, Incarnations, LogState, NodeId,
-    Position, ProcessNonces, Record, Role, ShardConfig, ShardId, TransferPart,
+    ChangeRequest, Changes, ClusterMap, DatabaseId, DatabaseName, Generation, Head, Incarnations,
+    LogState, NodeId, Position, ProcessNonces, Record, Role, ShardConfig, ShardId, TransferPart,
 };
 
 /// The pages that a read asks for.
@@ -173,6 +173,15 @@ pub enum Request {
     },
     /// From a host: these nodes have acknowledged none of its records for a second. It has no reply.
     ReportSilentNodes(Vec<NodeId>),
+    /// Reads without a promise. Answered by `Changes` or `Unavailable`. `nonce` is 0 unless it is
+    /// part of an open.
+    ReadChanges {
+        database: DatabaseId,
+        config_epoch: u32,
+        nonce: u64,
+        token: u64,
+        request: ChangeRequest,
+    },
 }
 
 impl Request {
@@ -195,7 +204,10 @@ impl Request {
     /// Returns whether the reply can be large. Such requests use a connection of their own, so
     /// that their replies do not delay acknowledgements.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Read { .. } | Self::Pull { .. } | Self::List { .. })
+        matches!(
+            self,
+            Self::Read { .. } | Self::ReadChanges { .. } | Self::Pull { .. } | Self::List { .. }
+        )
     }
 }
 
@@ -344,6 +356,11 @@ pub enum Reply {
         token: u64,
         answer: DigestAnswer,
     },
+    Changes {
+        nonce: u64,
+        token: u64,
+        changes: Box<Changes>,
+    },
 }
 
 impl Reply {
@@ -367,6 +384,7 @@ impl Reply {
             | Self::Promise { nonce, .. }
             | Self::Confirmed { nonce, .. }
             | Self::Pages { nonce, .. }
+            | Self::Changes { nonce, .. }
             | Self::Unavailable { nonce, .. } => Some(nonce),
             _ => None,
         }

@@ -101,6 +101,17 @@ fn build_requests() -> Vec<Request> {
         Request::GetMap { known_version: 25 },
         Request::InstallMap(build_map()),
         Request::ReportSilentNodes(vec![NodeId(12)]),
+        Request::ReadChanges {
+            database,
+            config_epoch,
+            nonce: 29,
+            token,
+            request: ChangeRequest {
+                since: POSITION,
+                adopted_head: Some(POSITION),
+                selection: PageSelection::Hot,
+            },
+        },
         Request::Controller { token, payload: vec![26].into() },
         Request::GetPageDigest { database, token, position: Position { index: 27, hash: 28 } },
     ];
@@ -167,8 +178,17 @@ fn build_replies() -> Vec<Reply> {
     };
     let pages = vec![FetchedPage { page_index: 35, checksum: 36, bytes: vec![37].into() }];
     let databases = vec![ListedDatabase { name: build_name(), head, exists, file_size }];
+    let changes = Changes {
+        since: POSITION,
+        state: state.clone(),
+        patch_lists: vec![PATCHES],
+        stale_page_indexes: vec![47],
+        pages: pages.clone(),
+        checksums: vec![48, 0, 0, 0].into(),
+    };
     let state = Box::new(state);
     vec![
+        Reply::Changes { nonce, token, changes: Box::new(changes) },
         Reply::Ack { nonce, head: POSITION, incarnations },
         Reply::Gap { nonce, head: POSITION },
         Reply::Fenced { nonce, promised },

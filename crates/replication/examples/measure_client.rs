@@ -76,8 +76,14 @@ fn open_sessions(output: &mut Output) -> Client {
     let mut client = Client::new(map, ClientOptions::default());
     for index in 0..SESSION_COUNT {
         let (name, mode) = (format!("room/{index}").parse().unwrap(), OpenMode::ExistingOrCreate);
-        let request =
-            OpenRequest { name, mode, epoch: None, counter_hint: 1, cached_head_hash: None };
+        let request = OpenRequest {
+            name,
+            mode,
+            epoch: None,
+            counter_hint: 1,
+            cached_head_hash: None,
+            copy: None,
+        };
         client.open(get_session(index), request, Duration::ZERO, output);
         for (node, nonce) in std::mem::take(&mut output.prepared_nonces).into_iter().enumerate() {
             let (state, incarnations) = (Box::default(), INCARNATIONS);

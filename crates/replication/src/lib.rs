@@ -4,6 +4,7 @@
 //! - [`client::Client`] is the host's side: open, flush, page reads.
 //! - [`replica::Replica`] is the storage node's side: promises, appends, restart, catch-up.
 //! - [`export`] chooses and assembles a copy that takes no generation.
+//! - [`page_copy`] keeps a copy of the pages current, for a later open.
 //!
 //! They tolerate lost, duplicated, delayed and reordered messages. `now` is any monotonic time;
 //! it drives retries and timeouts only, and safety never depends on it.
@@ -13,6 +14,7 @@ pub mod client;
 pub mod export;
 pub mod instrumentation;
 pub mod listing;
+pub mod page_copy;
 mod quorum;
 pub mod replica;
 mod sorted_map;

@@ -126,6 +126,7 @@ impl Host {
                 epoch: None,
                 counter_hint: 1,
                 cached_head_hash: has_cached_pages.then_some(build_record().hash),
+                copy: None,
             };
             host.client.open(get_session(index), request, Duration::ZERO, &mut host.network);
         }

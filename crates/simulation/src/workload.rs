@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use fastrand::Rng;
 use pagegate_protocol::patch::{self, ZERO_PAGE};
-use pagegate_protocol::{PAGE_SIZE, SessionId};
+use pagegate_protocol::{PAGE_SIZE, SessionId, compute_checksum};
 use pagegate_replication::client::OpenMode;
 
 use crate::contents::Contents;
@@ -13,6 +13,8 @@ use crate::{Endpoint, SessionState, Simulation};
 
 /// The length of the prefix of a page within which bytes shift.
 const SHIFTED_BYTES: usize = 160;
+/// The generator polynomial of CRC-32C. Adding it to a page at any offset keeps the checksum.
+const CHECKSUM_POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
 
 /// The changes of one commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +29,8 @@ pub enum Write {
     Fill(u32),
     /// Grows the file by this many pages of incompressible bytes.
     Append(u32),
+    /// Changes this page, and keeps its checksum. A second such write restores the page.
+    Collide(u32),
 }
 
 impl Write {
@@ -51,6 +55,7 @@ impl Write {
         let page_count = match self {
             Self::Empty => pages.len(),
             Self::Small => pages.len().max(1),
+            Self::Collide(page_index) => pages.len().max(page_index as usize + 1),
             Self::Append(page_count) => pages.len() + page_count as usize,
             Self::Resize(page_count) | Self::Fill(page_count) => page_count as usize,
         };
@@ -59,6 +64,15 @@ impl Write {
             Self::Empty => {}
             Self::Small => (0..random.usize(1..=3))
                 .for_each(|_| change_bytes(&mut pages[random.usize(..page_count)], random)),
+            Self::Collide(page_index) => {
+                let page = Rc::make_mut(&mut pages[page_index as usize]);
+                let checksum = compute_checksum(page);
+                page[PAGE_SIZE / 2..]
+                    .iter_mut()
+                    .zip(CHECKSUM_POLYNOMIAL)
+                    .for_each(|(byte, mask)| *byte ^= mask);
+                assert_eq!(compute_checksum(page), checksum);
+            }
             Self::Resize(_) => {
                 for page in pages.iter_mut().skip(before.pages.len()) {
                     random.bool().then(|| change_bytes(page, random));
@@ -104,10 +118,13 @@ pub enum Action {
     Close,
     CloseCleanly,
     Export,
+    /// One request of a host's prefetch, which the first one starts.
+    Prefetch,
+    CommitCollision,
 }
 
 impl Action {
-    /// Every action, with its typical weight.
+    /// The actions of any seed, with their typical weights.
     pub(crate) const WEIGHTS: [(Self, u32); 13] = [
         (Self::Open(OpenMode::ExistingOrCreate), 4),
         (Self::Open(OpenMode::Existing), 4),
@@ -123,6 +140,9 @@ impl Action {
         (Self::CloseCleanly, 2),
         (Self::Export, 2),
     ];
+    /// The actions that some seeds add to those.
+    pub(crate) const PREFETCH_WEIGHTS: [(Self, u32); 2] =
+        [(Self::Prefetch, 40), (Self::CommitCollision, 10)];
 }
 
 impl Simulation {
@@ -139,9 +159,11 @@ impl Simulation {
             .collect();
         let is_host_paused = is_paused(host);
         match (action.unwrap_or(Action::Commit), self.random.choice(sessions)) {
-            (Action::Open(_) | Action::Export, _) | (_, None) if is_host_paused => {}
+            (Action::Open(_) | Action::Export | Action::Prefetch, _) | (_, None)
+                if is_host_paused => {}
             (Action::Open(mode), _) => self.start_random_open(host, database, mode),
             (Action::Export, _) => self.start_export(host, database, None),
+            (Action::Prefetch, _) => self.send_random_prefetch_request(host, database),
             (_, None) => self.start_random_open(host, database, OpenMode::ExistingOrCreate),
             (Action::Close, Some(id)) => self.close_session(id),
             (action, Some(id)) if self.sessions[&id].state == SessionState::Open => {
@@ -176,6 +198,9 @@ impl Simulation {
             Action::Confirm => return self.start_confirmation(id),
             Action::CommitBurst => (Write::Small, self.random.u32(20..70)),
             Action::Resize => (Write::Resize(self.random.u32(..=max_page_count)), 1),
+            Action::CommitCollision => {
+                (Write::Collide(self.random.u32(..max_page_count.min(3))), 1)
+            }
             Action::CommitLarge => (Write::Fill(self.random.u32(1..=max_page_count)), 1),
             _ if self.random.draw_chance(0.03) => (Write::Empty, 1),
             _ => (Write::Small, self.random.u32(1..3)),

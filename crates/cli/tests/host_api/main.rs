@@ -5,6 +5,7 @@ mod cache_disk;
 mod files;
 mod lifecycle;
 mod pages;
+mod prefetches;
 mod results;
 mod settings;
 mod sharing;

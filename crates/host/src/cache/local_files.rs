@@ -165,6 +165,12 @@ impl LocalPages {
         matches!(self.extents.get(position), Some(Some(extent)) if extent.checksums[slot] != ABSENT)
     }
 
+    /// Returns whether the page is present, and was written with `checksum`.
+    pub fn has_checksum(&self, page_index: u32, checksum: u32) -> bool {
+        let (position, slot) = split_index(page_index);
+        matches!(self.extents.get(position), Some(Some(extent)) if extent.checksums[slot] == checksum.max(ABSENT + 1))
+    }
+
     /// Fills `page` and returns true, unless the page is absent, unreadable or corrupt.
     pub fn read(&self, page_index: u32, page: &mut Page) -> bool {
         let (position, slot) = split_index(page_index);

@@ -282,6 +282,7 @@ impl Worker {
         match reply {
             Reply::State { token, .. }
             | Reply::Listing { token, .. }
+            | Reply::Changes { nonce: 0, token, .. }
             | Reply::Unavailable { nonce: 0, token, .. } => {
                 if let Some(sender) = self.routes.get(&token) {
                     drop(sender.send((node, reply)));

@@ -38,7 +38,7 @@ impl FlusherThread {
 pub(crate) fn build_open_request(name: DatabaseName, mode: OpenMode) -> OpenRequest {
     let wall_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     let counter_hint = wall_time.as_millis() as u64;
-    OpenRequest { name, mode, epoch: None, counter_hint, cached_head_hash: None }
+    OpenRequest { name, mode, epoch: None, counter_hint, cached_head_hash: None, copy: None }
 }
 
 /// Ends a session when it is dropped.

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::{
-    ClusterMap, DatabaseName, FetchedPage, Generation, LogState, NodeId, Position, Request,
-    SessionId,
+    Changes, ClusterMap, DatabaseName, FetchedPage, Generation, LogState, NodeId, Position,
+    Request, SessionId,
 };
+
+use crate::page_copy::CopyVersion;
 
 /// The interval at which the caller invokes `Client::tick` while `Client::is_idle` is false.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -107,6 +109,9 @@ pub struct OpenRequest {
     /// The hash of the head at which the host's local pages are valid. If the open adopts that
     /// head, it requests no hot pages.
     pub cached_head_hash: Option<u64>,
+    /// A prefetched copy. If it has the adopted timeline, the open reads its changes instead of the
+    /// hot pages.
+    pub copy: Option<CopyVersion>,
 }
 
 /// Why an open failed.
@@ -160,6 +165,8 @@ pub struct Opened {
     /// Whether the adopted head is `OpenRequest::cached_head_hash`.
     pub is_cache_valid: bool,
     pub hot_pages: Vec<FetchedPage>,
+    /// What validates `OpenRequest::copy`. Without it, no page of that copy may be used.
+    pub changes: Option<Box<Changes>>,
 }
 
 /// What happened to a session. `OpenFailed`, `Stopped` and `Closed` end it; no event follows them.

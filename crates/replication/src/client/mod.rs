@@ -4,6 +4,7 @@ mod earlier_epochs;
 mod flusher;
 mod interface;
 mod map_refresh;
+mod open_read;
 mod opener;
 mod read_scheduler;
 mod reads;
@@ -25,6 +26,7 @@ pub use self::interface::*;
 use self::map_refresh::MapRefresh;
 use self::opener::Opener;
 pub(crate) use self::opener::{MAX_ATTEMPT_TIMEOUT, get_attempt_timeout};
+pub(crate) use self::reads::verify_pages;
 use self::route::Route;
 use self::session::{Flow, Session};
 use self::silent_nodes::SilentNodes;
@@ -299,7 +301,9 @@ impl Client {
             };
         };
         match reply {
-            Reply::Pages { token, .. } | Reply::Unavailable { token: token @ 1.., .. } => {
+            Reply::Pages { token, .. }
+            | Reply::Changes { token, .. }
+            | Reply::Unavailable { token: token @ 1.., .. } => {
                 self.window.reads.record_reply(node, nonce, Some(token), now);
             }
             Reply::Fenced { .. } => {

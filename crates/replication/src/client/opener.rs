@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pagegate_protocol::{
-    FetchedPage, Generation, Incarnations, LogState, NodeId, PageSelection, Position, Record,
-    RecordKind, Request, SessionId, StartFormat, count_pages,
+    Changes, FetchedPage, Generation, Incarnations, LogState, NodeId, Record, RecordKind, Request,
+    SessionId, StartFormat,
 };
 
+use super::open_read::OpenRead;
 use super::read_scheduler::{ReadId, ReadScheduler};
 use super::route::Route;
 use super::{ClientOutput, Event, OpenError, OpenMode, OpenRequest, Opened, ReadPriority};
@@ -17,8 +18,6 @@ use crate::instrumentation::{Bug, count_branch, has_bug};
 
 /// The token of the read of hot pages. The tokens of other reads are the caller's.
 pub(super) const HOT_PAGES_TOKEN: u64 = u64::MAX;
-/// The expected length of its reply, which the replica chooses.
-const HOT_PAGE_COUNT: usize = 128;
 
 const PREPARE_INTERVAL: Duration = Duration::from_millis(200);
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -54,11 +53,9 @@ enum Phase {
         next_send: Duration,
     },
     Starting {
-        result: Result<Opened, OpenError>,
-        /// The slot that has yet to answer the read of hot pages.
-        hot_pages_slot: Option<usize>,
-        /// The head at which to read them, until the read is sent.
-        hot_pages_head: Option<Position>,
+        result: Result<Box<Opened>, OpenError>,
+        /// `None` once it has been answered or given up.
+        read: Option<OpenRead>,
         is_durable: bool,
     },
 }
@@ -143,15 +140,16 @@ impl Opener {
     /// Continues with the nodes of a later configuration epoch. An adopted log stays adopted,
     /// because a joining node copies the promises.
     pub fn change_route(&mut self, route: Route, now: Duration, output: &mut impl ClientOutput) {
-        let previous = std::mem::replace(&mut self.route, route);
+        self.route = route;
         match &mut self.phase {
             Phase::Preparing { votes, .. } => {
                 **votes = route.create_votes();
                 self.send_prepare(now, output);
             }
-            Phase::Starting { hot_pages_slot, .. } => {
-                *hot_pages_slot =
-                    hot_pages_slot.and_then(|slot| route.find_slot(previous.get_nodes()[slot]));
+            Phase::Starting { read, .. } => {
+                read.take_if(|read| {
+                    !route.get_nodes().contains(&read.get_node()) && !read.is_for_copy()
+                });
             }
         }
     }
@@ -250,11 +248,14 @@ impl Opener {
         );
         state.apply(&record);
         let is_cache_valid = self.request.cached_head_hash == Some(head.hash);
-        let needs_hot_pages = issues_tickets && state.file_size > 0 && !is_cache_valid;
+        let needs_read = issues_tickets && state.file_size > 0 && !is_cache_valid;
+        let copy = self.request.copy.filter(|copy| copy.has_timeline_of(&state));
+        let read =
+            needs_read.then(|| OpenRead::new(self.route.get_nodes()[slot], head, &state, copy));
+        let opened = Opened { state, is_cache_valid, hot_pages: Vec::new(), changes: None };
         self.phase = Phase::Starting {
-            result: error.map_or(Ok(Opened { state, is_cache_valid, hot_pages: Vec::new() }), Err),
-            hot_pages_slot: needs_hot_pages.then_some(slot),
-            hot_pages_head: needs_hot_pages.then_some(head),
+            result: error.map_or(Ok(opened.into()), Err),
+            read,
             is_durable: false,
         };
         OpenStep::Start(record)
@@ -262,14 +263,14 @@ impl Opener {
 
     /// Asks the scheduler for the read of hot pages, if the open needs them.
     pub fn enqueue_hot_read(&self, scheduler: &mut ReadScheduler) {
-        if let Phase::Starting { hot_pages_slot: Some(_), .. } = self.phase {
+        if let Phase::Starting { read: Some(_), .. } = self.phase {
             let id = ReadId { nonce: self.generation.nonce, token: HOT_PAGES_TOKEN };
             scheduler.enqueue(id, ReadPriority::Open);
         }
     }
 
-    /// Sends the read of hot pages that the scheduler has released. They are optional, so the open
-    /// goes on without them if that read has failed before, or if their node makes no progress.
+    /// Sends the read that the scheduler has released. The open goes on without it if no replica
+    /// may get it.
     pub fn send_hot_read(
         &mut self,
         id: ReadId,
@@ -277,35 +278,30 @@ impl Opener {
         now: Duration,
         output: &mut impl ClientOutput,
     ) {
-        let Phase::Starting { result: Ok(opened), hot_pages_slot, hot_pages_head, .. } =
-            &mut self.phase
-        else {
-            return;
-        };
-        let node = hot_pages_slot.map(|slot| self.route.get_nodes()[slot]);
-        let node = node.filter(|node| scheduler.get_load(*node, now).is_some());
-        let Some((node, head)) = node.zip(hot_pages_head.take()) else {
-            return *hot_pages_slot = None;
-        };
-        let page_count = HOT_PAGE_COUNT.min(count_pages(opened.state.file_size) as usize);
-        scheduler.record_send((node, id), ReadPriority::Open, page_count, now);
-        let request = Request::Read {
-            database: self.route.database,
-            config_epoch: self.route.get_config_epoch(),
-            generation: self.generation,
-            token: id.token,
-            head,
-            selection: PageSelection::Hot,
-        };
-        output.send(&[node], &request);
+        if let Phase::Starting { read, .. } = &mut self.phase {
+            read.take_if(|read| {
+                !read.send(&self.route, (self.generation, id), scheduler, now, output)
+            });
+        }
     }
 
-    /// Ends the wait for hot pages from `slot`. They are optional, so `pages` may be empty.
+    /// Ends the wait for hot pages from `slot`. They are optional, so `pages` may be empty. The read
+    /// for a copy ends only through the scheduler, which passes it to another replica first.
     pub fn handle_hot_pages(&mut self, slot: usize, pages: Vec<FetchedPage>) {
-        if let Phase::Starting { result: Ok(opened), hot_pages_slot, .. } = &mut self.phase
-            && hot_pages_slot.take_if(|expected| *expected == slot).is_some()
+        let node = self.route.get_nodes()[slot];
+        if let Phase::Starting { result: Ok(opened), read, .. } = &mut self.phase
+            && read.take_if(|read| read.get_node() == node && !read.is_for_copy()).is_some()
         {
             opened.hot_pages = pages;
+        }
+    }
+
+    pub fn handle_changes(&mut self, mut changes: Box<Changes>) {
+        if let Phase::Starting { result: Ok(opened), read, .. } = &mut self.phase
+            && read.take_if(|read| read.accepts_changes(&changes)).is_some()
+        {
+            opened.hot_pages = std::mem::take(&mut changes.pages);
+            opened.changes = Some(changes);
         }
     }
 
@@ -315,7 +311,7 @@ impl Opener {
 
     /// Returns the result of the open, given that the start record is durable.
     pub fn try_finish(&mut self, now: Duration, output: &mut impl ClientOutput) -> OpenStep {
-        let Phase::Starting { result, hot_pages_slot, is_durable, .. } = &mut self.phase else {
+        let Phase::Starting { result, read, is_durable, .. } = &mut self.phase else {
             return OpenStep::Wait;
         };
         let is_expired = now >= self.attempt_deadline;
@@ -323,11 +319,11 @@ impl Opener {
             count_branch("open: start record acknowledged too late");
             return self.retry_above(self.generation, now, output);
         }
-        if hot_pages_slot.is_some() && !is_expired {
+        if read.is_some() && !is_expired {
             return OpenStep::Wait;
         }
         OpenStep::Finish(match std::mem::replace(result, Err(OpenError::NotFound)) {
-            Ok(opened) => Event::Opened(Box::new(opened)),
+            Ok(opened) => Event::Opened(opened),
             Err(error) => Event::OpenFailed(error),
         })
     }

@@ -18,7 +18,7 @@ use crate::instrumentation::count_branch;
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns whether every page has the right length and the checksum that its writer computed.
-pub(super) fn verify_pages(pages: &[FetchedPage]) -> bool {
+pub(crate) fn verify_pages(pages: &[FetchedPage]) -> bool {
     pages.iter().all(|p| p.bytes.len() == PAGE_SIZE && compute_checksum(&p.bytes) == p.checksum)
 }
 

@@ -263,6 +263,7 @@ impl Session {
             (Reply::Pages { token: HOT_PAGES_TOKEN, pages, .. }, Some(opener), _) => {
                 opener.handle_hot_pages(slot, pages);
             }
+            (Reply::Changes { changes, .. }, Some(opener), _) => opener.handle_changes(changes),
             (Reply::Pages { token, pages, .. }, ..) => {
                 if let Some(event) = self.reads.handle_pages(token, pages) {
                     output.emit(self.id, event);

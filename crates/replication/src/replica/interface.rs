@@ -9,7 +9,7 @@ use pagegate_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::ShardRecord;
+use super::{ChangePlan, ShardRecord};
 
 /// Identifies an accepted connection. The caller never reuses a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -70,6 +70,8 @@ pub enum ReadKind {
     Pages { nonce: u64, selection: PageSelection },
     /// `Reply::Transfer`. If there is a snapshot, the engine fills in its patch lists.
     Transfer(Box<Transfer>),
+    /// `Reply::Changes`.
+    Changes(Box<ChangePlan>),
     /// `Reply::PageDigest`.
     Digest { is_confirmed: bool },
 }

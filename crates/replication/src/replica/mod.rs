@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod changed_logs;
+mod changes;
 mod confirmation;
 mod copy_sources;
 mod database;
@@ -32,6 +33,7 @@ use pagegate_protocol::{
 
 use self::catch_up::Pulls;
 use self::changed_logs::ChangedLogs;
+pub use self::changes::ChangePlan;
 use self::confirmation::Confirmations;
 pub use self::confirmation::PageVerdict;
 use self::database::Database;

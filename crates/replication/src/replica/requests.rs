@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use pagegate_protocol::{
-    DatabaseId, Generation, Incarnations, ListPage, ListedDatabase, MAX_READ_PAGE_COUNT,
-    PageSelection, Position, PullRequest, Record, RecordKind, Reply, Request, Role, ShardId,
+    ChangeRequest, DatabaseId, Generation, Incarnations, ListPage, ListedDatabase,
+    MAX_READ_PAGE_COUNT, PageSelection, Position, PullRequest, Record, RecordKind, Reply, Request,
+    Role, ShardId,
 };
 
 use super::database::{Database, Placement};
@@ -47,6 +48,11 @@ impl Replica {
                 let read = (token, head, selection);
                 (generation.nonce, token, self.read(connection, database, generation, read, output))
             }
+            Request::ReadChanges { database, nonce, token, request, .. } => (
+                nonce,
+                token,
+                self.read_changes(connection, database, (nonce, token), request, output),
+            ),
             _ if is_stale => return,
             Request::Prepare { database, generation, only_if_exists, .. } => {
                 let result = self.prepare(connection, database, generation, only_if_exists, output);
@@ -117,6 +123,7 @@ impl Replica {
             | Request::Prepare { database, config_epoch, .. }
             | Request::Confirm { database, config_epoch, .. }
             | Request::Read { database, config_epoch, .. }
+            | Request::ReadChanges { database, config_epoch, .. }
             | Request::Query { database, config_epoch, .. } => {
                 (self.map.get_shard(database), config_epoch)
             }
@@ -295,6 +302,35 @@ impl Replica {
         Ok(())
     }
 
+    fn require_readable_database(
+        &self,
+        id: DatabaseId,
+        selection: &PageSelection,
+    ) -> Result<&Database, Refusal> {
+        if matches!(selection, PageSelection::Listed(pages) if pages.len() > MAX_READ_PAGE_COUNT) {
+            return Err(format!("a read has more than {MAX_READ_PAGE_COUNT} pages"));
+        }
+        Ok(self.require_vote(id)?.1.ok_or("it does not hold the database")?)
+    }
+
+    fn read_changes(
+        &self,
+        connection: ConnectionId,
+        id: DatabaseId,
+        (nonce, token): (u64, u64),
+        request: ChangeRequest,
+        output: &mut impl ReplicaOutput,
+    ) -> Result<(), Refusal> {
+        let log = &self.require_readable_database(id, &request.selection)?.log;
+        if log.pages.is_unconfirmed {
+            return Err(UNCONFIRMED.into());
+        }
+        let (plan, view) = log.plan_changes((id, nonce), request)?;
+        let kind = ReadKind::Changes(Box::new(plan));
+        output.start_read(ReadTask { connection, token, view, kind, is_paced: false });
+        Ok(())
+    }
+
     fn read(
         &self,
         connection: ConnectionId,
@@ -303,10 +339,7 @@ impl Replica {
         (token, head, selection): (u64, Position, PageSelection),
         output: &mut impl ReplicaOutput,
     ) -> Result<(), Refusal> {
-        if matches!(&selection, PageSelection::Listed(pages) if pages.len() > MAX_READ_PAGE_COUNT) {
-            return Err(format!("a read has more than {MAX_READ_PAGE_COUNT} pages"));
-        }
-        let database = self.require_vote(id)?.1.ok_or("it does not hold the database")?;
+        let database = self.require_readable_database(id, &selection)?;
         if database.check_fence(connection, generation, output) {
             if database.log.pages.is_unconfirmed {
                 return Err(UNCONFIRMED.into());

@@ -1,6 +1,7 @@
 //! Drives the production client as the host library does.
 
 mod export;
+mod prefetch;
 mod session;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use pagegate_replication::client::{
 use pagegate_replication::instrumentation::count_branch;
 
 use self::export::Export;
+use self::prefetch::Prefetch;
 pub use self::session::{Session, SessionState};
 use crate::contents::Contents;
 use crate::{Endpoint, Envelope, Simulation, Write};
@@ -25,6 +27,8 @@ pub(crate) struct Host {
     /// The sessions that have not ended.
     pub sessions: Vec<SessionId>,
     exports: BTreeMap<u64, Export>,
+    /// By database.
+    prefetches: BTreeMap<usize, Prefetch>,
     /// By database: the head hash and the contents at the last clean close.
     cached_files: BTreeMap<usize, (u64, Rc<Contents>)>,
     last_token: u64,
@@ -36,6 +40,7 @@ impl Host {
             client: Client::new(map.clone(), options.clone()),
             sessions: Vec::new(),
             exports: BTreeMap::new(),
+            prefetches: BTreeMap::new(),
             cached_files: BTreeMap::new(),
             last_token: 0,
         }
@@ -133,13 +138,15 @@ impl Simulation {
                 self.update_client(host, |client, now, out| {
                     client.handle_reply(node, reply, now, out)
                 });
+            } else if let Reply::Changes { changes, .. } = reply {
+                self.handle_prefetch_reply(host, &changes);
             } else {
                 self.handle_export_reply(host, node, reply);
             }
         }
     }
 
-    /// Replaces the process of `host`. Only its local files survive.
+    /// Replaces the process of `host`. Only its local files and prefetched pages survive.
     pub fn crash_host(&mut self, host: usize) {
         for id in self.hosts[host].sessions.clone() {
             self.end_session(id, SessionState::Abandoned);
@@ -174,11 +181,13 @@ impl Simulation {
         let cached_file = self.hosts[host].cached_files.remove(&database);
         let cached_head_hash = cached_file.as_ref().map(|(hash, _)| *hash);
         let name = self.names[database].clone();
-        let request = OpenRequest { name, mode, epoch, counter_hint, cached_head_hash };
+        let prefetch = self.hosts[host].prefetches.remove(&database);
+        let copy = prefetch.as_ref().map(Prefetch::get_version);
+        let request = OpenRequest { name, mode, epoch, counter_hint, cached_head_hash, copy };
         self.write_trace(format_args!("host {host} opens database {database}: {id:?} {request:?}"));
         let durable = self.oracles[database].get_durable_head();
         let cached = cached_file.map(|(_, contents)| contents);
-        self.sessions.insert(id, Session::new(host, database, &request, durable, cached));
+        self.sessions.insert(id, Session::new(host, database, &request, durable, cached, prefetch));
         self.hosts[host].sessions.push(id);
         self.update_client(host, |client, now, out| client.open(id, request, now, out));
         id

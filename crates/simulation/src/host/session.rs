@@ -7,6 +7,7 @@ use pagegate_protocol::{FetchedPage, Generation, Position, RecordKind, Request, 
 use pagegate_replication::client::{Event, OpenError, OpenMode, OpenRequest, Opened, StopReason};
 use pagegate_replication::instrumentation::count_branch;
 
+use super::prefetch::Prefetch;
 use crate::Simulation;
 use crate::contents::Contents;
 
@@ -44,6 +45,10 @@ pub struct Session {
     epoch: Option<u64>,
     durable_at_start: Position,
     cached_contents: Option<Rc<Contents>>,
+    /// The prefetch that the open has ended.
+    prefetch: Option<Prefetch>,
+    /// The pages of that prefetch that the open has kept.
+    pub kept_page_count: usize,
     /// The batches sent, by the sequence number of their last commit.
     batches: BTreeMap<u64, Position>,
 }
@@ -55,6 +60,7 @@ impl Session {
         request: &OpenRequest,
         durable_at_start: Position,
         cached_contents: Option<Rc<Contents>>,
+        prefetch: Option<Prefetch>,
     ) -> Self {
         Self {
             host,
@@ -73,6 +79,8 @@ impl Session {
             epoch: request.epoch,
             durable_at_start,
             cached_contents,
+            prefetch,
+            kept_page_count: 0,
             batches: BTreeMap::new(),
         }
     }
@@ -277,6 +285,9 @@ impl Simulation {
             let is_current = |cached: &Rc<Contents>| cached.pages == contents.pages;
             let cached = session.cached_contents.as_ref();
             assert!(cached.is_some_and(is_current), "wrong read: the local file of {generation}");
+        }
+        if let Some((prefetch, changes)) = session.prefetch.take().zip(opened.changes.as_ref()) {
+            session.kept_page_count = prefetch.check_opened_pages(changes, &contents);
         }
         (session.state, session.generation) = (SessionState::Open, generation);
         session.flushed = contents.commit_sequence;

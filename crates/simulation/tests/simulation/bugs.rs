@@ -7,7 +7,7 @@ use pagegate_simulation::{RunOptions, run_seed, set_bug};
 use rayon::prelude::*;
 
 use crate::membership_safety::*;
-use crate::{exports, fault_matrix, idle_tails, membership, page_store, restarts};
+use crate::{exports, fault_matrix, idle_tails, membership, page_store, prefetches, restarts};
 
 const MAX_SEED_COUNT: u64 = 5000;
 /// They need two running processes of one node, which only the model check has.
@@ -22,6 +22,7 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         | Bug::AdoptLongestLog
         | Bug::FoldUndeclaredRecords
         | Bug::ExportUnconfirmedTail
+        | Bug::PrefetchUndeclaredTail
         | Bug::SkipStartRecordQuorum => (LOST_WRITE, None),
         Bug::AcknowledgeBeforeFsync | Bug::SendBeforeWrite | Bug::DropTailAtCheckpoint => {
             ("synced state lost", None)
@@ -33,6 +34,15 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::ReplayFromLastCapture | Bug::FailedFoldReleasesWal => ("synced state lost", None),
         Bug::SkipDirectoryFsyncAtCommit | Bug::RemoveFilesDuringReads => {
             ("unexplained damage", None)
+        }
+        Bug::KeepPagesBeyondFile | Bug::KeepPagesWithOtherChecksum | Bug::KeepChangedPages => {
+            ("stale page", None)
+        }
+        Bug::KeepPagesOfOtherTimeline => {
+            ("stale page", Some(prefetches::a_copy_from_before_an_accepted_loss_is_discarded))
+        }
+        Bug::PrefetchWithinBatch => {
+            ("stale page", Some(prefetches::a_copy_never_ends_within_a_batch))
         }
         Bug::ResendDifferentBytes => ("resend differs", None),
         Bug::AssumeCleanClose => ("wrong outcome", None),

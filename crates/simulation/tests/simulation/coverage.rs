@@ -6,7 +6,9 @@ use std::path::Path;
 
 use pagegate_simulation::{RunOptions, run_seeds, take_branch_counts};
 
-use crate::{disk_failures, exports, fencing, flushing, membership, page_store, regressions};
+use crate::{
+    disk_failures, exports, fencing, flushing, membership, page_store, prefetches, regressions,
+};
 
 /// Adds the string literals in the arguments of each `count_branch` call under `path`.
 fn collect_branch_names(path: &Path, names: &mut BTreeSet<String>) {
@@ -38,6 +40,8 @@ fn the_fixed_seeds_pass_and_reach_every_fault_and_branch() {
     fencing::a_copy_is_discarded_if_a_late_start_record_replaced_its_base();
     exports::an_attempt_that_is_acknowledged_after_its_timeout_does_not_become_an_owner();
     disk_failures::two_corrupted_images_beside_a_lagging_replica_serve_no_page();
+    prefetches::changes_beyond_one_reply_are_removed_from_the_copy();
+    prefetches::an_open_reads_the_changes_from_another_replica_if_the_first_fails();
     page_store::the_scrub_rewrites_a_damaged_tail_from_memory();
     page_store::a_tail_that_is_damaged_at_a_start_is_lost_state();
     page_store::a_delete_ends_the_damage_of_a_database_that_no_node_has_intact();

@@ -17,6 +17,7 @@ mod membership;
 mod membership_safety;
 mod migration;
 mod page_store;
+mod prefetches;
 mod regressions;
 mod restarts;
 mod seeds;

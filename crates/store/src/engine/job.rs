@@ -118,14 +118,16 @@ impl Job {
             Task::Digest(..) => return JobClass::Bulk,
             _ => return JobClass::Maintenance,
         };
-        match &task.kind {
-            ReadKind::Pages { selection: PageSelection::Listed(pages), .. }
-                if pages.len() > MAX_INTERACTIVE_PAGE_COUNT =>
-            {
+        let selection = match &task.kind {
+            ReadKind::Pages { selection, .. } => selection,
+            ReadKind::Changes(plan) if plan.is_for_open => &plan.selection,
+            _ => return JobClass::Bulk,
+        };
+        match selection {
+            PageSelection::Listed(pages) if pages.len() > MAX_INTERACTIVE_PAGE_COUNT => {
                 JobClass::Bulk
             }
-            ReadKind::Pages { .. } => JobClass::Interactive,
-            _ => JobClass::Bulk,
+            _ => JobClass::Interactive,
         }
     }
 
@@ -205,8 +207,9 @@ impl Job {
 }
 
 fn build_refusal(task: &ReadTask, reason: &str) -> Reply {
-    let nonce = match task.kind {
-        ReadKind::Pages { nonce, .. } => nonce,
+    let nonce = match &task.kind {
+        ReadKind::Pages { nonce, .. } => *nonce,
+        ReadKind::Changes(plan) => plan.nonce,
         _ => 0,
     };
     Reply::Unavailable { nonce, token: task.token, reason: reason.to_owned() }
@@ -217,6 +220,10 @@ fn build_replies(mut stored: StoredView<'_>, task: &ReadTask) -> Result<Vec<Repl
     match &task.kind {
         ReadKind::Pages { nonce, selection } => {
             Ok(vec![Reply::Pages { nonce: *nonce, token, pages: stored.read_pages(selection)? }])
+        }
+        ReadKind::Changes(plan) => {
+            let changes = Box::new(stored.complete_changes(plan)?);
+            Ok(vec![Reply::Changes { nonce: plan.nonce, token, changes }])
         }
         &ReadKind::Digest { is_confirmed } => {
             let answer = DigestAnswer::Digest { digest: stored.compute_digest()?, is_confirmed };

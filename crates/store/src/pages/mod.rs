@@ -13,6 +13,7 @@
 //! Each arrow carries the checksum of its target, so a misdirected, lost or stale write fails a
 //! check just as a flipped bit does.
 
+mod changes;
 mod entry;
 mod extent;
 mod fold;

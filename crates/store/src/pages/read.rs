@@ -102,6 +102,15 @@ impl<'a> StoredView<'a> {
     /// Returns patch lists that bring any state from `since_index` on up to the view. Each patch
     /// that holds a whole page is verified.
     pub fn read_changes(&mut self, since_index: u64) -> Result<Vec<Bytes>, PageError> {
+        let (stack, changed) = self.find_changed_pages(since_index)?;
+        self.build_patch_lists(&stack, &changed, since_index)
+    }
+
+    /// Returns the pages whose last change may be after `since_index`, and the stack of those changes.
+    pub(super) fn find_changed_pages(
+        &mut self,
+        since_index: u64,
+    ) -> Result<(Stack<'a>, Vec<u32>), PageError> {
         // Each window of pages would otherwise read a small part of every layer.
         let changed_layers = self.layers.iter().filter(|layer| layer.last_change > since_index);
         self.source.preload(changed_layers.map(|layer| &layer.extent));
@@ -113,8 +122,18 @@ impl<'a> StoredView<'a> {
             let versions = stack.list_versions(page_count).into_iter();
             versions.filter(|page| page.last_change > since_index).map(|p| p.page_index).collect()
         };
+        Ok((stack, changed))
+    }
+
+    /// As [`Self::read_changes`], for some of the results of [`Self::find_changed_pages`].
+    pub(super) fn build_patch_lists(
+        &mut self,
+        stack: &Stack<'_>,
+        changed: &[u32],
+        since_index: u64,
+    ) -> Result<Vec<Bytes>, PageError> {
         let (mut lists, mut with_copies) = (PatchLists::default(), Vec::new());
-        stack.visit_pages(&mut self.source, &changed, since_index, |page_index, patches| {
+        stack.visit_pages(&mut self.source, changed, since_index, |page_index, patches| {
             let start = lists.open.len();
             patch::merge_page_patches(patches.iter().copied(), &mut lists.open);
             let merged = patch::iter_patches(&lists.open[start..]).next();
@@ -149,8 +168,13 @@ impl<'a> StoredView<'a> {
         })
     }
 
-    /// Returns a hash of the checksums of all pages. It reads only the indexes.
+    /// Returns a hash of the checksums of all pages.
     pub fn compute_digest(&mut self) -> Result<u64, PageError> {
+        Ok(super::compute_extent_checksum(self.view.database, &self.list_checksums()?))
+    }
+
+    /// Returns the checksum of each page, as `u32le`. It reads only the indexes.
+    pub(super) fn list_checksums(&mut self) -> Result<Vec<u8>, PageError> {
         let page_count = count_pages(self.view.file_size);
         let versions = self.open_stack(0, |_| true)?.list_versions(page_count);
         let is_present =
@@ -159,7 +183,7 @@ impl<'a> StoredView<'a> {
             return Err(report_missing_page(missing));
         }
         let checksums: Vec<_> = versions.iter().map(|page| page.checksum.to_le_bytes()).collect();
-        Ok(super::compute_extent_checksum(self.view.database, checksums.as_flattened()))
+        Ok(checksums.into_flattened())
     }
 }
 
