@@ -34,7 +34,7 @@ pub struct Footprint<'a> {
 impl Footprint<'_> {
     /// Returns the disk and the memory that the run needs, in MiB.
     fn estimate_usage_mib(&self, config: &HostConfig) -> (f64, f64) {
-        let compute_size = |actor| f64::from(self.schedule.workload.compute_scale(actor));
+        let compute_size = |actor| self.schedule.workload.compute_size_mib(actor);
         let local_mib = SIZE_MARGIN * self.actors.iter().copied().map(compute_size).sum::<f64>();
         let (actor_count, host_count) = (self.actors.len() as f64, f64::from(self.host_count));
         let connection_mib = actor_count * MEMORY_MIB_PER_DATABASE;

@@ -24,7 +24,7 @@ use crate::verification::Outcomes;
 use crate::workload::Overrides;
 
 /// Starts every connection, in both directions.
-const GREETING: &[u8; 16] = b"pagegate-bench/2";
+const GREETING: &[u8; 16] = b"pagegate-bench/3";
 
 /// Everything from which a host derives the schedule and its engine.
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,6 +50,8 @@ pub struct Setup {
     pub is_affine: bool,
     /// Whether the host sends [`Notice::Outcomes`].
     pub reports_outcomes: bool,
+    /// The actors with a replica on a node of `--watch-node`, in ascending order.
+    pub watched_actors: Vec<u32>,
 }
 
 /// All that another host needs in order to continue or verify an actor.
@@ -68,13 +70,20 @@ pub enum Command {
     Open,
     /// Writes the dirty pages of the host's file system.
     Sync,
-    /// Time 0 is `delay` after receipt, so the machines' clocks need not agree.
+    /// Time 0 is `delay - elapsed` after receipt, so the machines' clocks need not agree.
     Start {
         delay: Duration,
+        elapsed: Duration,
     },
-    Adopt(ActorState),
+    Adopt {
+        state: ActorState,
+        /// Whether the actor's previous host is leaving.
+        is_displaced: bool,
+    },
     /// Continues an actor of a lost host from the outcomes that it last reported.
     Recover(ActorState),
+    /// Hands each actor off, with the host itself as its destination, and ends the host's run.
+    Leave,
     /// Every actor has finished.
     Stop,
     Verify(Vec<ActorState>),
@@ -100,6 +109,8 @@ pub enum Notice {
         state: ActorState,
     },
     Finished(ActorState),
+    /// The host asks for `Leave`.
+    Leaving,
     Peaks {
         rss_bytes: u64,
         backlog_bytes: u64,

@@ -78,6 +78,9 @@ pub struct Window {
     /// The tickets of heavy actors.
     pub heavy: Histogram,
     pub open: Histogram,
+    /// The part of the tickets whose actors are watched, and the part whose actors are displaced.
+    pub watched: Histogram,
+    pub displaced: Histogram,
     /// The local commits of quiet actors, which are not in `commit`.
     pub quiet_commit: Histogram,
     /// The part of `refused_count` that belongs to quiet actors.
@@ -93,6 +96,8 @@ impl Window {
         self.ticket.merge_histogram(&other.ticket);
         self.heavy.merge_histogram(&other.heavy);
         self.open.merge_histogram(&other.open);
+        self.watched.merge_histogram(&other.watched);
+        self.displaced.merge_histogram(&other.displaced);
         self.quiet_commit.merge_histogram(&other.quiet_commit);
         self.quiet_refused_count += other.quiet_refused_count;
     }
@@ -108,6 +113,10 @@ pub struct Arrival {
     pub opens_database: bool,
     pub is_heavy: bool,
     pub is_quiet: bool,
+    /// Whether the database has a replica on a node of `--watch-node`.
+    pub is_watched: bool,
+    /// Whether the actor has recently come from a host that was lost or has left.
+    pub is_displaced: bool,
     /// Whether the actor awaits the local commit, to record its latency.
     pub is_sampled: bool,
 }
@@ -125,7 +134,17 @@ impl Arrival {
         let is_selected =
             (sequence + u64::from(actor)).is_multiple_of(schedule.commit_sample_interval);
         let is_sampled = is_quiet || is_selected && !is_heavy;
-        Self { time_ns, sequence, opens_database, is_heavy, is_quiet, is_sampled }
+        let (is_watched, is_displaced) = (false, false);
+        Self {
+            time_ns,
+            sequence,
+            opens_database,
+            is_heavy,
+            is_quiet,
+            is_watched,
+            is_displaced,
+            is_sampled,
+        }
     }
 }
 
@@ -180,8 +199,14 @@ impl Recorder {
         self.update_window(arrival.time_ns, |window| {
             let histogram = if arrival.is_heavy { &mut window.heavy } else { &mut window.ticket };
             histogram.record_values(latency_us, 1);
-            if arrival.opens_database {
-                window.open.record_values(latency_us, 1);
+            for (is_member, histogram) in [
+                (arrival.opens_database, &mut window.open),
+                (arrival.is_watched, &mut window.watched),
+                (arrival.is_displaced, &mut window.displaced),
+            ] {
+                if is_member {
+                    histogram.record_values(latency_us, 1);
+                }
             }
             window.failed_count += u64::from(now_ns.is_none());
         });

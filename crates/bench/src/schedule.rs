@@ -48,7 +48,23 @@ pub enum Step {
         time_ns: u64,
         destination: Option<u32>,
     },
+    /// A `delete` fires.
+    Delete {
+        time_ns: u64,
+    },
     End,
+}
+
+impl Step {
+    /// Returns `None` for the end.
+    pub fn get_time_ns(self) -> Option<u64> {
+        match self {
+            Self::Arrival { time_ns, .. }
+            | Self::Close { time_ns, .. }
+            | Self::Delete { time_ns } => Some(time_ns),
+            Self::End => None,
+        }
+    }
 }
 
 /// A drawn transaction: its index in the workload, and its parameter values.
@@ -62,7 +78,7 @@ pub struct Request {
 struct Pause {
     start_ns: u64,
     end_ns: u64,
-    destination: Option<u32>,
+    step: Step,
 }
 
 struct ActorSchedule {
@@ -206,7 +222,11 @@ impl Schedule {
                         };
                         *current
                     });
-                    pauses.push(Pause { start_ns, end_ns, destination });
+                    let step = match event.action {
+                        Action::Delete => Step::Delete { time_ns: start_ns },
+                        _ => Step::Close { time_ns: start_ns, destination },
+                    };
+                    pauses.push(Pause { start_ns, end_ns, step });
                 }
             }
         }
@@ -242,7 +262,7 @@ impl Schedule {
                 cursor.time_ns = pause.end_ns;
                 cursor.pause_index += 1;
                 cursor.is_paused = true;
-                return Step::Close { time_ns: pause.start_ns, destination: pause.destination };
+                return pause.step;
             }
         }
         if cursor.time_ns >= self.end_ns {
@@ -253,17 +273,26 @@ impl Schedule {
     }
 
     /// Advances `cursor` past every step up to `end_ns`, and at least to arrival `min_sequence`.
-    pub fn skip_steps(&self, actor: u32, cursor: &mut Cursor, end_ns: u64, min_sequence: u64) {
+    /// Returns the time of the last `Delete` among them.
+    pub fn skip_steps(
+        &self,
+        actor: u32,
+        cursor: &mut Cursor,
+        end_ns: u64,
+        min_sequence: u64,
+    ) -> Option<u64> {
+        let mut deletion_ns = None;
         loop {
             let mut next_cursor = cursor.clone();
-            match self.advance_cursor(actor, &mut next_cursor) {
-                Step::Arrival { time_ns, .. } | Step::Close { time_ns, .. }
-                    if time_ns <= end_ns || cursor.arrival_count < min_sequence =>
-                {
-                    *cursor = next_cursor;
-                }
-                _ => return,
+            let step = self.advance_cursor(actor, &mut next_cursor);
+            let is_skipped = |time_ns| time_ns <= end_ns || cursor.arrival_count < min_sequence;
+            if !step.get_time_ns().is_some_and(is_skipped) {
+                return deletion_ns;
             }
+            if let Step::Delete { time_ns } = step {
+                deletion_ns = Some(time_ns);
+            }
+            *cursor = next_cursor;
         }
     }
 

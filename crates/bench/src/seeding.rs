@@ -32,10 +32,11 @@ pub fn seed_database(
     }
     let size_query = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
     let size_mib = connection.query_one(size_query, [], |row| row.get::<_, f64>(0))? / MIB;
+    let expected_mib = workload.compute_size_mib(actor);
     ensure!(
-        (size_mib / f64::from(scale) - 1.0).abs() <= SIZE_TOLERANCE,
+        (size_mib / expected_mib - 1.0).abs() <= SIZE_TOLERANCE,
         "the seeded database of actor {actor} has {size_mib:.2} MiB, which is not within 20% of \
-         scale = {scale} MiB"
+         scale = {expected_mib} MiB"
     );
     Ok(())
 }

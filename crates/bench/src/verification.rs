@@ -19,6 +19,10 @@ use crate::workload::Workload;
 pub struct Outcomes {
     /// The sequence number of the last arrival.
     pub arrival_count: u64,
+    /// The arrivals up to this one went to a database that was deleted.
+    deleted_arrival_count: u64,
+    /// The time of the latest `delete` that is complete.
+    pub deletion_ns: Option<u64>,
     /// Arrivals that are not part of the database.
     lost: Vec<RangeInclusive<u64>>,
     /// Arrivals whose tickets failed, each with the ticket's identifier.
@@ -39,6 +43,17 @@ struct Interruption {
 }
 
 impl Outcomes {
+    /// Returns the outcomes after the `delete` of `time_ns`, which followed `arrival_count` arrivals.
+    pub fn from_deletion(time_ns: u64, arrival_count: u64) -> Self {
+        Self {
+            deleted_arrival_count: arrival_count,
+            deletion_ns: Some(time_ns),
+            // The import of the new database is its first commit.
+            acknowledged: (arrival_count, 1),
+            ..Self::default()
+        }
+    }
+
     pub fn add_lost(&mut self, sequence: u64) {
         match self.lost.last_mut() {
             Some(range) if range.end() + 1 == sequence => *range = *range.start()..=sequence,
@@ -92,7 +107,8 @@ impl Outcomes {
     pub fn list_surviving(&self) -> Result<impl Iterator<Item = u64>> {
         ensure!(self.unknown.is_empty(), "{} outcomes are unknown", self.unknown.len());
         let lost: HashSet<u64> = self.lost.iter().cloned().flatten().collect();
-        Ok((1..=self.arrival_count).filter(move |sequence| !lost.contains(sequence)))
+        let arrivals = self.deleted_arrival_count + 1..=self.arrival_count;
+        Ok(arrivals.filter(move |sequence| !lost.contains(sequence)))
     }
 }
 

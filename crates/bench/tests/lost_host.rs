@@ -9,10 +9,13 @@ use std::time::Duration;
 use common::{EXECUTABLE, Fixture, SMALL_WORKLOAD, format_event, parse_verified_report};
 use rustix::process::{Pid, Signal, kill_process};
 
-/// Runs three hosts that exchange actors, and sends `signal` to one of them during the load. Returns
-/// the coordinator's output.
+/// Runs three hosts that exchange and delete actors, and sends `signal` to one of them during the
+/// load. After SIGHUP it starts a fourth, and sends that signal to a second. Returns the
+/// coordinator's output.
 fn run_with_lost_host(flags: &str, signal: Signal) -> Output {
-    let workload = SMALL_WORKLOAD.to_owned() + &format_event("move", 0.2, [0.5, 1.0, 0.0]);
+    let workload = SMALL_WORKLOAD.to_owned()
+        + &format_event("move", 0.2, [0.5, 1.0, 0.0])
+        + &format_event("delete", 0.2, [0.2, 1.0, 0.3]);
     let fixture = Fixture::new(&workload);
     let flags = format!("--json --hosts 3 --listen 127.0.0.1:0 --duration 10s {flags}");
     let mut command = fixture.build_command(&flags);
@@ -22,10 +25,16 @@ fn run_with_lost_host(flags: &str, signal: Signal) -> Output {
     let mut command = Command::new(EXECUTABLE);
     command.args(["host", "--coordinator", &address.unwrap(), "--data-dir"]);
     command.arg(fixture.get_path("data"));
-    let hosts = [(); 3].map(|()| command.spawn().unwrap());
+    let mut hosts = Vec::from([(); 3].map(|()| command.spawn().unwrap()));
     assert!(lines.any(|line| line == "running"));
     std::thread::sleep(Duration::from_millis(2300));
     kill_process(Pid::from_child(&hosts[0]), signal).unwrap();
+    if signal == Signal::HUP {
+        assert!(hosts[0].wait().unwrap().success());
+        hosts.push(command.spawn().unwrap());
+        assert!(lines.any(|line| line.ends_with("has joined")));
+        kill_process(Pid::from_child(&hosts[1]), signal).unwrap();
+    }
     let mut output = coordinator.wait_with_output().unwrap();
     output.stderr = lines.collect::<Vec<_>>().join("\n").into_bytes();
     for mut host in hosts {
@@ -52,6 +61,18 @@ fn moves_and_verifies_the_actors_of_a_killed_or_silent_host() {
         assert_eq!(counts.len(), 3);
         assert_eq!(report["ticket_ms"]["count"], counts.iter().sum::<u64>());
     }
+}
+
+#[test]
+fn restarted_hosts_hand_over_their_actors_without_a_missing_arrival() {
+    let report = parse_verified_report(&run_with_lost_host("--watch-node 1", Signal::HUP));
+    let [first, second] = &report["left_hosts"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert!(first["successor"].is_null());
+    assert_eq!(second["successor"], first["host"]);
+    assert_eq!((&report["interrupted_count"], &report["failed_count"]), (&0.into(), &0.into()));
+    assert!(report["displaced_ms"]["count"].as_u64().unwrap() > 0);
+    // Each of the three nodes has every database.
+    assert_eq!(report["watched_ms"], report["ticket_ms"]);
 }
 
 #[test]

@@ -84,7 +84,7 @@ pub trait Engine: Send + Sync + Sized + 'static {
     type Gate: Send + Sync + 'static;
     type Receiver: Send + 'static;
 
-    /// Whether a database can change hosts. Otherwise a `move` is a `reopen`.
+    /// Whether a database can change hosts. Otherwise a `move` and a `delete` are a `reopen`.
     const CAN_MOVE: bool = false;
 
     fn create(environment: Environment) -> Result<Self>;
@@ -93,6 +93,11 @@ pub trait Engine: Send + Sync + Sized + 'static {
     fn list_notes(&self) -> Vec<String>;
 
     fn seed_database(&self, actor: u32) -> Result<()>;
+
+    /// Deletes the database if it exists. Only an engine with `CAN_MOVE` is asked to.
+    fn delete_database(&self, _actor: u32) -> Result<()> {
+        anyhow::bail!("this engine deletes no database")
+    }
 
     fn open_session(
         &self,

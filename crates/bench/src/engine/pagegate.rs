@@ -116,8 +116,16 @@ impl Engine for PagegateEngine {
         let Environment { schedule, runtime, .. } = &self.environment;
         let path = self.environment.directory.join(format!("seed-{actor}.db"));
         seed_file(&path, &schedule.workload, schedule.seed, actor)?;
-        runtime.block_on(self.host.import(&path, &self.format_name(actor)))?;
-        Ok(std::fs::remove_file(path)?)
+        let result = runtime.block_on(self.host.import(&path, &self.format_name(actor)));
+        std::fs::remove_file(path)?;
+        Ok(result?)
+    }
+
+    fn delete_database(&self, actor: u32) -> Result<()> {
+        match self.environment.runtime.block_on(self.host.delete(&self.format_name(actor))) {
+            Err(Error::NotFound(_)) => Ok(()),
+            result => Ok(result?),
+        }
     }
 
     async fn open_session(&self, actor: u32) -> Result<Database, ExecutionError> {

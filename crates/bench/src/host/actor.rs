@@ -17,13 +17,16 @@ use super::load::Load;
 use crate::control::{ActorState, Notice};
 use crate::engine::{Engine, ExecutionError, Submission};
 use crate::metrics::Arrival;
-use crate::schedule::{Cursor, Step};
+use crate::schedule::{Cursor, NANOS_PER_SECOND, Step};
 use crate::verification::Outcomes;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(64);
 /// The failure reason of an arrival that has not completed in time.
 const DRAIN_TIMEOUT: &str = "it did not complete within --drain-timeout of the last arrival";
+
+/// How long after its host is lost or has left an actor's tickets count as displaced.
+const DISPLACEMENT_NS: u64 = 10 * NANOS_PER_SECOND;
 
 /// The state that the two tasks of an actor share.
 pub struct Results {
@@ -38,6 +41,7 @@ pub enum Origin<Session> {
     /// It starts there, with its open database.
     Start(Session),
     Move,
+    LeavingHost,
     LostHost,
 }
 
@@ -77,28 +81,42 @@ impl<E: Engine> Actor<E> {
     ) -> Result<Notice> {
         let (load, index) = (Arc::clone(&self.load), self.index);
         let Load { schedule, generator, engine, .. } = &*load;
+        let is_watched = load.watched_actors.binary_search(&index).is_ok();
+        let displaced_until_ns = match origin {
+            Origin::LeavingHost | Origin::LostHost => generator.get_time_ns() + DISPLACEMENT_NS,
+            Origin::Start(_) | Origin::Move => 0,
+        };
         match origin {
             Origin::Start(session) => {
                 self.results.outcomes.lock().acknowledge_arrival(0, E::get_commit_count(&session));
                 self.room = Some(self.start_room(session));
             }
-            Origin::Move => {}
+            Origin::Move | Origin::LeavingHost => {}
             Origin::LostHost => Box::pin(self.recover_database(&mut cursor)).await?,
         }
         generator.subscribe_actor(index, cursor.clone());
         let destination = loop {
-            match schedule.advance_cursor(index, &mut cursor) {
-                Step::Arrival { time_ns, sequence } => {
-                    let now_ns = generator.wait_for_step(index, time_ns).await;
+            let previous_cursor = cursor.clone();
+            let step = schedule.advance_cursor(index, &mut cursor);
+            let Some(time_ns) = step.get_time_ns() else { break None };
+            let Some(now_ns) = generator.wait_for_step(index, time_ns).await else {
+                cursor = previous_cursor;
+                Box::pin(self.close_room()).await?;
+                break Some(load.host_index);
+            };
+            match step {
+                Step::Arrival { sequence, .. } => {
                     if self.results.has_failed.load(Ordering::Relaxed) {
                         Box::pin(self.close_room()).await?;
                     }
-                    let arrival =
-                        Arrival::new(schedule, index, time_ns, sequence, self.room.is_none());
+                    let arrival = Arrival {
+                        is_watched,
+                        is_displaced: time_ns < displaced_until_ns,
+                        ..Arrival::new(schedule, index, time_ns, sequence, self.room.is_none())
+                    };
                     self.run_arrival(arrival, now_ns).await?;
                 }
-                Step::Close { time_ns, destination } => {
-                    generator.wait_for_step(index, time_ns).await;
+                Step::Close { destination, .. } => {
                     Box::pin(self.close_room()).await?;
                     match destination.filter(|_| E::CAN_MOVE) {
                         Some(host) if host != load.host_index => break Some(host),
@@ -106,7 +124,13 @@ impl<E: Engine> Actor<E> {
                         None => {}
                     }
                 }
-                Step::End => break None,
+                Step::Delete { .. } => {
+                    Box::pin(self.close_room()).await?;
+                    if E::CAN_MOVE {
+                        Box::pin(self.replace_database(time_ns, cursor.arrival_count)).await?;
+                    }
+                }
+                Step::End => unreachable!("the end has no time"),
             }
         };
         let session = self.wait_for_results().await?;
@@ -143,10 +167,34 @@ impl<E: Engine> Actor<E> {
         Ok(self.start_room(session))
     }
 
+    /// Deletes the database and seeds it again, for the `delete` of `time_ns`.
+    async fn replace_database(&mut self, time_ns: u64, arrival_count: u64) -> Result<()> {
+        let (load, index) = (Arc::clone(&self.load), self.index);
+        let replace = move || loop {
+            let Load { engine, generator, deadline_ns, .. } = &*load;
+            let result = engine.delete_database(index).and_then(|()| engine.seed_database(index));
+            let is_unavailable = |error: &anyhow::Error| {
+                matches!(error.downcast_ref(), Some(pagegate::Error::Unavailable(_)))
+            };
+            if !result.as_ref().is_err_and(is_unavailable) || generator.get_time_ns() > *deadline_ns
+            {
+                return result;
+            }
+        };
+        tokio::task::spawn_blocking(replace).await?.context("delete")?;
+        *self.results.outcomes.lock() = Outcomes::from_deletion(time_ns, arrival_count);
+        Ok(())
+    }
+
     /// Fences the lost host, and skips the arrivals that it can have executed until then.
     async fn recover_database(&mut self, cursor: &mut Cursor) -> Result<()> {
         let load = Arc::clone(&self.load);
         let Load { schedule, generator, deadline_ns, .. } = &*load;
+        let deletion_ns = schedule.skip_steps(self.index, cursor, generator.get_time_ns(), 0);
+        // The lost host may have executed any part of a `delete` that it had not reported.
+        if deletion_ns > self.results.outcomes.lock().deletion_ns {
+            self.replace_database(deletion_ns.unwrap_or_default(), cursor.arrival_count).await?;
+        }
         let room = loop {
             match self.open_room().await {
                 Ok(room) => break room,

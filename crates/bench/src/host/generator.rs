@@ -12,6 +12,7 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::future::poll_fn;
 use std::num::NonZeroU64;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -28,6 +29,7 @@ pub struct Generator {
     /// Indexed by actor.
     wakers: Arc<[AtomicWaker]>,
     subscriptions: mpsc::Sender<(u32, Cursor)>,
+    is_interrupted: AtomicBool,
 }
 
 impl Generator {
@@ -53,7 +55,7 @@ impl Generator {
         std::thread::Builder::new()
             .name("generator".to_owned())
             .spawn(move || run_batches(due_times, start, batch_interval, &receiver, wake_actors))?;
-        Ok(Self { start, wakers, subscriptions })
+        Ok(Self { start, wakers, subscriptions, is_interrupted: AtomicBool::new(false) })
     }
 
     /// Returns the time of the schedule, which is 0 until it starts.
@@ -66,11 +68,23 @@ impl Generator {
         self.subscriptions.send((actor, cursor)).expect("the thread ends after the generator");
     }
 
-    /// Waits until `time_ns`, which is that of a step of the subscribed `actor`. Returns the time then.
-    pub async fn wait_for_step(&self, actor: u32, time_ns: u64) -> u64 {
+    /// Ends every current and future wait for a step.
+    pub fn interrupt_actors(&self) {
+        self.is_interrupted.store(true, Ordering::SeqCst);
+        self.wakers.iter().for_each(AtomicWaker::wake);
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.is_interrupted.load(Ordering::SeqCst)
+    }
+
+    /// Waits until `time_ns`, which is that of a step of the subscribed `actor`. Returns the time
+    /// then, or `None` if the wait is interrupted.
+    pub async fn wait_for_step(&self, actor: u32, time_ns: u64) -> Option<u64> {
         let due_time = self.start + Duration::from_nanos(time_ns);
         let poll_clock = || match Instant::now().checked_duration_since(due_time) {
-            Some(delay) => Poll::Ready(time_ns + delay.as_nanos() as u64),
+            _ if self.is_interrupted() => Poll::Ready(None),
+            Some(delay) => Poll::Ready(Some(time_ns + delay.as_nanos() as u64)),
             None => Poll::Pending,
         };
         // An actor that is behind its schedule must still yield its worker.
@@ -115,7 +129,9 @@ impl<LeavesHost: Fn(u32) -> bool> DueTimes<LeavesHost> {
             let (actor, cursor) = &mut self.cursors[entry.0.1];
             actors.push(*actor);
             match cursor.as_mut().map(|cursor| self.schedule.advance_cursor(*actor, cursor)) {
-                Some(Step::Arrival { time_ns, .. }) => entry.0.0 = time_ns,
+                Some(Step::Arrival { time_ns, .. } | Step::Delete { time_ns }) => {
+                    entry.0.0 = time_ns
+                }
                 Some(Step::Close { time_ns, destination }) => {
                     cursor.take_if(|_| destination.is_some_and(&self.leaves_host));
                     entry.0.0 = time_ns;

@@ -25,6 +25,8 @@ pub struct Load<E: Engine> {
     pub engine: E,
     pub generator: Generator,
     pub recorder: Recorder,
+    /// In ascending order.
+    pub watched_actors: Vec<u32>,
     /// An arrival that has not completed by then is a failure.
     pub deadline_ns: u64,
     /// The databases of finished actors. They stay open, so that no close disturbs the last tickets.
@@ -53,6 +55,7 @@ impl<E: Engine> Load<E> {
                 leaves_host,
             )?,
             recorder: Recorder::new(schedule, host.thread_count as usize),
+            watched_actors: host.setup.watched_actors.clone(),
             deadline_ns: schedule.end_ns.saturating_add(host.setup.drain_timeout.as_nanos() as u64),
             open_sessions: Mutex::default(),
             actor_results: Mutex::default(),

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use tokio::runtime::Builder;
+use tokio::signal::unix::{self, SignalKind};
 
 use crate::capacity::Footprint;
 use crate::control::{Command, Notice, Setup, spawn_connection};
@@ -56,12 +57,13 @@ struct Host {
 }
 
 /// Serves one run. Returns when the coordinator closes the connection, or on SIGINT or SIGTERM.
+/// On SIGHUP the host first hands its actors to other hosts.
 pub fn run_host(options: HostOptions) -> Result<()> {
     let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let stream = connect_to_coordinator(&options.coordinator)?;
-    let signal = {
+    let (signal, mut hangup) = {
         let _runtime_context = runtime.enter();
-        pagegate_cli::listen_for_shutdown()?
+        (pagegate_cli::listen_for_shutdown()?, unix::signal(SignalKind::hangup())?)
     };
     let directory = system::create_run_directory(options.data_dir.as_deref())?;
 
@@ -79,6 +81,10 @@ pub fn run_host(options: HostOptions) -> Result<()> {
     runtime.spawn(async move {
         signal.await;
         on_stop.send(anyhow!("interrupted by a signal"))
+    });
+    let on_hangup = notices.clone();
+    runtime.spawn(async move {
+        while hangup.recv().await.is_some() && on_hangup.send(Notice::Leaving).is_ok() {}
     });
     let default_hook = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {

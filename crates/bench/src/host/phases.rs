@@ -22,7 +22,7 @@ const MIN_WORKERS_PER_MACHINE: usize = 32;
 const MIN_WORKER_COUNT: usize = 8;
 
 impl Host {
-    /// Returns after `Verify`, which the caller answers.
+    /// Returns after `Verify` or `Leave`, which the caller answers.
     pub(super) fn run_phases<E: Engine>(&self) -> Result<()> {
         let _runtime_context = self.runtime.enter();
         let mut engine = E::create(Environment {
@@ -50,15 +50,23 @@ impl Host {
                 }
                 Command::Open => sessions = self.open_sessions(&engine)?,
                 Command::Sync => rustix::fs::syncfs(std::fs::File::open(&self.directory)?)?,
-                Command::Start { delay } => {
-                    (engine, sessions) =
-                        self.generate_load(engine, sessions, Instant::now() + delay)?;
+                Command::Start { delay, elapsed } => {
+                    let start = Instant::now() + delay - elapsed;
+                    let load = self.generate_load(engine, sessions, start)?;
+                    if load.generator.is_interrupted() {
+                        return Ok(());
+                    }
+                    (engine, sessions) = (load.engine, load.open_sessions.into_inner());
                 }
                 Command::Verify(states) => {
                     engine.prepare_verification(sessions)?;
                     return self.verify_databases(&engine, states);
                 }
-                Command::Setup(_) | Command::Adopt(_) | Command::Recover(_) | Command::Stop => {
+                Command::Setup(_)
+                | Command::Adopt { .. }
+                | Command::Recover(_)
+                | Command::Leave
+                | Command::Stop => {
                     bail!("the coordinator sent a command out of order")
                 }
             }
@@ -98,13 +106,13 @@ impl Host {
         })
     }
 
-    /// Runs the actors until `Stop`. Returns the engine, and the databases that are open then.
+    /// Runs the actors until `Stop` or `Leave`.
     fn generate_load<E: Engine>(
         &self,
         engine: E,
         sessions: Sessions<E>,
         start: Instant,
-    ) -> Result<(E, Sessions<E>)> {
+    ) -> Result<Load<E>> {
         let load = Arc::new(Load::start(self, engine, start)?);
         let mut tasks = JoinSet::new();
         let mut spawn_actor = |state, origin| {
@@ -125,7 +133,9 @@ impl Host {
         });
         loop {
             match self.commands.recv().context(COORDINATOR_ENDED)? {
-                Command::Adopt(state) => spawn_actor(state, Origin::Move),
+                Command::Adopt { state, is_displaced: false } => spawn_actor(state, Origin::Move),
+                Command::Adopt { state, .. } => spawn_actor(state, Origin::LeavingHost),
+                Command::Leave => break load.generator.interrupt_actors(),
                 Command::Recover(state) => spawn_actor(state, Origin::LostHost),
                 _ => break,
             }
@@ -133,8 +143,7 @@ impl Host {
         self.runtime.block_on(tasks.join_all());
         drop(stop_sampler);
         sampler.join().expect("a panic ends the process");
-        let load = Arc::into_inner(load).expect("the tasks and the sampler have ended");
-        Ok((load.engine, load.open_sessions.into_inner()))
+        Ok(Arc::into_inner(load).expect("the tasks and the sampler have ended"))
     }
 
     fn verify_databases<E: Engine>(&self, engine: &E, states: Vec<ActorState>) -> Result<()> {

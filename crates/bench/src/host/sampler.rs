@@ -41,6 +41,9 @@ pub fn sample_usage<E: Engine>(
         current_bytes
     };
     for time_ns in list_window_boundaries(load.schedule) {
+        if load.generator.is_interrupted() {
+            break;
+        }
         let boundary = start + Duration::from_nanos(time_ns);
         while let Some(remaining) = boundary.checked_duration_since(Instant::now()) {
             sample_backlog();

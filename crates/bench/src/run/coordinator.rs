@@ -8,8 +8,8 @@ use indicatif::ProgressBar;
 use tokio::time::{Instant, sleep_until};
 
 use super::fault::FaultStep;
-use super::hosts::{HostEvent, Hosts};
-use super::measurements::{LostHost, Measurements};
+use super::hosts::{HostEvent, HostState, Hosts};
+use super::measurements::{LeftHost, LostHost, Measurements};
 use super::options::RunOptions;
 use super::placement::{Placement, choose_host};
 use super::progress::start_phase;
@@ -28,12 +28,15 @@ const MAX_WARNING_COUNT: usize = 5;
 pub struct Coordinator<'a> {
     options: &'a RunOptions,
     schedule: &'a Schedule,
+    setup: Setup,
     hosts: &'a mut Hosts,
     store: Option<&'a Store>,
     measurements: Measurements,
     placement: Placement,
     /// For each actor that is being recovered, its index in `measurements.lost_hosts`.
     recovering_actors: BTreeMap<u32, usize>,
+    /// The latest host that joined during the load, until it succeeds one that leaves.
+    spare_host: Option<usize>,
     /// Time 0 of the schedule.
     start: Instant,
     progress: ProgressBar,
@@ -42,21 +45,28 @@ pub struct Coordinator<'a> {
     pending_hosts: Vec<usize>,
 }
 
+fn build_setup_command(setup: &Setup, host: usize) -> Command {
+    Command::Setup(Box::new(Setup { host_index: host as u32, ..setup.clone() }))
+}
+
 impl<'a> Coordinator<'a> {
     pub fn new(
         options: &'a RunOptions,
         schedule: &'a Schedule,
+        setup: Setup,
         hosts: &'a mut Hosts,
         store: Option<&'a Store>,
     ) -> Self {
         Self {
             options,
             schedule,
+            setup,
             hosts,
             store,
             measurements: Measurements::default(),
             placement: Placement::new(schedule),
             recovering_actors: BTreeMap::new(),
+            spare_host: None,
             start: Instant::now(),
             progress: ProgressBar::hidden(),
             progress_count: 0,
@@ -64,11 +74,9 @@ impl<'a> Coordinator<'a> {
         }
     }
 
-    pub async fn run_phases(mut self, setup: Setup, faults: &[FaultStep]) -> Result<Measurements> {
-        self.run_command(|host| {
-            Command::Setup(Box::new(Setup { host_index: host as u32, ..setup.clone() }))
-        })
-        .await?;
+    pub async fn run_phases(mut self, faults: &[FaultStep]) -> Result<Measurements> {
+        let setup = self.setup.clone();
+        self.run_command(|host| build_setup_command(&setup, host)).await?;
         let seeding_start = Instant::now();
         self.run_database_phase("seeding", |_| Command::Seed).await?;
         self.wait_for_store().await?;
@@ -79,6 +87,10 @@ impl<'a> Coordinator<'a> {
 
         self.hosts.set_loss_timeout(self.options.host_timeout);
         self.generate_load(faults).await?;
+        self.hosts
+            .list_hosts(HostState::Joining)
+            .into_iter()
+            .for_each(|host| self.hosts.disconnect_host(host));
         self.run_command(|_| Command::Stop).await?;
         self.hosts.set_loss_timeout(None);
         if let Some(store) = self.store {
@@ -102,7 +114,7 @@ impl<'a> Coordinator<'a> {
 
         let verification_start = Instant::now();
         let mut shares = vec![Vec::new(); self.hosts.get_host_count()];
-        let connected_hosts = self.hosts.list_connected_hosts();
+        let connected_hosts = self.hosts.list_hosts(HostState::Active);
         for state in self.placement.iter_states() {
             let initial_host = self.schedule.get_initial_host(state.actor) as usize;
             shares[choose_host(self.schedule, state.actor, initial_host, &connected_hosts)]
@@ -124,7 +136,7 @@ impl<'a> Coordinator<'a> {
         &mut self,
         mut create_command: impl FnMut(usize) -> Command,
     ) -> Result<()> {
-        self.pending_hosts = self.hosts.list_connected_hosts();
+        self.pending_hosts = self.hosts.list_hosts(HostState::Active);
         for &host in &self.pending_hosts {
             self.hosts.send_command(host, create_command(host));
         }
@@ -172,7 +184,8 @@ impl<'a> Coordinator<'a> {
         let unix_time = SystemTime::UNIX_EPOCH.elapsed()? + START_DELAY + schedule.workload.warmup;
         self.measurements.start_unix_s = unix_time.as_secs_f64();
         for host in 0..self.hosts.get_host_count() {
-            self.hosts.send_command(host, Command::Start { delay: START_DELAY });
+            self.hosts
+                .send_command(host, Command::Start { delay: START_DELAY, elapsed: Duration::ZERO });
         }
         let sample_store = async {
             let mut samples = Vec::new();
@@ -189,7 +202,9 @@ impl<'a> Coordinator<'a> {
             store.apply_faults(faults, start + schedule.workload.warmup).await
         };
         let route_actors = async {
-            while self.placement.has_running_actors() {
+            while self.placement.has_running_actors()
+                || !self.hosts.list_hosts(HostState::Leaving).is_empty()
+            {
                 self.handle_next_notice().await?;
                 self.progress.set_position(start.elapsed().as_secs().min(total_s));
             }
@@ -202,7 +217,13 @@ impl<'a> Coordinator<'a> {
     }
 
     async fn handle_next_notice(&mut self) -> Result<()> {
-        let (host, notice) = match self.hosts.receive_event().await? {
+        let is_running =
+            self.measurements.start_unix_s > 0.0 && self.placement.has_running_actors();
+        let (host, notice) = match self.hosts.receive_event(is_running).await? {
+            (host, HostEvent::Joined) => {
+                self.hosts.send_command(host, build_setup_command(&self.setup, host));
+                return Ok(());
+            }
             (host, HostEvent::Notice(notice)) => (host, notice),
             (host, HostEvent::Lost { last_notice_time }) => {
                 return self.recover_actors(host, last_notice_time);
@@ -219,7 +240,9 @@ impl<'a> Coordinator<'a> {
                 self.progress_count += 1;
                 self.progress.inc(1);
             }
-            Notice::Done => self.pending_hosts.retain(|&pending| pending != host),
+            Notice::Done => self.handle_done(host),
+            Notice::Leaving if is_running => self.start_leave(host),
+            Notice::Leaving => {}
             Notice::Outcomes(actors) => {
                 for (actor, outcomes) in actors {
                     self.placement.update_outcomes(actor, outcomes);
@@ -231,17 +254,29 @@ impl<'a> Coordinator<'a> {
                         self.convert_to_timeline(Instant::now());
                 }
             }
-            Notice::Windows(windows) => measurements.merge_windows(host, windows),
+            Notice::Windows(windows) => {
+                measurements.merge_windows(host, windows, self.options.period_s)
+            }
             Notice::Sample(sample) => {
-                measurements.host_samples.entry(host).or_default().push(sample)
+                let process_index = self.hosts.get_process_index(host);
+                measurements.host_samples.entry(process_index).or_default().push(sample)
             }
             Notice::Handoff { destination, state } => {
-                measurements.cross_host_move_count += 1;
-                let connected_hosts = self.hosts.list_connected_hosts();
+                let is_displaced = destination as usize == host;
+                let mut destination = destination as usize;
+                if is_displaced {
+                    let left_host = self.get_left_host(host);
+                    left_host.actor_count += 1;
+                    destination = left_host.successor.unwrap_or(host);
+                } else {
+                    measurements.cross_host_move_count += 1;
+                }
+                let connected_hosts = self.hosts.list_hosts(HostState::Active);
+                ensure!(!connected_hosts.is_empty(), "every host is lost or has left");
                 let destination =
-                    choose_host(self.schedule, state.actor, destination as usize, &connected_hosts);
+                    choose_host(self.schedule, state.actor, destination, &connected_hosts);
                 self.placement.move_actor(&state, destination);
-                self.hosts.send_command(destination, Command::Adopt(state));
+                self.hosts.send_command(destination, Command::Adopt { state, is_displaced });
             }
             Notice::Finished(state) => self.placement.finish_actor(state),
             Notice::Peaks { rss_bytes, backlog_bytes } => {
@@ -258,6 +293,39 @@ impl<'a> Coordinator<'a> {
         Ok(())
     }
 
+    fn handle_done(&mut self, host: usize) {
+        match self.hosts.get_state(host) {
+            Some(HostState::Joining) => {
+                let start = Command::Start { delay: Duration::ZERO, elapsed: self.start.elapsed() };
+                self.hosts.send_command(host, start);
+                self.hosts.set_state(host, HostState::Active);
+                self.spare_host = Some(host);
+                self.progress.suspend(|| eprintln!("host {host} has joined"));
+            }
+            Some(HostState::Leaving) => {
+                self.get_left_host(host).end_s = self.convert_to_timeline(Instant::now());
+                self.hosts.disconnect_host(host);
+            }
+            _ => self.pending_hosts.retain(|&pending| pending != host),
+        }
+    }
+
+    fn start_leave(&mut self, host: usize) {
+        if self.hosts.get_state(host) == Some(HostState::Active) {
+            self.hosts.set_state(host, HostState::Leaving);
+            self.hosts.send_command(host, Command::Leave);
+            let start_s = self.convert_to_timeline(Instant::now());
+            let successor = self.spare_host.take().filter(|spare| *spare != host);
+            let left_host = LeftHost { host, successor, actor_count: 0, start_s, end_s: start_s };
+            self.measurements.left_hosts.push(left_host);
+        }
+    }
+
+    fn get_left_host(&mut self, host: usize) -> &mut LeftHost {
+        let mut left_hosts = self.measurements.left_hosts.iter_mut();
+        left_hosts.rfind(|left| left.host == host).expect("the host has received Leave")
+    }
+
     /// Returns the seconds from the end of the warm-up to `time`.
     fn convert_to_timeline(&self, time: Instant) -> f64 {
         let warmup_ms = self.schedule.workload.warmup.as_millis() as f64;
@@ -267,7 +335,7 @@ impl<'a> Coordinator<'a> {
     /// Spreads the running actors of `lost_host` over the other hosts.
     fn recover_actors(&mut self, lost_host: usize, last_notice_time: Instant) -> Result<()> {
         self.pending_hosts.retain(|&pending| pending != lost_host);
-        let connected_hosts = self.hosts.list_connected_hosts();
+        let connected_hosts = self.hosts.list_hosts(HostState::Active);
         ensure!(!connected_hosts.is_empty(), "every host is lost");
         let states = self.placement.list_running_actors(lost_host);
         let (actor_count, detected_s) = (states.len(), self.convert_to_timeline(Instant::now()));

@@ -20,11 +20,24 @@ pub struct LostHost {
     pub recovered_s: f64,
 }
 
+/// Times are seconds from the end of the warm-up.
+#[derive(Serialize)]
+pub struct LeftHost {
+    pub host: usize,
+    /// The host that had no actors and received these. Without one, they were spread.
+    pub successor: Option<usize>,
+    pub actor_count: usize,
+    pub start_s: f64,
+    /// When it had closed the last of its databases.
+    pub end_s: f64,
+}
+
 #[derive(Default)]
 pub struct Measurements {
     /// The end of the warm-up, in seconds since the Unix epoch.
     pub start_unix_s: f64,
     pub lost_hosts: Vec<LostHost>,
+    pub left_hosts: Vec<LeftHost>,
     pub node_restarts: Vec<NodeRestart>,
     /// The arrivals for which a lost host reported no result.
     pub interrupted_count: u64,
@@ -32,7 +45,9 @@ pub struct Measurements {
     pub windows: Windows,
     /// For each host, its tickets after the warm-up.
     pub host_tickets: BTreeMap<usize, Histogram>,
-    /// For each host, a sample at each window boundary.
+    /// `host_tickets` for the first second of each period.
+    pub period_host_tickets: BTreeMap<usize, BTreeMap<usize, Histogram>>,
+    /// For each host process, a sample at each window boundary.
     pub host_samples: BTreeMap<usize, Vec<HostSample>>,
     /// A sample at each window boundary, if there are storage nodes.
     pub store_samples: Vec<StoreSample>,
@@ -49,10 +64,14 @@ pub struct Measurements {
 
 impl Measurements {
     /// Merges the windows that `host` has handed over.
-    pub fn merge_windows(&mut self, host: usize, windows: Windows) {
+    pub fn merge_windows(&mut self, host: usize, windows: Windows, period_s: Option<u32>) {
         for (index, window) in windows {
             if index != WARMUP_WINDOW {
                 self.host_tickets.entry(host).or_default().merge_histogram(&window.ticket);
+                if let Some(length) = period_s.map(i64::from) {
+                    let period = self.period_host_tickets.entry((index - index % length) as usize);
+                    period.or_default().entry(host).or_default().merge_histogram(&window.ticket);
+                }
             }
             self.windows.entry(index).or_default().merge_window(&window);
         }

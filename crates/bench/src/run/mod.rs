@@ -27,6 +27,7 @@ use coordinator::Coordinator;
 use hosts::{HostProcesses, Hosts};
 use options::PlacementKind;
 pub use options::RunOptions;
+use placement::list_actors_on_nodes;
 use report::Report;
 use store::Store;
 
@@ -71,6 +72,13 @@ async fn run_in_directory(
         if options.engine == EngineKind::Pagegate {
             store = Some(Store::start(options, directory.path()).await?);
         }
+        let watched_actors = match &store {
+            Some(store) if !options.watch_node.is_empty() => {
+                let map = store.fetch_map().await?;
+                list_actors_on_nodes(schedule, &name_prefix, &map, &options.watch_node)?
+            }
+            _ => Vec::new(),
+        };
         let setup = Setup {
             host_index: 0,
             host_count: options.hosts,
@@ -89,12 +97,13 @@ async fn run_in_directory(
             name_prefix: name_prefix.clone(),
             is_affine: schedule.is_affine,
             reports_outcomes: options.host_timeout.is_some(),
+            watched_actors,
         };
         let node_count = store.as_ref().map_or(0, Store::get_node_count);
         let faults = fault::plan_faults(&options.fault, node_count, schedule.workload.duration)?;
         let hosts = hosts.insert(Hosts::connect(options, directory.path(), &mut processes).await?);
-        let coordinator = Coordinator::new(options, schedule, hosts, store.as_ref());
-        let measurements = coordinator.run_phases(setup, &faults).await?;
+        let coordinator = Coordinator::new(options, schedule, setup, hosts, store.as_ref());
+        let measurements = coordinator.run_phases(&faults).await?;
         let is_tmpfs = system::is_tmpfs(directory.path());
         Ok(Report::build(options, schedule, node_count, is_tmpfs, measurements))
     };

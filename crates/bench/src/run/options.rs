@@ -74,9 +74,13 @@ pub struct RunOptions {
     #[arg(long, value_name = "ADDRESS")]
     pub listen: Option<String>,
     /// During the load, move the actors of a host that disconnects or is silent for this long to the
-    /// other hosts [default: a lost host ends the run]
+    /// other hosts. With --listen, a new host process then takes its place [default: a lost host ends the run]
     #[arg(long, value_parser = humantime::parse_duration)]
     pub host_timeout: Option<Duration>,
+    /// Also report the tickets of the databases that have a replica on this node at the start.
+    /// Repeatable.
+    #[arg(long, value_name = "ID")]
+    pub watch_node: Vec<u32>,
     /// Also report each consecutive period of this many seconds.
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
     pub period_s: Option<u32>,
@@ -141,6 +145,7 @@ impl RunOptions {
             ("--cluster", self.cluster.is_some()),
             ("--host-timeout", self.host_timeout.is_some()),
             ("--placement affine", self.placement == PlacementKind::Affine),
+            ("--watch-node", !self.watch_node.is_empty()),
             ("--fault", !self.fault.is_empty()),
             ("--call", self.call != CallForm::Queued),
             ("--host-option", !self.host_option.is_empty()),

@@ -1,6 +1,9 @@
 //! Where each actor runs, and the state from which another host continues it.
 
-use crate::affinity::choose_neighbour;
+use anyhow::{Result, ensure};
+use pagegate_protocol::{ClusterMap, DatabaseName, NodeId};
+
+use crate::affinity::{choose_neighbour, format_database_name};
 use crate::control::ActorState;
 use crate::schedule::Schedule;
 use crate::verification::Outcomes;
@@ -47,6 +50,25 @@ impl Placement {
     pub fn iter_states(&self) -> impl Iterator<Item = &ActorState> {
         self.actors.iter().map(|(_, state)| state)
     }
+}
+
+/// Returns the actors whose databases have a replica on one of `node_ids`, in ascending order.
+pub fn list_actors_on_nodes(
+    schedule: &Schedule,
+    name_prefix: &str,
+    map: &ClusterMap,
+    node_ids: &[u32],
+) -> Result<Vec<u32>> {
+    for id in node_ids {
+        ensure!(map.get_node(NodeId(*id)).is_some(), "--watch-node {id} is not in the cluster");
+    }
+    let mut actors = Vec::new();
+    for actor in 0..schedule.get_actor_count() {
+        let name: DatabaseName = format_database_name(name_prefix, actor).parse()?;
+        let members = map.get_members(map.get_shard(name.to_id()));
+        actors.extend(members.iter().any(|id| node_ids.contains(&id.0)).then_some(actor));
+    }
+    Ok(actors)
 }
 
 /// Returns `preferred_host` if it is one of `connected_hosts`, which is not empty. Otherwise it

@@ -1,10 +1,12 @@
 //! The figures of a run. The field names are the keys of `--json`.
 
+use std::collections::BTreeMap;
+
 use pagegate_protocol::REPLICA_COUNT;
 use serde::Serialize;
 
 use super::fault::FaultOption;
-use super::measurements::{LostHost, Measurements};
+use super::measurements::{LeftHost, LostHost, Measurements};
 use super::options::{PlacementKind, RunOptions};
 use super::store::{NodeRestart, StoreSample};
 use crate::MIB;
@@ -71,6 +73,8 @@ pub struct TimelineEntry {
     pub ticket_p50_ms: f64,
     pub ticket_p99_ms: f64,
     pub ticket_max_ms: f64,
+    pub watched_p99_ms: f64,
+    pub displaced_p99_ms: f64,
     pub commit_p99_us: f64,
     pub refused: u64,
     pub failed: u64,
@@ -99,6 +103,10 @@ pub struct Period {
     pub start_second: usize,
     pub durable_per_s: f64,
     pub ticket_ms: Percentiles,
+    pub median_host_ticket_p99_ms: f64,
+    pub watched_ms: Percentiles,
+    pub displaced_ms: Percentiles,
+    pub open_ms: Percentiles,
     pub worst_window_ticket_p99_ms: f64,
     pub failed_count: u64,
 }
@@ -137,6 +145,11 @@ pub struct Report {
     pub ticket_ms: Percentiles,
     /// `ticket_ms` of each host.
     pub host_ticket_ms: Vec<Percentiles>,
+    pub median_host_ticket_p99_ms: f64,
+    /// The tickets of the databases on the nodes of `--watch-node`.
+    pub watched_ms: Percentiles,
+    /// The tickets of actors in the 10 s after they came from a host that was lost or has left.
+    pub displaced_ms: Percentiles,
     pub open_ms: Percentiles,
     pub heavy_ms: Percentiles,
     pub quiet_commit_us: Percentiles,
@@ -148,6 +161,7 @@ pub struct Report {
     /// The arrivals for which a lost host reported no result. They are in no other figure.
     pub interrupted_count: u64,
     pub lost_hosts: Vec<LostHost>,
+    pub left_hosts: Vec<LeftHost>,
     pub node_restarts: Vec<NodeRestart>,
     pub cross_host_move_count: u64,
     pub host_cpu_us_per_commit: f64,
@@ -281,6 +295,9 @@ impl Report {
             host_ticket_ms: (measurements.host_tickets.values())
                 .map(|tickets| Percentiles::compute(tickets, MICROS_PER_MILLI))
                 .collect(),
+            median_host_ticket_p99_ms: find_median_p99_ms(&measurements.host_tickets),
+            watched_ms: Percentiles::compute(&total.watched, MICROS_PER_MILLI),
+            displaced_ms: Percentiles::compute(&total.displaced, MICROS_PER_MILLI),
             open_ms: Percentiles::compute(&total.open, MICROS_PER_MILLI),
             heavy_ms: Percentiles::compute(&total.heavy, MICROS_PER_MILLI),
             quiet_commit_us: Percentiles::compute(&total.quiet_commit, 1.0),
@@ -291,6 +308,7 @@ impl Report {
             warmup_failed_count: warmup.failed_count,
             interrupted_count: measurements.interrupted_count,
             lost_hosts: measurements.lost_hosts,
+            left_hosts: measurements.left_hosts,
             node_restarts: measurements.node_restarts,
             cross_host_move_count: measurements.cross_host_move_count,
             host_cpu_us_per_commit: round_figure(host_cpu_time_us as f64 / commit_count),
@@ -326,6 +344,14 @@ fn find_worst_p99_ms(entries: &[TimelineEntry]) -> f64 {
     entries.iter().fold(0.0, |worst, entry| entry.ticket_p99_ms.max(worst))
 }
 
+/// With an even number of hosts, returns the higher of the two middle values.
+fn find_median_p99_ms(host_tickets: &BTreeMap<usize, Histogram>) -> f64 {
+    let tickets = host_tickets.values().filter(|tickets| tickets.get_count() > 0);
+    let mut values_us: Vec<_> = tickets.map(|tickets| tickets.get_quantile_us(0.99)).collect();
+    values_us.sort_unstable();
+    values_us.get(values_us.len() / 2).map_or(0.0, |value| *value as f64 / MICROS_PER_MILLI)
+}
+
 fn build_period(measurements: &Measurements, entries: &[TimelineEntry]) -> Period {
     let mut total = Window::default();
     let windows = entries.iter().filter_map(|it| measurements.windows.get(&(it.second as i64)));
@@ -334,6 +360,11 @@ fn build_period(measurements: &Measurements, entries: &[TimelineEntry]) -> Perio
         start_second: entries[0].second,
         durable_per_s: round_figure(total.durable_count as f64 / entries.len() as f64),
         ticket_ms: Percentiles::compute(&total.ticket, MICROS_PER_MILLI),
+        median_host_ticket_p99_ms: (measurements.period_host_tickets.get(&entries[0].second))
+            .map_or(0.0, find_median_p99_ms),
+        watched_ms: Percentiles::compute(&total.watched, MICROS_PER_MILLI),
+        displaced_ms: Percentiles::compute(&total.displaced, MICROS_PER_MILLI),
+        open_ms: Percentiles::compute(&total.open, MICROS_PER_MILLI),
         worst_window_ticket_p99_ms: find_worst_p99_ms(entries),
         failed_count: total.failed_count,
     }
@@ -361,6 +392,8 @@ fn build_timeline_entry(
         ticket_p50_ms: ticket_ms.p50,
         ticket_p99_ms: ticket_ms.p99,
         ticket_max_ms: ticket_ms.max,
+        watched_p99_ms: Percentiles::compute(&window.watched, MICROS_PER_MILLI).p99,
+        displaced_p99_ms: Percentiles::compute(&window.displaced, MICROS_PER_MILLI).p99,
         commit_p99_us: window.commit.get_quantile_us(0.99) as f64,
         refused: window.refused_count,
         failed: window.failed_count,

@@ -58,6 +58,8 @@ impl Report {
         let heavy_row = self.overrides.heavy_actors.map(|_| ("heavy ticket, ms", &self.heavy_ms));
         let quiet_row =
             self.overrides.quiet_actors.map(|_| ("quiet commit, us", &self.quiet_commit_us));
+        let subset_rows =
+            [("watched, ms", &self.watched_ms), ("displaced, ms", &self.displaced_ms)];
         let periods = self
             .periods
             .iter()
@@ -70,6 +72,7 @@ impl Report {
         .into_iter()
         .chain(heavy_row)
         .chain(quiet_row)
+        .chain(subset_rows.into_iter().filter(|(_, percentiles)| percentiles.count > 0))
         .map(|(label, percentiles)| (label.to_owned(), percentiles))
         .chain(periods)
         {
@@ -109,6 +112,14 @@ impl fmt::Display for Report {
         let rows = [
             ("throughput", format!("{durable_per_s:.0} durable/s of {offered_per_s:.0} offered/s")),
             ("worst 1 s window", format!("ticket p99 {:.2} ms", self.worst_window_ticket_p99_ms)),
+            (
+                "median host",
+                if self.hosts > 1 {
+                    format!("ticket p99 {:.2} ms", self.median_host_ticket_p99_ms)
+                } else {
+                    String::new()
+                },
+            ),
             ("misses", format!("{refused_count} refused, {failed_count} failed")),
             ("", if *failed_count > 0 { failure_note.to_owned() } else { String::new() }),
             ("warm-up", warmup_misses),
@@ -137,6 +148,9 @@ impl fmt::Display for Report {
         }
         for lost_host in &self.lost_hosts {
             write_row(formatter, "lost host", &format_setting(lost_host))?;
+        }
+        for left_host in &self.left_hosts {
+            write_row(formatter, "left host", &format_setting(left_host))?;
         }
         if !self.lost_hosts.is_empty() {
             write_row(formatter, "interrupted", &format!("{} arrivals", self.interrupted_count))?;

@@ -22,6 +22,7 @@ pub struct WorkloadFile {
     pub duration_s: f64,
     pub actors_per_host: u32,
     pub size_mib: SizeRange,
+    pub size_factor: Option<f64>,
     pub rate: Rate,
     pub schema: Vec<String>,
     pub seed: Vec<SeedEntry>,
@@ -82,6 +83,7 @@ pub enum Action {
     Burst,
     Reopen,
     Move,
+    Delete,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -109,6 +111,7 @@ impl WorkloadFile {
             "size_mib must have 1 <= min <= max, but min = {min} and max = {max}"
         );
         check_positive("size_mib.skew", skew)?;
+        check_fraction("size_factor", self.size_factor.unwrap_or(1.0))?;
         check_positive("rate.max", self.rate.max)?;
         check_fraction("rate.head", self.rate.head)?;
         check_non_negative("rate.exponent", self.rate.exponent)?;

@@ -63,6 +63,7 @@ pub struct Workload {
     pub duration: Duration,
     pub actors_per_host: u32,
     pub size_mib: SizeRange,
+    size_factor: f64,
     pub rate: Rate,
     pub schema: Program,
     pub seed_steps: Vec<SeedStep>,
@@ -142,6 +143,7 @@ impl Workload {
             duration: Duration::from_secs_f64(file.duration_s),
             actors_per_host: file.actors_per_host,
             size_mib: file.size_mib,
+            size_factor: file.size_factor.unwrap_or(1.0),
             rate: file.rate,
             schema: Program::compile_without_parameters(&file.schema).context("schema")?,
             seed_steps,
@@ -156,7 +158,11 @@ impl Workload {
         })
     }
 
-    /// Returns the size of `actor`'s database in MiB, which is also its `:scale`.
+    pub fn compute_size_mib(&self, actor: u32) -> f64 {
+        f64::from(self.compute_scale(actor)) * self.size_factor
+    }
+
+    /// Returns `actor`'s `:scale`.
     pub fn compute_scale(&self, actor: u32) -> u32 {
         let SizeRange { min, max, skew } = self.size_mib;
         let position = (f64::from(actor + 1) * 0.618_033_988_749_894_9).fract();

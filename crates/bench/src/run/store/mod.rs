@@ -4,13 +4,14 @@ mod faults;
 mod node;
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use pagegate_cli::local_cluster::{LocalCluster, LocalClusterOptions};
-use pagegate_protocol::Role;
 use pagegate_protocol::admin::NodeStatus;
+use pagegate_protocol::{ClusterMap, Role};
 use pagegate_transport::ClusterConfig;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -99,6 +100,10 @@ impl Store {
 
     pub fn get_node_count(&self) -> usize {
         self.nodes.len()
+    }
+
+    pub async fn fetch_map(&self) -> Result<Arc<ClusterMap>> {
+        self.nodes[0].lock().await.fetch_map().await
     }
 
     pub async fn take_sample(&self) -> StoreSample {

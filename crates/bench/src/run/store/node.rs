@@ -1,10 +1,11 @@
 //! The admin connection to one storage node, and its status across restarts.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use pagegate_protocol::NodeInfo;
 use pagegate_protocol::admin::{AdminReply, AdminRequest, NodeStatus};
+use pagegate_protocol::{ClusterMap, NodeInfo, Reply, Request};
 use pagegate_transport::{Connector, RpcClient};
 use tokio::time::timeout;
 
@@ -45,6 +46,15 @@ impl Node {
         };
         let result = timeout(limit, call).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
         result.with_context(|| format!("node {}", self.info.id))
+    }
+
+    pub async fn fetch_map(&self) -> Result<Arc<ClusterMap>> {
+        let mut client = RpcClient::connect(&self.connector, &self.info).await?;
+        client.send(&Request::GetMap { known_version: 0 }).await?;
+        match client.receive().await? {
+            Reply::Map(map) => Ok(map),
+            _ => bail!("node {} has no cluster map", self.info.id),
+        }
     }
 
     /// Returns whether the node answered.
