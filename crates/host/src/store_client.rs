@@ -7,6 +7,7 @@ use std::time::Duration;
 use pagegate_protocol::{ClusterMap, PAGE_SIZE, REPLICA_COUNT, Reply, Request, Role};
 use pagegate_replication::client::ClientOptions;
 use pagegate_transport::{ConnectError, Connector, RpcClient};
+use rand::seq::IteratorRandom;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
@@ -76,7 +77,9 @@ impl StoreClient {
         let Self { cluster, connector, runtime, config, .. } = self;
         let seed_map = cluster.get_map();
         let mut probes = JoinSet::new();
-        for node in seed_map.nodes.iter().take(REPLICA_COUNT) {
+        // The choice is random, so that the hosts of a deploy do not all ask the same nodes.
+        let nodes = seed_map.nodes.iter().sample(&mut rand::rng(), REPLICA_COUNT);
+        for node in nodes {
             let (node, connector) = (node.clone(), connector.clone());
             let request_map = async move {
                 let mut client = RpcClient::connect(&connector, &node).await?;

@@ -205,9 +205,16 @@ impl Links {
     }
 
     /// Closes the links to the nodes that are not `used_nodes` and have had no recent request.
+    /// Those of one responsive node always stay, so that asking for the map opens no socket.
     pub fn close_unused(&mut self, used_nodes: &BTreeSet<NodeId>) {
+        let is_used = |node: &NodeId, entry: &NodeChannels| {
+            entry.remaining_sweep_count > 0 || used_nodes.contains(node)
+        };
+        let responsive = self.nodes.iter().filter(|(node, _)| self.is_responsive(**node));
+        let map_source =
+            responsive.max_by_key(|(node, entry)| is_used(node, entry)).map(|it| *it.0);
         self.nodes.retain(|node, entry| {
-            let is_kept = entry.remaining_sweep_count > 0 || used_nodes.contains(node);
+            let is_kept = is_used(node, entry) || map_source == Some(*node);
             entry.remaining_sweep_count = entry.remaining_sweep_count.saturating_sub(1);
             is_kept
         });

@@ -58,6 +58,18 @@ async fn only_the_nodes_of_open_databases_stay_connected() {
 }
 
 #[tokio::test]
+async fn an_idle_host_keeps_the_node_that_it_asks_for_the_map() {
+    let (mut links, _events, _listener) = create_links();
+    let source = links.select_map_source().unwrap();
+    for _ in 0..20 {
+        links.send(&[source], &Request::GetMap { known_version: 0 });
+        links.close_unused(&BTreeSet::new());
+        assert_eq!(links.select_map_source(), Some(source));
+        assert_eq!(list_connected_nodes(&links), BTreeSet::from([source.0]));
+    }
+}
+
+#[tokio::test]
 async fn the_error_of_a_link_ends_when_it_is_up_again() -> io::Result<()> {
     let (mut links, mut events, listener) = create_links();
     links.send(&[NodeId(0)], &Request::GetMap { known_version: 0 });
