@@ -181,6 +181,11 @@ impl Acceptor {
         Self { frame_rate: Arc::new(FrameRate::new(frames_per_s)), ..self }
     }
 
+    /// Returns the frames that all connections have received, and the interval asked of hosts.
+    pub fn get_frame_statistics(&self) -> (u64, Duration) {
+        (self.frame_rate.get_frame_count(), self.frame_rate.get_interval())
+    }
+
     fn report_protocol_mismatch(&self, address: SocketAddr) {
         let mut last_mismatch = self.last_mismatch.lock();
         if last_mismatch.is_none_or(|time| time.elapsed() >= MISMATCH_WARNING_INTERVAL) {

@@ -21,8 +21,8 @@ pub(crate) const MAX_INTERVAL: Duration = Duration::from_millis(25);
 pub(crate) struct FrameRate {
     target_per_s: u32,
     frame_count: AtomicU64,
-    /// The start of the current measurement.
-    period_start: Mutex<Instant>,
+    /// The time and `frame_count` at the start of the current measurement.
+    period_start: Mutex<(Instant, u64)>,
     interval_us: AtomicU32,
 }
 
@@ -35,20 +35,30 @@ impl Default for FrameRate {
 impl FrameRate {
     pub fn new(target_per_s: u32) -> Self {
         let (frame_count, interval_us) = Default::default();
-        Self { target_per_s, frame_count, period_start: Mutex::new(Instant::now()), interval_us }
+        Self {
+            target_per_s,
+            frame_count,
+            period_start: Mutex::new((Instant::now(), 0)),
+            interval_us,
+        }
     }
 
     pub fn record_frame(&self, now: Instant) {
         self.frame_count.fetch_add(1, Relaxed);
         let Some(mut period_start) = self.period_start.try_lock() else { return };
-        let elapsed = now.saturating_duration_since(*period_start);
+        let elapsed = now.saturating_duration_since(period_start.0);
         if elapsed >= MEASUREMENT_PERIOD {
-            *period_start = now;
-            let rate_per_s = self.frame_count.swap(0, Relaxed) as f64 / elapsed.as_secs_f64();
+            let frame_count = self.get_frame_count();
+            let (_, start_count) = std::mem::replace(&mut *period_start, (now, frame_count));
+            let rate_per_s = (frame_count - start_count) as f64 / elapsed.as_secs_f64();
             let load = rate_per_s / f64::from(self.target_per_s);
             let interval = compute_next_interval(self.get_interval(), load);
             self.interval_us.store(interval.as_micros() as u32, Relaxed);
         }
+    }
+
+    pub fn get_frame_count(&self) -> u64 {
+        self.frame_count.load(Relaxed)
     }
 
     pub fn get_interval(&self) -> Duration {

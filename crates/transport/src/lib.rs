@@ -30,5 +30,5 @@ pub use link::{Link, LinkEvent};
 pub use rpc::RpcClient;
 pub use send_queue::SendQueue;
 pub use socket::get_wire_bytes;
-pub use status::{fetch_status, fetch_statuses};
+pub use status::{fetch_status, fetch_statuses, request_confirmed_status};
 pub use timer::PreciseTimer;

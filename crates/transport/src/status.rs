@@ -28,9 +28,6 @@ pub async fn fetch_statuses(
 }
 
 /// Returns the status of `node`, or an error that names it.
-///
-/// When a database moves, its new owner's first record can overtake the last one of the old owner, and
-/// the replica catches up for a round trip. That condition is reported only if a second status has it.
 pub async fn fetch_status(
     connector: &Connector,
     node: &NodeInfo,
@@ -39,20 +36,27 @@ pub async fn fetch_status(
     let describe = |reason: String| format!("node {} at {}: {reason}", node.id, node.address);
     let call = async {
         let mut client = RpcClient::connect(connector, node).await.map_err(|e| e.to_string())?;
-        request_confirmed_status(&mut client).await.map_err(|error| describe(error.to_string()))
+        let request_status = async move || client.call_admin(AdminRequest::GetStatus).await;
+        request_confirmed_status(request_status).await.map_err(|error| describe(error.to_string()))
     };
     let result = tokio::time::timeout(timeout, call).await;
     result.unwrap_or_else(|_| Err(describe(format!("no reply within {timeout:?}"))))
 }
 
-async fn request_confirmed_status(client: &mut RpcClient) -> io::Result<NodeStatus> {
+/// Returns the status of the node that `request_status` sends a `GetStatus` to.
+///
+/// When a database moves, its new owner's first record can overtake the last one of the old owner, and
+/// the replica catches up for a round trip. That condition is reported only if a second status has it.
+pub async fn request_confirmed_status(
+    mut request_status: impl AsyncFnMut() -> io::Result<AdminReply>,
+) -> io::Result<NodeStatus> {
     let is_catching_up = |condition: &_| matches!(condition, ShardCondition::CatchingUp(_));
-    let first = request_status(client).await?;
+    let first = extract_status(request_status().await?)?;
     if !first.incomplete_shards.iter().any(|(_, condition)| is_catching_up(condition)) {
         return Ok(first);
     }
     tokio::time::sleep(CONFIRMATION_DELAY).await;
-    let mut second = request_status(client).await?;
+    let mut second = extract_status(request_status().await?)?;
     if second.map_version == first.map_version {
         second.incomplete_shards.retain(|(shard, condition)| {
             !is_catching_up(condition) || first.incomplete_shards.iter().any(|it| it.0 == *shard)
@@ -61,8 +65,8 @@ async fn request_confirmed_status(client: &mut RpcClient) -> io::Result<NodeStat
     Ok(second)
 }
 
-async fn request_status(client: &mut RpcClient) -> io::Result<NodeStatus> {
-    match client.call_admin(AdminRequest::GetStatus).await? {
+fn extract_status(reply: AdminReply) -> io::Result<NodeStatus> {
+    match reply {
         AdminReply::Status(status) => Ok(*status),
         reply => Err(io::Error::other(format!("unexpected reply {reply:?}"))),
     }

@@ -126,6 +126,12 @@ async fn node_reports_its_storage_and_the_shards_of_the_cluster() {
     }
     assert_eq!((metrics["shards"], metrics["damage_total"]), (16.0, 0.0));
     assert_documented(&metrics);
+    // The controller or a peer can connect at any time, but not before each scrape.
+    wait_until("a scrape opens no connection", async || {
+        fetch_metrics(address).await["handshakes_total"]
+            == fetch_metrics(address).await["handshakes_total"]
+    })
+    .await;
 
     for (index, expected_unavailable_count) in [(1, 0.0), (2, 16.0)] {
         cluster.kill_node(index).unwrap();

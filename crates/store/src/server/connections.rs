@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use pagegate_protocol::Role;
@@ -62,6 +63,7 @@ pub(super) async fn accept_connections(
         match listener.accept().await {
             Ok((stream, address)) => {
                 has_failed = false;
+                server.monitor.accepted_count.fetch_add(1, Relaxed);
                 let (server, acceptor) = (server.clone(), acceptor.clone());
                 let runtime = commit_threads.select_runtime();
                 tasks.spawn(async move {

@@ -15,6 +15,7 @@ mod faults;
 mod group_commit;
 mod monitor;
 mod pacer;
+mod peer_status;
 mod peers;
 mod read_pauses;
 mod replies;
@@ -194,7 +195,7 @@ pub async fn run_node(
         path_check: commit_loop.get_path_check(),
         controller: OnceLock::new(),
         faults: Faults::new(config.fault_injection, config.latency),
-        monitor: monitor::Monitor::new(&config, connector.clone()),
+        monitor: monitor::Monitor::new(&config, acceptor.clone(), connector.clone()),
         start: Instant::now(),
         stopped: OnceLock::new(),
         fatal_errors,

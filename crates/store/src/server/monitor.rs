@@ -3,14 +3,16 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use pagegate_metrics::{Exposition, Histogram, Page, create_latency_histogram, serve_pages};
-use pagegate_protocol::NodeInfo;
 use pagegate_protocol::health::ClusterHealth;
-use pagegate_transport::{Connector, NodeConfig, fetch_statuses};
+use pagegate_protocol::{NodeId, NodeInfo};
+use pagegate_transport::{Acceptor, Connector, NodeConfig, fetch_statuses};
 use tokio::net::TcpListener;
 
+use super::peer_status::{StatusRequests, poll_peer_statuses};
 use super::{Server, admin};
 use crate::NodeError;
 
@@ -23,19 +25,36 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct Monitor {
     /// One observation for each group commit.
     pub wal_write_latency: Histogram,
+    acceptor: Acceptor,
     pub connector: Connector,
+    pub accepted_count: AtomicU64,
+    pub status_requests: StatusRequests,
+    own_id: NodeId,
     configured_nodes: Vec<NodeInfo>,
-    /// The latest poll of the cluster and its start time. The lock admits one poll at a time.
-    latest_poll: tokio::sync::Mutex<Option<(Instant, ClusterHealth)>>,
+    /// For each [`PollPath`], the latest poll of the cluster and its start time. The lock admits one
+    /// poll at a time.
+    latest_polls: [tokio::sync::Mutex<Option<(Instant, ClusterHealth)>>; 2],
+}
+
+/// How the other nodes are asked for their status.
+#[derive(Clone, Copy)]
+enum PollPath {
+    PeerLinks,
+    /// An answer also shows that a restarted node could connect.
+    NewConnections,
 }
 
 impl Monitor {
-    pub fn new(config: &NodeConfig, connector: Connector) -> Self {
+    pub fn new(config: &NodeConfig, acceptor: Acceptor, connector: Connector) -> Self {
         Self {
             wal_write_latency: create_latency_histogram(),
+            acceptor,
             connector,
+            accepted_count: AtomicU64::new(0),
             configured_nodes: config.nodes.clone(),
-            latest_poll: Default::default(),
+            status_requests: StatusRequests::default(),
+            own_id: config.id,
+            latest_polls: Default::default(),
         }
     }
 }
@@ -63,9 +82,10 @@ pub(super) async fn run_monitor(server: Arc<Server>, listener: Option<TcpListene
 async fn render_page(server: Arc<Server>, path: String) -> Page {
     match path.as_str() {
         "/metrics" => {
-            Page::Metrics(render_metrics(&server, &compute_cluster_health(&server).await))
+            let health = compute_cluster_health(&server, PollPath::PeerLinks).await;
+            Page::Metrics(render_metrics(&server, &health))
         }
-        "/readyz" => compute_cluster_health(&server)
+        "/readyz" => compute_cluster_health(&server, PollPath::NewConnections)
             .await
             .not_ready_reason
             .map_or(Page::Ok, Page::Unavailable),
@@ -85,17 +105,24 @@ async fn render_page(server: Arc<Server>, path: String) -> Page {
 
 /// Polls every node that has a shard, this one included. Concurrent calls share a poll, but no call
 /// gets the result of one that began before it: a stale "ready" could stop a second member.
-async fn compute_cluster_health(server: &Server) -> ClusterHealth {
+async fn compute_cluster_health(server: &Arc<Server>, path: PollPath) -> ClusterHealth {
     let (monitor, call_time) = (&server.monitor, Instant::now());
-    let mut latest_poll = monitor.latest_poll.lock().await;
+    let mut latest_poll = monitor.latest_polls[path as usize].lock().await;
     if let Some((_, health)) = latest_poll.as_ref().filter(|(time, _)| *time >= call_time) {
         return health.clone();
     }
     let (start_time, map) = (Instant::now(), server.node.lock().get_map().clone());
     let ids: BTreeSet<_> = map.shards.iter().flat_map(|config| config.iter_nodes()).collect();
-    let nodes = ids.iter().filter_map(|id| map.resolve_node(*id, &monitor.configured_nodes));
-    let nodes: Vec<_> = nodes.cloned().collect();
-    let statuses = fetch_statuses(&monitor.connector, nodes, STATUS_TIMEOUT).await;
+    let statuses = match path {
+        PollPath::PeerLinks => {
+            poll_peer_statuses(server, monitor.own_id, ids, STATUS_TIMEOUT).await
+        }
+        PollPath::NewConnections => {
+            let resolve_node = |id| map.resolve_node(id, &monitor.configured_nodes).cloned();
+            let nodes: Vec<_> = ids.into_iter().filter_map(resolve_node).collect();
+            fetch_statuses(&monitor.connector, nodes, STATUS_TIMEOUT).await
+        }
+    };
     let health = ClusterHealth::from_statuses(&map, &statuses, |_, status, _| {
         map.version > 0 && status.map_version > 0
     });
@@ -156,6 +183,11 @@ fn render_metrics(server: &Server, health: &ClusterHealth) -> String {
         exposition.add_gauge(name, help, value as f64);
     }
     for (name, help, value) in [
+        (
+            "handshakes",
+            "Connections accepted since the start",
+            server.monitor.accepted_count.load(Relaxed),
+        ),
         ("checkpoints", "Completed checkpoints", status.checkpoint_count),
         ("damage", "Detections of damage on the disk", status.damage_count),
         ("disk_written_bytes", "Bytes written to the disk", status.disk_written_bytes),
@@ -166,6 +198,10 @@ fn render_metrics(server: &Server, health: &ClusterHealth) -> String {
     ] {
         exposition.add_counter(name, help, value);
     }
+    let (frame_count, frame_interval) = server.monitor.acceptor.get_frame_statistics();
+    exposition.add_counter("frames", "Frames received on accepted connections", frame_count);
+    let help = "The interval that hosts are asked to keep between two frames";
+    exposition.add_gauge("frame_interval_seconds", help, frame_interval.as_secs_f64());
     exposition.add_counter("cpu_seconds", "User and system time", status.cpu_time_us as f64 / 1e6);
     let help = "The time in which commits waited unread for the disk";
     exposition.add_counter("read_pause_seconds", help, status.read_pause_us as f64 / 1e6);

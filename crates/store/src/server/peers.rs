@@ -54,6 +54,9 @@ fn connect_peers<'a>(
             LinkEvent::Frame(frame) => {
                 for reply in codec::decode_all::<Reply>(&frame) {
                     match reply {
+                        Ok(Reply::Admin { token, reply }) => {
+                            server.monitor.status_requests.handle_reply(token, reply)
+                        }
                         Ok(reply) => {
                             server.update_node(|node, now| node.handle_reply(peer, reply, now))
                         }
