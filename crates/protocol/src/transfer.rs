@@ -1,5 +1,7 @@
 //! The copy of a log that a replica sends to a lagging peer or to an export.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
@@ -7,6 +9,8 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::{LogState, MAX_FILE_SIZE, Record, patch};
 
 const PART_BYTES: usize = 256 << 10;
+/// The parts with records that one [`TransferSplitter::take_parts`] returns.
+const MAX_RECORD_PART_COUNT: usize = 8;
 
 /// The changes up to a durable head, merged into one patch for each page.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,10 +34,12 @@ pub struct Transfer {
 /// A piece of a [`Transfer`] that fits a frame.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TransferPart {
-    pub part_index: u32,
-    pub part_count: u32,
-    /// A hash of the whole transfer. A duplicated request has two answers, whose parts must not mix.
+    /// The `fingerprint` of the previous part, or 0 for the first.
+    previous_fingerprint: u64,
+    /// A hash of this part and all earlier ones. A duplicated request has two answers, whose parts
+    /// must not mix.
     fingerprint: u64,
+    is_last: bool,
     content: PartContent,
 }
 
@@ -44,61 +50,47 @@ enum PartContent {
     Records(Vec<Record>),
 }
 
-impl Transfer {
-    /// Splits the transfer. A small one has a single part.
-    pub fn into_parts(mut self) -> Vec<TransferPart> {
-        let fingerprint = self.compute_fingerprint();
-        let mut contents = Vec::new();
-        if self.count_bytes() > PART_BYTES {
-            let lists = self.snapshot.as_mut().map(|snapshot| snapshot.patch_lists.drain(..));
-            for mut list in lists.into_iter().flatten() {
-                for length in patch::split_lengths(&list, PART_BYTES) {
-                    contents.push(PartContent::Patches(list.split_to(length)));
-                }
+fn count_record_bytes(record: &Record) -> usize {
+    size_of::<Record>() + record.patches.len()
+}
+
+impl PartContent {
+    fn compute_fingerprint(&self, previous_fingerprint: u64) -> u64 {
+        let mut hasher = Xxh3::with_seed(previous_fingerprint);
+        let (snapshot, records) = match self {
+            Self::First(transfer) => (transfer.snapshot.as_ref(), &transfer.records[..]),
+            Self::Records(records) => (None, &records[..]),
+            Self::Patches(list) => {
+                hasher.update(list);
+                (None, &[][..])
             }
-            let mut part_bytes = PART_BYTES;
-            for record in self.records.drain(..) {
-                let record_bytes = size_of::<Record>() + record.patches.len();
-                match contents.last_mut() {
-                    Some(PartContent::Records(records)) if part_bytes < PART_BYTES => {
-                        records.push(record);
-                    }
-                    _ => {
-                        contents.push(PartContent::Records(vec![record]));
-                        part_bytes = 0;
-                    }
-                }
-                part_bytes += record_bytes;
-            }
+        };
+        if let Some(snapshot) = snapshot {
+            hasher.update(&snapshot.state.head.position.hash.to_le_bytes());
+            snapshot.patch_lists.iter().for_each(|list| hasher.update(list));
         }
-        contents.insert(0, PartContent::First(Box::new(self)));
-        let part_count = contents.len() as u32;
-        let parts = contents.into_iter().zip(0..);
+        records.iter().for_each(|record| hasher.update(&record.hash.to_le_bytes()));
+        hasher.digest()
+    }
+}
+
+impl Transfer {
+    /// Splits a transfer that is whole in memory. A small one has a single part.
+    pub fn into_parts(mut self) -> Vec<TransferPart> {
+        let lists = self.snapshot.as_mut().map(|it| std::mem::take(&mut it.patch_lists));
+        let mut splitter = TransferSplitter::new(self);
+        let mut parts = splitter.take_parts(lists.unwrap_or_default(), true);
+        while !splitter.is_finished() {
+            parts.extend(splitter.take_parts(Vec::new(), true));
+        }
         parts
-            .map(|(content, part_index)| TransferPart {
-                part_index,
-                part_count,
-                fingerprint,
-                content,
-            })
-            .collect()
     }
 
     /// Returns the approximate size of the patches and records.
     pub fn count_bytes(&self) -> usize {
         let lists = self.snapshot.iter().flat_map(|snapshot| &snapshot.patch_lists);
         lists.map(Bytes::len).sum::<usize>()
-            + self.records.iter().map(|r| size_of::<Record>() + r.patches.len()).sum::<usize>()
-    }
-
-    fn compute_fingerprint(&self) -> u64 {
-        let mut hasher = Xxh3::new();
-        if let Some(snapshot) = &self.snapshot {
-            hasher.update(&snapshot.state.head.position.hash.to_le_bytes());
-            snapshot.patch_lists.iter().for_each(|list| hasher.update(list));
-        }
-        self.records.iter().for_each(|record| hasher.update(&record.hash.to_le_bytes()));
-        hasher.digest()
+            + self.records.iter().map(count_record_bytes).sum::<usize>()
     }
 
     /// Returns whether every part is well formed and the records form one chain after the snapshot.
@@ -114,29 +106,102 @@ impl Transfer {
     }
 }
 
+/// Produces the parts of a [`Transfer`] while the patches of its snapshot are being read.
+#[derive(Debug)]
+pub struct TransferSplitter {
+    /// The transfer without patches and records, until the first part is taken.
+    header: Option<Box<Transfer>>,
+    records: VecDeque<Record>,
+    fingerprint: u64,
+    is_finished: bool,
+}
+
+impl TransferSplitter {
+    /// The snapshot of `transfer`, if it has one, has no patch lists yet.
+    pub fn new(mut transfer: Transfer) -> Self {
+        let records = std::mem::take(&mut transfer.records).into();
+        Self { header: Some(transfer.into()), records, fingerprint: 0, is_finished: false }
+    }
+
+    /// Returns whether the last part has been taken.
+    pub fn is_finished(&self) -> bool {
+        self.is_finished
+    }
+
+    /// Returns the approximate size of the records that remain.
+    pub fn count_record_bytes(&self) -> usize {
+        self.records.iter().map(count_record_bytes).sum()
+    }
+
+    /// Returns the parts of `patch_lists`, which continue the snapshot. If `is_snapshot_complete`,
+    /// a bounded number of parts with records follows.
+    pub fn take_parts(
+        &mut self,
+        mut patch_lists: Vec<Bytes>,
+        is_snapshot_complete: bool,
+    ) -> Vec<TransferPart> {
+        let mut contents = Vec::new();
+        if let Some(mut header) = self.header.take() {
+            let list_bytes: usize = patch_lists.iter().map(Bytes::len).sum();
+            if is_snapshot_complete && list_bytes + self.count_record_bytes() <= PART_BYTES {
+                header.snapshot.iter_mut().for_each(|it| it.patch_lists.append(&mut patch_lists));
+                header.records.extend(self.records.drain(..));
+            }
+            contents.push(PartContent::First(header));
+        }
+        for mut list in patch_lists {
+            for length in patch::split_lengths(&list, PART_BYTES) {
+                contents.push(PartContent::Patches(list.split_to(length)));
+            }
+        }
+        if is_snapshot_complete {
+            let record_parts = std::iter::from_fn(|| self.take_records());
+            contents.extend(record_parts.take(MAX_RECORD_PART_COUNT).map(PartContent::Records));
+            self.is_finished = self.records.is_empty();
+        }
+        if contents.is_empty() && self.is_finished {
+            contents.push(PartContent::Records(Vec::new()));
+        }
+        let last_index = contents.len().checked_sub(1).filter(|_| self.is_finished);
+        let build_part = |(index, content): (usize, PartContent)| {
+            let previous_fingerprint = self.fingerprint;
+            self.fingerprint = content.compute_fingerprint(previous_fingerprint);
+            let (fingerprint, is_last) = (self.fingerprint, Some(index) == last_index);
+            TransferPart { previous_fingerprint, fingerprint, is_last, content }
+        };
+        contents.into_iter().enumerate().map(build_part).collect()
+    }
+
+    /// Removes the records of one part, unless none remains.
+    fn take_records(&mut self) -> Option<Vec<Record>> {
+        let (mut records, mut byte_count) = (Vec::new(), 0);
+        while let Some(record) = self.records.pop_front_if(|_| byte_count < PART_BYTES) {
+            byte_count += count_record_bytes(&record);
+            records.push(record);
+        }
+        Some(records).filter(|records| !records.is_empty())
+    }
+}
+
 /// Rebuilds a [`Transfer`] from its parts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct TransferAssembler {
     transfer: Transfer,
-    next_part_index: u32,
     fingerprint: u64,
 }
 
 impl TransferAssembler {
     /// Adds `part` if it is the next one, and returns the transfer after its last part.
     pub fn add_part(&mut self, part: TransferPart) -> Option<Transfer> {
-        if part.part_index != self.next_part_index
-            || part.part_index > 0 && part.fingerprint != self.fingerprint
-        {
+        if part.previous_fingerprint != self.fingerprint {
             return None;
         }
         self.fingerprint = part.fingerprint;
-        self.next_part_index += 1;
         match part.content {
             PartContent::First(transfer) => self.transfer = *transfer,
             PartContent::Patches(list) => self.transfer.snapshot.as_mut()?.patch_lists.push(list),
             PartContent::Records(records) => self.transfer.records.extend(records),
         }
-        (self.next_part_index == part.part_count).then(|| std::mem::take(&mut self.transfer))
+        part.is_last.then(|| std::mem::take(&mut self.transfer))
     }
 }

@@ -26,7 +26,7 @@ pub use disk::{
     BLOCK_BYTES, CacheMode, DataFile, Directory, DirectoryDisk, Disk, DiskFile, Files, FreeSpace,
     MemoryDisk,
 };
-pub use engine::{Completion, Job, JobClass, JobContext};
+pub use engine::{Completion, Job, JobClass, JobContext, TransferInfo};
 pub use error::{NodeError, StorageError};
 pub use node::{Node, Urgency};
 pub use options::StorageOptions;

@@ -20,6 +20,8 @@ pub struct StorageOptions {
     pub repair_bytes_per_s: NonZeroU64,
     /// The most logs in one message. Only the simulator lowers it.
     pub max_listed_log_count: usize,
+    /// The most pages that one job of a transfer reads. Only the simulator lowers it.
+    pub transfer_slice_page_count: usize,
     /// The free disk space, beyond what the next checkpoint needs, below which commits are refused.
     pub reserved_disk_bytes: u64,
     /// The records that one job of a checkpoint takes, and so about the size of a shared segment.
@@ -44,6 +46,7 @@ impl Default for StorageOptions {
             scrub_interval: Duration::from_secs(600),
             repair_bytes_per_s: NonZeroU64::new(64 << 20).expect("it is not zero"),
             max_listed_log_count: pagegate_protocol::MAX_LISTED_LOG_COUNT,
+            transfer_slice_page_count: 1024,
             reserved_disk_bytes: 128 << 20,
             segment_bytes: 4 << 20,
             dedicated_file_bytes: 1 << 20,

@@ -23,6 +23,12 @@ pub struct DataFile {
     directory: Directory,
 }
 
+impl std::fmt::Debug for DataFile {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.name)
+    }
+}
+
 impl Directory {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         Self { disk, reserve: Arc::default(), may_use_reserve: false }

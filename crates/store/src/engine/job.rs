@@ -9,6 +9,7 @@ use super::commit::{Commit, remove_unused_file};
 use super::compaction::SweepKind;
 use super::inventory::FileGuard;
 use super::scrub::ScrubbedEntry;
+use super::transfer::{Recipient, TransferTask};
 use crate::pages::{
     self, Entry, FileId, Fold, FoldResult, IndexCache, Merge, MergeResult, PageError, Source,
     StoredView, WrittenFile,
@@ -22,6 +23,7 @@ const MAX_INTERACTIVE_PAGE_COUNT: usize = 64;
 pub(super) enum Task {
     /// With the entry whose layers are beneath the view's patches.
     Read(ReadTask, Option<Arc<Entry>>),
+    Transfer(Box<TransferTask>),
     /// The digest of the node's own pages, for the comparison with this token.
     Digest(u64, PageView, Option<Arc<Entry>>),
     Fold(Vec<Fold>),
@@ -33,6 +35,20 @@ pub(super) enum Task {
     Commit(Box<Commit>),
     Remove(Vec<FileId>),
     Scrub(Vec<ScrubbedEntry>),
+}
+
+impl Task {
+    pub fn from_read(task: ReadTask, entry: Option<Arc<Entry>>, slice_page_count: usize) -> Self {
+        let ReadTask { connection, token, view, kind: ReadKind::Transfer(transfer), is_paced } =
+            task
+        else {
+            return Self::Read(task, entry);
+        };
+        let recipient = Recipient { connection, token, is_paced };
+        Self::Transfer(
+            TransferTask::new(recipient, *transfer, (view, entry), slice_page_count).into(),
+        )
+    }
 }
 
 /// Jobs of one class share threads, so that slow classes do not delay the others.
@@ -54,6 +70,16 @@ pub struct Job {
     pub(super) _guard: Option<FileGuard>,
 }
 
+/// What a driver needs to schedule the slice of a transfer.
+#[derive(Clone, Copy, Debug)]
+pub struct TransferInfo {
+    pub connection: ConnectionId,
+    /// Whether the replies are sent at the repair rate.
+    pub is_paced: bool,
+    /// The memory that the job holds while it waits.
+    pub held_bytes: usize,
+}
+
 /// The results and the files of a job, or the error that a retry may overcome.
 type Written<T> = Result<(Vec<T>, Vec<WrittenFile>), String>;
 
@@ -66,8 +92,19 @@ pub(super) struct ScrubResult {
 
 #[derive(Debug)]
 pub(super) enum Outcome {
-    Read { database: DatabaseId, copy_number: u64, result: Result<(), PageError> },
-    Digest { token: u64, database: DatabaseId, copy_number: u64, result: Result<u64, PageError> },
+    Read {
+        database: DatabaseId,
+        copy_number: u64,
+        result: Result<(), PageError>,
+    },
+    /// A transfer that has more slices.
+    Slice(Box<TransferTask>),
+    Digest {
+        token: u64,
+        database: DatabaseId,
+        copy_number: u64,
+        result: Result<u64, PageError>,
+    },
     Fold(Vec<Fold>, Written<FoldResult>),
     Merge(SweepKind, Vec<Merge>, Written<MergeResult>),
     Commit(Box<Commit>, Result<(), String>),
@@ -115,7 +152,7 @@ impl Job {
     pub fn get_class(&self) -> JobClass {
         let task = match &self.task {
             Task::Read(task, _) => task,
-            Task::Digest(..) => return JobClass::Bulk,
+            Task::Digest(..) | Task::Transfer(_) => return JobClass::Bulk,
             _ => return JobClass::Maintenance,
         };
         let selection = match &task.kind {
@@ -131,9 +168,11 @@ impl Job {
         }
     }
 
-    /// Returns whether the job's replies are sent at the repair rate.
-    pub fn is_paced(&self) -> bool {
-        matches!(self.task, Task::Read(ReadTask { is_paced: true, .. }, _))
+    /// Returns `None` unless the job reads a slice of a transfer.
+    pub fn describe_transfer(&self) -> Option<TransferInfo> {
+        let Task::Transfer(task) = &self.task else { return None };
+        let Recipient { connection, is_paced, .. } = task.recipient;
+        Some(TransferInfo { connection, is_paced, held_bytes: task.splitter.count_record_bytes() })
     }
 
     pub fn is_scrub(&self) -> bool {
@@ -171,6 +210,22 @@ impl Job {
                     });
                 let (database, copy_number) = (task.view.database, task.view.copy_number);
                 Outcome::Read { database, copy_number, result: pass_on_fatal(result)? }
+            }
+            Task::Transfer(mut task) => {
+                let Recipient { connection, token, .. } = task.recipient;
+                let result = (task.read_slice(directory, &context.cache))
+                    .map(|replies| replies.into_iter().for_each(|reply| send(connection, reply)))
+                    .inspect_err(|error| {
+                        send(
+                            connection,
+                            Reply::Unavailable { nonce: 0, token, reason: error.to_string() },
+                        )
+                    });
+                let (database, copy_number) = (task.view.database, task.view.copy_number);
+                match pass_on_fatal(result)? {
+                    Ok(()) if !task.splitter.is_finished() => Outcome::Slice(task),
+                    result => Outcome::Read { database, copy_number, result },
+                }
             }
             Task::Digest(token, view, entry) => {
                 let result =
@@ -229,14 +284,7 @@ fn build_replies(mut stored: StoredView<'_>, task: &ReadTask) -> Result<Vec<Repl
             let answer = DigestAnswer::Digest { digest: stored.compute_digest()?, is_confirmed };
             Ok(vec![Reply::PageDigest { token, answer }])
         }
-        ReadKind::Transfer(transfer) => {
-            let mut transfer = (**transfer).clone();
-            if let Some(snapshot) = &mut transfer.snapshot {
-                snapshot.patch_lists = stored.read_changes(snapshot.since_index)?;
-            }
-            let parts = transfer.into_parts().into_iter();
-            Ok(parts.map(|part| Reply::Transfer { token, part }).collect())
-        }
+        ReadKind::Transfer(_) => unreachable!("Task::from_read makes it a Task::Transfer"),
     }
 }
 

@@ -15,6 +15,7 @@ mod inventory;
 mod job;
 mod open;
 mod scrub;
+mod transfer;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -29,7 +30,7 @@ use self::commit::Committer;
 pub(crate) use self::commit::remove_unused_file;
 use self::compaction::{Compactor, SpaceLimits, apply_merge};
 use self::inventory::Inventory;
-pub use self::job::{Completion, Job, JobClass, JobContext};
+pub use self::job::{Completion, Job, JobClass, JobContext, TransferInfo};
 use self::job::{Outcome, ScrubResult, Task};
 pub(crate) use self::open::OpenStore;
 use self::scrub::Scrubber;
@@ -132,7 +133,8 @@ impl Engine {
         for task in outbox.reads.drain(..) {
             let entry = self.find_layers(&task.view);
             let guard = Some(self.inventory.take_guard());
-            self.reads.push_back(Job { task: Task::Read(task, entry), _guard: guard });
+            let task = Task::from_read(task, entry, self.options.transfer_slice_page_count);
+            self.reads.push_back(Job { task, _guard: guard });
         }
     }
 
@@ -229,6 +231,9 @@ impl Engine {
         match outcome {
             Outcome::Read { database, copy_number, result } => {
                 self.handle_read(database, copy_number, result, replica);
+            }
+            Outcome::Slice(task) => {
+                self.reads.push_back(Job { task: Task::Transfer(task), _guard: None });
             }
             Outcome::Digest { token, database, copy_number, result } => {
                 replica.handle_own_digest(token, result.as_ref().ok().copied(), now, outbox);

@@ -29,7 +29,7 @@ impl StoredView<'_> {
 
     fn add_changed_pages(&mut self, changes: &mut Changes) -> Result<(), PageError> {
         let (since_index, mut patch_bytes) = (changes.since.index, 0);
-        let (stack, changed) = self.find_changed_pages(since_index)?;
+        let (stack, changed) = self.find_changed_pages(since_index, 0)?;
         for pages in changed.chunks(STEP_PAGE_COUNT) {
             if patch_bytes >= MAX_CHANGE_BYTES {
                 changes.stale_page_indexes.extend(pages);

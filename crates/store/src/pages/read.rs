@@ -99,28 +99,41 @@ impl<'a> StoredView<'a> {
         Ok(pages)
     }
 
-    /// Returns patch lists that bring any state from `since_index` on up to the view. Each patch
-    /// that holds a whole page is verified.
-    pub fn read_changes(&mut self, since_index: u64) -> Result<Vec<Bytes>, PageError> {
-        let (stack, changed) = self.find_changed_pages(since_index)?;
-        self.build_patch_lists(&stack, &changed, since_index)
+    /// Returns patch lists that bring any state from `since_index` on up to the view. They cover at
+    /// most `max_page_count` pages from `first_page` on, and come with the page at which a later call
+    /// continues, if one is needed. Each patch that holds a whole page is verified.
+    pub fn read_changes(
+        &mut self,
+        since_index: u64,
+        first_page: u32,
+        max_page_count: usize,
+    ) -> Result<(Vec<Bytes>, Option<u32>), PageError> {
+        let (stack, mut changed) = self.find_changed_pages(since_index, first_page)?;
+        let next_page = changed.get(max_page_count).copied();
+        changed.truncate(max_page_count);
+        Ok((self.build_patch_lists(&stack, &changed, since_index)?, next_page))
     }
 
-    /// Returns the pages whose last change may be after `since_index`, and the stack of those changes.
+    /// Returns the pages from `first_page` on whose last change may be after `since_index`, and the
+    /// stack of those changes.
     pub(super) fn find_changed_pages(
         &mut self,
         since_index: u64,
+        first_page: u32,
     ) -> Result<(Stack<'a>, Vec<u32>), PageError> {
-        // Each window of pages would otherwise read a small part of every layer.
-        let changed_layers = self.layers.iter().filter(|layer| layer.last_change > since_index);
-        self.source.preload(changed_layers.map(|layer| &layer.extent));
-        let (stack, page_count) =
-            (self.open_stack(since_index, |_| true)?, count_pages(self.view.file_size));
+        if first_page == 0 {
+            // The indexes, and each window of pages, would otherwise read a small part of every layer.
+            let changed_layers = self.layers.iter().filter(|layer| layer.last_change > since_index);
+            self.source.preload(changed_layers.map(|layer| &layer.extent));
+        }
+        let stack = self.open_stack(since_index, |page| page >= first_page)?;
+        let page_count = count_pages(self.view.file_size);
         let changed: Vec<_> = if since_index == 0 {
-            (0..page_count).collect()
+            (first_page..page_count).collect()
         } else {
             let versions = stack.list_versions(page_count).into_iter();
-            versions.filter(|page| page.last_change > since_index).map(|p| p.page_index).collect()
+            let changed = versions.filter(|page| page.last_change > since_index);
+            changed.map(|page| page.page_index).filter(|page| *page >= first_page).collect()
         };
         Ok((stack, changed))
     }

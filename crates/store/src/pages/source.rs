@@ -17,6 +17,8 @@ pub(super) const MAX_PRELOADED_BYTES: u64 = 1 << 20;
 pub(crate) struct Source<'a> {
     directory: &'a Directory,
     bypasses_cache: bool,
+    /// The files that stay readable after their removal.
+    kept_files: &'a [(FileId, DataFile)],
     /// The file of the last read.
     open_file: Option<(FileId, DataFile)>,
     /// Ranges in memory, by file and offset.
@@ -26,7 +28,13 @@ pub(crate) struct Source<'a> {
 impl<'a> Source<'a> {
     /// Returns a source that reads through the kernel's cache.
     pub fn new(directory: &'a Directory) -> Self {
-        Self { directory, bypasses_cache: false, open_file: None, preloaded: BTreeMap::new() }
+        Self::with_files(directory, &[])
+    }
+
+    /// Like [`Self::new`], but it reads the files in `kept_files` without opening them again.
+    pub fn with_files(directory: &'a Directory, kept_files: &'a [(FileId, DataFile)]) -> Self {
+        let preloaded = BTreeMap::new();
+        Self { directory, bypasses_cache: false, kept_files, open_file: None, preloaded }
     }
 
     /// Returns a source that reads the device.
@@ -58,9 +66,12 @@ impl<'a> Source<'a> {
         {
             return Ok(bytes.slice((range.start - start) as usize..(range.end - start) as usize));
         }
-        let (_, open_file) = match self.open_file.take().filter(|(id, _)| *id == file) {
-            Some(open_file) => self.open_file.insert(open_file),
-            None => {
+        let kept_file = self.kept_files.iter().find(|(id, _)| *id == file);
+        let (_, open_file) = match (kept_file, self.open_file.take().filter(|(id, _)| *id == file))
+        {
+            (Some(kept_file), _) => kept_file,
+            (None, Some(open_file)) => self.open_file.insert(open_file),
+            (None, None) => {
                 let open =
                     if self.bypasses_cache { Directory::open_direct } else { Directory::open };
                 self.open_file.insert((file, open(self.directory, &file.to_string())?))

@@ -136,8 +136,15 @@ fn any_folds_and_merges_give_the_same_pages_and_changes() {
 
             // The changes since one version apply to each later one as well.
             let since = random.random_range(0..versions.len());
-            let lists =
-                model.read_view(&directory, |view| view.read_changes(versions[since].0)).unwrap();
+            let (mut lists, mut next_page) = (Vec::new(), Some(0));
+            while let Some(first_page) = next_page {
+                let slice = model.read_view(&directory, |it| {
+                    it.read_changes(versions[since].0, first_page, 600)
+                });
+                let (slice_lists, page) = slice.unwrap();
+                lists.extend(slice_lists);
+                next_page = page;
+            }
             let mut copy = versions[random.random_range(since..versions.len())].1.clone();
             copy.resize(page_count, [0xee; PAGE_SIZE]);
             for patch in lists.iter().flat_map(|list| patch::iter_patches(list)) {

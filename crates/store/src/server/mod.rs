@@ -14,7 +14,6 @@ mod controller;
 mod faults;
 mod group_commit;
 mod monitor;
-mod pacer;
 mod peer_status;
 mod peers;
 mod read_pauses;
@@ -22,10 +21,11 @@ mod replies;
 mod requests;
 mod start_marker;
 mod threads;
+mod transfers;
 mod workers;
 
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use pagegate_controller::{Controller, ControllerOptions};
@@ -48,6 +48,8 @@ use crate::{
 
 /// What the tasks and threads of a node share.
 struct Server {
+    /// For the tasks that a method spawns.
+    this: Weak<Self>,
     node: Mutex<Node>,
     /// Wakes the WAL thread.
     group_ready: Condvar,
@@ -57,7 +59,7 @@ struct Server {
     urgency: Mutex<Urgency>,
     read_pauses: read_pauses::ReadPauses,
     jobs: JobQueues,
-    pacer: pacer::Pacer,
+    transfers: transfers::Transfers,
     replies: replies::ReplyQueues,
     peers: RwLock<HashMap<NodeId, Link>>,
     disk: Arc<DirectoryDisk>,
@@ -179,14 +181,15 @@ pub async fn run_node(
 
     let (fatal_errors, mut fatal_error_receiver) = mpsc::unbounded_channel();
     let commit_threads = Arc::new(CommitThreads::spawn().map_err(NodeError::Threads)?);
-    let server = Arc::new(Server {
+    let server = Arc::new_cyclic(|this| Server {
+        this: this.clone(),
         urgency: Mutex::new(node.get_urgency()),
         node: Mutex::new(node),
         group_ready: Condvar::new(),
         group_start: Mutex::default(),
         read_pauses: Default::default(),
         jobs: JobQueues::new(),
-        pacer: pacer::Pacer::new(options.repair_bytes_per_s),
+        transfers: transfers::Transfers::new(options.repair_bytes_per_s),
         replies: Default::default(),
         peers: RwLock::default(),
         disk,

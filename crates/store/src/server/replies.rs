@@ -1,7 +1,6 @@
 //! The queues of unsent replies, and their bounds.
 //!
-//! A copy of a large database must fit its queue whole, so the bounds apply before a request is
-//! read or a reply is built.
+//! The bounds apply before a request is read or a reply is built, so no reply is dropped for them.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,28 +10,48 @@ use pagegate_protocol::Role;
 use pagegate_replication::replica::ConnectionId;
 use pagegate_transport::SendQueue;
 use parking_lot::RwLock;
+use tokio::sync::Semaphore;
 
 const MAX_CONNECTION_BYTES: usize = 256 << 20;
 /// Above this total, only the connections below `RESERVED_CONNECTION_BYTES` are served. Clients
 /// that do not read their replies thus cannot stop those that do.
 const MAX_NODE_BYTES: usize = 512 << 20;
 const RESERVED_CONNECTION_BYTES: usize = 64 << 10;
+/// The slices of transfers that are being read or sent for one connection, of each of the two kinds.
+pub(super) const MAX_SLICE_COUNT: usize = 3;
 
 /// An accepted connection's replies.
 pub(super) struct ReplyQueue {
     pub role: Role,
     pub frames: SendQueue,
-    /// The replies that the pacer holds back.
-    pub paced_bytes: AtomicUsize,
+    /// The memory of the transfers that are not in `frames` yet.
+    reserved_bytes: AtomicUsize,
+    pub slice_permits: Semaphore,
+    pub paced_slice_permits: Semaphore,
 }
 
 impl ReplyQueue {
     pub fn new(role: Role) -> Self {
-        Self { role, frames: SendQueue::new(usize::MAX), paced_bytes: AtomicUsize::new(0) }
+        Self {
+            role,
+            frames: SendQueue::new(usize::MAX),
+            reserved_bytes: AtomicUsize::new(0),
+            slice_permits: Semaphore::new(MAX_SLICE_COUNT),
+            paced_slice_permits: Semaphore::new(MAX_SLICE_COUNT),
+        }
     }
 
     fn count_bytes(&self) -> usize {
-        self.frames.get_queued_bytes() + self.paced_bytes.load(Relaxed)
+        self.frames.get_queued_bytes() + self.reserved_bytes.load(Relaxed)
+    }
+}
+
+/// Bytes that count towards a queue's bound until this is dropped.
+pub(super) struct Reservation(Arc<ReplyQueue>, usize);
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.0.reserved_bytes.fetch_sub(self.1, Relaxed);
     }
 }
 
@@ -65,12 +84,14 @@ impl ReplyQueues {
     /// Queues encoded messages. They are dropped if the connection is gone; senders retry.
     pub fn push(&self, id: ConnectionId, frame: &[u8]) {
         if self.find(id).is_some_and(|queue| queue.frames.push(frame)) {
-            self.add_to_total(frame.len());
+            self.total_bytes.fetch_add(frame.len(), Relaxed);
         }
     }
 
-    pub fn add_to_total(&self, bytes: usize) {
+    pub fn reserve_bytes(&self, queue: &Arc<ReplyQueue>, bytes: usize) -> Reservation {
+        queue.reserved_bytes.fetch_add(bytes, Relaxed);
         self.total_bytes.fetch_add(bytes, Relaxed);
+        Reservation(queue.clone(), bytes)
     }
 
     /// Subtracts the replies that have been sent from the total. The server calls it at each tick.
@@ -97,9 +118,9 @@ mod tests {
         let queues = ReplyQueues::default();
         let stalled: Vec<_> =
             (0..100).map(|id| queues.insert(ConnectionId(id), Role::Host)).collect();
+        let mut reservations = Vec::new();
         while let Some(queue) = stalled.iter().find(|queue| !queues.is_full(queue)) {
-            queue.paced_bytes.fetch_add(REPLY_BYTES, Relaxed);
-            queues.add_to_total(REPLY_BYTES);
+            reservations.push(queues.reserve_bytes(queue, REPLY_BYTES));
         }
         queues.update_total();
         let total_bytes: usize = stalled.iter().map(|queue| queue.count_bytes()).sum();

@@ -12,9 +12,11 @@ use crossbeam_channel::{Receiver, Sender};
 use pagegate_protocol::{Reply, Role, codec};
 use pagegate_replication::replica::ConnectionId;
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
 use super::Server;
 use super::replies::ReplyQueue;
+use super::transfers::{Slice, spawn_slice};
 use crate::{Job, JobClass, JobContext, StorageError, Urgency};
 
 /// The queued jobs at which the node stops reading requests for pages.
@@ -66,8 +68,10 @@ impl Pool {
     }
 }
 
+/// A job, and for the slice of a transfer the task that sends and completes it.
+type QueuedJob = (Job, Option<oneshot::Sender<Slice>>);
 /// `None` ends a thread.
-type JobQueue = (Sender<Option<Job>>, Receiver<Option<Job>>);
+type JobQueue = (Sender<Option<QueuedJob>>, Receiver<Option<QueuedJob>>);
 
 /// One queue for each [`Pool`].
 pub(super) struct JobQueues([JobQueue; Pool::ALL.len()]);
@@ -77,7 +81,7 @@ impl JobQueues {
         Self(Pool::ALL.map(|_| crossbeam_channel::unbounded()))
     }
 
-    fn send(&self, pool: Pool, job: Option<Job>) {
+    fn send(&self, pool: Pool, job: Option<QueuedJob>) {
         self.0[pool as usize].0.send(job).expect("the queue holds its own receiver");
     }
 
@@ -100,13 +104,25 @@ impl Server {
         Some((self.replies.find(id), refusal))
     }
 
+    pub(super) fn queue_slice(&self, job: Job, role: Role, sender: oneshot::Sender<Slice>) {
+        let pool =
+            Pool::select(job.get_class(), matches!(role, Role::Node(_)), *self.urgency.lock());
+        self.jobs.send(pool, Some((job, Some(sender))));
+    }
+
     pub(super) fn queue_job(&self, job: Job) {
+        if let Some(info) = job.describe_transfer() {
+            return spawn_slice(self, job, info);
+        }
         let is_for_peer = job.get_class() == JobClass::Bulk
             && self
                 .find_requester(&job)
                 .and_then(|(queue, _)| queue)
                 .is_some_and(|queue| matches!(queue.role, Role::Node(_)));
-        self.jobs.send(Pool::select(job.get_class(), is_for_peer, *self.urgency.lock()), Some(job));
+        self.jobs.send(
+            Pool::select(job.get_class(), is_for_peer, *self.urgency.lock()),
+            Some((job, None)),
+        );
     }
 }
 
@@ -129,35 +145,33 @@ pub(super) fn run_jobs(
         lower_thread_priority();
     }
     let send = |id: ConnectionId, reply: Reply| server.replies.push(id, &codec::encode(&reply));
-    while let Ok(Some(job)) = server.jobs.0[pool as usize].1.recv()
+    while let Ok(Some((job, slice_sender))) = server.jobs.0[pool as usize].1.recv()
         && !server.is_stopped()
     {
-        let queue = match server.find_requester(&job) {
+        match server.find_requester(&job) {
             Some((None, _)) => continue,
             Some((Some(queue), refusal)) if server.replies.is_full(&queue) => {
                 queue.frames.push(&codec::encode(&refusal));
                 continue;
             }
-            requester => requester.and_then(|(queue, _)| queue),
-        };
+            _ => {}
+        }
         let (start, _patches) = (Instant::now(), job.share_patches());
-        let completion = match queue.filter(|_| job.is_paced()) {
-            Some(queue) => {
-                let mut frames = Vec::new();
-                let completion = job.run(context, |_, reply| frames.push(codec::encode(&reply)))?;
-                server.replies.add_to_total(frames.iter().map(Vec::len).sum());
-                server.pacer.send_frames(queue, frames);
-                completion
-            }
-            None => job.run(context, send)?,
-        };
-        let owner = server.clone();
-        let complete = move || owner.update_node(|node, now| node.complete_job(completion, now));
-        if is_background {
-            // A panic has been reported through `Server::fail`.
-            drop(runtime.block_on(runtime.spawn(async { complete() })));
+        if let Some(sender) = slice_sender {
+            let mut frames = Vec::new();
+            let completion = job.run(context, |_, reply| frames.push(codec::encode(&reply)))?;
+            // The receiver is gone only if the node is stopping.
+            drop(sender.send((frames, completion)));
         } else {
-            complete();
+            let (completion, owner) = (job.run(context, send)?, server.clone());
+            let complete =
+                move || owner.update_node(|node, now| node.complete_job(completion, now));
+            if is_background {
+                // A panic has been reported through `Server::fail`.
+                drop(runtime.block_on(runtime.spawn(async { complete() })));
+            } else {
+                complete();
+            }
         }
         if pool == Pool::Copy {
             let share = server.urgency.lock().copy_share;
