@@ -7,8 +7,10 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{LazyLock, mpsc};
 
 use anyhow::{Context, Result};
+use rustix::io::retry_on_intr;
 use rustix::process::{
-    Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal,
+    Pid, Signal, WaitId, WaitIdOptions, getpid, getppid, kill_process,
+    set_parent_process_death_signal, waitid,
 };
 
 use crate::process::{LOG_VARIABLE, build_log_filter};
@@ -66,6 +68,15 @@ impl NodeProcess {
             None => Ok(kill_process(Pid::from_child(&self.child), signal)?),
             Some(_) => Ok(()),
         }
+    }
+
+    /// Blocks until the process has stopped or exited. Its threads can run on after SIGSTOP is sent.
+    pub(crate) fn wait_until_stopped(&mut self) -> io::Result<()> {
+        if self.poll_exit().is_none() {
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(&self.child)), options))?;
+        }
+        Ok(())
     }
 
     /// Reaps the process if it has exited.

@@ -168,11 +168,12 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Sends SIGSTOP to node `index`.
+    /// Sends SIGSTOP to node `index`, and returns once all of its threads have stopped.
     pub fn pause_node(&mut self, index: usize) -> Result<()> {
         let node = self.get_running_node(index)?;
         node.is_paused = true;
-        Ok(node.send_signal(Signal::STOP)?)
+        node.send_signal(Signal::STOP)?;
+        Ok(node.wait_until_stopped()?)
     }
 
     /// Sends SIGCONT to node `index`.
