@@ -156,6 +156,7 @@ fn build_correct_history() -> History {
     history.add_call("own read", first, Request::Read, build_gated(2, &[1, 2]));
     history.add_write("first", 3, build_gated(3, &[1, 2]));
     history.add_write("first", 4, build_gated(4, &[1, 2, 3]));
+    history.add_call("prefetch", None, Request::Prefetch, Response::Done);
     history.add_open("second", SECOND, 3, &[1, 2, 3]);
     history.set_ticket("write 3", "second", Err(FENCED));
     history.set_ticket("write 4", "second", Err(FENCED));
@@ -227,6 +228,8 @@ const MUTATIONS: &[Mutation] = &[
         let snapshot = Snapshot { integrity_error: Some("bad".into()), ..build_snapshot(&[1, 2]) };
         h.set_response("export", Response::Exported(snapshot));
     }),
+    (Promise::PrefetchedContents, |h| h.set_response("second read", build_gated(3, &[1, 3]))),
+    (Promise::FreshCatalog, |h| h.set_failure("prefetch", Failure::NotFound)),
     (Promise::ReadOwnWrites, |h| h.set_response("own read", build_gated(2, &[1]))),
     (Promise::TicketSequence, |h| h.set_response("own read", build_gated(1, &[1, 2]))),
     (Promise::TicketSequence, |h| h.set_response("write 11", build_gated(1, &[10]))),

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use pagegate::{OpenOptions, TicketId};
+use pagegate::{BacklogPolicy, HostConfig, OpenOptions, TicketId};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::client::Client;
 use super::contents::{TABLE_COUNT, Write, WriteId, WriteSize};
@@ -23,6 +23,9 @@ pub(super) const ACTORS_PER_HOST: u32 = 6;
 const RETAINED_TICKET_COUNT: usize = 6;
 
 const MAX_BURST_LENGTH: usize = 48;
+
+/// How long an open waits for its prefetch. It then takes whatever has arrived.
+const PREFETCH_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Only every fourth database is ever deleted, so no delete can excuse a loss in the others.
 const DELETABLE_INTERVAL: u32 = 4;
@@ -92,6 +95,7 @@ pub(super) struct Actor {
     interval: Duration,
     /// Whether the host refuses a commit at a full backlog.
     may_refuse: bool,
+    has_local_files: bool,
     is_stopping: Arc<AtomicBool>,
     databases: HashMap<String, DatabaseState>,
 }
@@ -102,7 +106,7 @@ impl Actor {
         options: LoadOptions,
         (host_index, actor_index): (u32, u32),
         random: Xoshiro256PlusPlus,
-        may_refuse: bool,
+        config: &HostConfig,
         is_stopping: Arc<AtomicBool>,
     ) -> Self {
         let position = host_index.wrapping_mul(ACTORS_PER_HOST).wrapping_add(actor_index);
@@ -112,25 +116,39 @@ impl Actor {
             home_index: options.databases - 1 - position % options.databases,
             interval: Duration::from_secs(u64::from(actor_index) + 1) / options.rate,
             options,
-            may_refuse,
+            may_refuse: config.backlog_policy == BacklogPolicy::Refuse,
+            has_local_files: config.local_file_limit_mib > 0,
             is_stopping,
             databases: HashMap::new(),
         }
     }
 
     pub async fn run_load(mut self) {
+        let mut next_database = self.choose_database();
         while !self.is_stopping.load(Ordering::Relaxed) {
-            let skewed = self.random.random::<f64>().powi(3) * f64::from(self.options.databases);
-            let index = if self.random.random_bool(0.5) { self.home_index } else { skewed as u32 };
-            let name = format!("{}room/{index}", self.options.name_prefix);
+            let (index, name) = std::mem::replace(&mut next_database, self.choose_database());
             if self.random.random_bool(0.3) {
                 self.client.discard_local_state(&name).await;
             }
-            if let Some(handle) = self.open_database(&name).await {
+            let handle = self.open_database(&name).await;
+            // Its owners write, vacuum, delete and lose the next database while this one is in use.
+            let prefetches = self.has_local_files && self.random.random_bool(0.6);
+            let prefetch = prefetches.then(|| self.client.start_prefetch(&next_database.1));
+            if let Some(handle) = handle {
                 self.use_database(&name, handle, index % DELETABLE_INTERVAL == 1).await;
+            }
+            if let Some(prefetch) = prefetch {
+                let _ = timeout(PREFETCH_TIMEOUT, prefetch).await;
             }
             sleep(Duration::from_millis(self.random.random_range(0..200))).await;
         }
+    }
+
+    /// Returns the index and the name of a database.
+    fn choose_database(&mut self) -> (u32, String) {
+        let skewed = self.random.random::<f64>().powi(3) * f64::from(self.options.databases);
+        let index = if self.random.random_bool(0.5) { self.home_index } else { skewed as u32 };
+        (index, format!("{}room/{index}", self.options.name_prefix))
     }
 
     async fn open_database(&mut self, name: &str) -> Option<Handle> {

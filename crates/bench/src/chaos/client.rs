@@ -6,6 +6,7 @@ use std::sync::Arc;
 use pagegate::{OpenOptions, TicketId};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use super::binding::{Binding, Capability, Command, Reply};
@@ -26,7 +27,7 @@ impl From<std::io::Error> for Failure {
 pub(super) struct Client {
     pub binding: Binding,
     pub recorder: Recorder,
-    /// The tasks that record the results of tickets.
+    /// The tasks that record the results of tickets and prefetches.
     pub waiters: Mutex<JoinSet<()>>,
 }
 
@@ -101,6 +102,18 @@ impl Client {
     pub async fn delete_database(&self, name: &str) {
         let command = Command::Delete { name: name.into() };
         self.run_host_call(Capability::Catalog, name, Request::Delete, command).await;
+    }
+
+    /// Prefetches in the background. The result resolves when that has ended.
+    pub fn start_prefetch(self: &Arc<Self>, name: &str) -> oneshot::Receiver<()> {
+        let (client, name, (sender, receiver)) =
+            (self.clone(), name.to_owned(), oneshot::channel());
+        self.waiters.lock().spawn(async move {
+            let command = Command::Prefetch { name: name.clone() };
+            client.run_host_call(Capability::Prefetch, &name, Request::Prefetch, command).await;
+            let _ = sender.send(());
+        });
+        receiver
     }
 
     pub async fn query_status(&self, name: &str) {

@@ -66,6 +66,8 @@ pub enum Request {
     Delete,
     /// Imports a file that holds this one write.
     Import(Write),
+    /// Copies the pages to the host, whose next open of the database takes them.
+    Prefetch,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,7 +96,7 @@ pub enum Response {
         generation: Generation,
         sequence: u64,
     },
-    /// A barrier, confirmation, close, delete or import succeeded, or a list has the database.
+    /// A barrier, confirmation, close, delete, import or prefetch succeeded, or a list has the database.
     Done,
     Failed(Failure),
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
-use pagegate::{BacklogPolicy, DatabaseName, HostConfig, OpenOptions};
+use pagegate::{DatabaseName, HostConfig, OpenOptions};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use tokio::sync::oneshot;
@@ -97,9 +97,7 @@ pub(super) async fn run_host(options: HostOptions) -> Result<()> {
     for actor_index in 0..ACTORS_PER_HOST {
         let (indexes, random) = ((options.index, actor_index), SeedableRng::from_rng(&mut seeds));
         let load = options.load.clone();
-        let may_refuse = config.backlog_policy == BacklogPolicy::Refuse;
-        let actor =
-            Actor::new(client.clone(), load, indexes, random, may_refuse, is_stopping.clone());
+        let actor = Actor::new(client.clone(), load, indexes, random, &config, is_stopping.clone());
         actors.spawn(actor.run_load());
     }
     let sample_backlog = async {

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use futures::FutureExt;
 use pagegate::{
-    CallError, Database, Error, Gated, Host, HostConfig, OpenOptions, OutputGate, StopReason,
-    Transaction,
+    CallError, Database, Error, Gated, Host, HostConfig, OpenOptions, OutputGate, Prefetch,
+    StopReason, Transaction,
 };
 use parking_lot::Mutex;
 use rusqlite::ErrorCode;
@@ -61,12 +61,13 @@ pub(in crate::chaos) struct Library {
     host: Host,
     /// A database is absent while a command uses it.
     databases: Mutex<HashMap<usize, Database>>,
+    prefetches: Mutex<HashMap<String, Prefetch>>,
 }
 
 impl Library {
     pub async fn connect(config_path: &Path) -> Result<Self, Error> {
         let host = Host::connect(HostConfig::from_file(config_path)?).await?;
-        Ok(Self { host, databases: Mutex::default() })
+        Ok(Self { host, databases: Mutex::default(), prefetches: Mutex::default() })
     }
 
     fn take_database(&self, handle: usize) -> Database {
@@ -77,6 +78,7 @@ impl Library {
         let host = &self.host;
         let reply = match command {
             Command::Open { handle, name, create, epoch } => {
+                let _prefetch = self.prefetches.lock().remove(&name);
                 let database = host.open_with(&name, OpenOptions { create, epoch }).await?;
                 let ticket = database.ticket().id();
                 self.databases.lock().insert(handle, database);
@@ -114,6 +116,11 @@ impl Library {
             }
             Command::Import { name, path } => {
                 host.import(path, &name).await.map(|()| Reply::Done)?
+            }
+            Command::Prefetch { name } => {
+                let prefetch = host.prefetch(&name).await?;
+                self.prefetches.lock().insert(name, prefetch);
+                Reply::Done
             }
             Command::DiscardLocalState { name } => {
                 host.discard_local_state(&name);

@@ -80,6 +80,10 @@ pub(super) enum Command {
         name: String,
         path: PathBuf,
     },
+    /// Keeps the guard until the next `Open` of `name` has ended.
+    Prefetch {
+        name: String,
+    },
     DiscardLocalState {
         name: String,
     },
@@ -102,6 +106,7 @@ pub(super) enum Capability {
     /// `Delete`, `List`, `Export` and `Import`.
     Catalog,
     GetStatus,
+    Prefetch,
     DiscardLocalState,
     GetPeakBacklog,
     /// Each statement's `mode`, `autocommit`, writes that violate a constraint, and `Barrier`.

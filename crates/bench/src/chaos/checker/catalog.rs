@@ -1,4 +1,5 @@
-//! The promises of the calls that return no generation: export, list, status, delete and import.
+//! The promises of the calls that return no generation: export, list, status, prefetch, delete
+//! and import.
 
 use super::database::DatabaseHistory;
 use super::{Promise, Report};

@@ -1,6 +1,7 @@
 //! Everything that happened to one database, and the promises about its contents.
 
 use std::collections::HashSet;
+use std::iter::repeat;
 
 use super::burst::{Burst, infer_refused_writes};
 use super::session::Session;
@@ -31,7 +32,7 @@ impl Deletion<'_> {
 pub(super) struct DatabaseHistory<'a> {
     /// In the order of their generations.
     pub sessions: Vec<Session<'a>>,
-    /// The calls on a `Host`: opens, deletes, imports, exports and queries.
+    /// The calls on a `Host`: opens, deletes, imports, exports, prefetches and queries.
     pub host_calls: Vec<&'a Call>,
     pub deletions: Vec<Deletion<'a>>,
     pub states: StateTree,
@@ -79,7 +80,11 @@ impl<'a> DatabaseHistory<'a> {
     pub fn check_contents(&self, report: &mut Report) {
         let session_calls = || self.sessions.iter().flat_map(|session| &session.calls);
         let mut visible_states = HashSet::new();
-        for call in session_calls().chain(&self.host_calls) {
+        let readers = self.sessions.iter().map(|session| (&session.calls, session.is_prefetched));
+        let readers = readers.chain([(&self.host_calls, false)]);
+        for (call, is_prefetched) in
+            readers.flat_map(|(calls, flag)| calls.iter().zip(repeat(flag)))
+        {
             let Some(snapshot) = call.get_snapshot() else { continue };
             visible_states.insert(snapshot.state);
             let expected = self.states.get_digests(snapshot.state);
@@ -91,6 +96,9 @@ impl<'a> DatabaseHistory<'a> {
                 let holds = is_equal && snapshot.integrity_error.is_none();
                 let context = format_args!("the digests of that state are {expected:?}");
                 report.check_call(Promise::ExactContents, holds, call, context);
+                if is_prefetched {
+                    report.check_call(Promise::PrefetchedContents, holds, call, context);
+                }
             }
         }
         // A write that is visible only in part has the wrong digests instead.

@@ -34,9 +34,21 @@ pub fn check_history(processes: &[Process]) -> Report {
                 None => databases.entry(&call.database).or_default().1.push(call),
             }
         }
+        let mut prefetches = BTreeMap::new();
         for (index, open) in process.calls.iter().enumerate() {
+            let is_prefetched = match (&open.request, open.get_response()) {
+                (Request::Prefetch, Some(Response::Done)) => {
+                    prefetches.entry(&open.database).or_insert(open);
+                    continue;
+                }
+                (Request::Open { .. }, _) => prefetches
+                    .remove(&open.database)
+                    .is_some_and(|prefetch| prefetch.has_returned_before(open)),
+                _ => continue,
+            };
             let calls = calls_by_open.remove(&index).unwrap_or_default();
-            if let Some(session) = Session::check_and_build(open, calls, &mut report) {
+            if let Some(session) = Session::check_and_build(open, is_prefetched, calls, &mut report)
+            {
                 databases.entry(&open.database).or_default().0.push(session);
             }
         }

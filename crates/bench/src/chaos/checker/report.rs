@@ -33,6 +33,7 @@ define_promises! {
     Durability: "The next generation has every commit of a resolved ticket, barrier or close",
     CommitPrefix: "The next generation starts at a prefix of the previous one's commits",
     ExactContents: "Reads and exports equal a replay of that prefix, row for row",
+    PrefetchedContents: "So do the reads of a generation that opened with prefetched pages",
     ReadOwnWrites: "A transaction sees its generation's latest commit",
     TicketSequence: "A ticket covers exactly the commits so far, for a read too",
     TicketOrder: "No ticket resolves after an earlier one of its generation failed",

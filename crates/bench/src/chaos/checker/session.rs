@@ -17,6 +17,8 @@ pub(super) struct DurablePoint {
 pub(super) struct Session<'a> {
     pub open: &'a Call,
     pub generation: Generation,
+    /// Whether its host had completed a prefetch of the database since its previous open.
+    pub is_prefetched: bool,
     pub calls: Vec<&'a Call>,
     /// What the first read found. A session without one has not written anything.
     pub initial_state: Option<WriteId>,
@@ -30,6 +32,7 @@ impl<'a> Session<'a> {
     /// Returns `None` unless `open` is a successful open.
     pub fn check_and_build(
         open: &'a Call,
+        is_prefetched: bool,
         calls: Vec<&'a Call>,
         report: &mut Report,
     ) -> Option<Self> {
@@ -102,7 +105,7 @@ impl<'a> Session<'a> {
         check_stop(&calls, report);
         check_bursts(&calls, report);
         check_settings(&calls, report);
-        Some(Self { open, generation, calls, initial_state, writes, durable_points })
+        Some(Self { open, generation, is_prefetched, calls, initial_state, writes, durable_points })
     }
 }
 
