@@ -17,6 +17,9 @@ const MAX_COPIED_GAP: usize = 8;
 const INDEX_BITS: u32 = 10;
 const KEY_BYTES: usize = size_of::<u64>();
 const CELL_POINTER_BYTES: usize = 2;
+const CELL_COUNT_OFFSET: usize = 3;
+const CONTENT_START_OFFSET: usize = 5;
+const LEAF_HEADER_BYTES: usize = 8;
 
 /// Maps the hash of [`KEY_BYTES`] bytes to a multiple of it at which the base may have them.
 type Index = [u16; 1 << INDEX_BITS];
@@ -28,7 +31,7 @@ pub(super) fn find_copies(base: &Page, page: &Page, changed: &mut ByteMask) -> V
     if !changed.has_at_least(MIN_CHANGED_BYTES) || is_replaced_overflow(base, page, changed) {
         return Vec::new();
     }
-    let copies = search_copies(base, page, changed);
+    let copies = search_copies(base, page, changed, find_search_end(base, page, changed));
     if !copies.is_empty() {
         let mut copied = *base;
         copies.iter().for_each(|copy| copy.apply(base, &mut copied));
@@ -46,14 +49,30 @@ fn is_replaced_overflow(base: &Page, page: &Page, changed: &ByteMask) -> bool {
         && memchr::memmem::find(base, &page[start..end]).is_none()
 }
 
+/// Returns the offset from which no copy is expected. If a b-tree leaf has only gained cells, those
+/// are new data, and only its cell pointers can have shifted.
+fn find_search_end(base: &Page, page: &Page, changed: &ByteMask) -> usize {
+    let read_field =
+        |page: &Page, offset| usize::from(u16::from_be_bytes([page[offset], page[offset + 1]]));
+    let has_only_new_cells = matches!(page[0], 10 | 13)
+        && read_field(page, CELL_COUNT_OFFSET) > read_field(base, CELL_COUNT_OFFSET)
+        && changed.find_set(read_field(base, CONTENT_START_OFFSET)) == PAGE_SIZE;
+    if !has_only_new_cells {
+        return PAGE_SIZE;
+    }
+    // An append shifts none.
+    let pointers_end = LEAF_HEADER_BYTES + CELL_POINTER_BYTES * read_field(base, CELL_COUNT_OFFSET);
+    if changed.find_set(LEAF_HEADER_BYTES) >= pointers_end { 0 } else { pointers_end }
+}
+
 #[inline(never)]
-fn search_copies(base: &Page, page: &Page, changed: &ByteMask) -> Vec<CopyOperation> {
+fn search_copies(base: &Page, page: &Page, changed: &ByteMask, end: usize) -> Vec<CopyOperation> {
     let mut index = None;
     let mut copies: Vec<CopyOperation> = Vec::new();
     let (mut offset, mut miss_count) = (changed.find_set(0), 0);
     // The end of the last copy, and its source offset minus its offset.
     let (mut floor, mut distance) = (0, CELL_POINTER_BYTES);
-    while let Some(key) = read_key(page, offset) {
+    while let Some(key) = read_key(page, offset).filter(|_| offset < end) {
         let has_key = |source: &usize| read_key(base, *source) == Some(key);
         let source = Some(offset.wrapping_add(distance)).filter(has_key).or_else(|| {
             let index = index.get_or_insert_with(|| build_index(base));
