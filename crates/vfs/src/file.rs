@@ -14,6 +14,7 @@
 
 use std::sync::Arc;
 
+use pagegate_host::cache::PageCache;
 use pagegate_host::{Error, LocalGeneration, StopReason, block_on};
 use pagegate_protocol::{MAX_FILE_SIZE, PAGE_SIZE, count_pages, patch};
 
@@ -135,7 +136,11 @@ impl DatabaseFile {
             buffer.copy_from_slice(&self.change_counter.validate_cache(self.get_commit_key()));
             return Ok(buffer.len());
         }
-        let length = self.read_bytes(offset, buffer)?;
+        let length = if offset == 0 && self.try_read_first_page(buffer) {
+            buffer.len()
+        } else {
+            self.read_bytes(offset, buffer)?
+        };
         if offset == 0 && length >= SECTOR_SIZE {
             self.change_counter.record_read(buffer.first_chunk().expect("it has a sector"));
         }
@@ -150,6 +155,30 @@ impl DatabaseFile {
     pub fn read_header(&mut self) -> Result<[u8; SqliteHeader::SIZE], Failure> {
         let mut header = [0; SqliteHeader::SIZE];
         self.read_bytes(0, &mut header).map(|_| header)
+    }
+
+    /// Fills `buffer` from the committed first page. Returns false if that does not cover it.
+    fn try_read_first_page(&self, buffer: &mut [u8]) -> bool {
+        let mut cache = self.get_generation().cache.lock();
+        self.get_first_page(&mut cache, buffer.len()).is_some_and(|(header, body)| {
+            buffer[..header.len()].copy_from_slice(header);
+            buffer[header.len()..].copy_from_slice(body);
+            true
+        })
+    }
+
+    /// Returns the file's first `length` bytes, split after the header, if they are those of the
+    /// committed first page and that is on this host.
+    fn get_first_page<'a>(
+        &self,
+        cache: &'a mut PageCache,
+        length: usize,
+    ) -> Option<(&'a [u8; SqliteHeader::SIZE], &'a [u8])> {
+        let is_committed =
+            self.staging.as_ref().is_none_or(|staging| staging.has_committed_start());
+        let page = (is_committed && length as u64 <= cache.get_file_size())
+            .then(|| cache.get_first_page())??;
+        Some((&page.header, page.get_body().get(..length.checked_sub(SqliteHeader::SIZE)?)?))
     }
 
     fn read_bytes(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Failure> {
@@ -208,13 +237,9 @@ impl DatabaseFile {
 
     fn write_first_page(&mut self, mut header: [u8; SqliteHeader::SIZE], remainder: &[u8]) {
         self.change_counter.restore_counters(&mut header);
-        let cache = self.get_generation().cache.lock();
-        let is_unchanged =
-            self.staging.as_ref().is_none_or(|staging| staging.has_committed_start())
-                && cache.get_file_size() >= (header.len() + remainder.len()) as u64
-                && cache.peek_page(0).is_some_and(|page| {
-                    page.starts_with(&header) && page[header.len()..].starts_with(remainder)
-                });
+        let mut cache = self.get_generation().cache.lock();
+        let is_unchanged = self.get_first_page(&mut cache, header.len() + remainder.len())
+            == Some((&header, remainder));
         drop(cache);
         if !is_unchanged {
             self.begin_write().write(0, &[&header, remainder].concat());

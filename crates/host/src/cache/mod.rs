@@ -7,6 +7,7 @@
 //! 2. No absent page was written after commit `eviction_sequence`. It can therefore be fetched once
 //!    that commit is flushed.
 
+mod first_page;
 mod frequent_pages;
 mod local_files;
 mod memory;
@@ -15,6 +16,7 @@ mod page_buffer;
 use std::ptr::from_ref;
 use std::sync::Arc;
 
+pub use first_page::FirstPage;
 use frequent_pages::FrequentPages;
 pub use local_files::{LocalFiles, LocalPages};
 pub use memory::MemoryBudget;
@@ -37,6 +39,8 @@ pub struct PageCache {
     slot_indexes: FxHashMap<u32, u32>,
     slots: Vec<Slot>,
     frequent_pages: FrequentPages,
+    /// A second copy of page 0, only while that has a slot.
+    first_page: Option<FirstPage>,
     clock_hand: usize,
     pin_count: usize,
     /// Whether this cache holds the budget's one permit to exceed the host's limit.
@@ -75,6 +79,7 @@ impl PageCache {
             slot_indexes: FxHashMap::default(),
             slots: Vec::new(),
             frequent_pages: FrequentPages::default(),
+            first_page: None,
             clock_hand: 0,
             pin_count: 0,
             has_overdraft: false,
@@ -165,6 +170,15 @@ impl PageCache {
         Some(&slot.page)
     }
 
+    /// As [`Self::get_page`] for page 0, without a miss of the CPU's cache.
+    #[inline]
+    pub fn get_first_page(&mut self) -> Option<&FirstPage> {
+        if self.first_page.is_none() {
+            self.first_page = self.get_page(0).map(FirstPage::new);
+        }
+        self.first_page.as_ref()
+    }
+
     fn find_slot(&mut self, page_index: u32) -> Option<usize> {
         self.frequent_pages.find_slot(page_index, &self.slots).or_else(|| {
             let slot_index = *self.slot_indexes.get(&page_index)? as usize;
@@ -232,6 +246,9 @@ impl PageCache {
 
     /// Stores `page`, the result of `patch`. Applying the patch dirties fewer cache lines than a copy.
     pub fn write_page(&mut self, patch: &Patch<'_>, page: &Page) {
+        if patch.page_index == 0 {
+            self.first_page = self.first_page.take().and_then(|first_page| first_page.update(page));
+        }
         match self.find_slot(patch.page_index) {
             Some(slot_index) => {
                 let slot = &mut self.slots[slot_index];
@@ -335,7 +352,9 @@ impl PageCache {
     fn evict_page(&mut self) -> Option<usize> {
         loop {
             self.clock_hand = (self.clock_hand + 1) % self.slots.len();
-            if !std::mem::take(&mut self.slots[self.clock_hand].is_referenced) {
+            let slot = &mut self.slots[self.clock_hand];
+            slot.is_referenced |= slot.page_index == 0 && self.first_page.take().is_some();
+            if !std::mem::take(&mut slot.is_referenced) {
                 break;
             }
         }
@@ -363,6 +382,7 @@ impl PageCache {
     fn remove_slot(&mut self, slot_index: usize) {
         let removed = self.slots.swap_remove(slot_index);
         self.slot_indexes.remove(&removed.page_index);
+        self.first_page.take_if(|_| removed.page_index == 0);
         if let Some(moved) = self.slots.get(slot_index) {
             self.slot_indexes.insert(moved.page_index, slot_index as u32);
         } else if self.slots.is_empty() {
@@ -383,7 +403,7 @@ impl PageCache {
     /// Makes every page absent.
     pub fn clear(&mut self) {
         self.budget.update_count(self.slots.len(), 0);
-        (self.slots, self.slot_indexes) = Default::default();
+        (self.slots, self.slot_indexes, self.first_page) = Default::default();
         self.local.truncate(0);
         self.return_overdraft();
         self.record_loss();
