@@ -27,7 +27,7 @@ thread_local! {
 
 /// The pools of a host. Each lives as long as a database uses it.
 #[derive(Default)]
-pub(crate) struct ConnectionPools(Mutex<HashMap<SchemaKey, Weak<ConnectionPool>>>);
+pub(crate) struct ConnectionPools(Mutex<HashMap<Arc<SchemaKey>, Weak<ConnectionPool>>>);
 
 impl ConnectionPools {
     fn get_or_create(&self, key: SchemaKey) -> Arc<ConnectionPool> {
@@ -40,7 +40,8 @@ impl ConnectionPools {
                 pools.reserve(live_count);
             }
             let slots = std::iter::repeat_with(Default::default).take(SLOT_COUNT).collect();
-            let pool = Arc::new(ConnectionPool { slots });
+            let key = Arc::new(key);
+            let pool = Arc::new(ConnectionPool { key: key.clone(), slots });
             pools.insert(key, Arc::downgrade(&pool));
             pool
         })
@@ -49,6 +50,7 @@ impl ConnectionPools {
 
 /// The idle connections of one schema. There are as many as there have been concurrent calls.
 struct ConnectionPool {
+    key: Arc<SchemaKey>,
     slots: Box<[CachePadded<Slot>]>,
 }
 
@@ -110,17 +112,29 @@ impl ConnectionSource {
             }
             None => SqlConnection::open(generation, miss_policy, setup)?,
         };
-        if matches!(self.sharing, Sharing::Unknown) && !connection.is_private() {
-            match connection.read_schema_key(setup) {
-                Ok(Some(key)) => self.sharing = Sharing::Pool(pools.get_or_create(key)),
-                Ok(None) => self.sharing = Sharing::Unshared,
-                Err(failure) => {
-                    self.release(generation, connection);
-                    return Err(failure);
-                }
-            }
+        if let Err(failure) = self.prepare_sharing(&mut connection, setup, pools) {
+            self.release(generation, connection);
+            return Err(failure);
         }
         Ok(connection)
+    }
+
+    #[inline]
+    fn prepare_sharing(
+        &mut self,
+        connection: &mut SqlConnection,
+        setup: Option<&ConnectionSetup>,
+        pools: &ConnectionPools,
+    ) -> Result<(), Failure> {
+        if matches!(self.sharing, Sharing::Unknown) && !connection.is_private() {
+            let key = connection.read_schema_key(setup)?;
+            self.sharing =
+                key.map_or(Sharing::Unshared, |key| Sharing::Pool(pools.get_or_create(key)));
+        }
+        match &self.sharing {
+            Sharing::Pool(pool) => connection.refresh_virtual_tables(&pool.key),
+            _ => Ok(()),
+        }
     }
 
     #[inline]

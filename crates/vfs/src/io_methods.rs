@@ -120,6 +120,22 @@ pub(super) unsafe fn open_file(file: *mut sqlite3_file, contents: Contents) {
     unsafe { file.cast::<OpenFile>().write(OpenFile { base, contents }) };
 }
 
+/// Opens `journal` as a [`MemoryFile`], unless it is open. With `journal_mode = MEMORY` SQLite would
+/// otherwise allocate and free four chunks for each page. It uses a journal that it finds open in
+/// every mode, and closes it as usual.
+///
+/// # Safety
+/// `journal` is the result of `SQLITE_FCNTL_JOURNAL_POINTER` for a database of this VFS, whose pager
+/// is taking its RESERVED lock.
+pub(super) unsafe fn open_journal(journal: *mut sqlite3_file) {
+    // SAFETY: the caller's contract. A journal has the size of any file of the VFS.
+    unsafe {
+        if (*journal).pMethods.is_null() {
+            open_file(journal, Contents::Memory(MemoryFile::new()));
+        }
+    }
+}
+
 /// # Safety
 /// `file` is open, and no other reference to its contents exists.
 unsafe fn get_contents<'a>(file: *mut sqlite3_file) -> &'a mut Contents {

@@ -61,6 +61,12 @@ async fn databases_share_a_connection_only_if_it_keeps_nothing_that_differs() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;
     let table = "CREATE TABLE item (id UNIQUE)";
+    let full_text_table = "CREATE VIRTUAL TABLE item USING fts5";
+    let insert_ids = "INSERT INTO item VALUES (1), (2)";
+    let insert_random_id = "INSERT INTO item VALUES (random())";
+    let insert_random_statistics = "INSERT INTO sqlite_stat1 VALUES ('item', NULL, random())";
+    let set_random_option =
+        "INSERT INTO item (item, rank) VALUES ('rank', 'bm25(' || random() || ')')";
     let cases = [
         (String::new(), true),
         (table.to_owned(), true),
@@ -71,10 +77,14 @@ async fn databases_share_a_connection_only_if_it_keeps_nothing_that_differs() {
         (format!("PRAGMA auto_vacuum = INCREMENTAL; {table}"), true),
         (format!("PRAGMA encoding = 'UTF-16be'; {table}"), true),
         (format!("{table}; VACUUM"), true),
-        (format!("{table}; ANALYZE"), false),
-        (format!("{table}; ANALYZE; DROP TABLE sqlite_stat1"), false),
-        ("CREATE VIRTUAL TABLE item USING fts5(body)".to_owned(), false),
-        ("CREATE VIRTUAL TABLE item USING rtree(id, low, high)".to_owned(), false),
+        (format!("{table}; ANALYZE"), true),
+        (format!("{table}; {insert_ids}; ANALYZE"), true),
+        (format!("{table}; {insert_random_id}; ANALYZE; DROP TABLE sqlite_stat1"), false),
+        (format!("{table}; ANALYZE; {insert_random_statistics}"), false),
+        (format!("{full_text_table} (body)"), true),
+        (format!("{full_text_table} (body); {set_random_option}"), false),
+        ("CREATE VIRTUAL TABLE \"an item\"USING RTREE (id, low, high)".to_owned(), true),
+        ("CREATE VIRTUAL TABLE item USING fts4(body)".to_owned(), false),
     ];
     let mut databases = Vec::new();
     for (sql, is_shared) in cases {
@@ -195,18 +205,72 @@ async fn own_connection_sees_pooled_commits_in_every_journal_and_locking_mode() 
     assert_store_matches(&cluster, db).await;
 }
 
+/// Returns two databases that `sql` has created, and that share a connection.
+async fn create_sharing_pair(host: &Host, sql: &str) -> [Database; 2] {
+    let mut pair = [create_database(host, "a", sql).await, create_database(host, "b", sql).await];
+    let mut use_counts = Vec::new();
+    for index in [0, 1, 0, 1, 0, 1] {
+        use_counts.push(count_connection_uses(&mut pair[index]).await);
+    }
+    assert!(use_counts.ends_with(&[1, 2].map(|step| use_counts[3] + step)), "{use_counts:?}");
+    pair
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn integrity_check_sees_pooled_commits_to_a_full_text_table() {
+async fn full_text_index_and_options_stay_with_their_database() {
     let cluster = TestCluster::start().await;
     let insert = "INSERT INTO search VALUES ('word')";
     let sql = format!("CREATE VIRTUAL TABLE search USING fts5(body); {insert}");
-    let mut db = create_database(&cluster.connect_host().await, "room", &sql).await;
+    let mut pair = create_sharing_pair(&cluster.connect_host().await, &sql).await;
     for row_count in 2..5 {
-        run_pooled(&mut db, |tx| tx.execute(insert, [])).await.unwrap();
-        assert_eq!(query_value::<String>(&mut db, "PRAGMA integrity_check").await, "ok");
-        let sql = "SELECT count(*) FROM search('word')";
-        assert_eq!(query_value::<i64>(&mut db, sql).await, row_count);
+        run_pooled(&mut pair[0], |tx| tx.execute(insert, [])).await.unwrap();
+        for (index, expected) in [(1, 1), (0, row_count)] {
+            assert_eq!(
+                query_pooled::<String>(&mut pair[index], "PRAGMA integrity_check").await,
+                "ok"
+            );
+            let sql = "SELECT count(*) FROM search('word')";
+            assert_eq!(query_pooled::<i64>(&mut pair[index], sql).await, expected);
+        }
     }
+    // Both tables then have one configuration cookie, and different options.
+    let query = "SELECT rank = 0 FROM search('word')";
+    for (db, weight) in pair.iter_mut().zip(0..) {
+        let sql = "INSERT INTO search (search, rank) VALUES ('rank', ?1)";
+        run_pooled(db, |tx| tx.execute(sql, [format!("bm25({weight})")])).await.unwrap();
+    }
+    for index in [0, 1, 0, 1] {
+        assert_eq!(query_pooled::<bool>(&mut pair[index], query).await, index == 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changed_statistics_stay_with_their_database() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let schema = "CREATE TABLE item (a, b); CREATE INDEX by_a ON item (a); CREATE INDEX by_b ON item (b);
+                  ANALYZE; INSERT INTO sqlite_stat1 VALUES ('item', 'by_a', '900 2'), ('item', 'by_b', '900 90')";
+    for name in ["a", "b"] {
+        drop(create_database(&host, name, schema).await);
+    }
+    let [mut first, mut second] = create_sharing_pair(&host, "").await;
+    let sql = "UPDATE sqlite_stat1 SET stat = '900 900' WHERE idx = 'by_a'";
+    run_pooled(&mut first, |tx| tx.execute(sql, [])).await.unwrap();
+    // The connection reads the statistics again after a schema change that is undone.
+    let query = "EXPLAIN QUERY PLAN SELECT * FROM item WHERE a = 1 AND b = 1";
+    for (db, expected) in [(&mut first, "by_b"), (&mut second, "by_a")] {
+        let read_plan = |tx: &Transaction<'_>| {
+            tx.execute_batch(
+                "SAVEPOINT s; CREATE TABLE undone (id); ROLLBACK TO s; SELECT * FROM item",
+            )?;
+            tx.prepare(query)?.query_one([], |row| row.get::<_, String>("detail"))
+        };
+        let plan = run_pooled(db, read_plan).await.unwrap();
+        assert!(plan.contains(expected), "{plan}");
+    }
+    let before = count_connection_uses(&mut first).await;
+    count_connection_uses(&mut second).await;
+    assert_eq!(count_connection_uses(&mut first).await, before + 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

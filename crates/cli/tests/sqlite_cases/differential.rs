@@ -259,7 +259,6 @@ async fn run_sharing_databases(fixture: &Fixture, seed: u64, thread_index: u64) 
     // The other seeds have the schemas and settings that keep databases from sharing a connection.
     let select_statement = |statement: Statement| {
         let is_shareable = !statement.contains_any(&[
-            "VIRTUAL",
             "ANALYZE",
             "PRAGMA page_size",
             "PRAGMA auto_vacuum",

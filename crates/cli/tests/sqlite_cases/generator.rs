@@ -43,6 +43,8 @@ const DATA_STATEMENTS: &[(u32, &str)] = &[
     (1, "DELETE FROM search WHERE rowid % {2|5} = 0"),
     (1, "INSERT INTO search (search) VALUES ('{optimize|rebuild|integrity-check}')"),
     (2, "SELECT rowid, body FROM search WHERE search MATCH 'word{1|2|*}' ORDER BY rowid"),
+    (1, "SELECT {rowid, rank FROM search('word1') ORDER BY rowid|* FROM pragma_quick_check('search')}"),
+    (1, "INSERT INTO search (search, rank) VALUES ({'rank', 'bm25($key)'|'automerge', 2|'merge', 9})"),
     (3, "INSERT INTO link VALUES ($key) {|RETURNING id|RETURNING id}"),
     (2, "DELETE FROM $table WHERE id % {3|17} = 2 RETURNING id"),
     (2, "INSERT INTO player VALUES ('{émile|Émile|axe|Armor}{|1|2|3}') RETURNING lower(name)"),

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rusqlite::ffi;
 
+use super::schema_key::STATISTICS_PREFIX;
 use super::state::{ConnectionState, Phase};
 
 /// Whether the library has turned off SQLite's memory statistics, on which the heap limits rely.
@@ -125,6 +126,14 @@ fn check_pragma(
     Ok(!is_shareable)
 }
 
+/// Returns whether the rows of `table` are part of the database's schema key.
+fn is_in_key(state: &ConnectionState, table: &[u8]) -> bool {
+    let key = state.full_text_key.borrow();
+    let mut full_text_tables = key.iter().flat_map(|key| &key.full_text_tables);
+    table.starts_with(STATISTICS_PREFIX.as_bytes())
+        || full_text_tables.any(|it| it.config_name.as_bytes() == table)
+}
+
 /// Returns whether the action leaves state in the connection, or why it is denied.
 fn check_action(
     state: &ConnectionState,
@@ -142,12 +151,25 @@ fn check_action(
             state.is_aborted.set(state.is_aborted.get() && !state.is_autocommit());
             Ok(false)
         }
+        // A new FTS5 table does this. The schema is reset before the connection is shared again.
+        ffi::SQLITE_PRAGMA
+            if (first, schema) == (Some(b"data_version"), Some(b"main"))
+                && state.has_compiled_schema_change.get()
+                && state.iter_running_statements().next().is_some() =>
+        {
+            Ok(false)
+        }
         ffi::SQLITE_PRAGMA => Ok(check_pragma(state, first.unwrap_or_default(), second)?
             || schema.is_some_and(|schema| is_one_of(schema, &["temp"]))),
         ffi::SQLITE_READ => Ok(state.phase.get() == Phase::Setup),
         ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE if first == Some(b"sqlite_master") => {
             state.has_compiled_schema_change.set(true);
             Ok(false)
+        }
+        ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE
+            if schema == Some(b"main") && first.is_some_and(|table| is_in_key(state, table)) =>
+        {
+            Ok(true)
         }
         // The end of the call detects an attached database, because VACUUM attaches one too.
         ffi::SQLITE_ATTACH | ffi::SQLITE_DETACH if state.is_repeatable.get() => {

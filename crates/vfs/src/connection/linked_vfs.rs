@@ -12,7 +12,7 @@ use rusqlite::ffi::{self, SQLITE_OK};
 use super::authorizer::ARE_HEAP_LIMITS_IGNORED;
 use super::state::{ConnectionState, Phase};
 use crate::file::{DatabaseFile, Failure};
-use crate::io_methods::{MainFile, finish_read};
+use crate::io_methods::{MainFile, finish_read, open_journal};
 use crate::registration::{Router, build_vfs};
 
 const VFS_NAME: &CStr = c"pagegate-host";
@@ -113,7 +113,11 @@ impl MainFile for LeasedFile {
         self.0.file.borrow().peek_size()
     }
 
-    fn lock(&mut self, _level: c_int) -> c_int {
+    fn lock(&mut self, level: c_int) -> c_int {
+        if let Some(journal) = self.0.journal.get().filter(|_| level == ffi::SQLITE_LOCK_RESERVED) {
+            // SAFETY: it is the journal of this file's pager.
+            unsafe { open_journal(journal.as_ptr()) };
+        }
         SQLITE_OK
     }
 

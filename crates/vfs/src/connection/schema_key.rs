@@ -2,56 +2,111 @@
 
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
+use sha2::{Digest, Sha256};
 
 use super::setup::ConnectionSetup;
 use crate::header::{Layout, SqliteHeader};
+
+/// The start of the names of the tables that `ANALYZE` writes.
+pub(super) const STATISTICS_PREFIX: &str = "sqlite_stat";
 
 /// Everything that a connection keeps between two transactions, apart from its pages.
 #[derive(PartialEq, Eq, Hash)]
 pub struct SchemaKey {
     layout: Layout,
-    /// The values of `sqlite_schema`, row by row.
-    values: Vec<SchemaValue>,
+    /// Covers `sqlite_schema`, the statistics, and what each virtual table reads when it connects.
+    digest: [u8; 32],
     setup: Option<ConnectionSetup>,
+    pub(super) full_text_tables: Vec<FullTextTable>,
 }
 
+/// An FTS5 table.
 #[derive(PartialEq, Eq, Hash)]
-enum SchemaValue {
-    Null,
-    Number(u64),
-    Bytes(Box<[u8]>),
+pub(super) struct FullTextTable {
+    /// The table that holds its options.
+    pub config_name: String,
+    /// Opens a cursor without reading a row. FTS5 then drops the index structure that it has cached
+    /// from another commit or database, which `integrity_check` would use unchecked.
+    pub refresh_sql: String,
 }
 
 impl SchemaKey {
-    /// Reads the key of the database that starts with `header`. There is none if a connection also
-    /// keeps some of its contents: a virtual table's state, or the statistics of `ANALYZE`.
+    /// Reads the key of the database that starts with `header`. There is none if it has a virtual
+    /// table other than a working FTS5 table or R*Tree, because any of its state may be cached.
     pub(super) fn read(
         connection: &Connection,
         header: SqliteHeader<'_>,
         setup: Option<ConnectionSetup>,
     ) -> rusqlite::Result<Option<Self>> {
+        let (mut hasher, mut full_text_tables) = (Sha256::new(), Vec::new());
+        hash_rows(connection, "SELECT * FROM main.sqlite_schema ORDER BY rowid", &mut hasher)?;
         let mut statement = connection.prepare(
-            "SELECT name, rootpage, type, tbl_name, sql FROM main.sqlite_schema ORDER BY rowid",
+            "SELECT name, sql, ifnull(rootpage, 0) <= 0 FROM main.sqlite_schema
+             WHERE type = 'table' ORDER BY rowid",
         )?;
-        let (mut rows, mut values) = (statement.raw_query(), Vec::new());
+        let mut rows = statement.raw_query();
         while let Some(row) = rows.next()? {
-            let has_root_page = row.get_ref(1)?.as_i64().is_ok_and(|page_number| page_number > 0);
-            if row.get_ref(0)?.as_bytes().is_ok_and(|name| name.starts_with(b"sqlite_stat"))
-                || row.get_ref(2)? == ValueRef::Text(b"table") && !has_root_page
-            {
+            let Ok((name, sql, is_virtual)) = <(String, String, bool)>::try_from(row) else {
+                return Ok(None);
+            };
+            let quote = |suffix| format!("main.\"{}{suffix}\"", name.replace('"', "\"\""));
+            let module = is_virtual.then(|| find_module(&name, &sql).unwrap_or_default());
+            let state_sql = match module.as_deref() {
+                None if name.starts_with(STATISTICS_PREFIX) => {
+                    format!("SELECT * FROM {} ORDER BY rowid", quote(""))
+                }
+                None => continue,
+                Some("rtree" | "rtree_i32") => {
+                    format!("SELECT length(data) FROM {} WHERE nodeno = 1", quote("_node"))
+                }
+                Some("fts5") => {
+                    let refresh_sql =
+                        format!("SELECT 1 FROM (SELECT 1 LIMIT 0) CROSS JOIN {}", quote(""));
+                    if connection.execute_batch(&refresh_sql).is_err() {
+                        return Ok(None);
+                    }
+                    let config_name = format!("{name}_config");
+                    full_text_tables.push(FullTextTable { config_name, refresh_sql });
+                    format!("SELECT * FROM {} ORDER BY k", quote("_config"))
+                }
+                Some(_) => return Ok(None),
+            };
+            if hash_rows(connection, &state_sql, &mut hasher).is_err() {
                 return Ok(None);
             }
-            for column_index in 0..row.as_ref().column_count() {
-                values.push(match row.get_ref(column_index)? {
-                    ValueRef::Null => SchemaValue::Null,
-                    ValueRef::Integer(number) => SchemaValue::Number(number.cast_unsigned()),
-                    ValueRef::Real(number) => SchemaValue::Number(number.to_bits()),
-                    ValueRef::Text(bytes) | ValueRef::Blob(bytes) => {
-                        SchemaValue::Bytes(bytes.into())
-                    }
-                });
-            }
         }
-        Ok(Some(Self { layout: header.get_layout(), values, setup }))
+        let (layout, digest) = (header.get_layout(), hasher.finalize().into());
+        Ok(Some(Self { layout, digest, setup, full_text_tables }))
     }
+}
+
+/// Adds the values of the query `sql` to `hasher`, in an encoding that is free of prefixes.
+fn hash_rows(connection: &Connection, sql: &str, hasher: &mut Sha256) -> rusqlite::Result<()> {
+    let mut statement = connection.prepare(sql)?;
+    let mut rows = statement.raw_query();
+    while let Some(row) = rows.next()? {
+        for column_index in 0..row.as_ref().column_count() {
+            let value = row.get_ref(column_index)?;
+            let (number, bytes) = match value {
+                ValueRef::Null => (0, &[][..]),
+                ValueRef::Integer(number) => (number.cast_unsigned(), &[][..]),
+                ValueRef::Real(number) => (number.to_bits(), &[][..]),
+                ValueRef::Text(bytes) | ValueRef::Blob(bytes) => (bytes.len() as u64, bytes),
+            };
+            hasher.update([value.data_type() as u8]);
+            hasher.update(number.to_le_bytes());
+            hasher.update(bytes);
+        }
+    }
+    hasher.update([u8::MAX]);
+    Ok(())
+}
+
+/// Returns the module of the virtual table `name` in lower case, unless `sql` has an unusual form.
+fn find_module(name: &str, sql: &str) -> Option<String> {
+    const QUOTES: [char; 5] = ['"', '\'', '`', '[', ']'];
+    let sql = sql.strip_prefix("CREATE VIRTUAL TABLE ")?.trim_start_matches(QUOTES);
+    let sql = sql.strip_prefix(name)?.trim_start_matches(QUOTES).to_ascii_lowercase();
+    let (module, _) = sql.trim_start().strip_prefix("using")?.split_once('(')?;
+    Some(module.trim().to_owned())
 }

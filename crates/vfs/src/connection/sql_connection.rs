@@ -12,7 +12,7 @@ use std::cell::OnceCell;
 use std::ffi::{c_int, c_void};
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::ptr::NonNull;
+use std::ptr::{NonNull, null};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -36,7 +36,7 @@ use crate::like::{LinkedSqlite, define_like};
 /// An ORM has hundreds of statements. A host has few shared connections, but may have thousands of
 /// others.
 const SHARED_STATEMENT_CACHE_CAPACITY: usize = 1024;
-const OWN_STATEMENT_CACHE_CAPACITY: usize = 128;
+const OWN_STATEMENT_CACHE_CAPACITY: usize = 512;
 
 /// The size and number of the slots of a connection's allocator pool. SQLite's default has 48 KB.
 const LOOKASIDE_SLOTS: (c_int, c_int) = (640, 24);
@@ -98,12 +98,15 @@ impl SqlConnection {
             Connection::open_with_flags_and_vfs("main", flags, vfs_name)
         })?;
         // SAFETY: the connection is open, and `state` is dropped after it, here and in `drop`. The
-        // lookaside option takes a buffer, a slot size and a slot count.
+        // lookaside option takes a buffer, a slot size and a slot count, and the file control stores a
+        // pointer.
         unsafe {
             state.handle.set(connection.handle());
             let (option, buffer) = (ffi::SQLITE_DBCONFIG_LOOKASIDE, std::ptr::null_mut::<c_void>());
             let (slot_bytes, slot_count) = LOOKASIDE_SLOTS;
             ffi::sqlite3_db_config(connection.handle(), option, buffer, slot_bytes, slot_count);
+            let (operation, journal) = (ffi::SQLITE_FCNTL_JOURNAL_POINTER, state.journal.as_ptr());
+            ffi::sqlite3_file_control(connection.handle(), null(), operation, journal.cast());
             install_hooks(&state);
         }
         state.is_private.set(!RowCounts::can_restore());
@@ -203,8 +206,30 @@ impl SqlConnection {
         }
         let header = self.state.file.borrow_mut().read_header()?;
         let key = SchemaKey::read(self.get_connection(), SqliteHeader(&header), setup.cloned());
-        self.check_failure()?;
+        self.check_connection_failure()?;
         Ok(key?)
+    }
+
+    /// Drops what the virtual tables of `key` have cached from another commit or database.
+    #[inline]
+    pub fn refresh_virtual_tables(&self, key: &Arc<SchemaKey>) -> Result<(), Failure> {
+        if key.full_text_tables.is_empty() {
+            return Ok(());
+        }
+        let mut last_key = self.state.full_text_key.borrow_mut();
+        if !last_key.as_ref().is_some_and(|last_key| Arc::ptr_eq(last_key, key)) {
+            *last_key = Some(key.clone());
+        }
+        let result = key.full_text_tables.iter().try_for_each(|table| {
+            self.get_connection().prepare_cached(&table.refresh_sql)?.raw_execute().map(drop)
+        });
+        self.check_connection_failure()?;
+        Ok(result?)
+    }
+
+    /// As [`Self::check_failure`], after statements that may have connected a virtual table.
+    fn check_connection_failure(&self) -> Result<(), Failure> {
+        self.check_failure().inspect_err(|_| drop(self.reset_schema()))
     }
 
     /// Starts a call of the database that has `counts`.
@@ -379,8 +404,9 @@ impl SqlConnection {
         is_reusable
     }
 
-    /// Frees SQLite's cached pages.
+    /// Frees the cached statements, and SQLite's cached pages.
     pub fn release_memory(&self) {
+        self.get_connection().flush_prepared_statement_cache();
         let _ = self.get_connection().release_memory();
     }
 }

@@ -2,10 +2,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::ffi::CStr;
+use std::ptr::NonNull;
+use std::sync::Arc;
 
 use rusqlite::ffi;
 
 use super::flags::FlagLog;
+use super::schema_key::SchemaKey;
 use crate::commit::PendingCommit;
 use crate::file::{DatabaseFile, Failure};
 
@@ -27,6 +30,8 @@ pub(super) enum Phase {
 pub(super) struct ConnectionState {
     pub file: RefCell<DatabaseFile>,
     pub handle: Cell<*mut ffi::sqlite3>,
+    /// The main database's rollback journal, whether it is open or not.
+    pub journal: Cell<Option<NonNull<ffi::sqlite3_file>>>,
     pub phase: Cell<Phase>,
     /// The file's first failure in this call. It is the call's result, whatever the closure returns.
     pub failure: RefCell<Option<Failure>>,
@@ -47,6 +52,8 @@ pub(super) struct ConnectionState {
     pub statement_count: Cell<usize>,
     /// This call has compiled a schema change, so cached statements may describe another schema.
     pub has_compiled_schema_change: Cell<bool>,
+    /// The key with which the connection was last used, if that has a full-text table.
+    pub full_text_key: RefCell<Option<Arc<SchemaKey>>>,
     pub flags: RefCell<FlagLog>,
 }
 
