@@ -33,7 +33,7 @@ type HandleCommand = { handle: number } & (
 type Command =
   | HandleCommand
   | { operation: "open"; handle: number; name: string; create: boolean; epoch: number | null }
-  | { operation: "delete"; name: string }
+  | { operation: "delete" | "prefetch"; name: string }
   | { operation: "export" | "import"; name: string; path: string }
   | { operation: "list" | "get_peak_backlog" };
 
@@ -199,6 +199,9 @@ async function runCommand(id: number, command: Command): Promise<unknown> {
     case "delete":
       await host.delete(command.name);
       return "done";
+    case "prefetch":
+      await host.prefetch(command.name);
+      return "done";
     case "export":
       await host.export(command.name, command.path);
       return "done";
@@ -225,6 +228,7 @@ printLine({
     "catalog",
     "confirm_ownership",
     "get_peak_backlog",
+    "prefetch",
     "statement_modes",
     "calls",
     "synchronous_calls",

@@ -24,18 +24,23 @@ import {
 } from "./query.js";
 import { Queue } from "./queue.js";
 import { addChangedBody, isTimeSliceOver } from "./scheduler.js";
-import { getCurrentScope, installPromiseHooks, runInScope, Scope } from "./scope.js";
+import {
+  getCurrentScope,
+  installPromiseHooks,
+  resolveWithoutScope,
+  runInScope,
+  Scope,
+  subscribeWithoutScope,
+} from "./scope.js";
 import type { Session } from "./session.js";
 import { StatementFailure } from "./statement-failure.js";
 import { TrackedPromise } from "./tracked-promise.js";
+import { Transaction, type TransactionBody } from "./transaction.js";
 import { addRejectionObserver, removeRejectionObserver } from "./unhandled-rejections.js";
 import { sharedWords, type WordBuffer } from "./words.js";
 
 /** The number of statements after which a body checks whether to yield to the event loop. */
 const TIME_CHECK_INTERVAL = 32;
-
-/** Creates the argument of a body or a savepoint, and calls its function. */
-export type ScopeFunction = (body: AsynchronousBody, scope: Scope) => unknown;
 
 /** A statement whose promise has not settled. It is queued, in flight or failed. */
 interface PendingStatement {
@@ -67,7 +72,7 @@ export class AsynchronousBody extends Body {
 
   constructor(
     session: Session,
-    private readonly body: ScopeFunction,
+    private readonly body: TransactionBody<unknown>,
     isRequired: boolean,
     private readonly timeoutMs: number,
   ) {
@@ -77,9 +82,11 @@ export class AsynchronousBody extends Body {
 
   callFunction(): void {
     try {
-      Promise.resolve(this.body(this, this.scope)).then(
+      const { body } = this;
+      subscribeWithoutScope(
+        Promise.resolve(body(new Transaction(this, this.scope))),
         (value) => this.#handleSettlement(false, value),
-        (error: unknown) => this.#handleSettlement(true, error),
+        (error) => this.#handleSettlement(true, error),
       );
     } catch (error) {
       this.#handleSettlement(true, error);
@@ -230,8 +237,8 @@ export class AsynchronousBody extends Body {
   }
 
   /** The caller has checked the scope. Throws if a parameter is invalid. */
-  runOperation(operation: Operation): Promise<unknown> {
-    writeSharedRequest(operation);
+  runOperation(operation: Operation, parameters?: unknown[]): Promise<unknown> {
+    writeSharedRequest(operation, parameters);
     const isQueued = this.#pendingStatements?.first !== undefined;
     const yields =
       !isQueued && ++this.#statementCount % TIME_CHECK_INTERVAL === 0 && isTimeSliceOver();
@@ -241,7 +248,7 @@ export class AsynchronousBody extends Body {
     this.#requestRound();
     const response = this.session.submitOperation(RUN_STATEMENT, this);
     const error = response && this.#readStatus(response);
-    if (response && !error) return Promise.resolve(operation.readResult(response));
+    if (response && !error) return resolveWithoutScope(operation.readResult(response));
     return this.#addPendingStatement(operation, undefined, error);
   }
 
@@ -283,7 +290,7 @@ export class AsynchronousBody extends Body {
   }
 
   /** The caller has checked the scope. */
-  runSavepoint(body: ScopeFunction): Promise<unknown> {
+  runSavepoint(body: TransactionBody<unknown>): Promise<unknown> {
     const promise = TrackedPromise.create();
     const parent = this.#innermostScope;
     const scope = (this.#innermostScope = new Scope(this, parent));
@@ -306,14 +313,14 @@ export class AsynchronousBody extends Body {
     this.#requestRound();
   }
 
-  async #runInSavepoint(scope: Scope, body: ScopeFunction): Promise<unknown> {
+  async #runInSavepoint(scope: Scope, body: TransactionBody<unknown>): Promise<unknown> {
     const runOwnOperation = (operation: Operation) => {
       this.checkScope(scope);
       return this.runOperation(operation);
     };
     await runOwnOperation(BEGIN_SAVEPOINT);
     try {
-      const value = await runInScope(scope, () => body(this, scope));
+      const value = await runInScope(scope, () => body(new Transaction(this, scope)));
       await runOwnOperation(RELEASE_SAVEPOINT);
       return value;
     } catch (error) {

@@ -1,9 +1,10 @@
 /** A call whose statements are all known, so that it runs on a library thread in one step. */
 
 import { Call, readError } from "./call.js";
+import { EncodedResult } from "./encoded-result.js";
 import { checkInteger, UsageError } from "./errors.js";
 import { IS_REQUIRED, RUN_BATCH, STATUS_OK } from "./native.js";
-import { MODE_QUERY, type Operation } from "./query.js";
+import { MODE_QUERY, type Query, type ResultReader } from "./query.js";
 import type { Session, StepHandler, Task } from "./session.js";
 import { Statement } from "./statement.js";
 import type { SqlArgument } from "./types.js";
@@ -23,30 +24,35 @@ export type BatchEntry = readonly [
 const isArray: (value: unknown) => boolean = Array.isArray;
 
 /** The statements of `Database.batch`. Its result is an array of theirs. */
-export class QueryList implements Operation {
-  readonly #queries: Operation[] = [];
-
-  constructor(session: Session, entries: readonly BatchEntry[]) {
-    if (!isArray(entries)) throw new UsageError("entries must be an array");
-    for (const entry of entries) {
-      if (!isArray(entry) || entry.length > 3)
-        throw new UsageError("each entry must be [statement, parameters?, expectedRowCount?]");
-      const [statement, parameters, count] = [entry[0], entry[1], entry[2]];
-      if (count !== undefined) checkInteger("expectedRowCount", count, 0, Number.MAX_SAFE_INTEGER);
-      const sqlArguments = parameters === undefined ? [] : [parameters];
-      this.#queries.push(
-        Statement.createQuery(session, statement, MODE_QUERY, sqlArguments, count),
-      );
-    }
-  }
-
-  writeRequest(words: WordBuffer): void {
-    for (const query of this.#queries) query.writeRequest(words);
-  }
+class QueryList implements ResultReader {
+  constructor(private readonly queries: Query[]) {}
 
   readResult(response: WordBuffer): unknown[] {
-    return this.#queries.map((query) => query.readResult(response));
+    return this.queries.map((query) => query.readResult(response));
   }
+}
+
+/** Writes the request of `Database.batch` to `sharedWords`, once no getter of `entries` can run. */
+export function writeBatchRequest(session: Session, entries: readonly BatchEntry[]): ResultReader {
+  if (!isArray(entries)) throw new UsageError("entries must be an array");
+  const entryCount = entries.length;
+  const queries = new Array<Query>(entryCount);
+  const parameterLists = new Array<unknown[]>(entryCount);
+  const rowCounts = new Array<number | undefined>(entryCount);
+  for (let index = 0; index < entryCount; index++) {
+    const entry = entries[index];
+    if (!entry || !isArray(entry) || entry.length > 3)
+      throw new UsageError("each entry must be [statement, parameters?, expectedRowCount?]");
+    const parameters = entry[1];
+    const count = (rowCounts[index] = entry[2]);
+    if (count !== undefined) checkInteger("expectedRowCount", count, 0, Number.MAX_SAFE_INTEGER);
+    const { text } = (queries[index] = Statement.getQuery(session, entry[0], MODE_QUERY));
+    parameterLists[index] = text.arrangeParameters(parameters === undefined ? [] : [parameters]);
+  }
+  sharedWords.clear();
+  for (let index = 0; index < entryCount; index++)
+    queries[index]?.writeRequest(sharedWords, parameterLists[index], rowCounts[index]);
+  return new QueryList(queries);
 }
 
 export class Batch implements Task, StepHandler {
@@ -58,7 +64,7 @@ export class Batch implements Task, StepHandler {
   /** `nativeOperation` is `RUN_BATCH` or `RUN_AUTOCOMMIT`. */
   constructor(
     private readonly session: Session,
-    private readonly operation: Operation,
+    private readonly reader: ResultReader,
     private readonly nativeOperation: number,
     private readonly isRequired: boolean,
   ) {
@@ -82,11 +88,13 @@ export class Batch implements Task, StepHandler {
     if (response) this.handleResponse(response);
   }
 
+  /** A successful response is an event, whose memory is never reused. */
   handleResponse(response: WordBuffer): void {
-    const [status, sequence] = [response.readNumber(), response.readNumber()];
+    const status = response.readNumber();
+    const sequence = response.readNumber();
     if (status === STATUS_OK) {
       this.session.recordCommitted(sequence);
-      this.call.complete(sequence, this.operation.readResult(response));
+      this.call.complete(sequence, new EncodedResult(this.reader, response));
     } else {
       const error = readError(response, this.nativeOperation === RUN_BATCH);
       this.call.handleFailure(status, sequence, error);

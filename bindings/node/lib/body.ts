@@ -9,7 +9,7 @@ import { AsyncResource } from "node:async_hooks";
 import { Call, readError } from "./call.js";
 import { PagegateError, type StoppedError, UsageError } from "./errors.js";
 import { BEGIN, COMMIT, IS_REQUIRED, NEEDS_LOCAL, ROLL_BACK, STATUS_OK } from "./native.js";
-import { recordBodyStart } from "./scheduler.js";
+import { isSchedulerOnStack, recordBodyStart, writeNextDatabaseIds } from "./scheduler.js";
 import { invokeOwner, Scope, type ScopeOwner } from "./scope.js";
 import type { ActiveBody, Session, StepHandler, Task } from "./session.js";
 import { sharedWords, type WordBuffer } from "./words.js";
@@ -73,24 +73,25 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
     session.beginBody(this);
     this.state = "beginning";
     const flags = (this.isRequired ? IS_REQUIRED : 0) | (this.isSynchronous ? NEEDS_LOCAL : 0);
+    writeNextDatabaseIds(sharedWords.clear());
     this.#submitOperation(BEGIN | flags);
   }
 
   #submitOperation(operation: number): void {
-    sharedWords.clear();
     const response = this.session.submitOperation(operation, this);
     if (response) this.handleResponse(response);
     else if (this.state === "beginning") this.handleQueued();
   }
 
   handleResponse(response: WordBuffer): void {
-    const [status, sequence] = [response.readNumber(), response.readNumber()];
+    const status = response.readNumber();
+    const sequence = response.readNumber();
     const { call, session } = this;
     if (status === STATUS_OK && this.state === "beginning") {
       this.state = "open";
       recordBodyStart(this.isSynchronous);
-      if (this.#callerContext) this.#callerContext.runInAsyncScope(invokeOwner, null, this.scope);
-      else invokeOwner(this.scope);
+      if (this.#callerContext) this.#callerContext.runInAsyncScope(this.#invokeFunction, this);
+      else this.#invokeFunction();
       this.handleReturn();
       return;
     }
@@ -110,6 +111,10 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
     session.endBody();
   }
 
+  #invokeFunction(): void {
+    invokeOwner(this.scope, !isSchedulerOnStack());
+  }
+
   protected recordValue(value: unknown): void {
     if (!this.hasFailed) this.result = value;
   }
@@ -124,6 +129,7 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
   /** Commits, or rolls back after `recordFailure`. No statement is in flight. */
   protected endTransaction(): void {
     this.state = "ending";
+    sharedWords.clear();
     this.#submitOperation(this.hasFailed ? ROLL_BACK : COMMIT);
   }
 

@@ -1,22 +1,27 @@
+import { EncodedResult } from "./encoded-result.js";
 import { createError, StoppedError } from "./errors.js";
 import { STATUS_FAILED } from "./native.js";
+import type { Waiter } from "./progress.js";
 import type { Session } from "./session.js";
 import { Gated, LazyPromise } from "./ticket.js";
 import type { WordBuffer } from "./words.js";
 
-interface Deferred<T> {
-  readonly promise: Promise<T>;
-  readonly resolve: (value: T) => void;
-  readonly reject: (error: unknown) => void;
+/** A promise and its resolving functions. That of `durable()` becomes the call's waiter. */
+class Deferred<T> implements Waiter {
+  sequence = 0;
+  value: unknown;
+  next: Waiter | undefined;
+  readonly promise = new Promise<T>(captureResolvers);
+  readonly resolve = capturedResolve as (value: T) => void;
+  readonly reject = capturedReject;
 }
 
-function createDeferred<T>(): Deferred<T> {
-  let resolve!: Deferred<T>["resolve"], reject!: Deferred<T>["reject"];
-  const promise = new Promise<T>((resolvePromise, rejectPromise) => {
-    resolve = resolvePromise;
-    reject = rejectPromise;
-  });
-  return { promise, resolve, reject };
+let capturedResolve: (value: never) => void;
+let capturedReject: (error: unknown) => void;
+
+function captureResolvers(resolve: typeof capturedResolve, reject: typeof capturedReject): void {
+  capturedResolve = resolve;
+  capturedReject = reject;
 }
 
 /** Reads the rest of a response whose status is not `STATUS_OK`. */
@@ -43,7 +48,7 @@ export class Call<T> extends LazyPromise<Gated<T>> {
   readonly #isRequired: boolean;
   /** Set once the call has committed locally. */
   #sequence: number | undefined;
-  #value: T | undefined;
+  #value: T | EncodedResult | undefined;
   #isSubscribed = false;
   #local: Deferred<Gated<T>> | undefined;
   #durable: Deferred<T> | undefined;
@@ -57,35 +62,42 @@ export class Call<T> extends LazyPromise<Gated<T>> {
 
   /** Resolves with the call's value once its commit, and everything that it read, is durable. */
   durable(): Promise<T> {
-    if (this.#sequence !== undefined)
-      return this.#session.waitFor(this.#sequence, this.#value as T);
+    if (this.#sequence !== undefined) return this.#queueWaiter(new Deferred(), this.#sequence);
     this.#isSubscribed = true;
     if (this.#local) return this.#local.promise.then((gated) => gated.durable());
-    return (this.#durable ??= createDeferred()).promise;
+    return (this.#durable ??= new Deferred()).promise;
   }
 
   /** @internal */
   protected getPromise(): Promise<Gated<T>> {
     this.#isSubscribed = true;
     if (!this.#local) {
-      this.#local = createDeferred();
+      this.#local = new Deferred();
       if (this.#sequence !== undefined) this.#resolveLocal(this.#sequence);
     }
     return this.#local.promise;
   }
 
   #resolveLocal(sequence: number): void {
-    this.#local?.resolve(new Gated(this.#session, sequence, this.#value));
+    this.#local?.resolve(
+      new Gated(this.#session, sequence, EncodedResult.decode(this.#value) as T),
+    );
+  }
+
+  #queueWaiter(waiter: Deferred<T>, sequence: number): Promise<T> {
+    waiter.sequence = sequence;
+    waiter.value = this.#value;
+    this.#session.queueWaiter(waiter);
+    return waiter.promise;
   }
 
   /** @internal The call has committed locally. */
-  complete(sequence: number, value: T): void {
-    const durable = this.#durable;
+  complete(sequence: number, value: T | EncodedResult): void {
     this.hasEnded = true;
     this.#sequence = sequence;
     this.#value = value;
     this.#resolveLocal(sequence);
-    if (durable) this.#session.addWaiter(sequence, value, durable.resolve, durable.reject);
+    if (this.#durable) void this.#queueWaiter(this.#durable, sequence);
   }
 
   /** @internal Handles a response whose status is not `STATUS_OK`. */
@@ -119,7 +131,7 @@ export class Call<T> extends LazyPromise<Gated<T>> {
     const isReportedElsewhere = this.#durable && !this.#local;
     this.hasEnded = true;
     this.#durable?.reject(error);
-    (this.#local ??= createDeferred()).reject(error);
+    (this.#local ??= new Deferred()).reject(error);
     if (isReportedElsewhere) this.#local.promise.catch(() => undefined);
     // A stop fails every later ticket by itself.
     if (!(error instanceof StoppedError && (this.#session.stopError ?? this.#session.closingError)))

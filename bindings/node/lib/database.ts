@@ -1,6 +1,6 @@
 import { EventEmitter } from "node:events";
 import { AsynchronousBody } from "./asynchronous-body.js";
-import { Batch, type BatchEntry, QueryList } from "./batch.js";
+import { Batch, type BatchEntry, writeBatchRequest } from "./batch.js";
 import { Call } from "./call.js";
 import { findDeadlock, recordOutgoingCall } from "./deadlocks.js";
 import {
@@ -21,7 +21,7 @@ import type { Session, Task } from "./session.js";
 import { Statement } from "./statement.js";
 import { getSynchronousBody, SynchronousBody as SynchronousTask } from "./synchronous-body.js";
 import { Ticket } from "./ticket.js";
-import { createScopeFunction, type TransactionBody } from "./transaction.js";
+import type { TransactionBody } from "./transaction.js";
 import type { Outcome, QueryResult, SqlArgument, SqlRow } from "./types.js";
 
 /** Rejects an async function at compile time. */
@@ -83,6 +83,14 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     return this.#session.native.getGeneration();
   }
 
+  /**
+   * Identifies the database's history. It changes when the name is deleted and created again, or an
+   * operator accepts a loss. Sequence numbers are comparable only within one timeline.
+   */
+  getTimeline(): string {
+    return this.#session.native.getTimeline();
+  }
+
   /** The number of local commits, counted over all generations. */
   get committed(): number {
     return this.#session.committed;
@@ -129,7 +137,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
         return new SynchronousTask(session, body as () => unknown, isRequired);
       const timeoutMs = options?.idleTimeoutMs ?? session.durabilityTimeoutMs;
       checkInteger("idleTimeoutMs", timeoutMs, 1, MAX_TIMEOUT_MS);
-      return new AsynchronousBody(session, createScopeFunction(body), isRequired, timeoutMs);
+      return new AsynchronousBody(session, body, isRequired, timeoutMs);
     });
   }
 
@@ -145,16 +153,19 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
 
   /** Runs `entries` in one transaction on a library thread. It costs the event loop least. */
   batch(entries: readonly BatchEntry[], options?: CallOptions): Call<QueryResult[]> {
-    return this.#startCall("batch()", options, (isRequired) =>
-      this.#createBatch(new QueryList(this.#session, entries), RUN_BATCH, isRequired),
+    return this.#startCall(
+      "batch()",
+      options,
+      (isRequired) =>
+        new Batch(this.#session, writeBatchRequest(this.#session, entries), RUN_BATCH, isRequired),
     );
   }
 
   /** Runs one statement outside a transaction, as `VACUUM` and some pragmas require. */
   execute<Row = SqlRow>(sql: Statement<Row> | string, ...parameters: SqlArgument[]): Call<Row[]> {
     return this.#startCall("execute()", undefined, () => {
-      const query = Statement.createQuery(this.#session, sql, MODE_ALL, parameters);
-      return this.#createBatch(query, RUN_AUTOCOMMIT, false);
+      const query = Statement.getQuery(this.#session, sql, MODE_ALL);
+      return this.#createAutocommit(query, query.text.arrangeParameters(parameters));
     });
   }
 
@@ -164,7 +175,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
    */
   executeScript(sql: string, ...extraArguments: never[]): Call<void> {
     return this.#startCall("executeScript()", undefined, () =>
-      this.#createBatch(new Script(sql, extraArguments), RUN_AUTOCOMMIT, false),
+      this.#createAutocommit(new Script(sql, extraArguments)),
     );
   }
 
@@ -178,9 +189,9 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     return getSynchronousBody(this.#session, "savepoint()").runSavepoint<T>(body);
   }
 
-  #createBatch(operation: Operation, nativeOperation: number, isRequired: boolean): Batch {
-    writeSharedRequest(operation);
-    return new Batch(this.#session, operation, nativeOperation, isRequired);
+  #createAutocommit(operation: Operation, parameters?: unknown[]): Batch {
+    writeSharedRequest(operation, parameters);
+    return new Batch(this.#session, operation, RUN_AUTOCOMMIT, false);
   }
 
   /** Queues the task of `createTask`, or refuses the call if that throws or the queue is full. */
@@ -189,7 +200,8 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     options: CallOptions | undefined,
     createTask: (isRequired: boolean) => CallTask,
   ): Call<T> {
-    const [session, isRequired] = [this.#session, Boolean(options?.required)];
+    const session = this.#session;
+    const isRequired = Boolean(options?.required);
     const caller = getCurrentScope()?.owner;
     const nestingError = caller && this.#findNestingError(caller, operation);
     let task;

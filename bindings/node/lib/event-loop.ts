@@ -52,12 +52,15 @@ export function releaseDatabaseId(databaseId: number): void {
 /** See `native/notifier.rs` for the format. */
 export function dispatchEvents(memory: ArrayBuffer): void {
   const events = new WordBuffer(memory);
-  while (events.index * Float64Array.BYTES_PER_ELEMENT < memory.byteLength) {
-    const [databaseId, value] = [events.readNumber(), events.readNumber()];
+  const length = memory.byteLength / Float64Array.BYTES_PER_ELEMENT;
+  while (events.index < length) {
+    const databaseId = events.readNumber();
+    const value = events.readNumber();
     const slotListener = listeners[databaseId & SLOT_MASK];
     const listener = slotListener?.id === databaseId ? slotListener : undefined;
     if (value === EVENT_BATCH_END) {
-      const [batchIndex, wordCount] = [events.readNumber(), events.readNumber()];
+      const batchIndex = events.readNumber();
+      const wordCount = events.readNumber();
       const endIndex = events.index + wordCount;
       listener?.handleBatchEnd(batchIndex, events);
       events.index = endIndex;

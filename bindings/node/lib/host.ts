@@ -10,6 +10,7 @@ import {
 } from "./errors.js";
 import { allocateDatabaseId, dispatchEvents, releaseDatabaseId } from "./event-loop.js";
 import { connect, type NativeHost } from "./native.js";
+import { Prefetch } from "./prefetch.js";
 import { getCurrentScope } from "./scope.js";
 import { Session } from "./session.js";
 import type { DatabaseInfo, HostStatistics } from "./types.js";
@@ -50,8 +51,8 @@ async function waitForSettlement(promises: Promise<unknown>[], timeoutMs: number
   timer.abort();
 }
 
-function createDrainError(): StoppedError {
-  return new StoppedError("STOPPED_CLOSED", "the host was drained during the open");
+function createDrainError(operation = "open"): StoppedError {
+  return new StoppedError("STOPPED_CLOSED", `the host was drained during the ${operation}`);
 }
 
 /** The bound of `#unnoticedLossNames`. */
@@ -65,6 +66,8 @@ export class Host {
   readonly #databases = new Map<string, Set<Database>>();
   /** The databases that lost a commit with no `stop` listener and no `close()`, for `drain`. */
   readonly #unnoticedLossNames = new Set<string>();
+  /** The prefetches that have not been closed, by name. */
+  readonly #prefetches = new Map<string, Set<Prefetch>>();
   #startedDrainCount = 0;
   #finishedDrainCount = 0;
 
@@ -100,6 +103,7 @@ export class Host {
       releaseDatabaseId(id);
       throw error;
     }
+    this.#closePrefetches(name);
     const session = new Session(id, name, native, this.#durabilityTimeoutMs);
     const database = new Database(session, () => {
       if (this.#unnoticedLossNames.size < MAX_LOSS_NAME_COUNT) this.#unnoticedLossNames.add(name);
@@ -122,6 +126,30 @@ export class Host {
 
   openOrCreate(name: string): Promise<Database> {
     return this.open(name, { create: true });
+  }
+
+  /**
+   * Copies a database to this host, without fencing or delaying its owner, and resolves once its
+   * pages are local. They then follow the owner's durable commits, so that after an open no call
+   * waits for a page. It fails if it overlaps a `drain`.
+   */
+  async prefetch(name: string): Promise<Prefetch> {
+    const drainCount = this.#finishedDrainCount;
+    const native = await awaitNative(() => this.#native.prefetch(name));
+    if (this.#startedDrainCount !== drainCount) {
+      native.release();
+      throw createDrainError("prefetch");
+    }
+    const prefetches = this.#prefetches.get(name) ?? new Set();
+    const prefetch = new Prefetch(name, native, () => {
+      if (prefetches.delete(prefetch) && prefetches.size === 0) this.#prefetches.delete(name);
+    });
+    this.#prefetches.set(name, prefetches.add(prefetch));
+    return prefetch;
+  }
+
+  #closePrefetches(name: string): void {
+    for (const prefetch of this.#prefetches.get(name) ?? []) prefetch.close();
   }
 
   /** Lists the databases in the order of their names, without fencing any. */
@@ -157,6 +185,7 @@ export class Host {
     if (getCurrentScope()) throw new UsageError("drain() cannot be called inside a body");
     const databases = [...this.#databases.values()].flatMap((generations) => [...generations]);
     this.#startedDrainCount++;
+    for (const name of this.#prefetches.keys()) this.#closePrefetches(name);
     await waitForSettlement(
       databases.map((database) => database.close()),
       timeoutMs,

@@ -24,6 +24,7 @@ export {
   type OutputGateOptions,
 } from "./output-gate.js";
 export { getPlacementKey, selectHost } from "./placement.js";
+export { Prefetch } from "./prefetch.js";
 export { Statement } from "./statement.js";
 export { Gated, Ticket } from "./ticket.js";
 export { Transaction, type TransactionBody } from "./transaction.js";

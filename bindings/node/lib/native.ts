@@ -42,11 +42,16 @@ export interface NativeDatabase {
   stopAfterCalls(): void;
   checkRunning(): void;
   getGeneration(): string;
+  getTimeline(): string;
   getFlushed(): number;
   formatTicketId(sequence: number, isApplied: boolean): string;
   getOutcome(ticketId: string): Outcome;
   confirmOwnership(): Promise<void>;
   close(): Promise<void>;
+}
+
+export interface NativePrefetch {
+  release(): void;
 }
 
 export interface NativeHost {
@@ -57,6 +62,7 @@ export interface NativeHost {
     epoch: bigint | undefined,
     pragmas: string[][],
   ): Promise<NativeDatabase>;
+  prefetch(name: string): Promise<NativePrefetch>;
   list(): Promise<DatabaseInfo[]>;
   delete(name: string, epoch?: bigint): Promise<void>;
   import(path: string, name: string): Promise<void>;

@@ -1,13 +1,19 @@
+import { EncodedResult } from "./encoded-result.js";
 import { StoppedError } from "./errors.js";
 import type { NativeDatabase } from "./native.js";
 import { UnhandledCalls } from "./unhandled-calls.js";
 
-interface Waiter {
+export interface Waiter {
   sequence: number;
+  /** It may be an `EncodedResult`. */
   value: unknown;
   resolve: (value: never) => void;
-  reject: (error: StoppedError) => void;
+  reject: (error: never) => void;
   next: Waiter | undefined;
+}
+
+function resolveWaiter(waiter: Waiter): void {
+  waiter.resolve(EncodedResult.decode(waiter.value) as never);
 }
 
 /** The event loop's copy of one generation's counters, and the callbacks that wait for them. */
@@ -37,13 +43,18 @@ export class Progress {
     resolve: (value: T) => void,
     reject: (error: StoppedError) => void,
   ): void {
-    if (sequence <= this.flushed) {
-      resolve(value);
-    } else if (this.stopError) {
-      reject(this.describeStop(this.stopError, sequence, true));
-    } else {
-      this.#insertWaiter({ sequence, value, resolve, reject, next: undefined });
-    }
+    this.queueWaiter({ sequence, value, resolve, reject, next: undefined });
+  }
+
+  /** As `addWaiter`. */
+  queueWaiter(waiter: Waiter): void {
+    if (waiter.sequence <= this.flushed) resolveWaiter(waiter);
+    else if (this.stopError) this.#rejectWaiter(waiter, this.stopError);
+    else this.#insertWaiter(waiter);
+  }
+
+  #rejectWaiter(waiter: Waiter, error: StoppedError): void {
+    waiter.reject(this.describeStop(error, waiter.sequence, true) as never);
   }
 
   #insertWaiter(waiter: Waiter): void {
@@ -80,12 +91,11 @@ export class Progress {
 
   advance(flushed: number): void {
     this.flushed = flushed;
-    for (let waiter; (waiter = this.#takeWaiter(flushed));) waiter.resolve(waiter.value as never);
+    for (let waiter; (waiter = this.#takeWaiter(flushed));) resolveWaiter(waiter);
   }
 
   stop(error: StoppedError): void {
     this.stopError = error;
-    for (let waiter; (waiter = this.#takeWaiter(Infinity));)
-      waiter.reject(this.describeStop(error, waiter.sequence, true));
+    for (let waiter; (waiter = this.#takeWaiter(Infinity));) this.#rejectWaiter(waiter, error);
   }
 }

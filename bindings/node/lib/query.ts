@@ -1,4 +1,4 @@
-/** One execution of a statement: its request, and the decoding of its result. */
+/** The request of a statement, and the decoding of its result. */
 
 import { UsageError } from "./errors.js";
 import { IS_SCRIPT, READS_ALL_ROWS, READS_FIRST_ROW } from "./native.js";
@@ -17,15 +17,18 @@ export const MODE_ALL = READS_ALL_ROWS;
 export const MODE_QUERY = READS_ALL_ROWS | RETURNS_COUNTS;
 export const ROW_FORMAT_FLAGS = PLUCKS_ROWS | RETURNS_RAW_ROWS;
 
-export interface Operation {
-  /** Appends the request. It runs no code of the application, which could reuse `words`. */
-  writeRequest(words: WordBuffer): void;
+export interface ResultReader {
   readResult(response: WordBuffer): unknown;
 }
 
+export interface Operation extends ResultReader {
+  /** Appends the request. It runs no code of the application, which could reuse `words`. */
+  writeRequest(words: WordBuffer, parameters?: unknown[]): void;
+}
+
 /** Replaces the contents of `sharedWords` with the request of `operation`. */
-export function writeSharedRequest(operation: Operation): void {
-  operation.writeRequest(sharedWords.clear());
+export function writeSharedRequest(operation: Operation, parameters?: unknown[]): void {
+  operation.writeRequest(sharedWords.clear(), parameters);
 }
 
 /** Any number of statements without parameters. Their rows are discarded. */
@@ -49,33 +52,31 @@ export class Script implements Operation {
   }
 }
 
+/** A statement in one mode. It holds nothing of an execution, so all of them share it. */
 export class Query implements Operation {
   /** The columns that the request names. `text.columns` can change before the response arrives. */
   private readonly columns: Columns;
-  private readonly parameters: unknown[];
 
   constructor(
-    private readonly text: SqlText,
-    private readonly mode: number,
-    sqlArguments: unknown[],
-    private readonly expectedRowCount = -1,
+    readonly text: SqlText,
+    readonly mode: number,
   ) {
-    this.parameters = text.arrangeParameters(sqlArguments);
     this.columns = text.columns;
   }
 
-  writeRequest(words: WordBuffer): void {
+  writeRequest(words: WordBuffer, parameters: unknown[] = [], expectedRowCount = -1): void {
     words.writeNumber(this.mode);
-    words.writeNumber(this.expectedRowCount);
+    words.writeNumber(expectedRowCount);
     words.writeWords(this.columns.requestWords);
-    words.writeNumber(this.parameters.length);
-    let position = 0;
-    for (const value of this.parameters) words.writeParameter(value, ++position);
+    words.writeNumber(parameters.length);
+    for (let index = 0; index < parameters.length; index++)
+      words.writeParameter(parameters[index], index + 1);
   }
 
   readResult(response: WordBuffer): unknown {
     const { mode } = this;
-    const [columnCount, rowCount] = [response.readNumber(), response.readNumber()];
+    const columnCount = response.readNumber();
+    const rowCount = response.readNumber();
     const encodedNames = response.readValue() as Buffer | null;
     const { names } = encodedNames ? this.text.updateColumns(encodedNames) : this.columns;
     let rows;
@@ -87,7 +88,8 @@ export class Query implements Operation {
     } else if (rowCount > 0) {
       rows = readRow(response, mode, columnCount, names);
     }
-    const [changes, lastInsertRowid] = [response.readValue(), response.readValue()];
+    const changes = response.readValue();
+    const lastInsertRowid = response.readValue();
     if (!(mode & RETURNS_COUNTS)) return rows;
     return mode & READS_ALL_ROWS
       ? { rows, changes, lastInsertRowid }
@@ -95,10 +97,18 @@ export class Query implements Operation {
   }
 }
 
+export function getQuery(text: SqlText, mode: number): Query {
+  const queries = text.columns.queries as Query[];
+  for (const query of queries) if (query.mode === mode) return query;
+  const query = new Query(text, mode);
+  queries.push(query);
+  return query;
+}
+
 function readRow(response: WordBuffer, mode: number, count: number, names: readonly string[]) {
   if (mode & ROW_FORMAT_FLAGS) {
-    const values = [];
-    while (values.length < count) values.push(response.readValue());
+    const values = new Array<SqlValue>(count);
+    for (let index = 0; index < count; index++) values[index] = response.readValue();
     return mode & PLUCKS_ROWS ? values[0] : values;
   }
   const row: Record<string, SqlValue> = {};
@@ -112,6 +122,6 @@ function readRow(response: WordBuffer, mode: number, count: number, names: reado
 
 const DATA_PROPERTY = { enumerable: true, writable: true, configurable: true };
 
-export const BEGIN_SAVEPOINT = new Query(getSqlText("SAVEPOINT pagegate"), 0, []);
-export const RELEASE_SAVEPOINT = new Query(getSqlText("RELEASE pagegate"), 0, []);
+export const BEGIN_SAVEPOINT = new Query(getSqlText("SAVEPOINT pagegate"), 0);
+export const RELEASE_SAVEPOINT = new Query(getSqlText("RELEASE pagegate"), 0);
 export const ROLL_BACK_SAVEPOINT = new Script("ROLLBACK TO pagegate; RELEASE pagegate");

@@ -1,34 +1,41 @@
-/** A first-in, first-out queue. `Array.shift` takes linear time on a long array. */
+/**
+ * A first-in, first-out queue. `Array.shift` takes linear time on a long array. Most queues hold
+ * at most one item, which needs no allocation.
+ */
 export class Queue<T> {
   length = 0;
-  #first: Node<T> | undefined;
+  first: T | undefined;
+  #second: Node<T> | undefined;
   #last: Node<T> | undefined;
 
-  get first(): T | undefined {
-    return this.#first?.item;
-  }
-
   push(item: T): void {
+    if (this.length++ === 0) {
+      this.first = item;
+      return;
+    }
     const node = { item, next: undefined };
     if (this.#last) this.#last.next = node;
-    else this.#first = node;
+    else this.#second = node;
     this.#last = node;
-    this.length++;
   }
 
   shift(): T | undefined {
-    const node = this.#first;
-    if (!node) return undefined;
-    this.#first = node.next;
+    if (this.length === 0) return undefined;
+    const item = this.first;
+    const node = this.#second;
+    this.length--;
+    this.first = node?.item;
+    if (!node) return item;
+    this.#second = node.next;
     if (!node.next) this.#last = undefined;
     // A promoted node would otherwise keep its successors alive until a full collection.
     node.next = undefined;
-    this.length--;
-    return node.item;
+    return item;
   }
 
   *[Symbol.iterator](): Iterator<T> {
-    for (let node = this.#first; node; node = node.next) yield node.item;
+    if (this.length > 0) yield this.first as T;
+    for (let node = this.#second; node; node = node.next) yield node.item;
   }
 }
 

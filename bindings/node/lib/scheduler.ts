@@ -14,13 +14,15 @@ import { setImmediate } from "node:timers";
 import { clearCallbackOrigin } from "./callback-origin.js";
 import { Queue } from "./queue.js";
 import { isBodyOnStack } from "./scope.js";
+import type { WordBuffer } from "./words.js";
 
 export interface RoundListener {
   /** Must not throw. */
   handleRound(): void;
 }
 
-const TIME_SLICE_MS = 4;
+const TIME_SLICE_MS = 1;
+const PREFETCH_DISTANCE = 3;
 
 /** Captured now, because a test's fake timers may replace them. */
 const nextTick = process.nextTick.bind(process);
@@ -28,10 +30,14 @@ const resolvedPromise = Promise.resolve();
 
 /** The bodies that have made progress since the previous round. */
 const changedBodies = new Queue<RoundListener>();
-/** The databases whose next call can start. */
-const readySessions = new Queue<RoundListener>();
+/** The databases whose next call can start, from `readyIndex` on, and their identifiers. */
+const readySessions: RoundListener[] = [];
+const readyIds: number[] = [];
+let readyIndex = 0;
 let isRoundRequested = false;
 let hasStartedBody = false;
+/** Whether only the scheduler, and no code of the application, is on the stack. */
+let isStartingBodies = false;
 /** Undefined if no time slice has begun in this turn of the event loop. */
 let timeSliceEndMs: number | undefined;
 /** Whether a synchronous body has started, and its caller has not yielded to microtasks since. */
@@ -53,12 +59,36 @@ function runRound(): void {
   clearCallbackOrigin();
   isBodyOnStack();
   for (let count = changedBodies.length; count > 0; count--) changedBodies.shift()?.handleRound();
-  while (readySessions.length > 0 && canStartBody(false)) readySessions.shift()?.handleRound();
+  startReadySessions();
+}
+
+function startReadySessions(): void {
+  isStartingBodies = true;
+  while (readyIndex < readySessions.length && canStartBody(false))
+    readySessions[readyIndex++]?.handleRound();
+  isStartingBodies = false;
+  if (2 * readyIndex <= readySessions.length) return;
+  for (const items of [readySessions, readyIds]) {
+    items.copyWithin(0, readyIndex);
+    items.length -= readyIndex;
+  }
+  readyIndex = 0;
+}
+
+/** Writes the request of `BEGIN`: the databases of the next bodies, whose state the addon prefetches. */
+export function writeNextDatabaseIds(words: WordBuffer): void {
+  const endIndex = Math.min(readyIndex + PREFETCH_DISTANCE, readyIds.length);
+  for (let index = readyIndex; index < endIndex; index++) words.writeNumber(readyIds[index] ?? 0);
+}
+
+/** If so, no `vm` timeout can terminate a body that starts now. */
+export function isSchedulerOnStack(): boolean {
+  return isStartingBodies;
 }
 
 function endTimeSlice(): void {
   timeSliceEndMs = undefined;
-  if (readySessions.length > 0) requestRound();
+  if (readyIndex < readySessions.length) requestRound();
 }
 
 /** Begins a time slice if none has begun. */
@@ -96,7 +126,8 @@ export function addChangedBody(body: RoundListener): void {
   requestRound();
 }
 
-export function addReadySession(session: RoundListener): void {
+export function addReadySession(session: RoundListener, databaseId: number): void {
   readySessions.push(session);
+  readyIds.push(databaseId);
   requestRound();
 }

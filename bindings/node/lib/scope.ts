@@ -56,6 +56,8 @@ export class Scope {
 let currentScope: Scope | undefined;
 /** The body whose function is on the stack, unless it was terminated. Bodies never nest there. */
 let invokedOwner: ScopeOwner | undefined;
+/** Whether a `vm` timeout could terminate `invokedOwner`. */
+let isTerminable = false;
 let hasPromiseHooks = false;
 /** Set from the start of an `await` until that creates its first promise. */
 let awaitedPromise: { receivers: Promise<unknown>[] } | undefined;
@@ -107,7 +109,7 @@ export function installPromiseHooks(): void {
 export function isBodyOnStack(): boolean {
   const owner = invokedOwner;
   if (!owner) return false;
-  if (isInsideBody()) return true;
+  if (!isTerminable || isInsideBody()) return true;
   invokedOwner = undefined;
   if (currentScope?.owner === owner) currentScope = undefined;
   owner.handleTermination();
@@ -140,11 +142,36 @@ function callInvokedFunction(): void {
 }
 
 /** Calls the function of the body that owns `scope`. No other body is on the stack. */
-export function invokeOwner(scope: Scope): void {
+export function invokeOwner(scope: Scope, canBeTerminated: boolean): void {
   const outerScope = currentScope;
-  [invokedOwner, currentScope] = [scope.owner, scope];
-  invokeBody(callInvokedFunction);
-  [invokedOwner, currentScope] = [undefined, outerScope];
+  invokedOwner = scope.owner;
+  currentScope = scope;
+  isTerminable = canBeTerminated;
+  if (canBeTerminated) invokeBody(callInvokedFunction);
+  else scope.owner.callFunction();
+  invokedOwner = undefined;
+  currentScope = outerScope;
+}
+
+/** Returns a resolved promise. It has no continuation of its own, so it needs no scope. */
+export function resolveWithoutScope<T>(value: T): Promise<T> {
+  const outerScope = currentScope;
+  currentScope = undefined;
+  const promise = Promise.resolve(value);
+  currentScope = outerScope;
+  return promise;
+}
+
+/** Subscribes with handlers that belong to no body. */
+export function subscribeWithoutScope(
+  promise: Promise<unknown>,
+  onFulfilled: (value: unknown) => void,
+  onRejected: (error: unknown) => void,
+): void {
+  const outerScope = currentScope;
+  currentScope = undefined;
+  void promise.then(onFulfilled, onRejected);
+  currentScope = outerScope;
 }
 
 export function runInScope<T>(scope: Scope, action: () => T): T {

@@ -154,17 +154,18 @@ export class Session extends Progress {
   #requestRound(): void {
     if (this.#isReady) return;
     this.#isReady = true;
-    addReadySession(this);
+    addReadySession(this, this.id);
   }
 
   handleRound(): void {
     this.#isReady = false;
-    this.#startTasks();
+    this.#startTasks(true);
   }
 
-  #startTasks(): void {
-    for (let task; (task = this.#tasks.first) && this.#isTurnOf(task);) {
-      if (!this.#isSchedulable(task)) {
+  /** `isScheduled` tells that the scheduler has just allowed a body to start. */
+  #startTasks(isScheduled = false): void {
+    for (let task; (task = this.#tasks.first) && this.#isTurnOf(task); isScheduled = false) {
+      if (!isScheduled && !this.#isSchedulable(task)) {
         this.#requestRound();
         break;
       }

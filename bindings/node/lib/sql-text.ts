@@ -48,6 +48,8 @@ export interface Columns {
   readonly names: readonly string[];
   /** The part of a request that holds the text and these names. */
   readonly requestWords: Uint8Array;
+  /** The cache of `getQuery`. */
+  readonly queries: object[];
 }
 
 const columnWords = new WordBuffer();
@@ -76,7 +78,7 @@ export class SqlText {
     columnWords.clear().writeText(this.sql);
     columnWords.writeBlob(encodedNames);
     const names = encodedNames.toString().split("\0").slice(0, -1);
-    return (this.columns = { names, requestWords: columnWords.copyWords() });
+    return (this.columns = { names, requestWords: columnWords.copyWords(), queries: [] });
   }
 
   /** Returns one value for each parameter. `sqlArguments` is an array of the package's own. */
@@ -84,6 +86,16 @@ export class SqlText {
     const parameterNames = this.#parameterNames;
     const hasOnlyValues = !parameterNames && !sqlArguments.some(isContainer);
     if (hasOnlyValues && sqlArguments.length === this.#parameterCount) return sqlArguments;
+    const first = sqlArguments[0];
+    if (!parameterNames && sqlArguments.length === 1 && Array.isArray(first)) {
+      const values = [...(first as unknown[])];
+      if (values.length === this.#parameterCount) return values;
+    }
+    return this.#mergeArguments(sqlArguments);
+  }
+
+  #mergeArguments(sqlArguments: unknown[]): unknown[] {
+    const parameterNames = this.#parameterNames;
     const positional: unknown[] = [];
     let named: Record<string, unknown> | undefined;
     for (const argument of sqlArguments) {

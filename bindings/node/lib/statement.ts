@@ -1,11 +1,12 @@
 import { UsageError } from "./errors.js";
 import { PREFERS_BIGINT } from "./native.js";
 import {
+  getQuery,
   MODE_ALL,
   MODE_GET,
   MODE_RUN,
   PLUCKS_ROWS,
-  Query,
+  type Query,
   RETURNS_RAW_ROWS,
   ROW_FORMAT_FLAGS,
 } from "./query.js";
@@ -30,19 +31,11 @@ export class Statement<Row = SqlRow> {
   }
 
   /** @internal `statement` is a `Statement` of `session`, or SQL. */
-  static createQuery(
-    session: Session,
-    statement: Statement<unknown> | string,
-    mode: number,
-    sqlArguments: unknown[],
-    expectedRowCount?: number,
-  ): Query {
-    if (!(statement instanceof Statement))
-      return new Query(getSqlText(statement), mode, sqlArguments, expectedRowCount);
+  static getQuery(session: Session, statement: Statement<unknown> | string, mode: number): Query {
+    if (!(statement instanceof Statement)) return getQuery(getSqlText(statement), mode);
     if (statement.#session !== session)
       throw new UsageError("the statement was prepared by another database");
-    const flags = mode | statement.#formatFlags;
-    return new Query(statement.#text, flags, sqlArguments, expectedRowCount);
+    return getQuery(statement.#text, mode | statement.#formatFlags);
   }
 
   get source(): string {
@@ -91,6 +84,7 @@ export class Statement<Row = SqlRow> {
 
   #execute(mode: number, sqlArguments: unknown[]): unknown {
     const body = getSynchronousBody(this.#session, "a statement's run(), get() or all()");
-    return body.runOperation(new Query(this.#text, mode | this.#formatFlags, sqlArguments));
+    const query = getQuery(this.#text, mode | this.#formatFlags);
+    return body.runOperation(query, this.#text.arrangeParameters(sqlArguments));
   }
 }

@@ -47,8 +47,8 @@ export class SynchronousBody extends Body {
     this.endTransaction();
   }
 
-  runOperation(operation: Operation): unknown {
-    writeSharedRequest(operation);
+  runOperation(operation: Operation, parameters?: unknown[]): unknown {
+    writeSharedRequest(operation, parameters);
     const response = this.session.submitOperation(RUN_STATEMENT, this);
     if (!response) throw new Error("a statement of a synchronous body left the event loop");
     const status = response.readNumber();

@@ -1,4 +1,4 @@
-import type { AsynchronousBody, ScopeFunction } from "./asynchronous-body.js";
+import type { AsynchronousBody } from "./asynchronous-body.js";
 import { checkFunction } from "./errors.js";
 import { MODE_ALL, MODE_GET, MODE_QUERY, MODE_RUN, Script } from "./query.js";
 import type { Scope } from "./scope.js";
@@ -6,11 +6,6 @@ import { Statement } from "./statement.js";
 import type { QueryResult, RunResult, SqlArgument, SqlRow } from "./types.js";
 
 export type TransactionBody<T> = (tx: Transaction) => T | PromiseLike<T>;
-
-/** @internal */
-export function createScopeFunction(body: TransactionBody<unknown>): ScopeFunction {
-  return (owner, scope) => body(new Transaction(owner, scope));
-}
 
 /**
  * The argument of an asynchronous body. Each method takes SQL, or a `Statement` of the same database.
@@ -64,15 +59,20 @@ export class Transaction {
 
   /** Runs `body`, and undoes only its statements and messages if it throws. */
   savepoint<T>(body: TransactionBody<T>): Promise<T> {
-    const start = () => this.#body.runSavepoint(createScopeFunction(checkFunction("body", body)));
+    const start = () => this.#body.runSavepoint(checkFunction("body", body));
     return this.#start(start) as Promise<T>;
   }
 
-  #runQuery(statement: Statement<unknown> | string, mode: number, parameters: unknown[]) {
-    return this.#start(() => {
-      const body = this.#body;
-      return body.runOperation(Statement.createQuery(body.session, statement, mode, parameters));
-    });
+  /** As `#start`, without a closure. */
+  #runQuery(statement: Statement<unknown> | string, mode: number, sqlArguments: unknown[]) {
+    const body = this.#body;
+    try {
+      body.checkScope(this.#scope);
+      const query = Statement.getQuery(body.session, statement, mode);
+      return body.runOperation(query, query.text.arrangeParameters(sqlArguments));
+    } catch (error) {
+      return body.failStatement(error);
+    }
   }
 
   #start(startStatement: () => Promise<unknown>): Promise<unknown> {

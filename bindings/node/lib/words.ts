@@ -10,11 +10,21 @@ const TAG_TEXT = 0x7ff80003;
 const TAG_BLOB = 0x7ff80004;
 
 const WORD_BYTES = 8;
-const DEFAULT_BYTES = 1 << 16;
+const DEFAULT_BYTES = 1 << 18;
 /** A buffer that has grown beyond this is replaced before the next request. */
 const RETAINED_BYTES = 1 << 20;
 /** For a shorter string, the worst case of three bytes for each code unit is reserved. */
 const LONG_STRING_LENGTH = 1 << 14;
+/** Up to this length, a loop copies ASCII faster than a call into Node.js does. */
+const SHORT_STRING_LENGTH = 64;
+
+/** Returns whether all of `text` was ASCII. */
+function copyAscii(text: string, bytes: Buffer, offset: number): boolean {
+  let bits = 0;
+  for (let index = 0; index < text.length; index++)
+    bits |= bytes[offset + index] = text.charCodeAt(index);
+  return bits < 0x80;
+}
 
 export class WordBuffer {
   /** The index of the next word to read or write. */
@@ -68,7 +78,10 @@ export class WordBuffer {
 
   writeText(text: string): void {
     this.#reserve(text.length < LONG_STRING_LENGTH ? 3 * text.length : Buffer.byteLength(text));
-    this.#writeTag(TAG_TEXT, this.#bytes.write(text, (this.index + 1) * WORD_BYTES));
+    const bytes = this.#bytes;
+    const offset = (this.index + 1) * WORD_BYTES;
+    const isCopied = text.length <= SHORT_STRING_LENGTH && copyAscii(text, bytes, offset);
+    this.#writeTag(TAG_TEXT, isCopied ? text.length : bytes.write(text, offset));
   }
 
   writeBlob(blob: Uint8Array): void {

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use napi::bindgen_prelude::PromiseRaw;
 use napi::{Env, Result};
 use napi_derive::napi;
-use pagegate::{Database, Error, Outcome, StopReason, TicketId, binding};
+use pagegate::{Database, Error, Outcome, StopReason, TicketId, Timeline, binding};
 
 use crate::error::{CodedResult, Failure, convert_error, spawn_promise};
 use crate::notifier::Notifier;
 use crate::runner::Runner;
+use crate::words::Word;
 
 /// The bits of a database's identifier that are its index in `RUNNERS`. See `lib/event-loop.ts`.
 const SLOT_MASK: u32 = (1 << 20) - 1;
@@ -22,6 +23,21 @@ thread_local! {
 /// Returns `None` once the database has been released. `action` calls no JavaScript.
 pub fn with_runner<T>(database_id: u32, action: impl FnOnce(&mut Runner) -> T) -> Option<T> {
     RUNNERS.with_borrow_mut(|runners| find_slot(runners, database_id)?.as_mut().map(action))
+}
+
+/// Prefetches for the bodies that start next, each one step further than the one behind it.
+pub fn prefetch_databases(database_ids: &[Word]) {
+    RUNNERS.with_borrow(|runners| {
+        for (distance, word) in database_ids.iter().enumerate() {
+            let index = f64::from_bits(*word) as u32 & SLOT_MASK;
+            match (distance, runners.get(index as usize)) {
+                (0, Some(Some(runner))) => binding::prefetch_pages(&runner.database),
+                (1, Some(Some(runner))) => runner.working_set.prefetch(),
+                (2, Some(slot)) => binding::prefetch(slot),
+                _ => {}
+            }
+        }
+    });
 }
 
 fn find_slot(runners: &mut [Option<Runner>], database_id: u32) -> Option<&mut Option<Runner>> {
@@ -41,17 +57,19 @@ pub struct NativeDatabase {
     database_id: u32,
     /// Any identifier of this generation.
     ticket_id: TicketId,
+    timeline: Timeline,
     is_released: Cell<bool>,
 }
 
 impl NativeDatabase {
     pub fn new(database: Database, database_id: u32, notifier: Arc<Notifier>) -> Self {
         let (ticket_id, index) = (database.ticket().id(), (database_id & SLOT_MASK) as usize);
+        let timeline = database.get_timeline();
         RUNNERS.with_borrow_mut(|runners| {
             runners.resize_with(runners.len().max(index + 1), || None);
             runners[index] = Some(Runner::new(database, database_id, notifier));
         });
-        Self { database_id, ticket_id, is_released: Cell::new(false) }
+        Self { database_id, ticket_id, timeline, is_released: Cell::new(false) }
     }
 
     fn read_database<T>(&self, read: impl FnOnce(&Database) -> T) -> CodedResult<T> {
@@ -116,6 +134,11 @@ impl NativeDatabase {
     #[napi]
     pub fn get_generation(&self) -> String {
         self.ticket_id.generation.to_string()
+    }
+
+    #[napi]
+    pub fn get_timeline(&self) -> String {
+        self.timeline.to_string()
     }
 
     #[napi]

@@ -11,10 +11,11 @@ use napi::{Env, JsError};
 use napi_derive::napi;
 use pagegate::{Error, StopReason};
 
-use crate::database::with_runner;
+use crate::database::{prefetch_databases, with_runner};
 use crate::error::Failure;
 use crate::node_api::{call_api, create_array_buffer};
 use crate::response::write_failure;
+use crate::runner::{BEGIN, OPERATION_MASK};
 use crate::words::{RETAINED_WORD_COUNT, Word, Writer};
 
 thread_local! {
@@ -24,6 +25,9 @@ thread_local! {
 
 /// A panic fails only the operation's own call.
 fn run_operation(database_id: u32, operation: u32, request: &[Word], response: &mut Writer) {
+    if operation & OPERATION_MASK == BEGIN {
+        prefetch_databases(request);
+    }
     let result = with_runner(database_id, |runner| {
         let run = AssertUnwindSafe(|| runner.run_operation(operation, request, response));
         catch_unwind(run).map_err(|_| runner.abandon_body())

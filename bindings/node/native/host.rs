@@ -9,7 +9,7 @@ use napi::bindgen_prelude::{BigInt, Function, PromiseRaw};
 use napi::{Env, Result};
 use napi_derive::napi;
 use pagegate::rusqlite::{self, Connection, ffi};
-use pagegate::{ConnectionSetup, DatabaseInfo, Host, HostConfig, OpenOptions};
+use pagegate::{ConnectionSetup, DatabaseInfo, Host, HostConfig, OpenOptions, Prefetch};
 
 use crate::database::NativeDatabase;
 use crate::error::spawn_promise;
@@ -32,6 +32,19 @@ pub struct NativeHost {
     durability_timeout: Duration,
     /// Only databases with the same setup object share connections, so each list has one.
     setups: RefCell<HashMap<Pragmas, ConnectionSetup>>,
+}
+
+#[napi]
+pub struct NativePrefetch {
+    prefetch: RefCell<Option<Prefetch>>,
+}
+
+#[napi]
+impl NativePrefetch {
+    #[napi(catch_unwind)]
+    pub fn release(&self) {
+        self.prefetch.take();
+    }
 }
 
 #[napi(object)]
@@ -131,6 +144,17 @@ impl NativeHost {
         spawn_promise(env, future, move |database| {
             NativeDatabase::new(database, database_id, notifier)
         })
+    }
+
+    #[napi]
+    pub fn prefetch<'env>(
+        &self,
+        env: &'env Env,
+        name: String,
+    ) -> Result<PromiseRaw<'env, NativePrefetch>> {
+        let host = self.host.clone();
+        let convert = |prefetch| NativePrefetch { prefetch: RefCell::new(Some(prefetch)) };
+        spawn_promise(env, async move { host.prefetch(&name).await }, convert)
     }
 
     #[napi]

@@ -11,7 +11,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use pagegate::binding::{self, CallMode, Commit, Lease};
+use pagegate::binding::{self, CallMode, Commit, Lease, WorkingSet};
 use pagegate::{Database, Error, Gated, rusqlite};
 use tokio::sync::oneshot;
 
@@ -23,7 +23,7 @@ use crate::statement::run_statements;
 use crate::words::{Word, Writer, build_malformed_failure};
 
 /// The operations, and the flags that are added to them. `lib/native.ts` repeats them.
-const BEGIN: u32 = 0;
+pub const BEGIN: u32 = 0;
 const RUN_STATEMENT: u32 = 1;
 const COMMIT: u32 = 2;
 const ROLL_BACK: u32 = 3;
@@ -32,6 +32,7 @@ const RUN_AUTOCOMMIT: u32 = 5;
 const POLL: u32 = 6;
 const IS_REQUIRED: u32 = 8;
 const NEEDS_LOCAL: u32 = 16;
+pub const OPERATION_MASK: u32 = 7;
 
 /// The lease of a running body.
 struct BodyLease {
@@ -79,20 +80,31 @@ pub struct Runner {
     batch_count: u64,
     pub database_id: u32,
     pub database: Database,
+    pub working_set: WorkingSet,
 }
 
 impl Runner {
     pub fn new(database: Database, database_id: u32, notifier: Arc<Notifier>) -> Self {
         binding::observe_progress(&database, notifier.clone(), database_id);
         let waker = Arc::new(StepWaker { notifier: notifier.clone(), database_id }).into();
-        Self { body: None, step: None, waker, notifier, batch_count: 0, database_id, database }
+        let working_set = WorkingSet::new(&database);
+        Self {
+            body: None,
+            step: None,
+            waker,
+            notifier,
+            batch_count: 0,
+            database_id,
+            database,
+            working_set,
+        }
     }
 
     /// Leaves `response` empty if it comes later.
     pub fn run_operation(&mut self, operation: u32, request: &[Word], response: &mut Writer) {
         response.0.clear();
         let is_required = operation & IS_REQUIRED != 0;
-        let result = match operation & !(IS_REQUIRED | NEEDS_LOCAL) {
+        let result = match operation & OPERATION_MASK {
             BEGIN => self.begin_body(is_required, operation & NEEDS_LOCAL != 0, response),
             RUN_STATEMENT => self.run_statement(request, response),
             COMMIT => self.commit_body(response),

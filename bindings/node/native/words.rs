@@ -119,8 +119,10 @@ impl Writer {
     fn write_tagged(&mut self, tag: u32, bytes: &[u8]) {
         let byte_count = u32::try_from(bytes.len()).expect("an SQLite value is below 2 GiB");
         self.0.push(Word::from(tag) << 32 | Word::from(byte_count));
-        let start = self.0.len();
-        self.0.resize(start + bytes.len().div_ceil(size_of::<Word>()), 0);
-        bytemuck::cast_slice_mut(&mut self.0[start..])[..bytes.len()].copy_from_slice(bytes);
+        let (chunks, rest) = bytes.as_chunks();
+        self.0.extend(chunks.iter().map(|chunk| Word::from_ne_bytes(*chunk)));
+        if !rest.is_empty() {
+            self.0.push(rest.iter().rev().fold(0, |word, byte| word << 8 | Word::from(*byte)));
+        }
     }
 }

@@ -499,3 +499,31 @@ test("a vm timeout fails only the body that it interrupts", async () => {
   assert.deepEqual(await readLog(db), [4, 4]);
   assert.deepEqual(await host.drain(60_000), []);
 });
+
+testBothPaths(
+  "a forgotten chain through thenables and microtasks is committed whole",
+  async (db) => {
+    await db
+      .transaction((tx) => {
+        // A query builder's query is such an object, and runs when it is subscribed to.
+        const query: PromiseLike<unknown> = {
+          then: (onFulfilled, onRejected) => tx.run(INSERT, 2).then(onFulfilled, onRejected),
+        };
+        const runLater = () => queueMicrotask(() => discard(tx.run(INSERT, 3)));
+        discard(
+          tx
+            .run(INSERT, 1)
+            .then(() => query)
+            .then(runLater),
+        );
+      })
+      .durable();
+    await db
+      .transaction((tx) => {
+        const runLater = () => queueMicrotask(() => discard(tx.run(INSERT, 5)));
+        discard(tx.run(INSERT, 4).then(runLater));
+      })
+      .durable();
+    assert.deepEqual(await readLog(db), [1, 2, 3, 4, 5]);
+  },
+);

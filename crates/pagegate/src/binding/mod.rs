@@ -10,7 +10,10 @@ mod shared_file;
 
 use std::sync::Arc;
 
+use pagegate_host::Task;
 pub use pagegate_host::{ProgressObserver, block_on};
+use pagegate_protocol::cpu_cache::AddressRange;
+pub use pagegate_protocol::cpu_cache::prefetch;
 pub use pagegate_vfs::{
     CallMode, LikeRoutines, MainFile, Router, SqliteHeader, SqliteLibrary, UNSUPPORTED_CODE,
     build_vfs, define_like, finish_read,
@@ -29,6 +32,28 @@ use crate::{Database, Error, StopReason, Transaction};
 #[inline]
 pub fn try_lease(database: &Database) -> Result<Option<Lease>, Error> {
     Ok(database.queue.try_take_turn()?.map(Lease::new))
+}
+
+/// The addresses of what every call of one database uses. With thousands of databases, each range
+/// would otherwise cost a cache miss that waits for the previous one.
+pub struct WorkingSet([AddressRange; 4]);
+
+impl WorkingSet {
+    /// The addresses stay valid as long as `database` does.
+    pub fn new(database: &Database) -> Self {
+        let [generation, progress, account] = database.queue.generation.list_working_set();
+        Self([AddressRange::from_arc(&database.queue), generation, progress, account])
+    }
+
+    /// Loads it into the CPU's cache. Call this two calls ahead of the database's.
+    pub fn prefetch(&self) {
+        self.0.iter().for_each(|range| range.prefetch_for_write());
+    }
+}
+
+/// Loads the pages that the database's next call probably uses. Call this one call ahead.
+pub fn prefetch_pages(database: &Database) {
+    database.queue.prefetch();
 }
 
 /// Takes the next place in the database's queue.
