@@ -97,7 +97,7 @@ impl ReplicaOutput for Output<'_> {
             },
             ReadKind::Changes(_) => unreachable!("no scenario has a prefetch"),
             ReadKind::Digest { .. } => unreachable!("no scenario has migrated pages"),
-            ReadKind::Transfer(mut transfer) => {
+            ReadKind::Transfer(mut transfer, _) => {
                 if let Some(snapshot) = &mut transfer.snapshot {
                     snapshot.patch_lists = vec![read_changes(&view, snapshot.since_index).into()];
                 }

@@ -51,7 +51,7 @@ impl ReplicaOutput for Network {
     }
 
     fn start_read(&mut self, ReadTask { connection, token, kind, .. }: ReadTask) {
-        let ReadKind::Transfer(transfer) = kind else { unreachable!("no host reads") };
+        let ReadKind::Transfer(transfer, _) = kind else { unreachable!("no host reads") };
         for part in transfer.into_parts() {
             self.send_reply(connection, &Reply::Transfer { token, part });
         }

@@ -4,8 +4,8 @@
 //! however fast the head moves.
 //!
 //! Full copies for a joining, empty or damaged replica are *paced*, unless a peer is down and hosts
-//! therefore depend on this replica. Copies of a log's recent changes are spaced by their estimated
-//! size, so that thousands of them do not delay the peers' acknowledgements.
+//! therefore depend on this replica. The source limits the rate of the other copies; see
+//! [`Pace`](super::Pace).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU64;
@@ -20,10 +20,6 @@ use super::database::{Database, Placement};
 use super::{LogChange, ReplicaOutput};
 use crate::instrumentation::count_branch;
 
-/// The rate at which copies of recent changes start.
-const CATCH_UP_BYTES_PER_S: u64 = 256 << 20;
-/// A smaller copy delays no other.
-const MIN_SPACED_BYTES: u64 = 16 << 10;
 /// The limits of buffered records, for the node and for one database.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_BUFFERED_RECORDS: usize = 1024;
@@ -35,6 +31,7 @@ pub(super) struct Pull {
     pub cost_bytes: u64,
     pub assembler: TransferAssembler,
     pub last_part: Duration,
+    pub is_paced: bool,
     /// The whole transfer, while the node is too overloaded to write it.
     pub deferred: Option<Transfer>,
 }
@@ -75,9 +72,6 @@ pub(super) struct Pulls {
     /// The copies that wait for `next_paced_pull`.
     pub paced_queue: VecDeque<DatabaseId>,
     pub next_paced_pull: Duration,
-    /// The time before which no copy starts, and whether a queued one is waiting for it.
-    pub next_start: Duration,
-    pub is_start_awaited: bool,
     pub repair_bytes_per_s: Option<NonZeroU64>,
     pub by_token: BTreeMap<u64, DatabaseId>,
     pub cost_bytes: u64,
@@ -85,6 +79,11 @@ pub(super) struct Pulls {
 }
 
 impl CatchUp {
+    /// Returns whether the oldest buffered record is a batch, so that its generation has started.
+    pub fn has_buffered_batches(&self) -> bool {
+        self.buffer.values().next().is_some_and(|(record, _)| record.kind == RecordKind::Batch)
+    }
+
     /// Returns whether a nearly full disk should still make the copy. Without it the database could
     /// not be opened, or its delete would free nothing.
     pub fn is_essential(&self) -> bool {
@@ -221,15 +220,6 @@ impl Pulls {
         (now >= self.next_paced_pull).then(|| Some((self.paced_queue.pop_front()?, true)))?
     }
 
-    /// Delays the next copy after one of `bytes`. A late call is made up for; idle time is not.
-    pub fn space_copies(&mut self, bytes: u64, now: Duration) {
-        if bytes >= MIN_SPACED_BYTES {
-            let start = if self.is_start_awaited { self.next_start } else { now };
-            self.next_start =
-                start + Duration::from_micros(bytes * 1_000_000 / CATCH_UP_BYTES_PER_S);
-        }
-    }
-
     pub fn clear_buffer(&mut self, catch_up: &mut CatchUp) {
         let records = std::mem::take(&mut catch_up.buffer).into_values();
         self.buffered_bytes -=
@@ -240,6 +230,7 @@ impl Pulls {
         let pull = catch_up.pull.take()?;
         self.by_token.remove(&pull.token);
         self.cost_bytes -= pull.cost_bytes;
+        self.sources.remove_owed_bytes(pull.node, pull.cost_bytes);
         Some(pull)
     }
 }

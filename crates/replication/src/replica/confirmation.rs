@@ -134,13 +134,7 @@ impl Replica {
             Some(log) if log.contains(position) => {
                 let kind = ReadKind::Digest { is_confirmed: !log.pages.is_unconfirmed };
                 let view = log.build_view(id, position.index);
-                return output.start_read(ReadTask {
-                    connection,
-                    token,
-                    view,
-                    kind,
-                    is_paced: false,
-                });
+                return output.start_read(ReadTask { connection, token, view, kind });
             }
             Some(log) => DigestAnswer::OtherLog(log.build_pull_request()),
         };

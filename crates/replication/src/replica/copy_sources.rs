@@ -20,6 +20,8 @@ struct Source {
     next_ping: Duration,
     /// When it last delivered a part of any copy.
     last_part: Duration,
+    /// The estimated bytes of the copies that it has been asked for.
+    owed_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -54,6 +56,20 @@ impl CopySources {
     pub fn is_silent(&self, node: NodeId, now: Duration) -> bool {
         let since = self.0.get(&node).and_then(|source| source.unanswered_since);
         since.is_some_and(|since| now >= since + SILENCE_TIMEOUT)
+    }
+
+    pub fn get_owed_bytes(&self, node: NodeId) -> u64 {
+        self.0.get(&node).map_or(0, |source| source.owed_bytes)
+    }
+
+    pub fn add_owed_bytes(&mut self, node: NodeId, bytes: u64) {
+        self.0.entry(node).or_default().owed_bytes += bytes;
+    }
+
+    pub fn remove_owed_bytes(&mut self, node: NodeId, bytes: u64) {
+        self.0.entry(node).or_default().owed_bytes -= bytes;
+        // An entry without information would be another state for the model check.
+        self.0.retain(|_, source| *source != Source::default());
     }
 
     pub fn get_last_part(&self, node: NodeId) -> Duration {

@@ -63,13 +63,24 @@ impl PageView {
     }
 }
 
+/// How far a transfer yields to commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Pace {
+    /// A quorum or a host may wait for it.
+    Urgent,
+    /// A peer lags while the other members form a quorum.
+    CatchUp,
+    /// A peer joins or restores a shard, at the repair rate.
+    Repair,
+}
+
 /// What the storage engine builds from a [`PageView`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum ReadKind {
     /// `Reply::Pages`.
     Pages { nonce: u64, selection: PageSelection },
     /// `Reply::Transfer`. If there is a snapshot, the engine fills in its patch lists.
-    Transfer(Box<Transfer>),
+    Transfer(Box<Transfer>, Pace),
     /// `Reply::Changes`.
     Changes(Box<ChangePlan>),
     /// `Reply::PageDigest`.
@@ -83,8 +94,6 @@ pub struct ReadTask {
     pub token: u64,
     pub view: PageView,
     pub kind: ReadKind,
-    /// Whether the replies are sent at the repair rate.
-    pub is_paced: bool,
 }
 
 /// Receives the outputs of a [`Replica`](super::Replica).

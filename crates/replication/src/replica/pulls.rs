@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    DatabaseId, MAX_FILE_SIZE, NodeId, PullRequest, Rank, Request, ShardId, Transfer,
-    TransferAssembler, TransferPart,
+    DatabaseId, NodeId, PullRequest, Rank, Request, Role, ShardId, Transfer, TransferAssembler,
+    TransferPart,
 };
 
 use super::catch_up::{Pull, Pulls};
-use super::{Replica, ReplicaOutput, TICK_INTERVAL};
+use super::{Pace, Replica, ReplicaOutput, TICK_INTERVAL};
 use crate::instrumentation::count_branch;
 
 /// The estimated bytes of all copies in progress, and the least that one is assumed to take.
@@ -18,11 +18,12 @@ const PULL_BUDGET_BYTES: u64 = 128 << 20;
 const MIN_PULL_BYTES: u64 = 2 << 20;
 /// The same for the first copy of a log without pages, such as that of a deleted database.
 const EMPTY_PULL_BYTES: u64 = 128 << 10;
-/// The size of one record, by which a copy of recent changes is spaced.
-const ESTIMATED_RECORD_BYTES: u64 = 200;
 /// How long a peer may deliver no part of any copy before the request is assumed lost. It doubles
 /// with each failure.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(1);
+/// What a paced copy may wait in addition. A source divides the repair rate among its receivers, and
+/// at the lowest rate, 1 MiB/s, this is the time of 16 parts.
+const PACING_DELAY: Duration = Duration::from_secs(4);
 /// How long a copy may receive no part from a peer that delivers others.
 const PART_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
@@ -65,10 +66,28 @@ impl Replica {
         }
     }
 
+    /// Returns the pace at which this node answers `request` of `role` for the log `id`.
+    pub(super) fn select_pace(&self, role: Role, id: DatabaseId, request: PullRequest) -> Pace {
+        let (Role::Node(requester), Some(shard)) = (role, self.shards.get(&self.map.get_shard(id)))
+        else {
+            return Pace::Urgent;
+        };
+        let is_working = |peer: NodeId| {
+            self.last_heard.contains_key(&peer) && !self.silent_nodes.is_suspected(peer)
+        };
+        if request.is_paced {
+            Pace::Repair
+        } else if shard.iter_required_peers().filter(|peer| *peer != requester).all(is_working) {
+            Pace::CatchUp
+        } else {
+            count_branch("catch-up: copy served for a quorum");
+            Pace::Urgent
+        }
+    }
+
     /// Starts the queued copies that fit the budget.
     pub(super) fn start_pulls(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
         while self.pulls.cost_bytes < PULL_BUDGET_BYTES
-            && now >= self.pulls.next_start
             && !output.is_overloaded()
             && let Some((id, has_waited)) = self.pulls.pop_queued(now)
         {
@@ -96,8 +115,14 @@ impl Replica {
             }
             let is_connected = |peer: &NodeId| self.last_heard.contains_key(peer);
             let connected = shard.iter_peers().filter(is_connected);
+            // Any peer has most of a log that a host is writing, or of one that is copied whole.
+            let is_on_any_peer = catch_up.failure_count == 0
+                && (catch_up.has_buffered_batches()
+                    || catch_up.file_size > 0 && database.log.get_head().position.index == 0);
+            let sources = &self.pulls.sources;
             let get_cost = |peer: &NodeId| {
-                (self.pulls.sources.is_silent(*peer, now), Some(*peer) != catch_up.source)
+                let owed_bytes = if is_on_any_peer { sources.get_owed_bytes(*peer) } else { 0 };
+                (sources.is_silent(*peer, now), owed_bytes, Some(*peer) != catch_up.source)
             };
             let Some(node) = connected.min_by_key(get_cost) else {
                 continue;
@@ -126,11 +151,6 @@ impl Replica {
                 let duration = Duration::from_micros(file_size.saturating_mul(1_000_000) / rate);
                 self.pulls.next_paced_pull = start + duration;
             }
-            if request.head.position.index > 0 {
-                let record_count = catch_up.target.1.saturating_sub(request.head.position.index);
-                let bytes = record_count.saturating_mul(ESTIMATED_RECORD_BYTES);
-                self.pulls.space_copies(bytes.min(file_size).min(MAX_FILE_SIZE), now);
-            }
             let cost_bytes = match (request.base_index, file_size, catch_up.required) {
                 // Only a summary, which sets `required`, proves that the size is 0.
                 (0, 0, Some(_)) => EMPTY_PULL_BYTES,
@@ -139,14 +159,21 @@ impl Replica {
             };
             self.last_token += 1;
             let (token, assembler) = (self.last_token, TransferAssembler::default());
-            catch_up.pull =
-                Some(Pull { token, node, cost_bytes, assembler, last_part: now, deferred: None });
+            catch_up.pull = Some(Pull {
+                token,
+                node,
+                cost_bytes,
+                assembler,
+                last_part: now,
+                is_paced: request.is_paced,
+                deferred: None,
+            });
             self.pulls.waiting.remove(&id);
             self.pulls.by_token.insert(token, id);
             self.pulls.cost_bytes += cost_bytes;
+            self.pulls.sources.add_owed_bytes(node, cost_bytes);
             output.send_request(node, &Request::Pull { database: id, token, request });
         }
-        self.pulls.is_start_awaited = now < self.pulls.next_start && !self.pulls.queue.is_empty();
     }
 
     /// Handles a part of the copy `token`, or with `None` its failure.
@@ -265,7 +292,8 @@ impl Replica {
             |peer| self.last_heard.contains_key(&peer) && !sources.is_silent(peer, now);
         let mut peers = self.shards[&self.map.get_shard(id)].iter_peers();
         let last_heard = self.last_heard.get(&node).copied();
-        let loss_timeout = LOSS_TIMEOUT * (1 << catch_up.failure_count.min(4));
+        let pacing_delay = if pull.is_paced { PACING_DELAY } else { Duration::ZERO };
+        let loss_timeout = pacing_delay + LOSS_TIMEOUT * (1 << catch_up.failure_count.min(4));
         if last_heard.is_none() || !is_working(node) && peers.any(is_working) {
             // The peer has failed, and not this copy, so it continues without a backoff.
             count_branch("catch-up: copy moved from a failed peer");

@@ -70,7 +70,7 @@ impl Replica {
                 (0, token, self.list(shard, token, page).map(|r| output.send_reply(connection, &r)))
             }
             Request::Pull { database, token, request } => {
-                (0, token, self.serve_pull(connection, database, token, request, output))
+                (0, token, self.serve_pull((connection, role), database, token, request, output))
             }
             Request::GetPageDigest { database, token, position } => {
                 return self.serve_page_digest(connection, database, (token, position), output);
@@ -327,7 +327,7 @@ impl Replica {
         }
         let (plan, view) = log.plan_changes((id, nonce), request)?;
         let kind = ReadKind::Changes(Box::new(plan));
-        output.start_read(ReadTask { connection, token, view, kind, is_paced: false });
+        output.start_read(ReadTask { connection, token, view, kind });
         Ok(())
     }
 
@@ -346,7 +346,7 @@ impl Replica {
             }
             let view = database.find_view(generation, head)?;
             let kind = ReadKind::Pages { nonce: generation.nonce, selection };
-            output.start_read(ReadTask { connection, token, view, kind, is_paced: false });
+            output.start_read(ReadTask { connection, token, view, kind });
         }
         Ok(())
     }
@@ -382,7 +382,7 @@ impl Replica {
     /// A pull is not a vote, so restarting members serve each other.
     fn serve_pull(
         &self,
-        connection: ConnectionId,
+        (connection, role): (ConnectionId, Role),
         id: DatabaseId,
         token: u64,
         request: PullRequest,
@@ -396,8 +396,8 @@ impl Replica {
         if transfer.snapshot.is_some() && database.log.pages.is_unconfirmed {
             return Err(UNCONFIRMED.into());
         }
-        let kind = ReadKind::Transfer(Box::new(transfer));
-        output.start_read(ReadTask { connection, token, view, kind, is_paced: request.is_paced });
+        let kind = ReadKind::Transfer(Box::new(transfer), self.select_pace(role, id, request));
+        output.start_read(ReadTask { connection, token, view, kind });
         Ok(())
     }
 }

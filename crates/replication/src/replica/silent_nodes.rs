@@ -1,4 +1,5 @@
-//! Which nodes make no progress for this node or for its hosts. It only feeds the status.
+//! Which nodes make no progress for this node or for its hosts. It feeds the status, and the
+//! pace of copies.
 //!
 //! A peer counts as silent by its replies, and not by its connection. A reply follows the peer's
 //! pending fsync, so a hung disk shows too.
@@ -29,6 +30,12 @@ pub(super) struct SilentNodes {
 impl SilentNodes {
     pub fn record_reply(&mut self, peer: NodeId) {
         self.interval_counts.remove(&peer);
+    }
+
+    /// Returns whether `peer` has left a probe unanswered, or a host has reported it.
+    pub fn is_suspected(&self, peer: NodeId) -> bool {
+        self.interval_counts.get(&peer).is_some_and(|count| *count > 2)
+            || self.host_reports.contains_key(&peer)
     }
 }
 

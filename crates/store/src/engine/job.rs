@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pagegate_protocol::{DatabaseId, DigestAnswer, PageSelection, Reply};
-use pagegate_replication::replica::{ConnectionId, PageView, PatchGroup, ReadKind, ReadTask};
+use pagegate_replication::replica::{ConnectionId, Pace, PageView, PatchGroup, ReadKind, ReadTask};
 
 use super::commit::{Commit, remove_unused_file};
 use super::compaction::SweepKind;
@@ -39,12 +39,11 @@ pub(super) enum Task {
 
 impl Task {
     pub fn from_read(task: ReadTask, entry: Option<Arc<Entry>>, slice_page_count: usize) -> Self {
-        let ReadTask { connection, token, view, kind: ReadKind::Transfer(transfer), is_paced } =
-            task
+        let ReadTask { connection, token, view, kind: ReadKind::Transfer(transfer, pace) } = task
         else {
             return Self::Read(task, entry);
         };
-        let recipient = Recipient { connection, token, is_paced };
+        let recipient = Recipient { connection, token, pace };
         Self::Transfer(
             TransferTask::new(recipient, *transfer, (view, entry), slice_page_count).into(),
         )
@@ -74,8 +73,7 @@ pub struct Job {
 #[derive(Clone, Copy, Debug)]
 pub struct TransferInfo {
     pub connection: ConnectionId,
-    /// Whether the replies are sent at the repair rate.
-    pub is_paced: bool,
+    pub pace: Pace,
     /// The memory that the job holds while it waits.
     pub held_bytes: usize,
 }
@@ -171,8 +169,8 @@ impl Job {
     /// Returns `None` unless the job reads a slice of a transfer.
     pub fn describe_transfer(&self) -> Option<TransferInfo> {
         let Task::Transfer(task) = &self.task else { return None };
-        let Recipient { connection, is_paced, .. } = task.recipient;
-        Some(TransferInfo { connection, is_paced, held_bytes: task.splitter.count_record_bytes() })
+        let Recipient { connection, pace, .. } = task.recipient;
+        Some(TransferInfo { connection, pace, held_bytes: task.splitter.count_record_bytes() })
     }
 
     pub fn is_scrub(&self) -> bool {
@@ -284,7 +282,7 @@ fn build_replies(mut stored: StoredView<'_>, task: &ReadTask) -> Result<Vec<Repl
             let answer = DigestAnswer::Digest { digest: stored.compute_digest()?, is_confirmed };
             Ok(vec![Reply::PageDigest { token, answer }])
         }
-        ReadKind::Transfer(_) => unreachable!("Task::from_read makes it a Task::Transfer"),
+        ReadKind::Transfer(..) => unreachable!("Task::from_read makes it a Task::Transfer"),
     }
 }
 

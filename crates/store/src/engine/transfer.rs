@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use pagegate_protocol::{Reply, Transfer, TransferSplitter};
 use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
-use pagegate_replication::replica::{ConnectionId, PageView};
+use pagegate_replication::replica::{ConnectionId, Pace, PageView};
 
 use crate::pages::{Entry, FileId, IndexCache, PageError, Source, StoredView};
 use crate::{DataFile, Directory};
@@ -19,7 +19,7 @@ use crate::{DataFile, Directory};
 pub(super) struct Recipient {
     pub connection: ConnectionId,
     pub token: u64,
-    pub is_paced: bool,
+    pub pace: Pace,
 }
 
 /// What remains of a transfer.

@@ -18,9 +18,7 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub struct Urgency {
     /// Whether hosts will be slowed unless the checkpoint gets more CPU.
     pub is_checkpoint_behind: bool,
-    /// Whether a peer is unreachable, so that a quorum may wait for a copy.
-    pub is_quorum_at_risk: bool,
-    /// The share of a thread's time that other copies for peers may take.
+    /// The share of a thread's time that the copies for which no quorum waits may take.
     pub copy_share: f64,
 }
 
@@ -44,7 +42,6 @@ impl Node {
         let usage = self.get_wal_usage();
         Urgency {
             is_checkpoint_behind: usage.is_checkpoint_behind() || self.is_disk_low(),
-            is_quorum_at_risk: self.replica.has_unreachable_peer(),
             copy_share: usage.compute_copy_share(),
         }
     }

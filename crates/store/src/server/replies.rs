@@ -17,7 +17,7 @@ const MAX_CONNECTION_BYTES: usize = 256 << 20;
 /// that do not read their replies thus cannot stop those that do.
 const MAX_NODE_BYTES: usize = 512 << 20;
 const RESERVED_CONNECTION_BYTES: usize = 64 << 10;
-/// The slices of transfers that are being read or sent for one connection, of each of the two kinds.
+/// The slices of transfers that are being read or sent for one connection, at each pace.
 pub(super) const MAX_SLICE_COUNT: usize = 3;
 
 /// An accepted connection's replies.
@@ -26,8 +26,8 @@ pub(super) struct ReplyQueue {
     pub frames: SendQueue,
     /// The memory of the transfers that are not in `frames` yet.
     reserved_bytes: AtomicUsize,
-    pub slice_permits: Semaphore,
-    pub paced_slice_permits: Semaphore,
+    /// One semaphore for each `Pace`, so that no transfer waits for a slower one.
+    pub slice_permits: [Semaphore; 3],
 }
 
 impl ReplyQueue {
@@ -36,8 +36,7 @@ impl ReplyQueue {
             role,
             frames: SendQueue::new(usize::MAX),
             reserved_bytes: AtomicUsize::new(0),
-            slice_permits: Semaphore::new(MAX_SLICE_COUNT),
-            paced_slice_permits: Semaphore::new(MAX_SLICE_COUNT),
+            slice_permits: std::array::from_fn(|_| Semaphore::new(MAX_SLICE_COUNT)),
         }
     }
 

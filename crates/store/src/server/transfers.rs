@@ -1,13 +1,15 @@
 //! Sends the slices of transfers at the rate at which their connection takes them.
 //!
 //! A slice is read only once the connection's queue is nearly empty, so a receiver's requests hold
-//! little memory, and its other replies wait behind few parts. The parts of a repair are also spread
-//! over time. Sent at once, they would fill the network queues in front of the acknowledgements of a
-//! node that quorums depend on.
+//! little memory, and its other replies wait behind few parts. The copies for which no quorum waits
+//! also share a rate, and their parts are spread over time. Sent at once, they would fill the network
+//! queues in front of the acknowledgements of a node that every quorum depends on.
 
 use std::num::NonZeroU64;
 use std::time::Duration;
 
+use pagegate_replication::replica::Pace;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{SemaphorePermit, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -16,8 +18,11 @@ use super::Server;
 use super::replies::ReplyQueue;
 use crate::{Completion, Job, TransferInfo};
 
+/// The rate of all copies of [`Pace::CatchUp`]; see `journal/catch-up.md`.
+const CATCH_UP_BYTES_PER_S: NonZeroU64 = NonZeroU64::new(64 << 20).expect("it is not zero");
 /// The unsent bytes of a connection above which no further slice is read for it.
 const MAX_QUEUED_BYTES: usize = 2 << 20;
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A transfer whose slice cannot start for this long is dropped. Its receiver has timed out by then.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -27,15 +32,56 @@ const JOB_OVERHEAD_BYTES: usize = 4 << 10;
 /// The encoded replies of a slice, and the result of its job.
 pub(super) type Slice = (Vec<Vec<u8>>, Completion);
 
+/// Spaces the frames of any number of transfers.
+struct RateLimiter {
+    bytes_per_s: NonZeroU64,
+    /// The time up to which the frames so far have used the rate.
+    used_until: Mutex<Instant>,
+}
+
+impl RateLimiter {
+    fn new(bytes_per_s: NonZeroU64) -> Self {
+        Self { bytes_per_s, used_until: Mutex::new(Instant::now()) }
+    }
+
+    /// Waits until a frame of `byte_count` bytes may leave. Idle time earns no burst.
+    async fn wait_for_turn(&self, byte_count: usize) {
+        let duration = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_s.get() as f64);
+        let now = Instant::now();
+        let start = {
+            let mut used_until = self.used_until.lock();
+            let start = now.max(*used_until);
+            *used_until = start + duration;
+            start
+        };
+        if start > now + TIMER_RESOLUTION {
+            sleep_until(start - TIMER_RESOLUTION).await;
+        }
+    }
+}
+
 pub(super) struct Transfers {
     runtime: Handle,
-    repair_bytes_per_s: NonZeroU64,
+    catch_up_limiter: RateLimiter,
+    repair_limiter: RateLimiter,
 }
 
 impl Transfers {
     /// Uses the current tokio runtime.
     pub fn new(repair_bytes_per_s: NonZeroU64) -> Self {
-        Self { runtime: Handle::current(), repair_bytes_per_s }
+        Self {
+            runtime: Handle::current(),
+            catch_up_limiter: RateLimiter::new(CATCH_UP_BYTES_PER_S),
+            repair_limiter: RateLimiter::new(repair_bytes_per_s),
+        }
+    }
+
+    fn find_limiter(&self, pace: Pace) -> Option<&RateLimiter> {
+        match pace {
+            Pace::Urgent => None,
+            Pace::CatchUp => Some(&self.catch_up_limiter),
+            Pace::Repair => Some(&self.repair_limiter),
+        }
     }
 }
 
@@ -46,23 +92,21 @@ pub(super) fn spawn_slice(server: &Server, job: Job, info: TransferInfo) {
     let owner = server.this.upgrade().expect("the caller holds the server");
     server.transfers.runtime.spawn(async move {
         let server = owner;
-        let _permit =
-            timeout(START_TIMEOUT, wait_for_capacity(&queue, info.is_paced)).await.ok()?;
+        let _permit = timeout(START_TIMEOUT, wait_for_capacity(&queue, info.pace)).await.ok()?;
         let (sender, receiver) = oneshot::channel();
-        server.queue_slice(job, queue.role, sender);
+        server.queue_slice(job, info.pace, sender);
         let (frames, completion) = receiver.await.ok()?;
         drop(reservation);
         let _reservation = server.replies.reserve_bytes(&queue, frames.iter().map(Vec::len).sum());
-        let rate = info.is_paced.then_some(server.transfers.repair_bytes_per_s);
-        push_frames(&queue, frames, rate).await;
+        push_frames(&queue, frames, server.transfers.find_limiter(info.pace)).await;
         server.update_node(|node, now| node.complete_job(completion, now));
         Some(())
     });
 }
 
-/// Waits until a slice may be read for `queue`. A copy for a quorum does not wait for paced ones.
-async fn wait_for_capacity(queue: &ReplyQueue, is_paced: bool) -> SemaphorePermit<'_> {
-    let permits = if is_paced { &queue.paced_slice_permits } else { &queue.slice_permits };
+/// Waits until a slice of `pace` may be read for `queue`.
+async fn wait_for_capacity(queue: &ReplyQueue, pace: Pace) -> SemaphorePermit<'_> {
+    let permits = &queue.slice_permits[pace as usize];
     let permit = permits.acquire().await.expect("the semaphore is never closed");
     while queue.frames.get_queued_bytes() >= MAX_QUEUED_BYTES {
         sleep(POLL_INTERVAL).await;
@@ -70,54 +114,52 @@ async fn wait_for_capacity(queue: &ReplyQueue, is_paced: bool) -> SemaphorePermi
     permit
 }
 
-/// Pushes `frames` to `queue`, at `bytes_per_s` if that is given, until its connection closes.
-async fn push_frames(queue: &ReplyQueue, frames: Vec<Vec<u8>>, bytes_per_s: Option<NonZeroU64>) {
-    let mut next_time = Instant::now();
+/// Pushes `frames` to `queue` until its connection closes.
+async fn push_frames(queue: &ReplyQueue, frames: Vec<Vec<u8>>, limiter: Option<&RateLimiter>) {
     for frame in frames {
+        if let Some(limiter) = limiter {
+            limiter.wait_for_turn(frame.len()).await;
+        }
         if !queue.frames.push(&frame) {
             return;
-        }
-        if let Some(bytes_per_s) = bytes_per_s {
-            next_time += Duration::from_secs_f64(frame.len() as f64 / bytes_per_s.get() as f64);
-            if next_time > Instant::now() + POLL_INTERVAL {
-                sleep_until(next_time).await;
-            }
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use pagegate_protocol::Role;
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn paced_replies_leave_at_the_configured_rate() {
-        let (queue, reply_bytes) = (Arc::new(ReplyQueue::new(Role::Host)), 1000);
-        let (sending_queue, rate) = (queue.clone(), NonZeroU64::new(reply_bytes as u64));
-        let frames = vec![vec![0; reply_bytes]; 3];
-        tokio::spawn(async move { push_frames(&sending_queue, frames, rate).await });
-        sleep(Duration::from_millis(500)).await;
-        for expected_count in [1, 2, 3, 3] {
-            assert_eq!(queue.frames.get_queued_bytes(), expected_count * reply_bytes);
-            sleep(Duration::from_secs(1)).await;
-        }
+    async fn the_replies_of_all_connections_share_one_rate() {
+        const REPLY_BYTES: usize = 1000;
+        let queues = [Role::Host; 2].map(ReplyQueue::new);
+        let limiter = RateLimiter::new(NonZeroU64::new(REPLY_BYTES as u64).unwrap());
+        let send = |queue| push_frames(queue, vec![vec![0; REPLY_BYTES]; 2], Some(&limiter));
+        let check_progress = async {
+            sleep(Duration::from_millis(500)).await;
+            for expected_count in [1, 2, 3, 4, 4] {
+                let bytes: usize = queues.iter().map(|it| it.frames.get_queued_bytes()).sum();
+                assert_eq!(bytes, expected_count * REPLY_BYTES);
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        tokio::join!(send(&queues[0]), send(&queues[1]), check_progress);
     }
 
     #[tokio::test(start_paused = true)]
     async fn no_slice_is_read_for_a_connection_that_does_not_take_its_replies() {
         let queue = ReplyQueue::new(Role::Host);
-        let start_slice = |is_paced| timeout(START_TIMEOUT, wait_for_capacity(&queue, is_paced));
-        let mut paced_permits = Vec::new();
-        while let Ok(permit) = start_slice(true).await {
-            paced_permits.push(permit);
+        let start_slice = |pace| timeout(START_TIMEOUT, wait_for_capacity(&queue, pace));
+        let mut repair_permits = Vec::new();
+        while let Ok(permit) = start_slice(Pace::Repair).await {
+            repair_permits.push(permit);
         }
-        assert_eq!(paced_permits.len(), super::super::replies::MAX_SLICE_COUNT);
-        assert!(start_slice(false).await.is_ok());
+        assert_eq!(repair_permits.len(), super::super::replies::MAX_SLICE_COUNT);
+        assert!(start_slice(Pace::Urgent).await.is_ok());
         queue.frames.push(&vec![0; MAX_QUEUED_BYTES]);
-        assert!(start_slice(false).await.is_err());
+        assert!(start_slice(Pace::Urgent).await.is_err());
     }
 }

@@ -9,8 +9,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use pagegate_protocol::{Reply, Role, codec};
-use pagegate_replication::replica::ConnectionId;
+use pagegate_protocol::{Reply, codec};
+use pagegate_replication::replica::{ConnectionId, Pace};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -57,10 +57,9 @@ impl Pool {
         }
     }
 
-    fn select(class: JobClass, is_for_peer: bool, urgency: Urgency) -> Self {
+    fn select(class: JobClass, urgency: Urgency) -> Self {
         match class {
             JobClass::Interactive => Self::Read,
-            JobClass::Bulk if is_for_peer && !urgency.is_quorum_at_risk => Self::Copy,
             JobClass::Bulk => Self::Bulk,
             JobClass::Maintenance if urgency.is_checkpoint_behind => Self::UrgentMaintenance,
             JobClass::Maintenance => Self::Maintenance,
@@ -104,9 +103,8 @@ impl Server {
         Some((self.replies.find(id), refusal))
     }
 
-    pub(super) fn queue_slice(&self, job: Job, role: Role, sender: oneshot::Sender<Slice>) {
-        let pool =
-            Pool::select(job.get_class(), matches!(role, Role::Node(_)), *self.urgency.lock());
+    pub(super) fn queue_slice(&self, job: Job, pace: Pace, sender: oneshot::Sender<Slice>) {
+        let pool = if pace == Pace::Urgent { Pool::Bulk } else { Pool::Copy };
         self.jobs.send(pool, Some((job, Some(sender))));
     }
 
@@ -114,15 +112,7 @@ impl Server {
         if let Some(info) = job.describe_transfer() {
             return spawn_slice(self, job, info);
         }
-        let is_for_peer = job.get_class() == JobClass::Bulk
-            && self
-                .find_requester(&job)
-                .and_then(|(queue, _)| queue)
-                .is_some_and(|queue| matches!(queue.role, Role::Node(_)));
-        self.jobs.send(
-            Pool::select(job.get_class(), is_for_peer, *self.urgency.lock()),
-            Some((job, None)),
-        );
+        self.jobs.send(Pool::select(job.get_class(), *self.urgency.lock()), Some((job, None)));
     }
 }
 
