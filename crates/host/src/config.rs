@@ -66,7 +66,7 @@ pub struct HostConfig {
     /// Default: one for every eight cores.
     pub flusher_thread_count: usize,
     /// Under load, the interval at which a flusher thread sends the commits that it has collected.
-    /// Default: `"500us"`.
+    /// Default: `"1ms"`.
     #[serde(with = "humantime_serde")]
     pub frame_delay: Duration,
     /// The records that one database may have in flight. Default: 96.
@@ -95,7 +95,7 @@ impl Default for HostConfig {
             durability_timeout: client.durability_timeout,
             open_timeout: client.open_timeout,
             flusher_thread_count: core_count.div_ceil(8),
-            frame_delay: Duration::from_micros(500),
+            frame_delay: Duration::from_millis(1),
             max_records_in_flight: client.max_records_in_flight,
             metrics_listen: None,
         }

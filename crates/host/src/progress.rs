@@ -4,7 +4,8 @@
 //! after a stop. A ticket therefore has one result for ever.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::num::NonZeroU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::{Poll, Waker};
 
@@ -29,26 +30,30 @@ pub trait ProgressObserver: Send + Sync {
 }
 
 /// The durable sequence of one generation, and why it stopped.
+/// The fields that every commit uses come first.
+#[repr(C)]
 pub struct Progress {
+    flushed: AtomicU64,
+    pub(crate) process: ProcessMarker,
+    /// Whether `stop_reason` is set.
+    is_stopped: AtomicBool,
+    waiters: Mutex<Waiters>,
     pub generation: Generation,
     /// `None` until an import has created the database.
     timeline: Option<Timeline>,
-    pub(crate) process: ProcessMarker,
-    flushed: AtomicU64,
     stop_reason: OnceLock<StopReason>,
-    waiters: Mutex<Waiters>,
 }
 
 #[derive(Default)]
 struct Waiters {
     /// Ordered by key.
     list: VecDeque<(WaiterKey, Waker)>,
-    last_id: u64,
+    id_count: u64,
     observer: Option<(Arc<dyn ProgressObserver>, u32)>,
 }
 
 /// The awaited sequence, and an identifier that is unique within the generation.
-pub(crate) type WaiterKey = (u64, u64);
+pub(crate) type WaiterKey = (u64, NonZeroU64);
 
 impl Waiters {
     fn find_index(&self, key: WaiterKey) -> Result<usize, usize> {
@@ -68,6 +73,7 @@ impl Progress {
             timeline,
             process,
             flushed: AtomicU64::new(flushed),
+            is_stopped: AtomicBool::new(false),
             stop_reason,
             waiters,
         }
@@ -79,6 +85,7 @@ impl Progress {
         TicketId { generation, sequence, timeline, kind: TicketKind::Commits }
     }
 
+    #[inline]
     pub fn get_flushed(&self) -> u64 {
         self.flushed.load(Ordering::Acquire)
     }
@@ -87,7 +94,10 @@ impl Progress {
     #[inline]
     pub fn check_running(&self) -> Result<(), StopReason> {
         self.process.check_not_forked()?;
-        self.stop_reason.get().map_or(Ok(()), |reason| Err(reason.clone()))
+        match self.is_stopped.load(Ordering::Acquire) {
+            false => Ok(()),
+            true => Err(self.stop_reason.wait().clone()),
+        }
     }
 
     /// Reports every later change to `observer`, with `key`.
@@ -98,7 +108,7 @@ impl Progress {
     /// Raises `flushed` and appends the tasks to wake to `wakers`. Does nothing after a stop.
     pub fn advance(&self, flushed: u64, wakers: &mut Vec<Waker>) {
         let mut waiters = self.waiters.lock();
-        if self.stop_reason.get().is_some() || flushed <= self.get_flushed() {
+        if self.is_stopped.load(Ordering::Relaxed) || flushed <= self.get_flushed() {
             return;
         }
         self.flushed.store(flushed, Ordering::Release);
@@ -120,6 +130,7 @@ impl Progress {
     pub fn stop(&self, reason: StopReason) {
         let mut waiters = self.waiters.lock();
         self.stop_reason.get_or_init(|| reason);
+        self.is_stopped.store(true, Ordering::Release);
         if let Some((observer, key)) = waiters.observer.take() {
             observer.handle_stop(key);
         }
@@ -128,11 +139,11 @@ impl Progress {
         list.into_iter().for_each(|(_, waker)| waker.wake());
     }
 
-    /// Polls for `flushed >= sequence`. `key` names the caller's entry in the list of waiters.
+    /// Polls for `flushed >= sequence`. `id` names the caller's entry in the list of waiters.
     pub(crate) fn poll_sequence(
         &self,
         sequence: u64,
-        key: &mut Option<WaiterKey>,
+        id: &mut Option<NonZeroU64>,
         waker: &Waker,
     ) -> Poll<Result<(), StopReason>> {
         if sequence <= self.get_flushed() {
@@ -144,10 +155,11 @@ impl Progress {
             return Poll::Ready(Ok(()));
         }
         self.check_running()?;
-        let key = *key.get_or_insert_with(|| {
-            waiters.last_id += 1;
-            (sequence, waiters.last_id)
+        let id = id.get_or_insert_with(|| {
+            waiters.id_count += 1;
+            NonZeroU64::MIN.saturating_add(waiters.id_count)
         });
+        let key = (sequence, *id);
         match waiters.find_index(key) {
             Ok(index) if waiters.list[index].1.will_wake(waker) => {}
             Ok(index) => {

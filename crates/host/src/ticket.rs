@@ -1,12 +1,13 @@
 //! The wait for a sequence of commits to become durable.
 
+use std::num::NonZeroU64;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use pagegate_replication::client::StopReason;
 
-use crate::progress::{Progress, WaiterKey};
+use crate::progress::Progress;
 use crate::ticket_id::TicketId;
 
 /// A sequence that `flushed` never reaches.
@@ -22,19 +23,18 @@ pub struct Ticket {
     sequence: u64,
     /// Whether it fails when the generation stops, however far that has been flushed.
     awaits_stop: bool,
-    waiter_key: Option<WaiterKey>,
+    waiter_id: Option<NonZeroU64>,
 }
 
 impl Ticket {
     pub fn new(progress: Arc<Progress>, sequence: u64) -> Self {
         let awaits_stop = progress.check_running().is_err();
-        Self { progress, sequence, awaits_stop, waiter_key: None }
+        Self { progress, sequence, awaits_stop, waiter_id: None }
     }
 
     /// Returns a ticket that fails once the generation has stopped.
-    pub fn into_failed(mut self) -> Self {
-        self.awaits_stop = true;
-        self
+    pub fn into_failed(self) -> Self {
+        Self { progress: self.progress.clone(), awaits_stop: true, waiter_id: None, ..self }
     }
 
     pub fn get_id(&self) -> TicketId {
@@ -60,23 +60,25 @@ pub(crate) async fn wait_until_stopped(progress: Arc<Progress>) -> StopReason {
 impl Future for Ticket {
     type Output = Result<(), StopReason>;
 
+    #[inline]
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let ticket = self.get_mut();
         let sequence = ticket.get_awaited_sequence();
-        ticket.progress.poll_sequence(sequence, &mut ticket.waiter_key, context.waker())
+        ticket.progress.poll_sequence(sequence, &mut ticket.waiter_id, context.waker())
     }
 }
 
 impl Clone for Ticket {
     fn clone(&self) -> Self {
-        Self { progress: self.progress.clone(), waiter_key: None, ..*self }
+        Self { progress: self.progress.clone(), waiter_id: None, ..*self }
     }
 }
 
 impl Drop for Ticket {
+    #[inline]
     fn drop(&mut self) {
-        if let Some(key) = self.waiter_key {
-            self.progress.remove_waiter(key);
+        if let Some(id) = self.waiter_id {
+            self.progress.remove_waiter((self.get_awaited_sequence(), id));
         }
     }
 }

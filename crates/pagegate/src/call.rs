@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Waker, ready};
 use pagegate_host::{Error, StopReason, TicketId, block_on};
 use parking_lot::Mutex;
 
-use crate::gated::{FailureGuard, Gated};
+use crate::gated::{AppliedCall, FailureGuard, Gated};
 use crate::queue::{CallQueue, Continuation};
 use crate::reentrancy::check_not_in_closure;
 
@@ -48,37 +48,113 @@ impl<E: Into<Error>> From<CallError<E>> for Error {
     }
 }
 
+const MISSING_RESULT: &str = "a call is not polled after it has resolved";
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Local,
     Durable,
 }
 
-pub(crate) struct Slot<T, E> {
-    /// Set until the result arrives.
-    queue: Option<Arc<CallQueue>>,
-    result: Option<LocalResult<T, E>>,
-    waiter: Option<(Stage, Waker)>,
-    /// Guards the failure in `result` until the caller takes it.
-    failure: Option<Box<FailureGuard>>,
+/// The common states are small, so that a call fits two cache lines and the allocator's fast bins.
+enum Slot<T, E> {
+    Queued(QueuedCall),
+    Applied(AppliedCall<T>),
+    /// A failure, or a value behind a barrier that may fail.
+    Other(Box<OtherResult<T, E>>),
+    Taken,
+}
+
+struct QueuedCall {
+    queue: Arc<CallQueue>,
+    waiter: Option<Waker>,
+    awaited_stage: Stage,
     /// Whether an output gate has taken the call. Its receiver is then responsible for a failure.
     is_in_gate: bool,
 }
 
-impl<T, E> Slot<T, E> {
-    /// Returns the previous waiter, to be dropped outside of the lock.
-    fn set_waiter(&mut self, stage: Stage, waker: &Waker) -> Option<(Stage, Waker)> {
-        let queue = self.queue.as_ref().expect("a call is not polled after it has resolved");
-        check_not_in_closure(queue.generation.get_generation());
-        if stage == Stage::Local {
-            queue.context.executor.expedite(queue.affinity);
-        }
-        self.waiter.replace((stage, waker.clone()))
-    }
+struct OtherResult<T, E> {
+    result: LocalResult<T, E>,
+    /// Guards the failure in `result` until the caller takes it.
+    failure: Option<Box<FailureGuard>>,
+}
 
+impl QueuedCall {
+    /// Returns the previous waiter, to be dropped outside of the lock.
+    fn set_waiter(&mut self, stage: Stage, waker: &Waker) -> Option<Waker> {
+        check_not_in_closure(self.queue.generation.get_generation());
+        if stage == Stage::Local {
+            self.queue.context.executor.expedite(self.queue.affinity);
+        }
+        self.awaited_stage = stage;
+        self.waiter.replace(waker.clone())
+    }
+}
+
+impl<T, E> OtherResult<T, E> {
     fn deliver_failure(&mut self) {
         if let Some(failure) = self.failure.take() {
             failure.mark_delivered();
+        }
+    }
+}
+
+impl<T, E> Slot<T, E> {
+    /// `call` is `None` if the result has been guarded before.
+    #[inline]
+    fn from_result(
+        result: LocalResult<T, E>,
+        sql_error: Option<String>,
+        call: Option<&QueuedCall>,
+    ) -> Self {
+        let mut result = match result.map(Gated::try_into_applied) {
+            Ok(Ok(applied)) => return Self::Applied(applied),
+            Ok(Err(gated)) => Ok(gated),
+            Err(error) => Err(error),
+        };
+        let generation = call.map(|call| &call.queue.generation);
+        let failure = match &mut result {
+            Ok(gated) => {
+                if let Some(generation) = generation {
+                    gated.guard_rollback(generation, sql_error);
+                }
+                gated.failure.take()
+            }
+            Err(error) => generation.map(|it| FailureGuard::new(it, error.to_string())),
+        };
+        let mut other = Box::new(OtherResult { result, failure });
+        if call.is_some_and(|call| call.is_in_gate) {
+            other.deliver_failure();
+        }
+        Self::Other(other)
+    }
+
+    /// Polls for the commits that the result covers, whatever became of the call.
+    #[inline]
+    fn poll_commits(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        match self {
+            Self::Applied(applied) => Pin::new(&mut applied.commits).poll(context).map(drop),
+            Self::Other(other) => match &mut other.result {
+                Ok(gated) => gated.ticket.poll_commits(context).map(drop),
+                Err(_) => Poll::Ready(()),
+            },
+            Self::Queued(_) | Self::Taken => unreachable!("{MISSING_RESULT}"),
+        }
+    }
+
+    /// A gated result takes the guard of its failure with it.
+    #[inline]
+    fn take_result(&mut self) -> LocalResult<T, E> {
+        match std::mem::replace(self, Self::Taken) {
+            Self::Applied(applied) => Ok(applied.into()),
+            Self::Other(mut other) => {
+                match &mut other.result {
+                    Ok(gated) => gated.failure = other.failure.take(),
+                    Err(_) => other.deliver_failure(),
+                }
+                other.result
+            }
+            Self::Queued(_) | Self::Taken => unreachable!("{MISSING_RESULT}"),
         }
     }
 }
@@ -91,9 +167,10 @@ pub(crate) struct CallCell<T, E, J: ?Sized = dyn Send + Sync> {
 
 impl<T, E, J> CallCell<T, E, J> {
     #[inline]
-    pub fn new(queue: Option<Arc<CallQueue>>, job: J) -> Self {
-        let slot = Slot { queue, result: None, waiter: None, failure: None, is_in_gate: false };
-        Self { slot: Mutex::new(slot), job }
+    pub fn new(queue: Arc<CallQueue>, job: J) -> Self {
+        let call =
+            QueuedCall { queue, waiter: None, awaited_stage: Stage::Durable, is_in_gate: false };
+        Self { slot: Mutex::new(Slot::Queued(call)), job }
     }
 }
 
@@ -103,37 +180,24 @@ impl<T, E, J: ?Sized> CallCell<T, E, J> {
     #[inline]
     pub fn complete(
         &self,
-        mut result: LocalResult<T, E>,
+        result: LocalResult<T, E>,
         sql_error: Option<String>,
         end_turn: impl FnOnce() -> Continuation,
     ) {
         let mut slot = self.slot.lock();
-        let queue = slot.queue.take();
-        let failure = match (&mut result, &queue) {
-            (Ok(gated), Some(queue)) => {
-                gated.guard_rollback(&queue.generation, sql_error);
-                gated.failure.take()
-            }
-            (Ok(gated), None) => gated.failure.take(),
-            (Err(error), queue) => {
-                queue.as_ref().map(|it| FailureGuard::new(&it.generation, error.to_string()))
-            }
+        let Slot::Queued(mut call) = std::mem::replace(&mut *slot, Slot::Taken) else {
+            unreachable!("a call completes once");
         };
-        (slot.result, slot.failure) = (Some(result), failure);
-        if slot.is_in_gate {
-            slot.deliver_failure();
-        }
+        *slot = Slot::from_result(result, sql_error, Some(&call));
         let continuation = end_turn();
         // A caller who waits for durability is woken once, by the flusher.
-        let waiter = slot.waiter.take().filter(|(stage, waker)| match &mut slot.result {
-            Some(Ok(gated)) if *stage == Stage::Durable => {
-                gated.ticket.poll_commits(&mut Context::from_waker(waker)).is_ready()
-            }
-            _ => true,
+        let waiter = call.waiter.take().filter(|waker| {
+            call.awaited_stage == Stage::Local
+                || slot.poll_commits(&mut Context::from_waker(waker)).is_ready()
         });
         drop(slot);
         drop(continuation);
-        if let Some((_, waker)) = waiter {
+        if let Some(waker) = waiter {
             waker.wake();
         }
     }
@@ -159,11 +223,19 @@ impl<T, E> Call<T, E> {
         Self { cell, is_admitted }
     }
 
-    /// Passes the responsibility for a failure to the receiver of an output gate.
-    pub(crate) fn mark_in_gate(&mut self) {
-        let mut slot = self.cell.slot.lock();
-        slot.is_in_gate = true;
-        slot.deliver_failure();
+    /// Passes the responsibility for a failure to the receiver of an output gate. Takes `waker` if
+    /// the call has yet to run, and wakes it when the call is durable.
+    #[inline]
+    pub(crate) fn enter_gate(&mut self, waker: &mut Option<Waker>) {
+        let previous_waiter = match &mut *self.cell.slot.lock() {
+            Slot::Queued(call) => {
+                (call.is_in_gate, call.awaited_stage) = (true, Stage::Durable);
+                std::mem::replace(&mut call.waiter, waker.take())
+            }
+            Slot::Other(other) => return other.deliver_failure(),
+            Slot::Applied(_) | Slot::Taken => None,
+        };
+        drop(previous_waiter);
     }
 
     /// Returns the closure's value once the call, and everything that it saw, is durable.
@@ -185,25 +257,30 @@ impl<T, E> Call<T, E> {
     }
 
     #[inline]
+    fn poll_result(&mut self, stage: Stage, context: &mut Context<'_>) -> Poll<LocalResult<T, E>> {
+        let mut slot = self.cell.slot.lock();
+        if let Slot::Queued(call) = &mut *slot {
+            let previous_waiter = call.set_waiter(stage, context.waker());
+            drop(slot);
+            drop(previous_waiter);
+            return Poll::Pending;
+        }
+        if stage == Stage::Durable {
+            ready!(slot.poll_commits(context));
+        }
+        Poll::Ready(slot.take_result())
+    }
+
+    #[inline]
     pub(crate) fn poll_durable(
         &mut self,
         context: &mut Context<'_>,
     ) -> Poll<Result<T, CallError<E>>> {
-        let mut slot = self.cell.slot.lock();
-        let flush = match &mut slot.result {
-            Some(Ok(gated)) => ready!(gated.poll_release(context)),
-            Some(Err(_)) => Ok(()),
-            None => {
-                let previous = slot.set_waiter(Stage::Durable, context.waker());
-                drop(slot);
-                drop(previous);
-                return Poll::Pending;
-            }
+        let mut gated =
+            ready!(self.poll_result(Stage::Durable, context)).map_err(CallError::NotApplied)?;
+        let Poll::Ready(flush) = gated.poll_release(context) else {
+            unreachable!("a ticket that has resolved stays resolved");
         };
-        let result = slot.result.take().expect("it was matched above");
-        slot.deliver_failure();
-        drop(slot);
-        let gated = result.map_err(CallError::NotApplied)?;
         Poll::Ready(match flush {
             Ok(()) => gated.into_value_without_durability().map_err(CallError::RolledBack),
             Err(Error::Stopped(reason)) if gated.ticket.has_own_commit() => {
@@ -218,28 +295,15 @@ impl<T, E> Future for Call<T, E> {
     type Output = Result<Gated<Result<T, E>>, Error>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let mut slot = self.cell.slot.lock();
-        if let Some(mut result) = slot.result.take() {
-            match &mut result {
-                Ok(gated) => gated.failure = slot.failure.take(),
-                Err(_) => slot.deliver_failure(),
-            }
-            drop(slot);
-            return Poll::Ready(result);
-        }
-        let previous = slot.set_waiter(Stage::Local, context.waker());
-        drop(slot);
-        drop(previous);
-        Poll::Pending
+        self.get_mut().poll_result(Stage::Local, context)
     }
 }
 
 /// Turns an awaited call back into a call, so that both kinds fit one `OutputGate`.
 impl<T, E> From<Gated<Result<T, E>>> for Call<T, E> {
     fn from(gated: Gated<Result<T, E>>) -> Self {
-        let cell = Arc::new(CallCell::new(None, ()));
-        cell.complete(Ok(gated), None, Continuation::default);
-        Self::new(cell, true)
+        let slot = Mutex::new(Slot::from_result(Ok(gated), None, None));
+        Self::new(Arc::new(CallCell { slot, job: () }), true)
     }
 }
 

@@ -1,17 +1,24 @@
 //! A queue that releases messages in order, each once it is durable.
 
+use std::collections::VecDeque;
 use std::fmt;
+use std::future::poll_fn;
 use std::marker::PhantomData;
-use std::task::{Context, Poll};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 
 use pagegate_host::Error;
-use tokio::sync::mpsc;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit, TryAcquireError};
 
 use crate::call::{Call, CallError};
 use crate::gated::Gated;
 
 /// More than the number of commits that fit the default `database_backlog_mib`.
 const DEFAULT_CAPACITY: usize = 1 << 17;
+
+/// A queue of up to this capacity is not shrunk.
+const RETAINED_CAPACITY: usize = 32;
 
 /// What an [`OutputGate`] holds: a [`Call`], a [`Gated`] value, or a pair of a key and one of those.
 /// The key, such as the player to answer, is also returned with a failure.
@@ -21,8 +28,10 @@ pub trait GateMessage {
     /// What [`OutputReceiver::receive`] returns for it.
     type Output;
 
+    /// Leaves a failure to the gate's receiver. A message that takes the receiver's `waker` wakes it
+    /// at its release.
     #[doc(hidden)]
-    fn mark_observed(&mut self);
+    fn enter_gate(&mut self, waker: &mut Option<Waker>);
 
     /// Takes `message` once it is released.
     #[doc(hidden)]
@@ -37,7 +46,7 @@ impl<T> GateMessage for Gated<T> {
     type Value = T;
     type Output = Result<T, Error>;
 
-    fn mark_observed(&mut self) {
+    fn enter_gate(&mut self, _waker: &mut Option<Waker>) {
         self.mark_delivered();
     }
 
@@ -53,8 +62,8 @@ impl<T, E> GateMessage for Call<T, E> {
     type Value = T;
     type Output = Result<T, CallError<E>>;
 
-    fn mark_observed(&mut self) {
-        self.mark_in_gate();
+    fn enter_gate(&mut self, waker: &mut Option<Waker>) {
+        Call::enter_gate(self, waker);
     }
 
     fn poll_output(message: &mut Option<Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
@@ -69,8 +78,8 @@ impl<K, M: GateMessage> GateMessage for (K, M) {
     type Value = M::Value;
     type Output = (K, M::Output);
 
-    fn mark_observed(&mut self) {
-        self.1.mark_observed();
+    fn enter_gate(&mut self, waker: &mut Option<Waker>) {
+        self.1.enter_gate(waker);
     }
 
     fn poll_output(message: &mut Option<Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
@@ -100,16 +109,73 @@ impl<K, M: GateMessage> GateMessage for (K, M) {
 /// # }
 /// ```
 pub struct OutputGate<T, M = Gated<T>> {
-    sender: mpsc::Sender<M>,
+    queue: Arc<GateQueue<M>>,
     value_type: PhantomData<fn() -> T>,
 }
 
 /// The receiving end of an [`OutputGate`].
 pub struct OutputReceiver<T, M = Gated<T>> {
-    receiver: mpsc::Receiver<M>,
+    queue: Arc<GateQueue<M>>,
     /// The oldest message, while it is awaited.
     front: Option<M>,
     value_type: PhantomData<fn() -> T>,
+}
+
+/// Unlike a channel, it lies in two cache lines, and a push need not wake the receiver.
+struct GateQueue<M> {
+    state: Mutex<GateState<M>>,
+    /// One permit for each message that fits.
+    free_slots: Semaphore,
+}
+
+struct GateState<M> {
+    messages: VecDeque<M>,
+    /// The receiver, while it waits for a push.
+    waker: Option<Waker>,
+    sender_count: u32,
+    has_receiver: bool,
+}
+
+impl<M: GateMessage> GateQueue<M> {
+    #[inline]
+    fn push_message(
+        &self,
+        mut message: M,
+        permit: SemaphorePermit<'_>,
+    ) -> Result<(), PushError<M>> {
+        let mut state = self.state.lock();
+        if !state.has_receiver {
+            return Err(PushError::Closed(message));
+        }
+        permit.forget();
+        let mut waker = state.waker.take();
+        message.enter_gate(&mut waker);
+        state.messages.push_back(message);
+        drop(state);
+        waker.into_iter().for_each(Waker::wake);
+        Ok(())
+    }
+
+    #[inline]
+    fn poll_message(&self, context: &mut Context<'_>) -> Poll<Option<M>> {
+        let mut state = self.state.lock();
+        let Some(message) = state.messages.pop_front() else {
+            if state.sender_count == 0 {
+                return Poll::Ready(None);
+            }
+            let previous_waker = state.waker.replace(context.waker().clone());
+            drop(state);
+            drop(previous_waker);
+            return Poll::Pending;
+        };
+        let length = state.messages.len();
+        if state.messages.capacity() > RETAINED_CAPACITY.max(8 * length) {
+            state.messages.shrink_to(RETAINED_CAPACITY.max(2 * length));
+        }
+        drop(state);
+        self.free_slots.add_permits(1);
+        Poll::Ready(Some(message))
+    }
 }
 
 /// A message that an [`OutputGate`] did not accept.
@@ -135,36 +201,39 @@ impl<T, M: GateMessage<Value = T>> OutputGate<T, M> {
     /// # Panics
     /// If `capacity` is 0.
     pub fn new(capacity: usize) -> (Self, OutputReceiver<T, M>) {
-        let ((sender, receiver), value_type) = (mpsc::channel(capacity), PhantomData);
-        (Self { sender, value_type }, OutputReceiver { receiver, front: None, value_type })
+        assert!(capacity > 0, "the capacity of an output gate must be at least 1");
+        let state = GateState {
+            messages: VecDeque::new(),
+            waker: None,
+            sender_count: 1,
+            has_receiver: true,
+        };
+        let queue =
+            Arc::new(GateQueue { state: Mutex::new(state), free_slots: Semaphore::new(capacity) });
+        let gate = Self { queue: queue.clone(), value_type: PhantomData };
+        (gate, OutputReceiver { queue, front: None, value_type: PhantomData })
     }
 
     /// Appends `message`, and waits while the queue is full.
     ///
     /// # Errors
     /// [`PushError::Closed`] returns the message.
-    pub async fn push(&self, mut message: M) -> Result<(), PushError<M>> {
-        let Ok(permit) = self.sender.reserve().await else {
-            return Err(PushError::Closed(message));
-        };
-        message.mark_observed();
-        permit.send(message);
-        Ok(())
+    pub async fn push(&self, message: M) -> Result<(), PushError<M>> {
+        match self.queue.free_slots.acquire().await {
+            Ok(permit) => self.queue.push_message(message, permit),
+            Err(_) => Err(PushError::Closed(message)),
+        }
     }
 
     /// Appends `message` without waiting.
     ///
     /// # Errors
     /// [`PushError::Full`] and [`PushError::Closed`] return the message.
-    pub fn try_push(&self, mut message: M) -> Result<(), PushError<M>> {
-        match self.sender.try_reserve() {
-            Ok(permit) => {
-                message.mark_observed();
-                permit.send(message);
-                Ok(())
-            }
-            Err(mpsc::error::TrySendError::Full(())) => Err(PushError::Full(message)),
-            Err(mpsc::error::TrySendError::Closed(())) => Err(PushError::Closed(message)),
+    pub fn try_push(&self, message: M) -> Result<(), PushError<M>> {
+        match self.queue.free_slots.try_acquire() {
+            Ok(permit) => self.queue.push_message(message, permit),
+            Err(TryAcquireError::NoPermits) => Err(PushError::Full(message)),
+            Err(TryAcquireError::Closed) => Err(PushError::Closed(message)),
         }
     }
 }
@@ -174,15 +243,40 @@ impl<T, M: GateMessage<Value = T>> OutputReceiver<T, M> {
     /// when the queue is empty and every [`OutputGate`] has been dropped. Cancel-safe.
     pub async fn receive(&mut self) -> Option<M::Output> {
         if self.front.is_none() {
-            self.front = Some(self.receiver.recv().await?);
+            // A receiver with a long queue of durable messages must still yield its worker.
+            tokio::task::coop::consume_budget().await;
+            self.front = Some(poll_fn(|context| self.queue.poll_message(context)).await?);
         }
-        Some(std::future::poll_fn(|context| M::poll_output(&mut self.front, context)).await)
+        Some(poll_fn(|context| M::poll_output(&mut self.front, context)).await)
     }
 }
 
 impl<T, M> Clone for OutputGate<T, M> {
     fn clone(&self) -> Self {
-        Self { sender: self.sender.clone(), value_type: PhantomData }
+        self.queue.state.lock().sender_count += 1;
+        Self { queue: self.queue.clone(), value_type: PhantomData }
+    }
+}
+
+impl<T, M> Drop for OutputGate<T, M> {
+    fn drop(&mut self) {
+        let mut state = self.queue.state.lock();
+        state.sender_count -= 1;
+        let is_last = state.sender_count == 0;
+        let waker = state.waker.take_if(|_| is_last);
+        drop(state);
+        waker.into_iter().for_each(Waker::wake);
+    }
+}
+
+impl<T, M> Drop for OutputReceiver<T, M> {
+    fn drop(&mut self) {
+        self.queue.free_slots.close();
+        let mut state = self.queue.state.lock();
+        state.has_receiver = false;
+        let contents = (std::mem::take(&mut state.messages), state.waker.take());
+        drop(state);
+        drop(contents);
     }
 }
 

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use pagegate_host::{Error, LocalGeneration, block_on};
 use parking_lot::Mutex;
 
-use crate::ticket::Ticket;
+use crate::ticket::{Ticket, Verdict};
 
 enum Value<T> {
     Ready(T),
@@ -95,6 +95,7 @@ impl<T> Gated<T> {
         self.failure.as_ref().inspect(|failure| failure.mark_delivered());
     }
 
+    #[inline]
     pub(crate) fn poll_release(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Error>> {
         let result = ready!(self.ticket.poll_commits(context));
         self.mark_delivered();
@@ -147,6 +148,36 @@ impl<T> Gated<T> {
     pub fn into_parts_without_durability(self) -> (T, Ticket) {
         self.mark_delivered();
         (self.value.evaluate(), self.ticket)
+    }
+}
+
+/// The compact form of a gated `Ok` whose ticket depends only on its commits.
+pub(crate) struct AppliedCall<T> {
+    value: T,
+    pub commits: pagegate_host::Ticket,
+    has_own_commit: bool,
+}
+
+impl<T, E> Gated<Result<T, E>> {
+    #[inline]
+    pub(crate) fn try_into_applied(self) -> Result<AppliedCall<T>, Self> {
+        match self {
+            Self { value: Value::Ready(Ok(value)), ticket, failure: None, .. }
+                if ticket.is_unconditional() =>
+            {
+                let has_own_commit = ticket.has_own_commit();
+                Ok(AppliedCall { value, commits: ticket.into_commits(), has_own_commit })
+            }
+            gated => Err(gated),
+        }
+    }
+}
+
+impl<T, E> From<AppliedCall<T>> for Gated<Result<T, E>> {
+    #[inline]
+    fn from(AppliedCall { value, commits, has_own_commit }: AppliedCall<T>) -> Self {
+        let verdict = if has_own_commit { Verdict::Commit } else { Verdict::Prefix };
+        Self::from_call(Ok(value), Ticket::new(commits, verdict))
     }
 }
 

@@ -31,7 +31,7 @@ where
     F: FnOnce(&Transaction<'_>) -> Result<T, E> + Send + 'static,
 {
     let job = ClosureJob { closure: Mutex::new(Some(closure)), mode, is_required };
-    let cell = Arc::new(CallCell::new(Some(queue.clone()), job));
+    let cell = Arc::new(CallCell::new(queue.clone(), job));
     let admission = queue.admit(Entry::Job(cell.clone()));
     let is_admitted = admission.is_ok();
     if let Err(error) = admission {
@@ -48,7 +48,7 @@ pub(crate) fn submit_value<T: Send + 'static, E: Send + 'static>(
     queue: &Arc<CallQueue>,
     value: T,
 ) -> Call<T, E> {
-    let cell = Arc::new(CallCell::new(Some(queue.clone()), Mutex::new(Some(value))));
+    let cell = Arc::new(CallCell::new(queue.clone(), Mutex::new(Some(value))));
     let shared_cell = cell.clone();
     let release = move |ticket: Ticket| {
         let value = shared_cell.job.lock().take().expect("a barrier resolves once");

@@ -3,8 +3,8 @@
 //! Invariants:
 //!
 //! 1. At most one turn exists, and it holds the `ConnectionSource`.
-//! 2. `call_count` counts the turn and the entries that will get one. While it is 0, there are no
-//!    entries. Otherwise a turn exists, or the queue is in the executor with a call at its front.
+//! 2. `call_count` counts the turn, the scheduled job and the entries that will get a turn. While it is
+//!    0, there are no entries. Otherwise a turn exists, or the queue is in the executor with a job.
 //! 3. A barrier is resolved after the turns before it have ended, and before the next one starts.
 
 use std::collections::VecDeque;
@@ -61,18 +61,23 @@ pub(crate) enum Entry {
     Close(oneshot::Sender<()>),
 }
 
+/// The fields that a caller uses come first.
+#[repr(C)]
 pub(crate) struct CallQueue {
     pub generation: Arc<LocalGeneration>,
-    state: Mutex<State>,
     pub context: Arc<QueueContext>,
-    pub setup: Option<ConnectionSetup>,
     pub affinity: usize,
     /// A copy, so that scheduling reads nothing of the generation.
     generation_working_set: [AddressRange; 3],
+    state: Mutex<State>,
+    pub setup: Option<ConnectionSetup>,
 }
 
 #[derive(Default)]
 struct State {
+    /// The call for which the queue is in the executor. It precedes `entries`, whose buffer a
+    /// database without a backlog of calls therefore never touches.
+    scheduled_job: Option<Arc<dyn Job>>,
     entries: VecDeque<Entry>,
     call_count: usize,
     connections: ConnectionSource,
@@ -153,11 +158,19 @@ impl CallQueue {
             }
         }
         state.call_count += 1;
-        state.entries.push_back(entry);
-        if state.call_count == 1 {
-            let continuation = self.advance(&mut state);
-            drop(state);
-            drop(continuation);
+        match (state.call_count, entry) {
+            (1, Entry::Job(job)) => {
+                let working_set = self.schedule_job(&mut state, job);
+                drop(state);
+                self.context.executor.submit(self.clone(), self.affinity, working_set);
+            }
+            (1, entry) => {
+                state.entries.push_back(entry);
+                let continuation = self.advance(&mut state);
+                drop(state);
+                drop(continuation);
+            }
+            (_, entry) => state.entries.push_back(entry),
         }
         Ok(())
     }
@@ -229,8 +242,7 @@ impl CallQueue {
     #[inline]
     fn advance(self: &Arc<Self>, state: &mut State) -> Continuation {
         let mut continuation = Continuation::default();
-        while let Some(entry) = state.entries.pop_front_if(|entry| !matches!(entry, Entry::Job(_)))
-        {
+        while let Some(entry) = state.entries.pop_front() {
             match entry {
                 Entry::Barrier(callback) => {
                     continuation.barriers.push((callback, self.resolve_barrier(state)));
@@ -241,18 +253,22 @@ impl CallQueue {
                     continuation.request = Some((sender, Turn::new(self.clone(), state)));
                     return continuation;
                 }
-                Entry::Job(_) => unreachable!("a job stays at the front"),
+                Entry::Job(job) => {
+                    continuation.scheduled = Some((self.clone(), self.schedule_job(state, job)));
+                    return continuation;
+                }
             }
         }
-        assert_eq!(state.entries.is_empty(), state.call_count == 0, "a call is unaccounted for");
-        if let Some(entry @ Entry::Job(job)) = state.entries.front() {
-            let [generation, progress, account] = self.generation_working_set;
-            let job = AddressRange::from_value(&**job).extend(2 * size_of::<usize>(), 0);
-            let (queue, entry) = (AddressRange::from_arc(self), AddressRange::from_value(entry));
-            let working_set = [queue, entry, job, generation, progress, account];
-            continuation.scheduled = Some((self.clone(), working_set));
-        }
+        assert_eq!(state.call_count, 0, "a call is unaccounted for");
         continuation
+    }
+
+    /// Makes `job` the one that the executor runs, and returns the working set to submit.
+    #[inline]
+    fn schedule_job(self: &Arc<Self>, state: &mut State, job: Arc<dyn Job>) -> WorkingSet {
+        let [generation, progress, account] = self.generation_working_set;
+        let job = AddressRange::from_arc(state.scheduled_job.insert(job));
+        [AddressRange::from_arc(self), job, generation, progress, account]
     }
 
     fn count_ended_call(&self, state: &mut State) {
@@ -266,9 +282,7 @@ impl CallQueue {
 impl Task for CallQueue {
     fn run(self: Arc<Self>) {
         let mut state = self.state.lock();
-        let Some(Entry::Job(job)) = state.entries.pop_front() else {
-            unreachable!("a queue is scheduled only with a job at its front");
-        };
+        let job = state.scheduled_job.take().expect("a queue is submitted only with a job");
         let turn = Turn::new(self.clone(), &mut state);
         drop(state);
         job.run(turn);

@@ -87,6 +87,17 @@ impl Ticket {
         matches!(self.verdict, Verdict::Commit)
     }
 
+    /// Returns whether the ticket succeeds exactly if its commits become durable.
+    #[inline]
+    pub(crate) fn is_unconditional(&self) -> bool {
+        matches!(self.verdict, Verdict::Commit | Verdict::Prefix)
+    }
+
+    #[inline]
+    pub(crate) fn into_commits(self) -> pagegate_host::Ticket {
+        self.commits
+    }
+
     pub(crate) fn is_applied(&self) -> bool {
         match &self.verdict {
             Verdict::Commit | Verdict::Prefix => true,

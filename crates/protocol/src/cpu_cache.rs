@@ -21,7 +21,7 @@ impl AddressRange {
     }
 
     /// Includes the reference counts, which precede the value.
-    pub fn from_arc<T>(value: &std::sync::Arc<T>) -> Self {
+    pub fn from_arc<T: ?Sized>(value: &std::sync::Arc<T>) -> Self {
         Self::from_value::<T>(value).extend(2 * size_of::<usize>(), 0)
     }
 

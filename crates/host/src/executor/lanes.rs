@@ -47,7 +47,7 @@ pub trait Task: Send + Sync {
 
 /// The memory that a task uses first. It is loaded into the CPU's cache two tasks ahead: with
 /// thousands of databases, each range would otherwise cost a miss that waits for the previous one.
-pub type WorkingSet = [AddressRange; 6];
+pub type WorkingSet = [AddressRange; 5];
 
 pub(super) struct QueuedTask {
     pub task: Arc<dyn Task>,

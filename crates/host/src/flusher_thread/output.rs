@@ -77,6 +77,7 @@ impl Output {
     }
 
     /// Releases the backlog and resolves the tickets of the progress that the client has reported.
+    /// [`Self::wake_tasks`] follows before the thread waits.
     pub fn deliver_progress(&mut self) {
         let sessions =
             self.undelivered.iter().filter_map(|entry| self.sessions.get(&entry.session));
@@ -92,6 +93,12 @@ impl Output {
                 running.progress.advance(flushed, &mut self.wakers);
             }
         }
+    }
+
+    /// Delivers the progress, and wakes the tasks of all resolved tickets in one burst. Between
+    /// smaller bursts the workers of their runtime would park, and be woken again.
+    pub fn wake_tasks(&mut self) {
+        self.deliver_progress();
         self.wakers.drain(..).for_each(Waker::wake);
     }
 

@@ -96,7 +96,7 @@ impl Worker {
                 self.output.sample_pending_commits(&self.client, iteration_time);
                 next_tick_time = iteration_time + TICK_INTERVAL;
             }
-            self.output.deliver_progress();
+            self.output.wake_tasks();
             self.output.links.flush();
             if has_commits || self.client.needs_flush() {
                 self.handle_events_until(iteration_time + self.frame_delay, &mut timer).await;
@@ -125,7 +125,7 @@ impl Worker {
             };
             self.handle_event(event);
             self.handle_queued_events();
-            self.output.deliver_progress();
+            self.output.wake_tasks();
             self.output.links.flush();
         }
     }
@@ -151,6 +151,8 @@ impl Worker {
         };
         if let Some(event) = event {
             self.handle_event(event);
+            self.handle_queued_events();
+            self.output.wake_tasks();
         }
     }
 
@@ -297,6 +299,7 @@ impl Worker {
 impl Drop for Worker {
     fn drop(&mut self) {
         self.output.sessions.clear();
+        self.output.wake_tasks();
         let mut inbox = self.flusher.inbox.lock();
         inbox.has_terminated = true;
         let batch = std::mem::take(&mut inbox.batch);
