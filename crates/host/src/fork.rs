@@ -10,7 +10,7 @@ static FORK_COUNT: AtomicU32 = AtomicU32::new(0);
 
 /// Identifies the process that created a value.
 #[derive(Clone, Copy)]
-pub(crate) struct ProcessMarker(u32);
+pub struct ProcessMarker(u32);
 
 impl ProcessMarker {
     pub fn from_current_process() -> Self {

@@ -38,6 +38,8 @@ pub(crate) const IDLE_MARKER: u32 = u32::MAX;
 pub trait GenerationOwner: Send + Sync {
     /// Frees what an idle database does not need.
     fn release_memory(&self);
+    /// Called before [`LocalGeneration::check_running`] first fails, except after a fork. Must not block.
+    fn announce_stop(&self);
     /// Refuses later calls. If admitted ones remain, the result resolves when they have ended.
     fn close_queue(&self) -> Option<oneshot::Receiver<()>>;
     /// Returns whether an admitted call has not ended.
@@ -100,7 +102,10 @@ impl LocalGeneration {
     }
 
     pub fn set_owner(&self, owner: Weak<dyn GenerationOwner>) {
-        assert!(self.owner.set(owner).is_ok(), "the generation has an owner already");
+        assert!(self.owner.set(owner.clone()).is_ok(), "the generation has an owner already");
+        self.writer.progress.set_stop_hook(move || {
+            owner.upgrade().inspect(|owner| owner.announce_stop());
+        });
     }
 
     pub(crate) fn get_owner(&self) -> Option<Arc<dyn GenerationOwner>> {
@@ -113,7 +118,7 @@ impl LocalGeneration {
         let this = AddressRange { start: Arc::as_ptr(self).addr(), length: hot_bytes };
         let Writer { progress, account, .. } = &self.writer;
         let counts = 2 * size_of::<usize>();
-        [this.extend(counts, 0), AddressRange::from_arc(progress), AddressRange::from_arc(account)]
+        [this.extend(counts, 0), progress.get_working_set(), AddressRange::from_arc(account)]
     }
 
     /// Requests the flusher's inbox, which the threads of other databases write to as well.
@@ -309,6 +314,7 @@ impl LocalGeneration {
 
     fn refuse_commits(&self, reason: StopReason) {
         if self.writer.progress.process.check_not_forked().is_ok() {
+            self.writer.progress.run_stop_hook();
             let _cache = self.cache.lock();
             self.flush_reason.get_or_init(|| reason);
         }

@@ -40,6 +40,7 @@ pub use config::{BacklogPolicy, HostConfig};
 pub use download::PageIterator;
 pub use error::Error;
 pub use executor::{Executor, Task, WorkingSet, block_on, get_lane_index};
+pub use fork::ProcessMarker;
 pub use generation::{GenerationOwner, LocalGeneration};
 pub use handover::Prefetch;
 pub use host::Host;

@@ -42,10 +42,14 @@ pub struct Progress {
     /// `None` until an import has created the database.
     timeline: Option<Timeline>,
     stop_reason: OnceLock<StopReason>,
+    stop_hook: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 #[derive(Default)]
+#[repr(C)]
 struct Waiters {
+    /// Any one waiter. A generation with one output gate has no other, and never touches `list`'s buffer.
+    inline: Option<(WaiterKey, Waker)>,
     /// Ordered by key.
     list: VecDeque<(WaiterKey, Waker)>,
     id_count: u64,
@@ -56,6 +60,35 @@ struct Waiters {
 pub(crate) type WaiterKey = (u64, NonZeroU64);
 
 impl Waiters {
+    fn pop_resolved(&mut self, flushed: u64) -> Option<Waker> {
+        let is_resolved = |(key, _): &mut (WaiterKey, Waker)| key.0 <= flushed;
+        let waiter =
+            self.inline.take_if(is_resolved).or_else(|| self.list.pop_front_if(is_resolved));
+        waiter.map(|(_, waker)| waker)
+    }
+
+    /// Returns the previous waker of `key`, to be dropped outside of the lock.
+    fn set_waker(&mut self, key: WaiterKey, waker: &Waker) -> Option<Waker> {
+        let current = match (self.find_index(key), &mut self.inline) {
+            (Ok(index), _) => &mut self.list[index].1,
+            (_, Some((inline_key, current))) if *inline_key == key => current,
+            (_, inline @ None) => {
+                *inline = Some((key, waker.clone()));
+                return None;
+            }
+            (Err(index), _) => {
+                self.list.insert(index, (key, waker.clone()));
+                return None;
+            }
+        };
+        (!current.will_wake(waker)).then(|| std::mem::replace(current, waker.clone()))
+    }
+
+    fn remove_waiter(&mut self, key: WaiterKey) -> Option<(WaiterKey, Waker)> {
+        let inline = self.inline.take_if(|(inline_key, _)| *inline_key == key);
+        inline.or_else(|| self.list.remove(self.find_index(key).ok()?))
+    }
+
     fn find_index(&self, key: WaiterKey) -> Result<usize, usize> {
         match self.list.back() {
             Some((last_key, _)) if *last_key < key => Err(self.list.len()),
@@ -66,7 +99,7 @@ impl Waiters {
 
 impl Progress {
     pub fn new(generation: Generation, timeline: Option<Timeline>, flushed: u64) -> Self {
-        let (stop_reason, waiters) = Default::default();
+        let (stop_reason, stop_hook, waiters) = Default::default();
         let process = ProcessMarker::from_current_process();
         Self {
             generation,
@@ -75,8 +108,17 @@ impl Progress {
             flushed: AtomicU64::new(flushed),
             is_stopped: AtomicBool::new(false),
             stop_reason,
+            stop_hook,
             waiters,
         }
+    }
+
+    /// Returns the memory that every commit uses, without reading it.
+    #[inline]
+    pub(crate) fn get_working_set(self: &Arc<Self>) -> AddressRange {
+        let AddressRange { start, length } = AddressRange::from_arc(self);
+        let cold_bytes = size_of::<Self>() - std::mem::offset_of!(Self, generation);
+        AddressRange { start, length: length - cold_bytes }
     }
 
     /// Returns the identifier of the commits up to `sequence`.
@@ -105,6 +147,20 @@ impl Progress {
         self.waiters.lock().observer = Some((observer, key));
     }
 
+    /// Makes `hook` run at least once before a later stop is visible, or now if one has occurred.
+    pub(crate) fn set_stop_hook(&self, hook: impl Fn() + Send + Sync + 'static) {
+        assert!(self.stop_hook.set(Box::new(hook)).is_ok(), "the stop hook is set already");
+        // The lock orders this check against the second call of the hook in a concurrent `stop`.
+        drop(self.waiters.lock());
+        if self.check_running().is_err() {
+            self.run_stop_hook();
+        }
+    }
+
+    pub(crate) fn run_stop_hook(&self) {
+        self.stop_hook.get().inspect(|hook| hook());
+    }
+
     /// Raises `flushed` and appends the tasks to wake to `wakers`. Does nothing after a stop.
     pub fn advance(&self, flushed: u64, wakers: &mut Vec<Waker>) {
         let mut waiters = self.waiters.lock();
@@ -115,7 +171,7 @@ impl Progress {
         if let Some((observer, key)) = &waiters.observer {
             observer.handle_flushed(*key, flushed);
         }
-        while let Some((_, waker)) = waiters.list.pop_front_if(|(key, _)| key.0 <= flushed) {
+        while let Some(waker) = waiters.pop_resolved(flushed) {
             if !wakers.last().is_some_and(|last| last.will_wake(&waker)) {
                 AddressRange { start: waker.data().addr(), length: 1 }.prefetch_for_write();
                 wakers.push(waker);
@@ -128,15 +184,17 @@ impl Progress {
 
     /// Stops the generation and fails every waiter. The first reason is kept.
     pub fn stop(&self, reason: StopReason) {
+        self.run_stop_hook();
         let mut waiters = self.waiters.lock();
         self.stop_reason.get_or_init(|| reason);
         self.is_stopped.store(true, Ordering::Release);
         if let Some((observer, key)) = waiters.observer.take() {
             observer.handle_stop(key);
         }
-        let list = std::mem::take(&mut waiters.list);
+        let (inline, list) = (waiters.inline.take(), std::mem::take(&mut waiters.list));
         drop(waiters);
-        list.into_iter().for_each(|(_, waker)| waker.wake());
+        self.run_stop_hook();
+        inline.into_iter().chain(list).for_each(|(_, waker)| waker.wake());
     }
 
     /// Polls for `flushed >= sequence`. `id` names the caller's entry in the list of waiters.
@@ -159,30 +217,24 @@ impl Progress {
             waiters.id_count += 1;
             NonZeroU64::MIN.saturating_add(waiters.id_count)
         });
-        let key = (sequence, *id);
-        match waiters.find_index(key) {
-            Ok(index) if waiters.list[index].1.will_wake(waker) => {}
-            Ok(index) => {
-                let previous = std::mem::replace(&mut waiters.list[index].1, waker.clone());
-                // Dropping a waker can drop a task and its tickets, which take this lock.
-                drop(waiters);
-                drop(previous);
-            }
-            Err(index) => waiters.list.insert(index, (key, waker.clone())),
-        }
+        let previous_waker = waiters.set_waker((sequence, *id), waker);
+        // Dropping a waker can drop a task and its tickets, which take this lock.
+        drop(waiters);
+        drop(previous_waker);
         Poll::Pending
     }
 
     pub(crate) fn remove_waiter(&self, key: WaiterKey) {
         if key.0 > self.get_flushed() && self.process.check_not_forked().is_ok() {
             let mut waiters = self.waiters.lock();
-            let removed = waiters.find_index(key).map(|index| waiters.list.remove(index));
+            let removed = waiters.remove_waiter(key);
             drop(waiters);
             drop(removed);
         }
     }
 
     pub fn count_waiters(&self) -> usize {
-        self.waiters.lock().list.len()
+        let waiters = self.waiters.lock();
+        waiters.list.len() + usize::from(waiters.inline.is_some())
     }
 }

@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_replication::client::StopReason;
 
 use crate::progress::Progress;
@@ -44,6 +45,12 @@ impl Ticket {
     /// Returns whether awaiting the ticket would succeed at once.
     pub fn is_durable(&self) -> bool {
         self.get_awaited_sequence() <= self.progress.get_flushed()
+    }
+
+    /// Returns the memory that a poll uses.
+    #[inline]
+    pub fn get_working_set(&self) -> AddressRange {
+        self.progress.get_working_set()
     }
 
     fn get_awaited_sequence(&self) -> u64 {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
 use pagegate_host::{Error, StopReason, TicketId, block_on};
+use pagegate_protocol::cpu_cache::AddressRange;
 use parking_lot::Mutex;
 
 use crate::gated::{AppliedCall, FailureGuard, Gated};
@@ -221,6 +222,21 @@ impl<T, E> Call<T, E> {
     #[inline]
     pub(crate) fn new(cell: Arc<CallCell<T, E>>, is_admitted: bool) -> Self {
         Self { cell, is_admitted }
+    }
+
+    /// Returns the memory that a poll uses first, without reading it.
+    #[inline]
+    pub(crate) fn get_cell_range(&self) -> AddressRange {
+        AddressRange::from_arc(&self.cell)
+    }
+
+    /// Returns the memory that a poll reaches through the cell.
+    #[inline]
+    pub(crate) fn get_ticket_range(&self) -> AddressRange {
+        match &*self.cell.slot.lock() {
+            Slot::Applied(applied) => applied.commits.get_working_set(),
+            _ => AddressRange::default(),
+        }
     }
 
     /// Passes the responsibility for a failure to the receiver of an output gate. Takes `waker` if

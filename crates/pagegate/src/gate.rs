@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use pagegate_host::Error;
+use pagegate_protocol::cpu_cache::AddressRange;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, TryAcquireError};
 
@@ -32,6 +33,18 @@ pub trait GateMessage {
     /// at its release.
     #[doc(hidden)]
     fn enter_gate(&mut self, waker: &mut Option<Waker>);
+
+    /// Returns the memory that a poll uses first, as a hint for the CPU's cache.
+    #[doc(hidden)]
+    fn get_cell_range(&self) -> AddressRange {
+        AddressRange::default()
+    }
+
+    /// Returns the memory that a poll uses next.
+    #[doc(hidden)]
+    fn get_ticket_range(&self) -> AddressRange {
+        AddressRange::default()
+    }
 
     /// Takes `message` once it is released.
     #[doc(hidden)]
@@ -66,6 +79,14 @@ impl<T, E> GateMessage for Call<T, E> {
         Call::enter_gate(self, waker);
     }
 
+    fn get_cell_range(&self) -> AddressRange {
+        Call::get_cell_range(self)
+    }
+
+    fn get_ticket_range(&self) -> AddressRange {
+        Call::get_ticket_range(self)
+    }
+
     fn poll_output(message: &mut Option<Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         message.as_mut().expect(MISSING_MESSAGE).poll_durable(context).map(|result| {
             *message = None;
@@ -80,6 +101,14 @@ impl<K, M: GateMessage> GateMessage for (K, M) {
 
     fn enter_gate(&mut self, waker: &mut Option<Waker>) {
         self.1.enter_gate(waker);
+    }
+
+    fn get_cell_range(&self) -> AddressRange {
+        self.1.get_cell_range()
+    }
+
+    fn get_ticket_range(&self) -> AddressRange {
+        self.1.get_ticket_range()
     }
 
     fn poll_output(message: &mut Option<Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
@@ -118,6 +147,8 @@ pub struct OutputReceiver<T, M = Gated<T>> {
     queue: Arc<GateQueue<M>>,
     /// The oldest message, while it is awaited.
     front: Option<M>,
+    /// The entry and the cell of the message after `front`.
+    next_ranges: [AddressRange; 2],
     value_type: PhantomData<fn() -> T>,
 }
 
@@ -157,7 +188,11 @@ impl<M: GateMessage> GateQueue<M> {
     }
 
     #[inline]
-    fn poll_message(&self, context: &mut Context<'_>) -> Poll<Option<M>> {
+    fn poll_message(
+        &self,
+        context: &mut Context<'_>,
+        next_ranges: &mut [AddressRange; 2],
+    ) -> Poll<Option<M>> {
         let mut state = self.state.lock();
         let Some(message) = state.messages.pop_front() else {
             if state.sender_count == 0 {
@@ -168,6 +203,9 @@ impl<M: GateMessage> GateQueue<M> {
             drop(previous_waker);
             return Poll::Pending;
         };
+        *next_ranges = state.messages.front().map_or_else(Default::default, |next| {
+            [AddressRange::from_value(next).extend(0, size_of::<M>()), next.get_cell_range()]
+        });
         let length = state.messages.len();
         if state.messages.capacity() > RETAINED_CAPACITY.max(8 * length) {
             state.messages.shrink_to(RETAINED_CAPACITY.max(2 * length));
@@ -211,7 +249,15 @@ impl<T, M: GateMessage<Value = T>> OutputGate<T, M> {
         let queue =
             Arc::new(GateQueue { state: Mutex::new(state), free_slots: Semaphore::new(capacity) });
         let gate = Self { queue: queue.clone(), value_type: PhantomData };
-        (gate, OutputReceiver { queue, front: None, value_type: PhantomData })
+        (
+            gate,
+            OutputReceiver {
+                queue,
+                front: None,
+                next_ranges: Default::default(),
+                value_type: PhantomData,
+            },
+        )
     }
 
     /// Appends `message`, and waits while the queue is full.
@@ -219,6 +265,7 @@ impl<T, M: GateMessage<Value = T>> OutputGate<T, M> {
     /// # Errors
     /// [`PushError::Closed`] returns the message.
     pub async fn push(&self, message: M) -> Result<(), PushError<M>> {
+        AddressRange::from_value(&*self.queue).prefetch_for_write();
         match self.queue.free_slots.acquire().await {
             Ok(permit) => self.queue.push_message(message, permit),
             Err(_) => Err(PushError::Closed(message)),
@@ -245,9 +292,24 @@ impl<T, M: GateMessage<Value = T>> OutputReceiver<T, M> {
         if self.front.is_none() {
             // A receiver with a long queue of durable messages must still yield its worker.
             tokio::task::coop::consume_budget().await;
-            self.front = Some(poll_fn(|context| self.queue.poll_message(context)).await?);
+            let message =
+                poll_fn(|context| self.queue.poll_message(context, &mut self.next_ranges));
+            self.front = Some(message.await?);
         }
-        Some(poll_fn(|context| M::poll_output(&mut self.front, context)).await)
+        let mut ticket_range = None;
+        let output = poll_fn(|context| {
+            // After a round trip, all of this has left the CPU's cache. Requested together, it takes
+            // the time of one miss instead of five.
+            if let (Some(front), Some(ticket_range)) = (&self.front, ticket_range) {
+                let ranges =
+                    [front.get_cell_range(), ticket_range, AddressRange::from_value(&*self.queue)];
+                ranges.iter().chain(&self.next_ranges).for_each(|it| it.prefetch_for_write());
+            }
+            let poll = M::poll_output(&mut self.front, context);
+            ticket_range = self.front.as_ref().map(M::get_ticket_range);
+            poll
+        });
+        Some(output.await)
     }
 }
 

@@ -30,6 +30,7 @@ where
     E: From<rusqlite::Error> + Send + 'static,
     F: FnOnce(&Transaction<'_>) -> Result<T, E> + Send + 'static,
 {
+    queue.prefetch_admission();
     let job = ClosureJob { closure: Mutex::new(Some(closure)), mode, is_required };
     let cell = Arc::new(CallCell::new(queue.clone(), job));
     let admission = queue.admit(Entry::Job(cell.clone()));

@@ -9,10 +9,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use pagegate_host::{
-    Error, Executor, GenerationOwner, LocalGeneration, StopReason, Task, WorkingSet,
+    Error, Executor, GenerationOwner, LocalGeneration, ProcessMarker, StopReason, Task, WorkingSet,
 };
 use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_vfs::ConnectionSetup;
@@ -67,6 +67,9 @@ pub(crate) struct CallQueue {
     pub generation: Arc<LocalGeneration>,
     pub context: Arc<QueueContext>,
     pub affinity: usize,
+    process: ProcessMarker,
+    /// While it is false, an admission need not read the generation, which other cores write to.
+    may_have_stopped: AtomicBool,
     /// A copy, so that scheduling reads nothing of the generation.
     generation_working_set: [AddressRange; 3],
     state: Mutex<State>,
@@ -116,6 +119,8 @@ impl CallQueue {
             context,
             setup,
             affinity,
+            process: ProcessMarker::from_current_process(),
+            may_have_stopped: AtomicBool::new(false),
             generation_working_set,
         });
         queue.generation.set_owner(Arc::downgrade(&queue) as _);
@@ -131,10 +136,9 @@ impl CallQueue {
     /// Locks the queue for a new call, unless that is rejected for good.
     #[inline]
     fn lock_if_open(&self) -> Result<MutexGuard<'_, State>, StopReason> {
-        let running = self.generation.check_running();
-        if running == Err(StopReason::Forked) {
-            return Err(StopReason::Forked);
-        }
+        self.process.check_not_forked()?;
+        let may_have_stopped = self.may_have_stopped.load(Relaxed);
+        let running = if may_have_stopped { self.generation.check_running() } else { Ok(()) };
         let mut state = self.state.lock();
         match running.err().or_else(|| state.close_reason.clone()) {
             None => Ok(state),
@@ -143,6 +147,13 @@ impl CallQueue {
                 Err(reason)
             }
         }
+    }
+
+    /// Loads what [`Self::admit`] writes to into the CPU's cache.
+    #[inline]
+    pub fn prefetch_admission(self: &Arc<Self>) {
+        AddressRange::from_arc(self).prefetch_for_write();
+        self.context.executor.prefetch_lane(self.affinity);
     }
 
     /// Admits a job or a request, or refuses it.
@@ -298,6 +309,10 @@ impl GenerationOwner for CallQueue {
         let mut state = self.state.lock();
         state.connections.release_memory();
         state.entries.shrink_to(4);
+    }
+
+    fn announce_stop(&self) {
+        self.may_have_stopped.store(true, Relaxed);
     }
 
     fn close_queue(&self) -> Option<oneshot::Receiver<()>> {

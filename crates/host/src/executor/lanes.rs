@@ -153,6 +153,7 @@ impl Lanes {
         }
     }
 
+    #[inline]
     fn select_lane(&self, affinity: usize) -> usize {
         affinity % self.active_count.load(Relaxed)
     }
@@ -175,6 +176,12 @@ impl Lanes {
         if !queue.has_thread {
             self.assign_thread(lane_index, queue);
         }
+    }
+
+    #[inline]
+    pub fn prefetch_lane(&self, affinity: usize) {
+        let lane = &self.lanes[self.select_lane(affinity)];
+        AddressRange::from_value(&*lane.queue).prefetch_for_write();
     }
 
     pub fn expedite(&self, affinity: usize) {

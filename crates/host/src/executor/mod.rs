@@ -36,6 +36,12 @@ impl Executor {
         self.0.submit(QueuedTask { task, working_set }, affinity);
     }
 
+    /// Loads what [`Self::submit`] locks into the CPU's cache.
+    #[inline]
+    pub fn prefetch_lane(&self, affinity: usize) {
+        self.0.prefetch_lane(affinity);
+    }
+
     /// Ends the nap of the thread for `affinity`, because a caller waits for one of its tasks.
     pub fn expedite(&self, affinity: usize) {
         self.0.expedite(affinity);
