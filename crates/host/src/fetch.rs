@@ -18,14 +18,18 @@ const BULK_PAGE_COUNT: usize = 4096;
 
 impl LocalGeneration {
     /// Fetches `page_index` and the pages that are likely to be needed next. `plan_read_ahead`
-    /// returns absent pages, the most likely first, starting with `page_index` if it is absent.
+    /// returns absent pages, the most likely first, starting with `page_index`.
     pub async fn fetch_missing_page(
         self: &Arc<Self>,
         page_index: u32,
         plan_read_ahead: impl FnOnce(&PageCache) -> Vec<u32>,
     ) -> Result<(), Error> {
+        self.wait_for_burst(page_index).await;
         let (pages, min_flushed, request_sequence) = {
             let mut cache = self.cache.lock();
+            if !cache.is_absent(page_index) {
+                return Ok(());
+            }
             let mut pages = plan_read_ahead(&cache);
             // A page that neither memory nor the local files can keep is not worth fetching.
             let retainable_count = cache.count_retainable_pages().max(1);
@@ -35,14 +39,12 @@ impl LocalGeneration {
             pages.truncate(retainable_count + local_count);
             (pages, cache.get_eviction_sequence(), cache.get_sequence())
         };
-        if pages.first() != Some(&page_index) {
-            return Ok(());
-        }
         // The missed page is installed last, so that the others cannot evict it.
         let requests = pages.chunks(REQUEST_PAGE_COUNT);
         let responses: Vec<_> = requests
             .map(|pages| self.writer.fetch_pages(pages.to_vec(), min_flushed, ReadPriority::Miss))
             .collect();
+        self.start_burst(&pages);
         let mut missed_page = None;
         for response in responses {
             let mut pages = response.await?;

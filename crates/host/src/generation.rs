@@ -24,6 +24,7 @@ use crate::call_failures::{CallFailures, CoveredFailures};
 use crate::config::{BacklogPolicy, HostConfig};
 use crate::error::Error;
 use crate::flusher_thread::Writer;
+use crate::page_prefetch::Prefetcher;
 use crate::progress::Progress;
 use crate::registry::Registry;
 use crate::runtime::{BackgroundRuntime, join_task};
@@ -52,8 +53,7 @@ pub(crate) struct GenerationContext {
     pub registry: Registry<LocalGeneration>,
     /// Receives each generation that is used after it was idle.
     pub activations: mpsc::UnboundedSender<Weak<LocalGeneration>>,
-    /// Receives each generation whose background copy continues.
-    pub prefetch_jobs: mpsc::UnboundedSender<Weak<LocalGeneration>>,
+    pub prefetcher: Prefetcher,
 }
 
 /// The fields that every commit uses come first.

@@ -45,7 +45,7 @@ impl Host {
         let context = GenerationContext {
             registry: Registry::new(),
             activations: idle::start_idle_tracker(&runtime.handle),
-            prefetch_jobs: page_prefetch::start_prefetcher(
+            prefetcher: page_prefetch::Prefetcher::start(
                 &runtime.handle,
                 config.prefetch_mib_per_s,
             ),

@@ -1,6 +1,9 @@
 //! Copies the pages of opened databases to the local files in the background. It costs no CPU once
 //! every database is complete, and starts again for a database whose local pages are damaged.
 //!
+//! After a miss, a small database is copied in one *burst*, so that a chain of misses costs one round
+//! trip. `journal/moves.md` has the measurements.
+//!
 //! Invariant: a generation has at most one job, queued or in flight.
 
 use std::sync::{Arc, Weak};
@@ -8,10 +11,12 @@ use std::time::Duration;
 
 use pagegate_protocol::{PAGE_SIZE, count_pages};
 use pagegate_replication::client::ReadPriority;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::Instant;
 
+use crate::cache::PageCache;
 use crate::error::Error;
 use crate::fetch::{REQUEST_PAGE_COUNT, iter_pages};
 use crate::generation::LocalGeneration;
@@ -19,34 +24,69 @@ use crate::generation::LocalGeneration;
 /// A demand fetch may queue behind this many requests of the background copy.
 const MAX_CONCURRENT_PREFETCH_COUNT: usize = 8;
 
+/// The most pages of a burst, and by which the bursts of a host may run ahead of its rate: 6 MiB.
+const MAX_BURST_PAGE_COUNT: usize = 1536;
+
+/// A miss waits this long for a burst, before it sends a request of its own.
+const BURST_TIMEOUT: Duration = Duration::from_millis(100);
+
 /// A database whose copy continues at its cache's `copy_index`.
 type PrefetchJob = Weak<LocalGeneration>;
 
-pub(crate) fn start_prefetcher(
-    runtime: &Handle,
-    prefetch_mib_per_s: usize,
-) -> mpsc::UnboundedSender<PrefetchJob> {
-    let (jobs, receiver) = mpsc::unbounded_channel();
-    if prefetch_mib_per_s > 0 {
-        runtime.spawn(run_prefetcher(receiver, prefetch_mib_per_s << 20));
-    }
-    jobs
+pub(crate) struct Prefetcher {
+    jobs: mpsc::UnboundedSender<PrefetchJob>,
+    /// `None` if pages are fetched only on demand.
+    pacer: Option<Arc<Pacer>>,
 }
 
-/// Serves the databases in turn, one request each, at `bytes_per_s` in total.
-async fn run_prefetcher(mut jobs: mpsc::UnboundedReceiver<PrefetchJob>, bytes_per_s: usize) {
+impl Prefetcher {
+    pub fn start(runtime: &Handle, prefetch_mib_per_s: usize) -> Self {
+        let (jobs, receiver) = mpsc::unbounded_channel();
+        let pacer = (prefetch_mib_per_s > 0).then(|| {
+            let page_duration =
+                Duration::from_secs(1).div_f64(((prefetch_mib_per_s << 20) / PAGE_SIZE) as f64);
+            let pacer = Arc::new(Pacer { page_duration, next_time: Mutex::new(Instant::now()) });
+            runtime.spawn(run_prefetcher(receiver, pacer.clone()));
+            pacer
+        });
+        Self { jobs, pacer }
+    }
+}
+
+/// Keeps the copies of a host at `prefetch_mib_per_s`.
+struct Pacer {
+    page_duration: Duration,
+    /// When the pages that have been requested are paid for.
+    next_time: Mutex<Instant>,
+}
+
+impl Pacer {
+    /// Counts `page_count` pages and returns true, unless that puts the host more than
+    /// `max_lead_count` pages ahead of its rate.
+    fn try_charge(&self, page_count: usize, max_lead_count: usize) -> bool {
+        let (mut next_time, now) = (self.next_time.lock(), Instant::now());
+        let charged_time = (*next_time).max(now) + self.page_duration * page_count as u32;
+        let is_allowed = charged_time - now <= self.page_duration * max_lead_count as u32;
+        if is_allowed {
+            *next_time = charged_time;
+        }
+        is_allowed
+    }
+}
+
+/// Serves the databases in turn, one request each.
+async fn run_prefetcher(mut jobs: mpsc::UnboundedReceiver<PrefetchJob>, pacer: Arc<Pacer>) {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_PREFETCH_COUNT));
-    let mut next_request_time = Instant::now();
     while let Some(weak_generation) = jobs.recv().await {
-        tokio::time::sleep_until(next_request_time).await;
+        let next_time = *pacer.next_time.lock();
+        tokio::time::sleep_until(next_time).await;
         let permit = permits.clone().acquire_owned().await;
         let Some(generation) = weak_generation.upgrade() else { continue };
         let Some(prefetch) = generation.plan_prefetch() else { continue };
-        let duration_s = (prefetch.pages.len() * PAGE_SIZE) as f64 / bytes_per_s as f64;
-        next_request_time = Instant::now() + Duration::from_secs_f64(duration_s);
+        pacer.try_charge(prefetch.pages.len(), MAX_BURST_PAGE_COUNT + REQUEST_PAGE_COUNT);
         tokio::spawn(async move {
             let start_index = prefetch.pages[0];
-            match generation.run_prefetch(prefetch).await {
+            match generation.run_prefetch(prefetch, ReadPriority::Prefetch).await {
                 Ok(true) => {}
                 Err(error) if error.is_retryable() => {
                     let mut cache = generation.cache.lock();
@@ -55,7 +95,7 @@ async fn run_prefetcher(mut jobs: mpsc::UnboundedReceiver<PrefetchJob>, bytes_pe
                 Ok(false) | Err(_) => generation.cache.lock().copy_index = None,
             }
             drop(permit);
-            drop(generation.context.prefetch_jobs.send(weak_generation));
+            drop(generation.context.prefetcher.jobs.send(weak_generation));
         });
     }
 }
@@ -65,7 +105,7 @@ impl LocalGeneration {
     pub(crate) fn start_prefetch(self: &Arc<Self>) {
         let mut cache = self.cache.lock();
         if cache.copy_index.is_some() && !std::mem::replace(&mut cache.has_copy_job, true) {
-            drop(self.context.prefetch_jobs.send(Arc::downgrade(self)));
+            drop(self.context.prefetcher.jobs.send(Arc::downgrade(self)));
         }
     }
 
@@ -80,19 +120,60 @@ impl LocalGeneration {
         pages.retain(|index| cache.allocate_local_page(*index));
         cache.copy_index = pages.last().map(|index| index + 1);
         cache.has_copy_job = !pages.is_empty();
-        cache.has_copy_job.then(|| Prefetch {
-            pages,
-            min_flushed: cache.get_eviction_sequence(),
-            request_sequence: cache.get_sequence(),
-        })
+        cache.has_copy_job.then(|| Prefetch::new(pages, &cache))
+    }
+
+    /// Requests every absent page but `requested_pages`, if they are few and the host's rate allows it.
+    pub(crate) fn start_burst(self: &Arc<Self>, requested_pages: &[u32]) {
+        let Some(pacer) = &self.context.prefetcher.pacer else { return };
+        let mut cache = self.cache.lock();
+        if cache.copy_index.is_none() || !cache.burst.is_empty() {
+            return;
+        }
+        let Some(first_index) = cache.find_absent_page() else { return };
+        let candidates = first_index..count_pages(cache.get_file_size());
+        let absent_pages = candidates.filter(|index| cache.is_absent(*index));
+        let mut pages: Vec<_> = absent_pages.take(MAX_BURST_PAGE_COUNT + 1).collect();
+        if pages.len() > MAX_BURST_PAGE_COUNT {
+            return;
+        }
+        pages.retain(|index| !requested_pages.contains(index));
+        if !pages.iter().all(|index| cache.allocate_local_page(*index))
+            || !pacer.try_charge(pages.len(), MAX_BURST_PAGE_COUNT)
+        {
+            return;
+        }
+        for pages in pages.chunks(REQUEST_PAGE_COUNT) {
+            let (generation, (sender, receiver)) = (self.clone(), watch::channel(()));
+            cache.burst.push((pages[pages.len() - 1], receiver));
+            let prefetch = Prefetch::new(pages.to_vec(), &cache);
+            self.get_runtime().handle.spawn(async move {
+                // The background copy fetches the pages of a request that fails.
+                drop(generation.run_prefetch(prefetch, ReadPriority::Open).await);
+                let mut cache = generation.cache.lock();
+                drop(sender);
+                if cache.burst.iter().all(|(_, request)| request.has_changed().is_err()) {
+                    cache.burst = Vec::new();
+                }
+            });
+        }
+    }
+
+    /// Waits for the request of a burst that covers `page_index`, if there is one.
+    pub(crate) async fn wait_for_burst(&self, page_index: u32) {
+        let request = self.cache.lock().burst.iter().find(|(last, _)| *last >= page_index).cloned();
+        if let Some((_, mut request)) = request {
+            drop(self.get_runtime().apply_timeout(BURST_TIMEOUT, request.changed()).await);
+        }
     }
 
     /// Copies the pages of `prefetch` to the local files. Returns false if a write fails.
-    async fn run_prefetch(self: &Arc<Self>, prefetch: Prefetch) -> Result<bool, Error> {
-        let pages = self
-            .writer
-            .fetch_pages(prefetch.pages, prefetch.min_flushed, ReadPriority::Prefetch)
-            .await?;
+    async fn run_prefetch(
+        self: &Arc<Self>,
+        prefetch: Prefetch,
+        priority: ReadPriority,
+    ) -> Result<bool, Error> {
+        let pages = self.writer.fetch_pages(prefetch.pages, prefetch.min_flushed, priority).await?;
         self.context.store.metrics.fetched_page_count.inc_by(pages.len() as u64);
         // Holding the lock for one page at a time bounds the delay of a concurrent commit.
         let generation = self.clone();
@@ -112,4 +193,11 @@ struct Prefetch {
     pages: Vec<u32>,
     min_flushed: u64,
     request_sequence: u64,
+}
+
+impl Prefetch {
+    fn new(pages: Vec<u32>, cache: &PageCache) -> Self {
+        let (min_flushed, request_sequence) = (cache.get_eviction_sequence(), cache.get_sequence());
+        Self { pages, min_flushed, request_sequence }
+    }
 }

@@ -67,7 +67,7 @@ async fn rooms_that_exceed_both_caches_commit_within_the_memory_limit() {
     })
     .await;
 
-    // The first extent of any room fills local files of 1 MiB.
+    // The first pages of a few rooms fill local files of 1 MiB.
     for (local_file_limit_mib, is_repeatable) in [(0, false), (0, true), (1, false), (1, true)] {
         let host = cluster
             .connect_host_with(|config| {

@@ -1,6 +1,6 @@
 //! The local copies of pages, in a few unnamed files that all databases share.
 //!
-//! The files are divided into extents of 1 MiB. Which page is where, and its checksum, is kept in
+//! The files are divided into extents of 128 KiB. Which page is where, and its checksum, is kept in
 //! memory only, so nothing on disk is ever trusted by another process and nothing needs an fsync.
 
 use std::collections::BTreeMap;
@@ -15,7 +15,8 @@ use rustc_hash::FxHashMap;
 
 use crate::error::Error;
 
-const EXTENT_PAGE_COUNT: usize = 256;
+/// A database leaves half of an extent unused on average, which counts against the limit.
+const EXTENT_PAGE_COUNT: usize = 32;
 const EXTENT_BYTES: usize = EXTENT_PAGE_COUNT * PAGE_SIZE;
 
 /// The kernel caches a write in folios of its size, and a later write of one page then costs time
@@ -33,15 +34,15 @@ const ABSENT: u32 = 0;
 pub struct LocalFiles {
     pub directory: PathBuf,
     files: Vec<File>,
-    extent_limit: usize,
+    extent_limit: u32,
     state: Mutex<Allocation>,
 }
 
 #[derive(Default)]
 struct Allocation {
     /// Extents with this identifier or a higher one have never been used.
-    next_extent_id: usize,
-    free_extent_ids: Vec<usize>,
+    next_extent_id: u32,
+    free_extent_ids: Vec<u32>,
     /// The pages of closed databases.
     retained: FxHashMap<DatabaseName, Retained>,
     /// The keys of `retained` by their `close_number`.
@@ -56,10 +57,10 @@ struct Retained {
 }
 
 /// The extents of one database, by their position in its file.
-type Extents = Vec<Option<Box<Extent>>>;
+type Extents = Vec<Option<Extent>>;
 
 struct Extent {
-    id: usize,
+    id: u32,
     checksums: [u32; EXTENT_PAGE_COUNT],
 }
 
@@ -96,13 +97,14 @@ impl LocalFiles {
         };
         let (files, free_bytes) =
             create_files().map_err(Error::wrap_io("use cache_directory", &directory))?;
-        let extent_limit = limit_bytes.min(free_bytes / 2) / EXTENT_BYTES;
+        let extent_limit =
+            (limit_bytes.min(free_bytes / 2) / EXTENT_BYTES).try_into().unwrap_or(u32::MAX);
         Ok(Arc::new(Self { directory, files, extent_limit, state: Mutex::default() }))
     }
 
     pub fn get_used_bytes(&self) -> usize {
         let state = self.state.lock();
-        (state.next_extent_id - state.free_extent_ids.len()) * EXTENT_BYTES
+        (state.next_extent_id as usize - state.free_extent_ids.len()) * EXTENT_BYTES
     }
 
     /// Removes and returns the pages of the closed database `name`, with the hash of their head.
@@ -111,7 +113,7 @@ impl LocalFiles {
         Some((head_hash, LocalPages { files: self.clone(), extents }))
     }
 
-    fn allocate_extent(&self) -> Option<Box<Extent>> {
+    fn allocate_extent(&self) -> Option<Extent> {
         let mut state = self.state.lock();
         let id = loop {
             if let Some(id) = state.free_extent_ids.pop() {
@@ -122,12 +124,13 @@ impl LocalFiles {
             }
             state.evict_oldest_retained()?;
         };
-        Some(Box::new(Extent { id, checksums: [ABSENT; EXTENT_PAGE_COUNT] }))
+        Some(Extent { id, checksums: [ABSENT; EXTENT_PAGE_COUNT] })
     }
 
     fn locate_page(&self, extent: &Extent, slot: usize) -> (&File, u64) {
-        let offset = extent.id / FILE_COUNT * EXTENT_BYTES + slot * PAGE_SIZE;
-        (&self.files[extent.id % FILE_COUNT], offset as u64)
+        let id = extent.id as usize;
+        let offset = id / FILE_COUNT * EXTENT_BYTES + slot * PAGE_SIZE;
+        (&self.files[id % FILE_COUNT], offset as u64)
     }
 
     #[cfg(test)]
@@ -185,6 +188,10 @@ impl LocalPages {
     pub fn allocate(&mut self, page_index: u32) -> bool {
         let (position, _) = split_index(page_index);
         if self.extents.len() <= position {
+            // This is most of an idle database's memory, so it grows by an eighth, and does not double.
+            if self.extents.capacity() <= position {
+                self.extents.reserve_exact(position + position / 8 + 1 - self.extents.len());
+            }
             self.extents.resize_with(position + 1, || None);
         }
         if self.extents[position].is_none() {

@@ -24,6 +24,7 @@ use page_buffer::PageBuffer;
 use pagegate_protocol::patch::Patch;
 use pagegate_protocol::{DatabaseName, Page, count_pages, cpu_cache};
 use rustc_hash::FxHashMap;
+use tokio::sync::watch;
 
 /// While the cache is pinned and the local files are full, it may grow to this many pages beyond
 /// its share, so that a transaction that is run again finds the pages fetched for it.
@@ -53,6 +54,8 @@ pub struct PageCache {
     pub(crate) copy_index: Option<u32>,
     /// Whether the background copy has a job, queued or in flight.
     pub(crate) has_copy_job: bool,
+    /// For each request of the copy's burst, its last page and a channel that closes at its end.
+    pub(crate) burst: Vec<(u32, watch::Receiver<()>)>,
     local: LocalPages,
     budget: Arc<MemoryBudget>,
 }
@@ -87,6 +90,7 @@ impl PageCache {
             loss_count: 0,
             copy_index: Some(0),
             has_copy_job: false,
+            burst: Vec::new(),
             local,
             budget,
         }

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use pagegate_protocol::{DatabaseName, PAGE_SIZE, patch};
+use pagegate_protocol::{DatabaseName, PAGE_SIZE, Page, patch};
 
 use crate::cache::{LocalFiles, LocalPages, MemoryBudget, PageCache};
 
@@ -15,10 +15,14 @@ fn create_cache(files: &Arc<LocalFiles>, budget: &Arc<MemoryBudget>) -> PageCach
 }
 
 fn commit_page(cache: &mut PageCache, page_index: u32, byte: u8) {
-    let (page, mut patches) = ([byte; PAGE_SIZE], Vec::new());
-    patch::encode_difference(page_index, None, &page, &mut patches);
+    commit_contents(cache, page_index, &[byte; PAGE_SIZE]);
+}
+
+fn commit_contents(cache: &mut PageCache, page_index: u32, page: &Page) {
+    let mut patches = Vec::new();
+    patch::encode_difference(page_index, None, page, &mut patches);
     cache.begin_commit(1000, FILE_SIZE);
-    cache.write_page(&patch::iter_patches(&patches).next().unwrap(), &page);
+    cache.write_page(&patch::iter_patches(&patches).next().unwrap(), page);
 }
 
 #[test]
@@ -85,7 +89,7 @@ fn memory_is_bounded_and_shared_fairly() {
 
 #[test]
 fn oldest_closed_database_gives_up_its_extents() {
-    let files = create_files(2);
+    let files = LocalFiles::create(Some(&std::env::temp_dir()), 256 << 10).unwrap();
     let names = ["a", "b", "c"].map(|name| name.parse::<DatabaseName>().unwrap());
     for (name, byte) in names.iter().zip(1..) {
         let mut local = LocalPages::new(files.clone());
@@ -98,5 +102,32 @@ fn oldest_closed_database_gives_up_its_extents() {
     assert!(head_hash == 2 && local.read(5, &mut page) && page == [2; PAGE_SIZE]);
     assert!(!local.read(4, &mut page));
     drop(local);
-    assert_eq!(files.get_used_bytes(), 1 << 20);
+    assert_eq!(files.get_used_bytes(), 128 << 10);
+}
+
+#[test]
+fn databases_of_just_over_one_mebibyte_fit_one_and_a_half_times_their_size() {
+    let files = create_files(12);
+    let mut databases: [_; 8] = std::array::from_fn(|_| LocalPages::new(files.clone()));
+    for local in &mut databases {
+        assert!(local.write(0, &vec![[1; PAGE_SIZE]; 260]));
+    }
+}
+
+#[test]
+fn first_page_follows_commits_evictions_and_truncation() {
+    let (files, budget) = (create_files(0), Arc::new(MemoryBudget::new(0)));
+    let mut caches: [_; 2] = std::array::from_fn(|_| create_cache(&files, &budget));
+    let read_first_page = |cache: &mut PageCache| {
+        cache.get_first_page().map(|page| [&page.header[..], page.get_body()].concat())
+    };
+    for (index, header_byte, body_byte) in [(0, 1, 1), (1, 2, 1), (0, 3, 1), (1, 3, 2), (0, 4, 3)] {
+        let mut page = [body_byte; PAGE_SIZE];
+        page[..100].fill(header_byte);
+        commit_contents(&mut caches[index], 0, &page);
+        assert_eq!(read_first_page(&mut caches[index]), Some(page.to_vec()));
+    }
+    (10..30).for_each(|page_index| commit_page(&mut caches[0], page_index, 0));
+    caches[1].begin_commit(0, FILE_SIZE);
+    assert_eq!(caches.each_mut().map(read_first_page), [None, None]);
 }
