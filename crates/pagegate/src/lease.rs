@@ -260,6 +260,8 @@ impl Lease {
         let Turn { queue, connections, .. } = &mut self.turn;
         connections.row_counts = connection.get_row_counts();
         connections.release(&queue.generation, connection);
+        // A call that outlasts `idle_timeout` has loaded pages since the database was trimmed.
+        queue.generation.mark_used();
     }
 
     fn issue_ticket(&self, verdict: Verdict) -> Ticket {

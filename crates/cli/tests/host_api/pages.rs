@@ -160,3 +160,18 @@ async fn local_pages_are_reused_only_at_the_same_head() {
     host.discard_local_state("room");
     assert_eq!(host.get_statistics().local_file_bytes, 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn database_is_trimmed_after_a_call_that_outlasts_the_idle_timeout() {
+    let cluster = TestCluster::start().await;
+    let (host, db, items) =
+        open_cold(&cluster, 300, |config| config.idle_timeout = Duration::from_secs(1)).await;
+    let is_trimmed = async || host.get_statistics().cached_bytes == 0;
+    let mut lease = pagegate::binding::request_lease(&db).await.unwrap();
+    lease.make_local().await.unwrap();
+    lease.begin(pagegate::binding::CallMode::Transaction).unwrap();
+    wait_until("the database is trimmed during the call", is_trimmed).await;
+    assert!(lease.run(|tx| crate::read_items(tx)).unwrap() == items);
+    drop(lease);
+    wait_until("the database is trimmed after the call", is_trimmed).await;
+}

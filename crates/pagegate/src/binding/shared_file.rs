@@ -70,6 +70,7 @@ impl SharedFile {
 
     pub fn unlock(&mut self, level: c_int) {
         self.file.end_transaction();
+        self.file.get_generation().mark_used();
         self.locks.lock().unlock(&mut self.lock_level, level);
     }
 
