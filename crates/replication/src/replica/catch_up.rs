@@ -23,6 +23,8 @@ use crate::instrumentation::count_branch;
 /// The limits of buffered records, for the node and for one database.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_BUFFERED_RECORDS: usize = 1024;
+/// How long a log that lags behind a peer waits for each of the host's records in flight.
+const LAG_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Pull {
@@ -53,8 +55,11 @@ pub(super) struct CatchUp {
     /// Records of one generation that arrived after a gap, by index, with their durable index.
     buffer: BTreeMap<u64, (Record, u64)>,
     pub pull: Option<Pull>,
-    /// Whether only a comparison found the lag, and the missing records may still be in flight.
+    /// Whether only a comparison found the lag, less than `LAG_GRACE_PERIOD` ago.
     pub is_unconfirmed: bool,
+    /// If only comparisons found the lag, the time until which the host's next record is awaited.
+    /// A copy of records that are queued on a slow link would slow that link further.
+    pub append_deadline: Option<Duration>,
     pub is_queued: bool,
     pub next_pull: Duration,
     pub failure_count: u32,
@@ -79,6 +84,11 @@ pub(super) struct Pulls {
 }
 
 impl CatchUp {
+    /// Records that a record of the host has extended the log.
+    pub fn record_append(&mut self, now: Duration) {
+        self.append_deadline = self.append_deadline.and(Some(now + LAG_GRACE_PERIOD));
+    }
+
     /// Returns whether the oldest buffered record is a batch, so that its generation has started.
     pub fn has_buffered_batches(&self) -> bool {
         self.buffer.values().next().is_some_and(|(record, _)| record.kind == RecordKind::Batch)
@@ -112,21 +122,23 @@ impl Pulls {
             Box::new(CatchUp { next_pull: first_pull, ..CatchUp::default() })
         });
         catch_up.target = catch_up.target.max(target);
-        catch_up.is_unconfirmed = false;
+        (catch_up.is_unconfirmed, catch_up.append_deadline) = (false, None);
         catch_up
     }
 
     /// As [`Self::add_target`], for a lag that a comparison with a peer found. A new catch-up is not
-    /// reported before `first_pull`, because under load one replica always has a record first.
+    /// reported at once, because under load one replica always has a record first.
     pub fn add_unconfirmed_target<'a>(
         &mut self,
         database: &'a mut Database,
         target: Rank,
-        first_pull: Duration,
+        now: Duration,
     ) -> &'a mut CatchUp {
-        let is_unconfirmed = database.catch_up.as_ref().is_none_or(|state| state.is_unconfirmed);
+        let first_pull = now + LAG_GRACE_PERIOD;
+        let previous = database.catch_up.as_ref().map(|it| (it.is_unconfirmed, it.append_deadline));
         let catch_up = self.add_target(database, target, first_pull);
-        catch_up.is_unconfirmed = is_unconfirmed;
+        (catch_up.is_unconfirmed, catch_up.append_deadline) =
+            previous.unwrap_or((true, Some(first_pull)));
         catch_up
     }
 

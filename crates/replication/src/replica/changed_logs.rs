@@ -26,8 +26,6 @@ use crate::quorum::find_durable_head;
 const PASS_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a pass waits for a peer before it sends its next page.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a log that lags behind a peer may wait for the host's records in flight.
-const LAG_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 /// The slots that are known to hold one version of a log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -250,8 +248,7 @@ impl Replica {
         if rank > own.unwrap_or_default().get_rank() {
             count_branch("comparison: lagging log found");
             let database = Self::get_or_insert(&mut self.databases, peer_log.database);
-            let catch_up =
-                self.pulls.add_unconfirmed_target(database, rank, now + LAG_GRACE_PERIOD);
+            let catch_up = self.pulls.add_unconfirmed_target(database, rank, now);
             catch_up.source.get_or_insert(node);
             catch_up.file_size = peer_log.file_size;
             catch_up.is_reported_empty = peer_log.file_size == 0;

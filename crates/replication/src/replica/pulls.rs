@@ -138,7 +138,9 @@ impl Replica {
             if let Some(rate) = self.pulls.repair_bytes_per_s
                 && is_repair
                 && request.head.position.index == 0
-                && shard.iter_required_peers().all(|peer| is_connected(&peer))
+                && shard
+                    .iter_required_peers()
+                    .all(|peer| is_connected(&peer) && !self.silent_nodes.is_suspected(peer))
             {
                 if !has_waited {
                     catch_up.is_queued = true;
@@ -263,8 +265,9 @@ impl Replica {
             let catch_up = self.databases.get_mut(id).and_then(|state| state.catch_up.as_mut());
             let catch_up = catch_up.expect("a waiting database has a catch-up");
             if !catch_up.is_queued && now >= catch_up.next_pull {
-                (catch_up.is_queued, catch_up.is_unconfirmed) = (true, false);
-                queue.push_back(*id);
+                catch_up.is_unconfirmed = false;
+                catch_up.is_queued = catch_up.append_deadline.is_none_or(|time| now >= time);
+                queue.extend(catch_up.is_queued.then_some(*id));
             }
             !catch_up.is_queued
         });

@@ -201,7 +201,10 @@ impl Replica {
         match database.find_placement(&record) {
             Placement::Next => {
                 database.write(LogChange::Append { record, durable_index }, output);
-                self.pulls.resume(database, output);
+                if let Some(catch_up) = &mut database.catch_up {
+                    catch_up.record_append(now);
+                    self.pulls.resume(database, output);
+                }
                 database.acknowledge(vote, output);
             }
             Placement::Held => {

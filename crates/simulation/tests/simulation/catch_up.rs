@@ -1,11 +1,12 @@
-//! Copies from a peer that stops answering while its connections stay open.
+//! When a lagging replica copies, and from which peer.
 
 use std::time::Duration;
 
 use pagegate_protocol::Request;
 use pagegate_replication::client::OpenMode;
+use pagegate_replication::instrumentation::take_branch_counts;
 use pagegate_simulation::Endpoint::{Host, Node};
-use pagegate_simulation::{LinkMode, SessionState, Write};
+use pagegate_simulation::{LinkMode, SessionState, Simulation, Write};
 
 use crate::support::*;
 
@@ -59,4 +60,34 @@ fn a_copy_that_has_failed_repeatedly_leaves_a_silent_peer_within_a_second() {
         assert_eq!(simulation.get_session(session).flushed, sequence, "{silent} is silent");
         simulation.check_recovery();
     }
+}
+
+#[test]
+fn records_that_are_queued_on_a_slow_link_are_copied_only_once_that_link_stops() {
+    const COPY_BRANCH: &str = "catch-up: record installed";
+    let (mut simulation, session) = start_cluster();
+    let write_for = |simulation: &mut Simulation, step_count| {
+        for _ in 0..step_count {
+            simulation.send_write(session, Write::Small);
+            simulation.run_for(Duration::from_millis(100));
+        }
+    };
+    take_branch_counts();
+    for delay_ms in (250..=3000).step_by(250) {
+        let mode = LinkMode::Delay(Duration::from_millis(delay_ms));
+        simulation.set_link_mode(Host(0), Node(C), mode);
+        write_for(&mut simulation, 10);
+    }
+    let is_lag_reported = (0..100).any(|_| {
+        write_for(&mut simulation, 1);
+        !simulation.get_status(C).unwrap().incomplete_shards.is_empty()
+    });
+    assert!(is_lag_reported);
+    write_for(&mut simulation, 100);
+    assert_eq!(take_branch_counts().get(COPY_BRANCH), None);
+
+    simulation.set_link_mode(Host(0), Node(C), LinkMode::Drop);
+    write_for(&mut simulation, 100);
+    assert!(take_branch_counts().contains_key(COPY_BRANCH));
+    simulation.check_recovery();
 }
