@@ -123,6 +123,8 @@ unsafe fn dispatch_call<const COUNT: usize>(
 
 #[napi(module_exports)]
 pub fn export_functions(mut exports: Object, env: Env) -> napi::Result<()> {
+    #[cfg(target_os = "linux")]
+    crate::huge_pages::restore_setting();
     macro_rules! export {
         ($name:literal, $function:path) => {{
             unsafe extern "C" fn handle_call(

@@ -6,6 +6,8 @@ mod database;
 mod error;
 mod exports;
 mod host;
+#[cfg(target_os = "linux")]
+mod huge_pages;
 mod node_api;
 mod notifier;
 mod placement;

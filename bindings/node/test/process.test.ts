@@ -187,3 +187,15 @@ test("the Rust actor example keeps its scores", async () => {
   assert.equal(await runExample(), "ada has 3 points\ngrace has 5 points\nada has 7 points\n");
   assert.match(await runExample(), /ada has 14 points\n$/);
 });
+
+test(
+  "loading the addon keeps the process's setting of huge pages",
+  { skip: process.platform !== "linux" },
+  () => {
+    // This process inherited it from the test runner, which has not loaded the addon.
+    const [own, parent] = [process.pid, process.ppid].map(
+      (pid) => /THP_enabled.*/.exec(readFileSync(`/proc/${pid}/status`, "ascii"))?.[0],
+    );
+    assert.equal(own, parent);
+  },
+);

@@ -53,3 +53,11 @@ unsafe impl GlobalAlloc for SubcommandAllocator {
         delegate!(dealloc(block, layout))
     }
 }
+
+/// mimalloc's constructor disables transparent huge pages for the whole process. A user's program
+/// does not link it, so its page cache gets them.
+pub fn restore_huge_pages() {
+    if !is_storage_node() {
+        let _ = rustix::thread::disable_transparent_huge_pages(false);
+    }
+}

@@ -28,6 +28,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::restore_huge_pages();
     let command = Command::parse();
     pagegate_cli::raise_open_file_limit();
     let result = match command {
