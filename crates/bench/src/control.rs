@@ -24,7 +24,7 @@ use crate::verification::Outcomes;
 use crate::workload::Overrides;
 
 /// Starts every connection, in both directions.
-const GREETING: &[u8; 16] = b"pagegate-bench/3";
+const GREETING: &[u8; 16] = b"pagegate-bench/4";
 
 /// Everything from which a host derives the schedule and its engine.
 #[derive(Clone, Serialize, Deserialize)]
@@ -82,6 +82,14 @@ pub enum Command {
     },
     /// Continues an actor of a lost host from the outcomes that it last reported.
     Recover(ActorState),
+    /// Prefetches the database of an actor that another host runs.
+    Prefetch {
+        actor: u32,
+    },
+    /// Hands one actor off as `Leave` does, but leaves its database open until it is fenced.
+    Release {
+        actor: u32,
+    },
     /// Hands each actor off, with the host itself as its destination, and ends the host's run.
     Leave,
     /// Every actor has finished.
@@ -109,6 +117,9 @@ pub enum Notice {
         state: ActorState,
     },
     Finished(ActorState),
+    Prefetched {
+        actor: u32,
+    },
     /// The host asks for `Leave`.
     Leaving,
     Peaks {

@@ -81,6 +81,8 @@ pub struct Window {
     /// The part of the tickets whose actors are watched, and the part whose actors are displaced.
     pub watched: Histogram,
     pub displaced: Histogram,
+    /// The part of `displaced` that arrived after the open had returned.
+    pub resumed: Histogram,
     /// The local commits of quiet actors, which are not in `commit`.
     pub quiet_commit: Histogram,
     /// The part of `refused_count` that belongs to quiet actors.
@@ -98,6 +100,7 @@ impl Window {
         self.open.merge_histogram(&other.open);
         self.watched.merge_histogram(&other.watched);
         self.displaced.merge_histogram(&other.displaced);
+        self.resumed.merge_histogram(&other.resumed);
         self.quiet_commit.merge_histogram(&other.quiet_commit);
         self.quiet_refused_count += other.quiet_refused_count;
     }
@@ -117,6 +120,7 @@ pub struct Arrival {
     pub is_watched: bool,
     /// Whether the actor has recently come from a host that was lost or has left.
     pub is_displaced: bool,
+    pub is_resumed: bool,
     /// Whether the actor awaits the local commit, to record its latency.
     pub is_sampled: bool,
 }
@@ -134,7 +138,7 @@ impl Arrival {
         let is_selected =
             (sequence + u64::from(actor)).is_multiple_of(schedule.commit_sample_interval);
         let is_sampled = is_quiet || is_selected && !is_heavy;
-        let (is_watched, is_displaced) = (false, false);
+        let (is_watched, is_displaced, is_resumed) = (false, false, false);
         Self {
             time_ns,
             sequence,
@@ -143,6 +147,7 @@ impl Arrival {
             is_quiet,
             is_watched,
             is_displaced,
+            is_resumed,
             is_sampled,
         }
     }
@@ -203,6 +208,7 @@ impl Recorder {
                 (arrival.opens_database, &mut window.open),
                 (arrival.is_watched, &mut window.watched),
                 (arrival.is_displaced, &mut window.displaced),
+                (arrival.is_resumed, &mut window.resumed),
             ] {
                 if is_member {
                     histogram.record_values(latency_us, 1);

@@ -81,3 +81,15 @@ fn fails_on_a_lost_host_without_a_host_timeout() {
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stderr).contains("is lost"), "{output:?}");
 }
+
+#[test]
+fn a_deploy_hands_every_actor_to_the_successor() {
+    for procedure in ["prefetch", "drain"] {
+        let flags = format!("--json --duration 3s --deploy 0s --deploy-procedure {procedure}");
+        let output = Fixture::new(SMALL_WORKLOAD).build_command(&flags).output().unwrap();
+        let report = parse_verified_report(&output);
+        assert_eq!(report["left_hosts"][0]["successor"], 1);
+        assert_eq!(report["failed_count"], 0);
+        assert_eq!(report["open_ms"]["count"], report["left_hosts"][0]["actor_count"]);
+    }
+}

@@ -99,6 +99,11 @@ pub trait Engine: Send + Sync + Sized + 'static {
         anyhow::bail!("this engine deletes no database")
     }
 
+    /// Copies the pages for the next open. Only an engine with `CAN_MOVE` is asked to.
+    fn prefetch_database(&self, _actor: u32) -> impl Future<Output = Result<()>> + Send {
+        async { anyhow::bail!("this engine prefetches no database") }
+    }
+
     fn open_session(
         &self,
         actor: u32,

@@ -7,9 +7,10 @@ use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt};
 use pagegate::{
     BacklogPolicy, CallError, Database, Error, Host, HostConfig, Outcome, OutputGate,
-    OutputReceiver, Transaction,
+    OutputReceiver, Prefetch, Transaction,
 };
 use pagegate_transport::ClusterConfig;
+use parking_lot::Mutex;
 
 use super::{CallForm, Completion, Engine, Environment, ExecutionError, Submission};
 use crate::affinity::format_database_name;
@@ -60,6 +61,7 @@ pub struct PagegateEngine {
     /// replaces the host with one that has no local state.
     host: Host,
     call_form: CallForm,
+    prefetches: Mutex<Vec<Prefetch>>,
 }
 
 fn configure_phase_host(
@@ -102,7 +104,7 @@ impl Engine for PagegateEngine {
             (call_form, _) => call_form,
         };
         let host = environment.runtime.block_on(Host::connect(config))?;
-        Ok(Self { environment, host, call_form })
+        Ok(Self { environment, host, call_form, prefetches: Mutex::default() })
     }
 
     fn list_notes(&self) -> Vec<String> {
@@ -126,6 +128,15 @@ impl Engine for PagegateEngine {
             Err(Error::NotFound(_)) => Ok(()),
             result => Ok(result?),
         }
+    }
+
+    async fn prefetch_database(&self, actor: u32) -> Result<()> {
+        match self.host.prefetch(&self.format_name(actor)).await {
+            // The actor is replacing its database.
+            Err(Error::NotFound(_)) => {}
+            result => self.prefetches.lock().push(result?),
+        }
+        Ok(())
     }
 
     async fn open_session(&self, actor: u32) -> Result<Database, ExecutionError> {
@@ -214,6 +225,7 @@ impl Engine for PagegateEngine {
 
     fn prepare_verification(&mut self, sessions: Vec<(u32, Database)>) -> Result<()> {
         drop(sessions);
+        self.prefetches.get_mut().clear();
         self.environment.runtime.block_on(self.host.drain(CLOSE_TIMEOUT));
         // With a small cache from `--host-option`, each scan would fetch the database again.
         let config = configure_phase_host(&self.environment, "verification", toml::Table::new())?;

@@ -50,6 +50,8 @@ struct Room<E: Engine> {
     session: E::Session,
     gate: E::Gate,
     receiver: JoinHandle<()>,
+    /// When the open returned.
+    open_time_ns: u64,
 }
 
 struct Actor<E: Engine> {
@@ -101,7 +103,9 @@ impl<E: Engine> Actor<E> {
             let Some(time_ns) = step.get_time_ns() else { break None };
             let Some(now_ns) = generator.wait_for_step(index, time_ns).await else {
                 cursor = previous_cursor;
-                Box::pin(self.close_room()).await?;
+                if !generator.is_released(index) {
+                    Box::pin(self.close_room()).await?;
+                }
                 break Some(load.host_index);
             };
             match step {
@@ -112,6 +116,8 @@ impl<E: Engine> Actor<E> {
                     let arrival = Arrival {
                         is_watched,
                         is_displaced: time_ns < displaced_until_ns,
+                        is_resumed: time_ns < displaced_until_ns
+                            && self.room.as_ref().is_some_and(|room| time_ns >= room.open_time_ns),
                         ..Arrival::new(schedule, index, time_ns, sequence, self.room.is_none())
                     };
                     self.run_arrival(arrival, now_ns).await?;
@@ -155,7 +161,7 @@ impl<E: Engine> Actor<E> {
                 }
             }
         });
-        Room { session, gate, receiver }
+        Room { session, gate, receiver, open_time_ns: self.load.generator.get_time_ns() }
     }
 
     async fn open_room(&mut self) -> Result<Room<E>, ExecutionError> {
@@ -258,7 +264,7 @@ impl<E: Engine> Actor<E> {
 
     /// Returns the open database, if any, once every submitted call has its result.
     async fn wait_for_results(&mut self) -> Result<Option<E::Session>> {
-        let Some(Room { session, gate, receiver }) = self.room.take() else { return Ok(None) };
+        let Some(Room { session, gate, receiver, .. }) = self.room.take() else { return Ok(None) };
         drop(gate);
         receiver.await?;
         Ok(Some(session))

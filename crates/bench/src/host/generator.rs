@@ -30,6 +30,8 @@ pub struct Generator {
     wakers: Arc<[AtomicWaker]>,
     subscriptions: mpsc::Sender<(u32, Cursor)>,
     is_interrupted: AtomicBool,
+    /// Indexed by actor.
+    released_flags: Box<[AtomicBool]>,
 }
 
 impl Generator {
@@ -55,7 +57,14 @@ impl Generator {
         std::thread::Builder::new()
             .name("generator".to_owned())
             .spawn(move || run_batches(due_times, start, batch_interval, &receiver, wake_actors))?;
-        Ok(Self { start, wakers, subscriptions, is_interrupted: AtomicBool::new(false) })
+        let released_flags = wakers.iter().map(|_| AtomicBool::new(false)).collect();
+        Ok(Self {
+            start,
+            wakers,
+            subscriptions,
+            is_interrupted: AtomicBool::new(false),
+            released_flags,
+        })
     }
 
     /// Returns the time of the schedule, which is 0 until it starts.
@@ -74,6 +83,16 @@ impl Generator {
         self.wakers.iter().for_each(AtomicWaker::wake);
     }
 
+    /// As [`Self::interrupt_actors`], for one actor.
+    pub fn release_actor(&self, actor: u32) {
+        self.released_flags[actor as usize].store(true, Ordering::SeqCst);
+        self.wakers[actor as usize].wake();
+    }
+
+    pub fn is_released(&self, actor: u32) -> bool {
+        self.released_flags[actor as usize].load(Ordering::SeqCst)
+    }
+
     pub fn is_interrupted(&self) -> bool {
         self.is_interrupted.load(Ordering::SeqCst)
     }
@@ -83,7 +102,7 @@ impl Generator {
     pub async fn wait_for_step(&self, actor: u32, time_ns: u64) -> Option<u64> {
         let due_time = self.start + Duration::from_nanos(time_ns);
         let poll_clock = || match Instant::now().checked_duration_since(due_time) {
-            _ if self.is_interrupted() => Poll::Ready(None),
+            _ if self.is_interrupted() || self.is_released(actor) => Poll::Ready(None),
             Some(delay) => Poll::Ready(Some(time_ns + delay.as_nanos() as u64)),
             None => Poll::Pending,
         };

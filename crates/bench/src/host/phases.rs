@@ -65,6 +65,8 @@ impl Host {
                 Command::Setup(_)
                 | Command::Adopt { .. }
                 | Command::Recover(_)
+                | Command::Prefetch { .. }
+                | Command::Release { .. }
                 | Command::Leave
                 | Command::Stop => {
                     bail!("the coordinator sent a command out of order")
@@ -114,7 +116,7 @@ impl Host {
         start: Instant,
     ) -> Result<Load<E>> {
         let load = Arc::new(Load::start(self, engine, start)?);
-        let mut tasks = JoinSet::new();
+        let (mut tasks, mut prefetches) = (JoinSet::new(), JoinSet::new());
         let mut spawn_actor = |state, origin| {
             let load = Arc::clone(&load);
             while tasks.try_join_next().is_some() {}
@@ -135,12 +137,17 @@ impl Host {
             match self.commands.recv().context(COORDINATOR_ENDED)? {
                 Command::Adopt { state, is_displaced: false } => spawn_actor(state, Origin::Move),
                 Command::Adopt { state, .. } => spawn_actor(state, Origin::LeavingHost),
+                Command::Prefetch { actor } => {
+                    drop(prefetches.spawn(prefetch_database(load.clone(), actor)))
+                }
+                Command::Release { actor } => load.generator.release_actor(actor),
                 Command::Leave => break load.generator.interrupt_actors(),
                 Command::Recover(state) => spawn_actor(state, Origin::LostHost),
                 _ => break,
             }
         }
         self.runtime.block_on(tasks.join_all());
+        self.runtime.block_on(prefetches.shutdown());
         drop(stop_sampler);
         sampler.join().expect("a panic ends the process");
         Ok(Arc::into_inner(load).expect("the tasks and the sampler have ended"))
@@ -156,4 +163,11 @@ impl Host {
         };
         self.map_in_parallel(states, verify_actor).map(drop)
     }
+}
+
+async fn prefetch_database<E: Engine>(load: Arc<Load<E>>, actor: u32) {
+    load.send_notice(match load.engine.prefetch_database(actor).await {
+        Ok(()) => Notice::Prefetched { actor },
+        Err(error) => Notice::Failed(format!("prefetch of actor {actor}: {error:#}")),
+    });
 }

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep_until};
 use super::fault::FaultStep;
 use super::hosts::{HostEvent, HostState, Hosts};
 use super::measurements::{LeftHost, LostHost, Measurements};
-use super::options::RunOptions;
+use super::options::{DeployProcedure, RunOptions};
 use super::placement::{Placement, choose_host};
 use super::progress::start_phase;
 use super::store::Store;
@@ -23,6 +23,8 @@ const START_DELAY: Duration = Duration::from_millis(500);
 const LOCAL_IDLE_TIMEOUT: Duration = Duration::from_secs(900);
 /// A cluster that other clients use never becomes idle.
 const SHARED_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The host that `--deploy` replaces.
+const DEPLOYED_HOST: usize = 0;
 const MAX_WARNING_COUNT: usize = 5;
 
 pub struct Coordinator<'a> {
@@ -37,6 +39,8 @@ pub struct Coordinator<'a> {
     recovering_actors: BTreeMap<u32, usize>,
     /// The latest host that joined during the load, until it succeeds one that leaves.
     spare_host: Option<usize>,
+    /// The prefetches of `--deploy` that have not completed.
+    pending_prefetch_count: usize,
     /// Time 0 of the schedule.
     start: Instant,
     progress: ProgressBar,
@@ -67,6 +71,7 @@ impl<'a> Coordinator<'a> {
             placement: Placement::new(schedule),
             recovering_actors: BTreeMap::new(),
             spare_host: None,
+            pending_prefetch_count: 0,
             start: Instant::now(),
             progress: ProgressBar::hidden(),
             progress_count: 0,
@@ -202,10 +207,16 @@ impl<'a> Coordinator<'a> {
             store.apply_faults(faults, start + schedule.workload.warmup).await
         };
         let route_actors = async {
+            let mut deploy_time =
+                self.options.deploy.map(|it| start + schedule.workload.warmup + it);
             while self.placement.has_running_actors()
                 || !self.hosts.list_hosts(HostState::Leaving).is_empty()
             {
                 self.handle_next_notice().await?;
+                // Hosts report each second, so the deploy starts at most that much later.
+                if deploy_time.take_if(|time| Instant::now() >= *time).is_some() {
+                    self.start_deploy();
+                }
                 self.progress.set_position(start.elapsed().as_secs().min(total_s));
             }
             Ok(())
@@ -243,6 +254,13 @@ impl<'a> Coordinator<'a> {
             Notice::Done => self.handle_done(host),
             Notice::Leaving if is_running => self.start_leave(host),
             Notice::Leaving => {}
+            Notice::Prefetched { actor } => {
+                self.hosts.send_command(DEPLOYED_HOST, Command::Release { actor });
+                self.pending_prefetch_count -= 1;
+                if self.pending_prefetch_count == 0 {
+                    self.hosts.send_command(DEPLOYED_HOST, Command::Leave);
+                }
+            }
             Notice::Outcomes(actors) => {
                 for (actor, outcomes) in actors {
                     self.placement.update_outcomes(actor, outcomes);
@@ -312,18 +330,36 @@ impl<'a> Coordinator<'a> {
 
     fn start_leave(&mut self, host: usize) {
         if self.hosts.get_state(host) == Some(HostState::Active) {
-            self.hosts.set_state(host, HostState::Leaving);
-            self.hosts.send_command(host, Command::Leave);
-            let start_s = self.convert_to_timeline(Instant::now());
             let successor = self.spare_host.take().filter(|spare| *spare != host);
-            let left_host = LeftHost { host, successor, actor_count: 0, start_s, end_s: start_s };
-            self.measurements.left_hosts.push(left_host);
+            self.record_leave(host, successor);
+            self.hosts.send_command(host, Command::Leave);
         }
+    }
+
+    fn start_deploy(&mut self) {
+        let successor = self.options.hosts as usize;
+        self.record_leave(DEPLOYED_HOST, Some(successor));
+        if self.options.deploy_procedure == DeployProcedure::Prefetch {
+            for state in self.placement.list_running_actors(DEPLOYED_HOST) {
+                self.hosts.send_command(successor, Command::Prefetch { actor: state.actor });
+                self.pending_prefetch_count += 1;
+            }
+        }
+        if self.pending_prefetch_count == 0 {
+            self.hosts.send_command(DEPLOYED_HOST, Command::Leave);
+        }
+    }
+
+    fn record_leave(&mut self, host: usize, successor: Option<usize>) {
+        self.hosts.set_state(host, HostState::Leaving);
+        let start_s = self.convert_to_timeline(Instant::now());
+        let left_host = LeftHost { host, successor, actor_count: 0, start_s, end_s: start_s };
+        self.measurements.left_hosts.push(left_host);
     }
 
     fn get_left_host(&mut self, host: usize) -> &mut LeftHost {
         let mut left_hosts = self.measurements.left_hosts.iter_mut();
-        left_hosts.rfind(|left| left.host == host).expect("the host has received Leave")
+        left_hosts.rfind(|left| left.host == host).expect("the host is leaving")
     }
 
     /// Returns the seconds from the end of the warm-up to `time`.

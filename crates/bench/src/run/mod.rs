@@ -42,6 +42,11 @@ pub fn run_benchmark(options: RunOptions) -> Result<()> {
     };
     let affine_name_prefix = (options.placement == PlacementKind::Affine).then_some(&*name_prefix);
     let schedule = Schedule::build(workload, options.seed, options.hosts, affine_name_prefix)?;
+    ensure!(
+        options.deploy.is_none_or(|start| start < schedule.workload.duration),
+        "--deploy starts after the duration of {:?}",
+        schedule.workload.duration
+    );
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let report =
         runtime.block_on(run_in_directory(&options, &schedule, workload_text, name_prefix))?;

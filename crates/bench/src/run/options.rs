@@ -24,6 +24,14 @@ pub enum PlacementKind {
     Affine,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum DeployProcedure {
+    /// The successor prefetches every database, and takes each actor as soon as its copy is complete.
+    Prefetch,
+    /// The host closes every database at once, and the successor opens them without local pages.
+    Drain,
+}
+
 #[derive(clap::Args)]
 pub struct RunOptions {
     /// A file in the format of workloads/FORMAT.md.
@@ -120,6 +128,12 @@ pub struct RunOptions {
     /// length. Repeatable.
     #[arg(long, value_name = "KIND@START+LENGTH")]
     pub fault: Vec<FaultOption>,
+    /// Starts one more host without actors, to which host 0 hands all of its own this long after the
+    /// warm-up. With --listen it is the last to connect.
+    #[arg(long, value_name = "START", value_parser = humantime::parse_duration)]
+    pub deploy: Option<Duration>,
+    #[arg(long, value_enum, default_value = "prefetch", requires = "deploy")]
+    pub deploy_procedure: DeployProcedure,
     /// Where closures run, and whether the actor awaits each local commit.
     #[arg(long, value_enum, default_value = "queued")]
     pub call: CallForm,
@@ -147,6 +161,7 @@ impl RunOptions {
             ("--placement affine", self.placement == PlacementKind::Affine),
             ("--watch-node", !self.watch_node.is_empty()),
             ("--fault", !self.fault.is_empty()),
+            ("--deploy", self.deploy.is_some()),
             ("--call", self.call != CallForm::Queued),
             ("--host-option", !self.host_option.is_empty()),
             ("--storage-option", !self.storage_option.is_empty()),
@@ -193,6 +208,11 @@ impl RunOptions {
     pub fn get_local_node_count(&self) -> u32 {
         let is_local = self.engine == EngineKind::Pagegate && self.cluster.is_none();
         if is_local { self.nodes.unwrap_or(REPLICA_COUNT as u32) } else { 0 }
+    }
+
+    /// Returns the number of host processes at the start.
+    pub fn count_host_processes(&self) -> u32 {
+        self.hosts + u32::from(self.deploy.is_some())
     }
 
     pub fn get_host_table(&self) -> toml::Table {

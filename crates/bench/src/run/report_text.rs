@@ -58,8 +58,11 @@ impl Report {
         let heavy_row = self.overrides.heavy_actors.map(|_| ("heavy ticket, ms", &self.heavy_ms));
         let quiet_row =
             self.overrides.quiet_actors.map(|_| ("quiet commit, us", &self.quiet_commit_us));
-        let subset_rows =
-            [("watched, ms", &self.watched_ms), ("displaced, ms", &self.displaced_ms)];
+        let subset_rows = [
+            ("watched, ms", &self.watched_ms),
+            ("displaced, ms", &self.displaced_ms),
+            ("resumed, ms", &self.resumed_ms),
+        ];
         let periods = self
             .periods
             .iter()
