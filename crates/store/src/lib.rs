@@ -3,7 +3,7 @@
 //! [`Node`] is the core. It performs no I/O: a [`CommitLoop`] writes its WAL, and its [`Job`]s run
 //! against a [`Disk`]. [`run_node`] drives it with sockets and threads, and the simulator with a
 //! seeded scheduler.
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod catalog;
 mod commit_loop;

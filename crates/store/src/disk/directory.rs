@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use super::pacer::{DiskPace, Pacer, STEP_BYTES, Sleep};
 use super::reserve::Reserve;
 use super::{CacheMode, Disk, DiskFile};
 use crate::StorageError;
@@ -14,6 +15,8 @@ pub struct Directory {
     disk: Arc<dyn Disk>,
     reserve: Arc<Reserve>,
     may_use_reserve: bool,
+    /// Set for a background job, whose operations are divided into steps.
+    pacer: Option<Arc<Pacer>>,
 }
 
 /// An open file of a [`Directory`].
@@ -31,13 +34,19 @@ impl std::fmt::Debug for DataFile {
 
 impl Directory {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, reserve: Arc::default(), may_use_reserve: false }
+        Self { disk, reserve: Arc::default(), may_use_reserve: false, pacer: None }
     }
 
     /// Returns a handle whose operations spend the reserve when the file system has no free bytes
     /// or inodes. It is for the WAL, the root, and whatever else is needed to free space.
     pub fn with_reserve(&self) -> Self {
         Self { may_use_reserve: true, ..self.clone() }
+    }
+
+    /// Returns a handle for one background job. Its reads, writes and removals proceed in steps, and
+    /// with `sleep` they follow `pace`.
+    pub(crate) fn with_pace(&self, pace: DiskPace, sleep: Option<Sleep>) -> Self {
+        Self { pacer: Some(Arc::new(Pacer::new(pace, sleep))), ..self.clone() }
     }
 
     /// Takes the missing parts of a reserve of `reserve_bytes` from the file system, as far as it
@@ -113,8 +122,22 @@ impl Directory {
         self.run(Operation::Rename, from, || self.disk.rename(from, to))
     }
 
+    /// Frees the blocks of `name` in steps. Where the file system discards freed blocks, a removal
+    /// would otherwise occupy the device in proportion to the file's size.
+    fn discard_in_steps(&self, name: &str, pacer: &Pacer) -> io::Result<()> {
+        let file = self.disk.open(name, CacheMode::Cached)?;
+        (0..file.get_length()?.div_ceil(STEP_BYTES as u64)).rev().try_for_each(|step_index| {
+            pacer.wait_for_step(STEP_BYTES);
+            file.discard_from(step_index * STEP_BYTES as u64)
+        })
+    }
+
     /// Removes `name`, if it exists.
     pub fn remove(&self, name: &str) -> Result<(), StorageError> {
+        if let Some(pacer) = &self.pacer {
+            // The removal frees whatever remains, and reports an error that lasts.
+            let _ = self.discard_in_steps(name, pacer);
+        }
         self.run(Operation::Remove, name, || match self.disk.remove(name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
@@ -153,7 +176,17 @@ impl DataFile {
 
     /// Fills `buffer` with bytes that should exist at `offset`.
     pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> Result<(), StorageError> {
-        self.directory.run(Operation::Read, &self.name, || self.file.read_exact_at(buffer, offset))
+        let read = |buffer: &mut [u8], offset| {
+            self.directory
+                .run(Operation::Read, &self.name, || self.file.read_exact_at(buffer, offset))
+        };
+        let Some(pacer) = &self.directory.pacer else { return read(buffer, offset) };
+        buffer.chunks_mut(STEP_BYTES).zip((offset..).step_by(STEP_BYTES)).try_for_each(
+            |(step, offset)| {
+                pacer.wait_for_step(step.len());
+                read(step, offset)
+            },
+        )
     }
 
     /// Reads `length` bytes that should exist at `offset`.
@@ -164,7 +197,18 @@ impl DataFile {
     }
 
     pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> Result<(), StorageError> {
-        self.directory.run(Operation::Write, &self.name, || self.file.write_all_at(bytes, offset))
+        let Self { file, name, directory } = self;
+        let write = |bytes, offset| {
+            directory.run(Operation::Write, name, || file.write_all_at(bytes, offset))
+        };
+        let Some(pacer) = &directory.pacer else { return write(bytes, offset) };
+        bytes.chunks(STEP_BYTES).zip((offset..).step_by(STEP_BYTES)).try_for_each(
+            |(step, offset)| {
+                pacer.wait_for_step(step.len());
+                write(step, offset)?;
+                directory.run(Operation::Sync, name, || file.write_back(offset, step.len()))
+            },
+        )
     }
 
     pub fn sync(&self) -> Result<(), StorageError> {

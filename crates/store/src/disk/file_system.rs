@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -83,7 +84,10 @@ impl DirectoryDisk {
         options.read(true).write(true).create(is_new).truncate(is_new).mode(0o600);
         let file = options.open(&path)?;
         let access = match mode {
-            CacheMode::Cached => Access::Cached,
+            // The engine reads exact ranges. Readahead would add up to several MiB to each.
+            CacheMode::Cached => {
+                rustix::fs::fadvise(&file, 0, None, Advice::Random).map(|()| Access::Cached)?
+            }
             CacheMode::Direct => match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
                 Ok(()) => Access::Direct,
                 Err(Errno::INVAL) => Access::Evicting,
@@ -211,6 +215,25 @@ impl DiskFile for RealFile {
             Err(Errno::OPNOTSUPP) => self.write_all_at(&vec![0; length as usize], 0),
             result => Ok(result?),
         }
+    }
+
+    #[allow(unsafe_code)]
+    fn write_back(&self, offset: u64, length: usize) -> io::Result<()> {
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: The call takes no pointer, and `self.file` keeps the descriptor open.
+        match unsafe {
+            libc::sync_file_range(self.file.as_raw_fd(), offset as _, length as _, flags)
+        } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    fn discard_from(&self, length: u64) -> io::Result<()> {
+        // Another link, such as a backup's, must keep the contents.
+        if self.file.metadata()?.nlink() == 1 { self.file.set_len(length) } else { Ok(()) }
     }
 
     fn is_at_path(&self) -> io::Result<bool> {

@@ -6,6 +6,7 @@
 mod directory;
 mod file_system;
 mod memory;
+mod pacer;
 mod reserve;
 
 use std::io;
@@ -13,6 +14,7 @@ use std::io;
 pub use directory::{DataFile, Directory};
 pub use file_system::DirectoryDisk;
 pub use memory::{Files, MemoryDisk};
+pub(crate) use pacer::{DiskPace, STEP_BYTES, Sleep};
 
 /// The unit that a power loss during a write may damage, and the alignment of direct writes.
 pub const BLOCK_BYTES: usize = 4096;
@@ -62,6 +64,17 @@ pub trait DiskFile: Send + Sync {
     fn allocate(&self, length: u64) -> io::Result<()>;
     /// Returns whether the path under which the file was opened still refers to it.
     fn is_at_path(&self) -> io::Result<bool>;
+
+    /// Sends the written bytes of a range to the device and waits for it, so that a later
+    /// [`DiskFile::sync`] is short. It makes nothing durable, and its errors are those of a sync.
+    fn write_back(&self, _offset: u64, _length: usize) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// May free the disk space beyond `length` of a file that is about to be removed.
+    fn discard_from(&self, _length: u64) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Returns the number in a file name of the form `PREFIX` + number.

@@ -15,6 +15,7 @@ use pagegate_replication::replica::{Log, Replica, ShardRecord};
 use super::commit::Committer;
 use super::inventory::Inventory;
 use crate::StorageOptions;
+use crate::disk::DiskPace;
 use crate::outbox::Outbox;
 use crate::pages::{Entry, FileKind, Fold, FoldResult, TailExtent};
 
@@ -66,16 +67,27 @@ struct Round {
 }
 
 impl Round {
+    fn count_started_logs(&self) -> u32 {
+        (self.log_count - self.queue.len()) as u32
+    }
+
+    fn is_behind(&self, outbox: &Outbox) -> bool {
+        let bytes_per_log = self.allowed_bytes / self.log_count.max(1) as u64;
+        let allowed_bytes = bytes_per_log * u64::from(self.count_started_logs());
+        outbox.wal_offset - self.start.offset > allowed_bytes || outbox.is_storage_full
+    }
+
+    /// Returns the time at which the logs that have started should be written.
+    fn get_due_time(&self) -> Duration {
+        self.start_time + self.delay_per_log * self.count_started_logs()
+    }
+
     /// Returns whether another job may start.
     fn has_capacity(&self, outbox: &Outbox, now: Duration) -> bool {
-        let started_count = (self.log_count - self.queue.len()) as u64;
-        let allowed_bytes = self.allowed_bytes / self.log_count.max(1) as u64 * started_count;
-        let is_behind =
-            outbox.wal_offset - self.start.offset > allowed_bytes || outbox.is_storage_full;
-        if is_behind {
+        if self.is_behind(outbox) {
             return self.job_count < MAX_JOB_COUNT;
         }
-        self.job_count == 0 && now >= self.start_time + self.delay_per_log * started_count as u32
+        self.job_count == 0 && now >= self.get_due_time()
     }
 }
 
@@ -167,7 +179,7 @@ impl Checkpointer {
 
     /// Returns whether the WAL is longer than steady load makes it between checkpoints, as after
     /// imports. A checkpoint then starts at once, and is not paced.
-    fn is_overdue(&self, outbox: &Outbox, options: &StorageOptions) -> bool {
+    pub fn is_overdue(&self, outbox: &Outbox, options: &StorageOptions) -> bool {
         self.count_wal_bytes(outbox) >= options.checkpoint_wal_bytes / 2 * 3
     }
 
@@ -233,7 +245,7 @@ impl Checkpointer {
         });
     }
 
-    /// Returns the logs of the next job, and starts a checkpoint if one is due.
+    /// Returns the logs of the next job with their size and its pace, and starts a checkpoint if one is due.
     pub fn take_folds(
         &mut self,
         replica: &mut Replica,
@@ -241,7 +253,7 @@ impl Checkpointer {
         outbox: &Outbox,
         options: &StorageOptions,
         now: Duration,
-    ) -> Option<Vec<Fold>> {
+    ) -> Option<(Vec<Fold>, u64, DiskPace)> {
         if self.round.is_none() && self.is_due(outbox, options, now) {
             self.start_round(replica, outbox, options, now);
         }
@@ -295,7 +307,12 @@ impl Checkpointer {
             folds.push(fold);
         }
         round.job_count += usize::from(!folds.is_empty());
-        Some(folds).filter(|folds| !folds.is_empty())
+        let pace = if round.is_behind(outbox) {
+            DiskPace::UNLIMITED
+        } else {
+            DiskPace::new(job_bytes, round.get_due_time().saturating_sub(now))
+        };
+        (!folds.is_empty()).then_some((folds, job_bytes, pace))
     }
 
     /// Records the end of a job, with one result for each of `folds` unless it failed.

@@ -17,8 +17,10 @@ use pagegate_protocol::{DatabaseId, count_pages};
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::Replica;
 
+use super::debt::{Debt, is_outgrown};
 use super::inventory::Inventory;
 use crate::StorageOptions;
+use crate::disk::DiskPace;
 use crate::pages::{BASE_LEVEL, Entry, FileId, FileKind, Layer, Merge, MergeGroup};
 
 /// The jobs that run at once. Each sweep runs at most one.
@@ -27,10 +29,8 @@ const MAX_JOB_COUNT: usize = 2;
 const SEGMENTS_PER_JOB: u64 = 4;
 /// The entries that one call examines under the node's lock.
 const MAX_EXAMINED_COUNT: usize = 1024;
-/// A sweep spreads its jobs over this share of the time since the previous one of its kind started,
-/// but reads at least `MIN_BYTES_PER_S`.
-const PACED_SHARE: f64 = 0.5;
-const MIN_BYTES_PER_S: f64 = (16 << 20) as f64;
+/// The sweep of a level spreads its jobs over this share of the time since the previous one started.
+const PACED_SHARE: f64 = 0.75;
 /// A file is sparse below this share of live bytes, or below the second on a nearly full disk.
 const MIN_LIVE_PERCENT: u64 = 50;
 const LOW_DISK_MIN_LIVE_PERCENT: u64 = 90;
@@ -48,7 +48,7 @@ struct Sweep {
     duration: Duration,
     next_start: Duration,
     is_running: bool,
-    sparse_files: BTreeSet<FileId>,
+    sparse_files: BTreeMap<FileId, u64>,
 }
 
 /// The disk space that the output of one job may take.
@@ -66,21 +66,11 @@ pub(super) struct Compactor {
     due_sweeps: BTreeSet<SweepKind>,
     /// Whether a commit has ended since the due sweeps were last started.
     may_start_sweeps: bool,
+    pub debt: Debt,
     /// The databases that a job is merging.
     merging: BTreeSet<DatabaseId>,
     /// The databases with a tail in a sparse file, which only a checkpoint can move.
     pub sparse_tails: Vec<DatabaseId>,
-}
-
-/// Returns whether the layers of `entry` hold so much superseded data that a new base is due.
-fn is_outgrown(entry: &Entry, options: &StorageOptions) -> bool {
-    let Some(base) = entry.layers.first() else { return false };
-    // Between 1.375 and 1.625 times the size, so that similar databases are not due together.
-    let sixty_fourths = 88 + (base.extent.checksum ^ base.extent.file.number) % 17;
-    let limit = entry.base.file_size * sixty_fourths / 64 + options.layer_slack_bytes;
-    let can_shrink =
-        entry.layers.len() > 1 || base.last_page_index >= count_pages(entry.base.file_size);
-    can_shrink && entry.count_layer_bytes() > limit
 }
 
 impl Sweep {
@@ -106,7 +96,7 @@ impl Sweep {
                 vec![(0..layers.len(), BASE_LEVEL)]
             }
             SweepKind::Cleanup => (layers.iter().enumerate())
-                .filter(|(_, layer)| self.sparse_files.contains(&layer.extent.file))
+                .filter(|(_, layer)| self.sparse_files.contains_key(&layer.extent.file))
                 .map(|(index, layer)| (index..index + 1, layer.level))
                 .collect(),
         }
@@ -118,8 +108,16 @@ impl Compactor {
         self.sweeps.is_empty() && (self.due_sweeps.is_empty() || !self.may_start_sweeps)
     }
 
-    /// Notes the levels of which `entry` has too many layers. A sweep in progress will reach it.
-    pub fn check_levels(&mut self, entry: &Entry, options: &StorageOptions) {
+    /// Returns whether the next job of a checkpoint must wait for a merge.
+    pub fn delays_folds(&self) -> bool {
+        self.debt.has_required_merges() && !self.merging.is_empty()
+    }
+
+    /// Notes the debt of `id`, and the levels of which it has too many layers. A sweep in progress
+    /// will reach it.
+    pub fn check_entry(&mut self, id: DatabaseId, inventory: &Inventory, options: &StorageOptions) {
+        self.debt.update_database(id, inventory, options);
+        let Some(entry) = inventory.get_entry(id) else { return };
         for layers in entry.layers.chunk_by(|older, newer| older.level == newer.level) {
             let kind = SweepKind::Level(layers[0].level);
             if layers.len() >= options.merge_fan_in.max(2) && !self.sweeps.contains_key(&kind) {
@@ -153,12 +151,14 @@ impl Compactor {
                 let percent =
                     if is_space_scarce { LOW_DISK_MIN_LIVE_PERCENT } else { MIN_LIVE_PERCENT };
                 sweep.sparse_files = inventory.list_sparse_files(percent);
+                self.debt.sparse_bytes = sweep.sparse_files.values().sum();
+                self.debt.remove_empty_databases(inventory);
             }
             self.sweeps.insert(kind, sweep);
         }
     }
 
-    /// Returns the next job, and the sweep that it belongs to.
+    /// Returns the next job, the sweep that it belongs to, and its pace.
     pub fn take_merges(
         &mut self,
         replica: &Replica,
@@ -166,7 +166,7 @@ impl Compactor {
         limits: SpaceLimits,
         options: &StorageOptions,
         now: Duration,
-    ) -> Option<(SweepKind, Vec<Merge>)> {
+    ) -> Option<(SweepKind, Vec<Merge>, DiskPace)> {
         if std::mem::take(&mut self.may_start_sweeps) {
             self.start_sweeps(inventory, limits.is_scarce, now);
         }
@@ -183,7 +183,7 @@ impl Compactor {
             if kind == SweepKind::Cleanup { limits.cleanup_bytes } else { limits.level_bytes };
         let (mut selected, mut job_bytes, mut examined_count) = (Vec::new(), 0, 0);
         for (id, entry) in inventory.iter_entries(sweep.cursor).take(MAX_EXAMINED_COUNT) {
-            let is_sparse = |file| sweep.sparse_files.contains(file);
+            let is_sparse = |file| sweep.sparse_files.contains_key(file);
             if entry.tail.iter().any(|tail| is_sparse(&tail.extent.file)) {
                 self.sparse_tails.push(id);
             }
@@ -209,13 +209,24 @@ impl Compactor {
                 }
             }
         }
-        let share = examined_count as f64 / inventory.count_entries().max(1) as f64;
-        let max_delay = Duration::from_secs_f64(job_bytes as f64 / MIN_BYTES_PER_S);
-        sweep.next_start = now + sweep.duration.mul_f64(share).min(max_delay);
+        let duration = match kind {
+            _ if limits.is_scarce => Duration::ZERO,
+            SweepKind::Cleanup => self.debt.compute_cleanup_duration(job_bytes),
+            SweepKind::Level(_) => sweep
+                .duration
+                .mul_f64(examined_count as f64 / inventory.count_entries().max(1) as f64),
+        };
+        // A job writes at most what it reads.
+        let ratio = self.debt.compute_ratio(inventory, options);
+        let pace = DiskPace::new(2 * job_bytes, duration.mul_f64((1.0 - ratio).max(0.0)));
+        sweep.next_start = now + pace.compute_duration(2 * job_bytes);
         sweep.is_running = !selected.is_empty();
         if !sweep.is_running {
             if inventory.iter_entries(sweep.cursor).next().is_none() {
                 self.sweeps.remove(&kind);
+                if kind == SweepKind::Cleanup {
+                    self.debt.sparse_bytes = 0;
+                }
                 // A sweep that was due meanwhile may have waited for this one.
                 self.may_start_sweeps = self.due_sweeps.iter().any(|due| match (kind, *due) {
                     (SweepKind::Level(ended), SweepKind::Level(level)) => level == ended + 1,
@@ -224,7 +235,7 @@ impl Compactor {
             }
             return None;
         }
-        Some((kind, build_merges(selected, inventory, options)))
+        Some((kind, build_merges(selected, inventory, options), pace))
     }
 
     /// Ends the job of sweep `kind`.
@@ -232,6 +243,8 @@ impl Compactor {
         self.sweeps.get_mut(&kind).expect("a sweep outlasts its job").is_running = false;
         for merge in merges {
             assert!(self.merging.remove(&merge.database), "a database has one merge at a time");
+            let inputs = merge.groups.iter().flat_map(|group| &group.inputs);
+            self.debt.credit_merge(inputs.map(|layer| layer.extent.length).sum());
         }
     }
 }

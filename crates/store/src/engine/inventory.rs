@@ -38,9 +38,10 @@ pub(crate) struct Inventory {
     unused_files: Vec<WrittenFile>,
     unused_bytes: u64,
     /// Oldest first, each group with the guard of the jobs that may still read it.
-    retired_files: VecDeque<(FileGuard, Vec<FileId>)>,
+    retired_files: VecDeque<(FileGuard, Vec<WrittenFile>)>,
     guard: FileGuard,
     last_file_number: u64,
+    live_bytes: u64,
     tail_bytes: u64,
     /// The highest `end_lsn` of any entry so far.
     end_lsn: u64,
@@ -85,6 +86,11 @@ impl Inventory {
     /// Returns the size of the stored records that are not folded yet.
     pub fn count_tail_bytes(&self) -> u64 {
         self.tail_bytes
+    }
+
+    /// Returns the size of all layers and tails.
+    pub fn count_live_bytes(&self) -> u64 {
+        self.live_bytes
     }
 
     pub fn take_guard(&self) -> FileGuard {
@@ -146,6 +152,7 @@ impl Inventory {
         let id = extent.file;
         let file = self.used_files.get_mut(&id).unwrap_or_else(|| panic!("{id} is not in use"));
         file.live_bytes = update(file.live_bytes, extent.length).expect("live bytes are a sum");
+        self.live_bytes = update(self.live_bytes, extent.length).expect("live bytes are a sum");
         if id.kind == FileKind::Tail {
             self.tail_bytes = update(self.tail_bytes, extent.length).expect("live bytes are a sum");
         }
@@ -155,10 +162,14 @@ impl Inventory {
         self.used_files.contains_key(&file)
     }
 
-    /// Lists the files of which less than `min_live_percent` is live.
-    pub fn list_sparse_files(&self, min_live_percent: u64) -> BTreeSet<FileId> {
+    /// Lists the files of which less than `min_live_percent` is live, each with its live bytes.
+    pub fn list_sparse_files(&self, min_live_percent: u64) -> BTreeMap<FileId, u64> {
         let is_sparse = |file: &UsedFile| file.live_bytes * 100 < file.length * min_live_percent;
-        self.used_files.iter().filter(|(_, file)| is_sparse(file)).map(|(id, _)| *id).collect()
+        self.used_files
+            .iter()
+            .filter(|(_, file)| is_sparse(file))
+            .map(|(id, file)| (*id, file.live_bytes))
+            .collect()
     }
 
     /// Returns whether a commit would change the catalog or free a file.
@@ -192,17 +203,18 @@ impl Inventory {
     /// Takes back the files of a commit that is durable.
     pub fn retire_files(&mut self, files: Vec<WrittenFile>) {
         if !files.is_empty() {
-            let ids = files.into_iter().map(|file| file.id).collect();
-            self.retired_files.push_back((std::mem::take(&mut self.guard), ids));
+            self.retired_files.push_back((std::mem::take(&mut self.guard), files));
         }
     }
 
     /// Returns retired files that no job can read any more.
-    pub fn take_removable_files(&mut self) -> Option<Vec<FileId>> {
+    pub fn take_removable_files(&mut self) -> Option<Vec<WrittenFile>> {
         let is_released = |(guard, _): &mut (FileGuard, _)| {
             Arc::strong_count(&guard.0) == 1 || has_bug(Bug::RemoveFilesDuringReads)
         };
-        self.retired_files.pop_front_if(is_released).map(|(_, files)| files)
+        let groups = std::iter::from_fn(|| self.retired_files.pop_front_if(is_released));
+        Some(groups.flat_map(|(_, files)| files).collect())
+            .filter(|files: &Vec<_>| !files.is_empty())
     }
 }
 

@@ -1,6 +1,7 @@
 //! The disk work that a node hands out, apart from WAL writes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagegate_protocol::{DatabaseId, DigestAnswer, PageSelection, Reply};
 use pagegate_replication::replica::{ConnectionId, Pace, PageView, PatchGroup, ReadKind, ReadTask};
@@ -10,9 +11,10 @@ use super::compaction::SweepKind;
 use super::inventory::FileGuard;
 use super::scrub::ScrubbedEntry;
 use super::transfer::{Recipient, TransferTask};
+use crate::disk::{DiskPace, Sleep};
 use crate::pages::{
-    self, Entry, FileId, Fold, FoldResult, IndexCache, Merge, MergeResult, PageError, Source,
-    StoredView, WrittenFile,
+    self, Entry, Fold, FoldResult, IndexCache, Merge, MergeResult, PageError, Source, StoredView,
+    WrittenFile,
 };
 use crate::{Directory, StorageError};
 
@@ -33,7 +35,7 @@ pub(super) enum Task {
         may_use_reserve: bool,
     },
     Commit(Box<Commit>),
-    Remove(Vec<FileId>),
+    Remove(Vec<WrittenFile>),
     Scrub(Vec<ScrubbedEntry>),
 }
 
@@ -67,6 +69,8 @@ pub struct Job {
     pub(super) task: Task,
     /// Keeps the files that the task reads.
     pub(super) _guard: Option<FileGuard>,
+    /// The pace of a job of [`JobClass::Maintenance`].
+    pub(super) pace: Option<DiskPace>,
 }
 
 /// What a driver needs to schedule the slice of a transfer.
@@ -118,11 +122,18 @@ pub struct Completion(pub(super) Outcome);
 pub struct JobContext {
     directory: Directory,
     cache: IndexCache,
+    sleep: Option<Sleep>,
 }
 
 impl JobContext {
+    /// Returns a context whose jobs never sleep.
     pub fn new(directory: Directory) -> Self {
-        Self { directory, cache: IndexCache::default() }
+        Self { directory, cache: IndexCache::default(), sleep: None }
+    }
+
+    /// Makes background jobs call `sleep` between their disk operations.
+    pub fn with_sleep(self, sleep: impl Fn(Duration) + Send + Sync + 'static) -> Self {
+        Self { sleep: Some(Arc::new(sleep)), ..self }
     }
 
     fn open_view<'a>(&'a self, view: &'a PageView, entry: Option<&'a Entry>) -> StoredView<'a> {
@@ -196,7 +207,8 @@ impl Job {
         context: &JobContext,
         mut send: impl FnMut(ConnectionId, Reply),
     ) -> Result<Completion, StorageError> {
-        let directory = &context.directory;
+        let paced = self.pace.map(|pace| context.directory.with_pace(pace, context.sleep.clone()));
+        let directory = paced.as_ref().unwrap_or(&context.directory);
         Ok(Completion(match self.task {
             Task::Read(task, entry) => {
                 let result = build_replies(context.open_view(&task.view, entry.as_deref()), &task)
@@ -251,7 +263,7 @@ impl Job {
             Task::Remove(files) => {
                 files
                     .iter()
-                    .try_for_each(|file| remove_unused_file(directory, &file.to_string()))?;
+                    .try_for_each(|file| remove_unused_file(directory, &file.id.to_string()))?;
                 Outcome::Remove
             }
             Task::Scrub(entries) => Outcome::Scrub(scrub_entries(directory, entries)?),

@@ -11,6 +11,7 @@
 mod checkpoint;
 mod commit;
 mod compaction;
+mod debt;
 mod inventory;
 mod job;
 mod open;
@@ -34,12 +35,17 @@ pub use self::job::{Completion, Job, JobClass, JobContext, TransferInfo};
 use self::job::{Outcome, ScrubResult, Task};
 pub(crate) use self::open::OpenStore;
 use self::scrub::Scrubber;
+use crate::disk::DiskPace;
 use crate::outbox::Outbox;
 use crate::pages::{Entry, Merge, MergeResult, PageError, WrittenFile};
 use crate::{StorageError, StorageOptions};
 
 /// The space, in segments, for which a commit happens before the running work has ended.
 const UNUSED_SEGMENT_COUNT: u64 = 32;
+/// The time over which one job spreads the removal of all files that are due.
+const REMOVAL_DURATION_S: u64 = 2;
+/// The rate at which a commit writes the catalog.
+const COMMIT_BYTES_PER_S: u64 = 32 << 20;
 
 /// The last error of each kind of work, until that work succeeds.
 #[derive(Debug, Default)]
@@ -62,6 +68,7 @@ pub(crate) struct Engine {
     pub checkpointer: Checkpointer,
     compactor: Compactor,
     scrubber: Scrubber,
+    is_removing: bool,
     /// The reads whose layers are chosen.
     reads: VecDeque<Job>,
     /// The time before which only a checkpoint commits, after a failure.
@@ -76,7 +83,9 @@ impl Engine {
     pub fn new(store: OpenStore, replica: &Replica, options: StorageOptions, nonce: u64) -> Self {
         let OpenStore { inventory, committer, .. } = store;
         let mut compactor = Compactor::default();
-        inventory.iter_entries(None).for_each(|(_, entry)| compactor.check_levels(entry, &options));
+        inventory
+            .iter_entries(None)
+            .for_each(|(id, _)| compactor.check_entry(id, &inventory, &options));
         Self {
             checkpointer: Checkpointer::new(committer.root.wal.get_start_lsn(), replica, nonce),
             damage_count: committer.root.has_lost_state.into(),
@@ -84,6 +93,7 @@ impl Engine {
             committer,
             compactor,
             scrubber: Scrubber::default(),
+            is_removing: false,
             reads: VecDeque::new(),
             next_commit: Duration::ZERO,
             next_catalog_rewrite: options.scrub_interval,
@@ -134,7 +144,7 @@ impl Engine {
             let entry = self.find_layers(&task.view);
             let guard = Some(self.inventory.take_guard());
             let task = Task::from_read(task, entry, self.options.transfer_slice_page_count);
-            self.reads.push_back(Job { task, _guard: guard });
+            self.reads.push_back(Job { task, _guard: guard, pace: None });
         }
     }
 
@@ -151,19 +161,58 @@ impl Engine {
         }
         // The scrub comes first, so that a caller can check the stored entries without changing any.
         let scrubbed = self.scrubber.take_entries(replica, &self.inventory, &self.options, now);
-        let reading_task = (scrubbed.map(Task::Scrub))
-            .or_else(|| self.take_digest(replica, now))
+        let scrub_pace = DiskPace::new(self.options.scrub_bytes_per_s, Duration::from_secs(1));
+        let reading_task = (scrubbed.map(|entries| (Task::Scrub(entries), Some(scrub_pace))))
+            .or_else(|| Some((self.take_digest(replica, now)?, None)))
             .or_else(|| self.take_merges(replica, outbox, free_disk_bytes, now));
-        if let Some(task) = reading_task {
-            return Some(Job { task, _guard: Some(self.inventory.take_guard()) });
+        if let Some((task, pace)) = reading_task {
+            return Some(Job { task, _guard: Some(self.inventory.take_guard()), pace });
         }
-        let Self { inventory, checkpointer, options, .. } = self;
-        let task = (inventory.take_removable_files().map(Task::Remove))
+        let (task, pace) = (self.take_removal(outbox))
+            .or_else(|| self.take_folds(replica, outbox, now))
             .or_else(|| {
-                checkpointer.take_folds(replica, inventory, outbox, options, now).map(Task::Fold)
-            })
-            .or_else(|| self.take_commit(outbox, now))?;
-        Some(Job { task, _guard: None })
+                Some((self.take_commit(outbox, now)?, self.select_pace(outbox, COMMIT_BYTES_PER_S)))
+            })?;
+        Some(Job { task, _guard: None, pace: Some(pace) })
+    }
+
+    /// Returns the pace of `bytes_per_s`, unless the disk or the WAL needs the space soon.
+    fn select_pace(&self, outbox: &Outbox, bytes_per_s: u64) -> DiskPace {
+        if is_space_scarce(outbox, &self.options)
+            || self.checkpointer.is_overdue(outbox, &self.options)
+        {
+            DiskPace::UNLIMITED
+        } else {
+            DiskPace::new(bytes_per_s, Duration::from_secs(1))
+        }
+    }
+
+    fn take_removal(&mut self, outbox: &Outbox) -> Option<(Task, DiskPace)> {
+        if self.is_removing {
+            return None;
+        }
+        let files = self.inventory.take_removable_files()?;
+        self.is_removing = true;
+        let bytes: u64 = files.iter().map(|file| file.length).sum();
+        Some((Task::Remove(files), self.select_pace(outbox, bytes / REMOVAL_DURATION_S)))
+    }
+
+    fn take_folds(
+        &mut self,
+        replica: &mut Replica,
+        outbox: &Outbox,
+        now: Duration,
+    ) -> Option<(Task, DiskPace)> {
+        let Self { inventory, checkpointer, compactor, options, .. } = self;
+        // A nearly full disk refuses commits, and needs checkpoints to free the WAL's space.
+        if compactor.delays_folds() && !is_space_scarce(outbox, options) {
+            count_branch("checkpoint: delayed for compaction");
+            return None;
+        }
+        let (folds, bytes, pace) =
+            checkpointer.take_folds(replica, inventory, outbox, options, now)?;
+        compactor.debt.charge_fold(bytes, compactor.debt.compute_ratio(inventory, options));
+        Some((Task::Fold(folds), pace))
     }
 
     fn take_commit(&mut self, outbox: &Outbox, now: Duration) -> Option<Task> {
@@ -202,7 +251,7 @@ impl Engine {
         outbox: &Outbox,
         free_disk_bytes: u64,
         now: Duration,
-    ) -> Option<Task> {
+    ) -> Option<(Task, Option<DiskPace>)> {
         // The cleanup frees more than it writes, so it runs on a nearly full disk too.
         let level_bytes = outbox.spare_disk_bytes;
         let limits = SpaceLimits {
@@ -216,8 +265,8 @@ impl Engine {
             .sparse_tails
             .drain(..)
             .for_each(|id| self.checkpointer.request_capture(id, false));
-        let (sweep, merges) = job?;
-        Some(Task::Merge { sweep, merges, may_use_reserve: outbox.is_disk_low })
+        let (sweep, merges, pace) = job?;
+        Some((Task::Merge { sweep, merges, may_use_reserve: outbox.is_disk_low }, Some(pace)))
     }
 
     pub fn complete_job(
@@ -233,7 +282,7 @@ impl Engine {
                 self.handle_read(database, copy_number, result, replica);
             }
             Outcome::Slice(task) => {
-                self.reads.push_back(Job { task: Task::Transfer(task), _guard: None });
+                self.reads.push_back(Job { task: Task::Transfer(task), _guard: None, pace: None });
             }
             Outcome::Digest { token, database, copy_number, result } => {
                 replica.handle_own_digest(token, result.as_ref().ok().copied(), now, outbox);
@@ -246,7 +295,7 @@ impl Engine {
                     self.checkpointer.complete_folds(&folds, Some(results), replica, inventory);
                 });
                 for (fold, mismatched_page) in folds.iter().zip(mismatches) {
-                    self.check_levels(fold.database);
+                    self.check_entry(fold.database);
                     if let Some(error) = mismatched_page.map(PageError::Mismatch) {
                         self.handle_damage(
                             fold.database,
@@ -286,7 +335,7 @@ impl Engine {
                     }
                 }
             }
-            Outcome::Remove => {}
+            Outcome::Remove => self.is_removing = false,
             Outcome::Scrub(results) => {
                 self.scrubber.is_running = false;
                 results.into_iter().for_each(|result| self.complete_scrub(result, replica));
@@ -294,10 +343,8 @@ impl Engine {
         }
     }
 
-    fn check_levels(&mut self, id: DatabaseId) {
-        if let Some(entry) = self.inventory.get_entry(id) {
-            self.compactor.check_levels(entry, &self.options);
-        }
+    fn check_entry(&mut self, id: DatabaseId) {
+        self.compactor.check_entry(id, &self.inventory, &self.options);
     }
 
     fn complete_merges(
@@ -321,7 +368,7 @@ impl Engine {
         });
         for (merge, result) in merges.iter().zip(results) {
             match result {
-                Ok(_) => self.check_levels(merge.database),
+                Ok(_) => self.check_entry(merge.database),
                 Err(error) => {
                     self.handle_damage(merge.database, merge.copy_number, &error, replica)
                 }

@@ -5,11 +5,8 @@ use std::collections::BTreeMap;
 use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
 
 use super::FileId;
+use crate::disk::STEP_BYTES;
 use crate::{DataFile, Directory, StorageError};
-
-/// A long file is written and synced in steps of this size, so that it never fills the disk's
-/// queue ahead of a WAL write.
-const WRITE_BYTES: usize = 2 << 20;
 
 /// A file that is synced. Its name is durable once the directory is.
 #[derive(Clone, Copy, Debug)]
@@ -34,8 +31,13 @@ impl OutputFile {
 
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), StorageError> {
         self.buffer.extend_from_slice(bytes);
-        // A step ends at a block boundary, so that the next one rewrites no synced block.
-        self.write_prefix(self.buffer.len() / WRITE_BYTES * WRITE_BYTES)
+        // A step ends at a block boundary, so that no block is written twice.
+        self.write_prefix(self.buffer.len() / STEP_BYTES * STEP_BYTES)
+    }
+
+    fn write_and_sync(&mut self) -> Result<(), StorageError> {
+        self.write_prefix(self.buffer.len())?;
+        self.file.iter().filter(|_| !has_bug(Bug::SkipImageFsync)).try_for_each(DataFile::sync)
     }
 
     fn write_prefix(&mut self, length: usize) -> Result<(), StorageError> {
@@ -47,9 +49,6 @@ impl OutputFile {
             None => self.file.insert(self.directory.create(&self.id.to_string())?),
         };
         file.write_all_at(&self.buffer[..length], self.written_length)?;
-        if !has_bug(Bug::SkipImageFsync) {
-            file.sync()?;
-        }
         self.buffer.drain(..length);
         self.written_length += length as u64;
         Ok(())
@@ -69,7 +68,7 @@ impl Output {
     ) -> Result<(T, Vec<WrittenFile>), StorageError> {
         let mut output = Self { directory: directory.clone(), files: BTreeMap::new() };
         let result = write(&mut output).and_then(|value| {
-            output.files.values_mut().try_for_each(|file| file.write_prefix(file.buffer.len()))?;
+            output.files.values_mut().try_for_each(OutputFile::write_and_sync)?;
             Ok(value)
         });
         let created = output.files.into_values().filter(|file| file.file.is_some());

@@ -216,9 +216,14 @@ fn the_operations_of_a_job_do_not_follow_its_number_of_databases() {
             model.entry = fold.build_entry(Some(&model.entry), result);
         }
     }
-    assert_eq!(disk.get_operation_counts(), [0, 8, 8]);
+    let count_steps = |number| {
+        let length = path.path().join(to_segment(number).to_string()).metadata().unwrap().len();
+        length.div_ceil(crate::disk::STEP_BYTES as u64)
+    };
+    let write_count = (0..8).map(count_steps).sum();
+    assert_eq!(disk.get_operation_counts(), [0, write_count, 8]);
     let merges: Vec<_> =
         models.iter().map(|model| model.build_merge(0..8, to_segment(8))).collect();
     assert!(run_merges(&directory, &merges).unwrap().0.iter().all(Result::is_ok));
-    assert_eq!(disk.get_operation_counts(), [8, 9, 9]);
+    assert_eq!(disk.get_operation_counts(), [8, write_count + count_steps(8), 9]);
 }

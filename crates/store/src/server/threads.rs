@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use pagegate_replication::replica::TICK_INTERVAL;
 use tokio::runtime::Handle;
@@ -34,7 +35,10 @@ pub(super) fn spawn_threads(
         spawn_thread(server, "store-wal", |server| write_groups(server, commit_loop)),
         spawn_thread(server, "store-tick", move |server| run_ticks(server, reserve_bytes)),
     ];
-    let context = Arc::new(JobContext::new(server.directory.clone()));
+    let owner = server.clone();
+    let sleep =
+        move |duration| thread::sleep(if owner.is_stopped() { Duration::ZERO } else { duration });
+    let context = Arc::new(JobContext::new(server.directory.clone()).with_sleep(sleep));
     for pool in Pool::ALL {
         let (name, thread_count) = pool.describe_threads();
         for _ in 0..thread_count {

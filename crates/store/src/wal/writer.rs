@@ -14,8 +14,9 @@ use crate::{BLOCK_BYTES, DataFile, Directory, StorageError, StorageOptions};
 
 /// The most segments that one checkpoint interval fills.
 const SEGMENTS_PER_CHECKPOINT: u64 = 8;
-/// The unused segments that are kept, so that steady load creates none.
-const MAX_FREE_SEGMENT_COUNT: usize = 2 * SEGMENTS_PER_CHECKPOINT as usize;
+/// The unused segments that are kept. They hold a WAL at its limit, because the removal of a segment
+/// delays a group, and the first write of a new one is slower than an overwrite.
+const MAX_FREE_SEGMENT_COUNT: usize = 3 * SEGMENTS_PER_CHECKPOINT as usize + 2;
 
 /// Appends to the WAL. After `StorageError::Retryable`, any call may be repeated.
 pub struct WalWriter {
