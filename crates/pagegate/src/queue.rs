@@ -370,7 +370,7 @@ impl Drop for Continuation {
             drop(sender.send(turn));
         }
         if let Some((queue, working_set)) = self.scheduled.take() {
-            queue.context.executor.submit(queue.clone(), queue.affinity, working_set);
+            queue.context.executor.submit_successor(queue.clone(), queue.affinity, working_set);
         }
     }
 }

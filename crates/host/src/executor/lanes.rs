@@ -15,11 +15,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::thread::Thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
 use pagegate_protocol::cpu_cache::AddressRange;
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::time::{ClockId, clock_gettime};
 
 /// How long a thread without work sleeps before it gives up its lane. Tasks that arrive meanwhile
 /// wake nobody, which saves more CPU than the SQL of a small transaction takes.
@@ -33,7 +34,13 @@ const MAX_THREAD_COUNT: usize = 4096;
 
 /// A thread without work steals from a lane with this many queued tasks. Stealing from a shorter
 /// queue would move databases between cores all the time.
-pub(super) const STEAL_THRESHOLD: usize = 32;
+const STEAL_THRESHOLD: usize = 8;
+
+/// A thread reports its CPU time after this many tasks. Reading that clock is a system call.
+const USAGE_TASK_COUNT: u64 = 16;
+
+/// How long the successors of a task may precede the other tasks of its lane.
+const SUCCESSOR_DURATION: Duration = Duration::from_micros(100);
 
 /// The same as a main thread's, so that SQL which works there also works here.
 const STACK_BYTES: usize = 8 << 20;
@@ -60,10 +67,19 @@ pub(super) struct Lanes {
     pub active_count: CachePadded<AtomicUsize>,
     /// The threads that the monitor has taken a lane from while they were computing, and still are in that task.
     pub detached_count: AtomicUsize,
+    /// What the threads have reported since the monitor last took it.
+    pub usage: CachePadded<Usage>,
     pub monitor_thread: OnceLock<Thread>,
     pub is_monitor_parked: AtomicBool,
     pub is_shut_down: AtomicBool,
     spares: Mutex<Spares>,
+}
+
+/// The work of threads while they have a lane. It excludes their waits for a core.
+#[derive(Default)]
+pub(super) struct Usage {
+    pub cpu_time_ns: AtomicU64,
+    pub task_count: AtomicU64,
 }
 
 #[derive(Default)]
@@ -101,6 +117,8 @@ struct Assignment {
     lanes: Arc<Lanes>,
     lane_index: usize,
     activity: u64,
+    /// The `activity` of the expected successor, and when the first of its series was submitted.
+    successor: Option<(u64, Instant)>,
 }
 
 thread_local! {
@@ -121,11 +139,36 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     }
     let _ = ASSIGNMENT.try_with(|assignment| {
         if let Some(assignment) = &*assignment.borrow() {
-            let Assignment { lanes, lane_index, activity } = assignment;
+            let Assignment { lanes, lane_index, activity, .. } = assignment;
             lanes.take_lane(*lane_index, *activity);
         }
     });
     pollster::block_on(future)
+}
+
+fn read_thread_cpu_time_ns() -> u64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+impl Usage {
+    pub fn add(&self, cpu_time_ns: u64, task_count: u64) {
+        self.cpu_time_ns.fetch_add(cpu_time_ns, Relaxed);
+        self.task_count.fetch_add(task_count, Relaxed);
+    }
+}
+
+impl Assignment {
+    /// Returns the lane of the running task, if a successor of that task may run next on it.
+    fn admit_successor(&mut self) -> Option<usize> {
+        let now = Instant::now();
+        let series = self.successor.filter(|(activity, _)| *activity >= self.activity);
+        let start_time = series.map_or(now, |(_, start_time)| start_time);
+        let has_lane = self.lanes.lanes[self.lane_index].activity.load(Relaxed) == self.activity;
+        let is_admitted = has_lane && now - start_time < SUCCESSOR_DURATION;
+        self.successor = is_admitted.then_some((self.activity + 2, start_time));
+        is_admitted.then_some(self.lane_index)
+    }
 }
 
 impl Lane {
@@ -146,6 +189,7 @@ impl Lanes {
             lanes: std::iter::repeat_with(Lane::default).take(lane_count).collect(),
             active_count: CachePadded::new(AtomicUsize::new(1)),
             detached_count: AtomicUsize::new(0),
+            usage: CachePadded::default(),
             monitor_thread: OnceLock::new(),
             is_monitor_parked: AtomicBool::new(false),
             is_shut_down: AtomicBool::new(false),
@@ -160,6 +204,19 @@ impl Lanes {
 
     pub fn submit(self: &Arc<Self>, task: QueuedTask, affinity: usize) {
         self.push_task(self.select_lane(affinity), task);
+    }
+
+    pub fn submit_successor(self: &Arc<Self>, task: QueuedTask, affinity: usize) {
+        let lane_index = ASSIGNMENT.try_with(|assignment| {
+            let mut assignment = assignment.borrow_mut();
+            assignment.as_mut().filter(|it| Arc::ptr_eq(&it.lanes, self))?.admit_successor()
+        });
+        let Ok(Some(lane_index)) = lane_index else { return self.submit(task, affinity) };
+        let mut queue = self.lanes[lane_index].queue.lock();
+        queue.tasks.push_front(task);
+        if !queue.has_thread {
+            self.assign_thread(lane_index, queue);
+        }
     }
 
     /// Distributes a lane's tasks over all lanes, because more of them may get stuck.
@@ -251,17 +308,31 @@ impl Lanes {
             assigned: Condvar::new(),
         });
         let lanes = self.clone();
-        ASSIGNMENT.set(Some(Assignment { lanes, lane_index, activity: 0 }));
+        ASSIGNMENT.set(Some(Assignment { lanes, lane_index, activity: 0, successor: None }));
         loop {
             self.lanes[lane_index].queue.lock().worker = Some(spare.clone());
-            while self
-                .take_task(lane_index)
-                .is_some_and(|task| self.run_task(lane_index, &spare, task))
-            {}
+            self.serve_lane(lane_index, &spare);
             match self.wait_for_lane(&spare) {
                 Some(index) => lane_index = index,
                 None => return,
             }
+        }
+    }
+
+    /// Returns once the thread has given up the lane, or lost it.
+    fn serve_lane(&self, lane_index: usize, worker: &Worker) {
+        let (mut start_ns, mut task_count) = (read_thread_cpu_time_ns(), 0);
+        loop {
+            let task = self.take_task(lane_index);
+            if task.is_none() || task_count == USAGE_TASK_COUNT {
+                let end_ns = read_thread_cpu_time_ns();
+                self.usage.add(end_ns.saturating_sub(start_ns), task_count);
+                (start_ns, task_count) = (end_ns, 0);
+            }
+            if !task.is_some_and(|task| self.run_task(lane_index, worker, task)) {
+                return;
+            }
+            task_count += 1;
         }
     }
 
@@ -283,6 +354,8 @@ impl Lanes {
         let task = queue.tasks.pop_front().map(|queued| queued.task);
         queue.has_thread = task.is_some();
         let next_task = queue.tasks.front().map(|queued| queued.task.clone());
+        // Other cores have written the entries, and the next call reads this one.
+        queue.tasks.get(2).inspect(|queued| AddressRange::from_value(*queued).prefetch());
         drop(queue);
         working_sets
             .as_flattened()

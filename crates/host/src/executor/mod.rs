@@ -36,6 +36,12 @@ impl Executor {
         self.0.submit(QueuedTask { task, working_set }, affinity);
     }
 
+    /// As [`Self::submit`], for a task that uses the same memory as the one that this thread runs.
+    /// Within a time limit it runs next, so a host that has fallen behind needs less CPU for each task.
+    pub fn submit_successor(&self, task: Arc<dyn Task>, affinity: usize, working_set: WorkingSet) {
+        self.0.submit_successor(QueuedTask { task, working_set }, affinity);
+    }
+
     /// Loads what [`Self::submit`] locks into the CPU's cache.
     #[inline]
     pub fn prefetch_lane(&self, affinity: usize) {

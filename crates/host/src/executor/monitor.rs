@@ -3,24 +3,29 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use super::lanes::{Lanes, STEAL_THRESHOLD};
+use rand::seq::IteratorRandom;
+
+use super::lanes::Lanes;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The most ticks for which one task can delay the others of its lane.
 const MAX_STALL_TICK_COUNT: usize = 100;
 
-/// The weight of one tick in the mean number of running tasks.
+/// The weight of one tick in the means of the usage.
 const LOAD_WEIGHT: f64 = 1.0 / 32.0;
 
 /// A lane is added above the first utilization, and removed if the rest would stay below the second.
-const GROW_UTILIZATION: f64 = 0.8;
-const SHRINK_UTILIZATION: f64 = 0.6;
+const GROW_UTILIZATION: f64 = 0.88;
+const SHRINK_UTILIZATION: f64 = 0.8;
 
 /// Each change of the active lanes moves most databases to another core.
 const SHRINK_TICK_COUNT: u32 = 100;
+
+/// Inactive lanes get threads while the queued tasks would take the others longer than this.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Default)]
 struct Observation {
@@ -32,17 +37,29 @@ struct Observation {
 struct Monitor<'a> {
     lanes: &'a Arc<Lanes>,
     observations: Vec<Observation>,
-    /// The mean number of lanes that run a task.
+    /// The mean number of lanes that compute, or sleep in a task. It excludes waits for a core: they
+    /// grow with the number of threads, so a busy host would activate every lane.
     load: f64,
+    tasks_per_s: f64,
+    tick_time: Instant,
     underloaded_tick_count: u32,
 }
 
 pub(super) fn run_monitor(lanes: &Arc<Lanes>) {
     let observations = vec![Observation::default(); lanes.lanes.len()];
-    let mut monitor = Monitor { lanes, observations, load: 0.0, underloaded_tick_count: 0 };
+    let mut monitor = Monitor {
+        lanes,
+        observations,
+        load: 0.0,
+        tasks_per_s: 0.0,
+        tick_time: Instant::now(),
+        underloaded_tick_count: 0,
+    };
     while !lanes.is_shut_down.load(SeqCst) {
         std::thread::sleep(TICK_INTERVAL);
         monitor.replace_stalled_threads();
+        monitor.update_load();
+        monitor.scale_lanes();
         if monitor.staff_lanes() {
             continue;
         }
@@ -66,8 +83,7 @@ impl Monitor<'_> {
     /// the other tasks take longer. The limit
     /// therefore grows faster than their number, so that an overload cannot multiply the threads.
     fn replace_stalled_threads(&mut self) {
-        let Lanes { lanes, detached_count, .. } = &**self.lanes;
-        let mut running_count = 0;
+        let Lanes { lanes, detached_count, usage, .. } = &**self.lanes;
         for (lane_index, observation) in self.observations.iter_mut().enumerate() {
             let activity = lanes[lane_index].activity.load(Acquire);
             let tick_count =
@@ -76,7 +92,6 @@ impl Monitor<'_> {
             if activity.is_multiple_of(2) {
                 continue;
             }
-            running_count += 1;
             let Some(worker) = (tick_count > 0).then(|| lanes[lane_index].get_worker()).flatten()
             else {
                 continue;
@@ -92,15 +107,39 @@ impl Monitor<'_> {
             }
             if !self.lanes.take_lane(lane_index, activity) {
                 self.lanes.uncount_detached(&worker);
-            } else if is_sleeping {
+                continue;
+            }
+            // A thread that has lost its lane reports nothing.
+            usage.add((tick_count as u64 + 1) * TICK_INTERVAL.as_nanos() as u64, 1);
+            if is_sleeping {
                 self.lanes.spread_tasks(lane_index);
             }
         }
-        self.scale_lanes(running_count);
     }
 
-    fn scale_lanes(&mut self, running_count: u32) {
-        self.load += (f64::from(running_count) - self.load) * LOAD_WEIGHT;
+    /// Estimates from one sample how many lanes sleep in a task, as in the read of a local file.
+    fn sample_sleeping_lanes(&self) -> usize {
+        let lanes = self.lanes.lanes.iter().zip(&self.observations);
+        let running = lanes.filter(|(_, observation)| !observation.activity.is_multiple_of(2));
+        let sample = running.clone().choose(&mut rand::rng()).filter(|(lane, observation)| {
+            lane.get_worker().is_some_and(|worker| is_sleeping(worker.thread_id))
+                && lane.activity.load(Acquire) == observation.activity
+        });
+        sample.map_or(0, |_| running.count())
+    }
+
+    fn update_load(&mut self) {
+        let now = Instant::now();
+        let elapsed = (now - std::mem::replace(&mut self.tick_time, now)).max(TICK_INTERVAL);
+        let cpu_time = Duration::from_nanos(self.lanes.usage.cpu_time_ns.swap(0, Relaxed));
+        let task_count = self.lanes.usage.task_count.swap(0, Relaxed) as f64;
+        let weight = (LOAD_WEIGHT * elapsed.div_duration_f64(TICK_INTERVAL)).min(1.0);
+        let load = cpu_time.div_duration_f64(elapsed) + self.sample_sleeping_lanes() as f64;
+        self.load += (load - self.load) * weight;
+        self.tasks_per_s += (task_count / elapsed.as_secs_f64() - self.tasks_per_s) * weight;
+    }
+
+    fn scale_lanes(&mut self) {
         let active_count = self.lanes.active_count.load(Relaxed);
         let is_underloaded = self.load < (active_count - 1) as f64 * SHRINK_UTILIZATION;
         self.underloaded_tick_count =
@@ -120,14 +159,20 @@ impl Monitor<'_> {
     /// Returns whether any lane is in use.
     fn staff_lanes(&self) -> bool {
         let statuses: Vec<_> = self.lanes.lanes.iter().map(|lane| lane.get_status()).collect();
-        let mut thief_count: usize =
-            statuses.iter().map(|(task_count, _)| task_count / (2 * STEAL_THRESHOLD)).sum();
+        let queued_count: usize = statuses.iter().map(|(task_count, _)| task_count).sum();
+        let used_count = statuses
+            .iter()
+            .filter(|(task_count, has_thread)| *task_count > 0 || *has_thread)
+            .count();
+        let backlog_s = queued_count as f64 * self.load / self.tasks_per_s.max(f64::EPSILON);
+        let required_count = (backlog_s / MAX_BACKLOG_DURATION.as_secs_f64()).ceil() as usize;
+        let mut thief_count = required_count.saturating_sub(used_count);
         for (lane_index, &(task_count, has_thread)) in statuses.iter().enumerate() {
             if !has_thread && (task_count > 0 || thief_count > 0) {
                 thief_count -= usize::from(task_count == 0);
                 self.lanes.staff_lane(lane_index);
             }
         }
-        statuses.iter().any(|&(task_count, has_thread)| task_count > 0 || has_thread)
+        used_count > 0
     }
 }

@@ -1,5 +1,6 @@
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Barrier, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -62,4 +63,52 @@ fn hundreds_of_tasks_can_wait_at_once() {
         submit(&executor, 0, move || sender.send(block_on(barrier.wait()).is_leader()).unwrap());
     }
     assert_eq!((0..300).filter(|_| receiver.recv_timeout(TIMEOUT).unwrap()).count(), 1);
+}
+
+/// Sleeps for `sleep_duration`, and is its own successor until `is_stopped`.
+struct RepeatedTask {
+    executor: Executor,
+    sleep_duration: Duration,
+    is_stopped: AtomicBool,
+}
+
+impl RepeatedTask {
+    fn start(lane_count: usize, sleep_duration: Duration) -> Arc<Self> {
+        let executor = Executor::start(lane_count).unwrap();
+        let task = Arc::new(Self { executor, sleep_duration, is_stopped: false.into() });
+        task.clone().run();
+        task
+    }
+}
+
+impl Task for RepeatedTask {
+    fn run(self: Arc<Self>) {
+        std::thread::sleep(self.sleep_duration);
+        if !self.is_stopped.load(Relaxed) {
+            self.executor.submit_successor(self.clone(), 0, Default::default());
+        }
+    }
+}
+
+#[test]
+fn endless_successors_do_not_starve_their_lane() {
+    let (task, (sender, receiver)) = (RepeatedTask::start(1, Duration::ZERO), mpsc::channel());
+    for index in 0..100 {
+        let sender = sender.clone();
+        submit(&task.executor, 0, move || sender.send(index).unwrap());
+        assert_eq!(receiver.recv_timeout(TIMEOUT), Ok(index));
+    }
+    task.is_stopped.store(true, Relaxed);
+}
+
+#[test]
+fn tasks_that_sleep_briefly_activate_further_lanes() {
+    let task = RepeatedTask::start(2, Duration::from_micros(300));
+    (0..8).for_each(|_| task.clone().run());
+    let deadline = Instant::now() + TIMEOUT;
+    while task.executor.0.active_count.load(Relaxed) < 2 {
+        assert!(Instant::now() < deadline, "active_count stayed 1 although the lane is saturated");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    task.is_stopped.store(true, Relaxed);
 }
