@@ -66,22 +66,29 @@ impl Replica {
         }
     }
 
-    /// Returns the pace at which this node answers `request` of `role` for the log `id`.
-    pub(super) fn select_pace(&self, role: Role, id: DatabaseId, request: PullRequest) -> Pace {
+    /// Returns whether a quorum or a host may wait for this node's copy of the log `id` to `role`.
+    pub fn is_copy_urgent(&self, role: Role, id: DatabaseId) -> bool {
         let (Role::Node(requester), Some(shard)) = (role, self.shards.get(&self.map.get_shard(id)))
         else {
-            return Pace::Urgent;
+            return true;
         };
         let is_working = |peer: NodeId| {
             self.last_heard.contains_key(&peer) && !self.silent_nodes.is_suspected(peer)
         };
-        if request.is_paced {
-            Pace::Repair
-        } else if shard.iter_required_peers().filter(|peer| *peer != requester).all(is_working) {
-            Pace::CatchUp
-        } else {
-            count_branch("catch-up: copy served for a quorum");
+        let config = &shard.record.config;
+        (config.is_joint() || config.members.contains(&requester))
+            && !shard.iter_required_peers().filter(|peer| *peer != requester).all(is_working)
+    }
+
+    /// Returns the pace at which this node answers `request` of `role` for the log `id`.
+    pub(super) fn select_pace(&self, role: Role, id: DatabaseId, request: PullRequest) -> Pace {
+        if self.is_copy_urgent(role, id) {
+            count_branch("catch-up: urgent copy served");
             Pace::Urgent
+        } else if request.is_paced {
+            Pace::Repair
+        } else {
+            Pace::CatchUp
         }
     }
 

@@ -77,6 +77,7 @@ pub struct Job {
 #[derive(Clone, Copy, Debug)]
 pub struct TransferInfo {
     pub connection: ConnectionId,
+    pub database: DatabaseId,
     pub pace: Pace,
     /// The memory that the job holds while it waits.
     pub held_bytes: usize,
@@ -181,7 +182,12 @@ impl Job {
     pub fn describe_transfer(&self) -> Option<TransferInfo> {
         let Task::Transfer(task) = &self.task else { return None };
         let Recipient { connection, pace, .. } = task.recipient;
-        Some(TransferInfo { connection, pace, held_bytes: task.splitter.count_record_bytes() })
+        Some(TransferInfo {
+            database: task.view.database,
+            connection,
+            pace,
+            held_bytes: task.splitter.count_record_bytes(),
+        })
     }
 
     pub fn is_scrub(&self) -> bool {

@@ -3,7 +3,8 @@
 //! A slice is read only once the connection's queue is nearly empty, so a receiver's requests hold
 //! little memory, and its other replies wait behind few parts. The copies for which no quorum waits
 //! also share a rate, and their parts are spread over time. Sent at once, they would fill the network
-//! queues in front of the acknowledgements of a node that every quorum depends on.
+//! queues in front of the acknowledgements of a node that every quorum depends on. A copy stops
+//! waiting as soon as another member of its shard fails.
 
 use std::num::NonZeroU64;
 use std::time::Duration;
@@ -24,6 +25,7 @@ const CATCH_UP_BYTES_PER_S: NonZeroU64 = NonZeroU64::new(64 << 20).expect("it is
 const MAX_QUEUED_BYTES: usize = 2 << 20;
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+const URGENCY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A transfer whose slice cannot start for this long is dropped. Its receiver has timed out by then.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 /// What a waiting job counts beside its records.
@@ -92,16 +94,40 @@ pub(super) fn spawn_slice(server: &Server, job: Job, info: TransferInfo) {
     let owner = server.this.upgrade().expect("the caller holds the server");
     server.transfers.runtime.spawn(async move {
         let server = owner;
-        let _permit = timeout(START_TIMEOUT, wait_for_capacity(&queue, info.pace)).await.ok()?;
+        let is_urgent =
+            || server.node.lock().get_replica().is_copy_urgent(queue.role, info.database);
+        let (pace, _permit) =
+            timeout(START_TIMEOUT, wait_for_start(&queue, info.pace, is_urgent)).await.ok()?;
         let (sender, receiver) = oneshot::channel();
-        server.queue_slice(job, info.pace, sender);
+        server.queue_slice(job, pace, sender);
         let (frames, completion) = receiver.await.ok()?;
         drop(reservation);
         let _reservation = server.replies.reserve_bytes(&queue, frames.iter().map(Vec::len).sum());
-        push_frames(&queue, frames, server.transfers.find_limiter(info.pace)).await;
+        push_frames(&queue, frames, server.transfers.find_limiter(pace), is_urgent).await;
         server.update_node(|node, now| node.complete_job(completion, now));
         Some(())
     });
+}
+
+async fn wait_for_urgency(is_urgent: impl Fn() -> bool) {
+    while !is_urgent() {
+        sleep(URGENCY_POLL_INTERVAL).await;
+    }
+}
+
+/// As [`wait_for_capacity`], at `pace` until `is_urgent`. Also returns the pace of the permit.
+async fn wait_for_start(
+    queue: &ReplyQueue,
+    pace: Pace,
+    is_urgent: impl Fn() -> bool,
+) -> (Pace, SemaphorePermit<'_>) {
+    tokio::select! {
+        biased;
+        permit = wait_for_capacity(queue, pace) => (pace, permit),
+        () = wait_for_urgency(is_urgent), if pace != Pace::Urgent => {
+            (Pace::Urgent, wait_for_capacity(queue, Pace::Urgent).await)
+        }
+    }
 }
 
 /// Waits until a slice of `pace` may be read for `queue`.
@@ -114,11 +140,21 @@ async fn wait_for_capacity(queue: &ReplyQueue, pace: Pace) -> SemaphorePermit<'_
     permit
 }
 
-/// Pushes `frames` to `queue` until its connection closes.
-async fn push_frames(queue: &ReplyQueue, frames: Vec<Vec<u8>>, limiter: Option<&RateLimiter>) {
+/// Pushes `frames` to `queue` until its connection closes. `limiter` applies until `is_urgent`.
+async fn push_frames(
+    queue: &ReplyQueue,
+    frames: Vec<Vec<u8>>,
+    mut limiter: Option<&RateLimiter>,
+    is_urgent: impl Fn() -> bool,
+) {
+    let mut urgency = std::pin::pin!(wait_for_urgency(is_urgent));
     for frame in frames {
-        if let Some(limiter) = limiter {
-            limiter.wait_for_turn(frame.len()).await;
+        if let Some(turn) = limiter.map(|limiter| limiter.wait_for_turn(frame.len())) {
+            tokio::select! {
+                biased;
+                () = turn => {}
+                () = &mut urgency => limiter = None,
+            }
         }
         if !queue.frames.push(&frame) {
             return;
@@ -137,7 +173,8 @@ mod tests {
         const REPLY_BYTES: usize = 1000;
         let queues = [Role::Host; 2].map(ReplyQueue::new);
         let limiter = RateLimiter::new(NonZeroU64::new(REPLY_BYTES as u64).unwrap());
-        let send = |queue| push_frames(queue, vec![vec![0; REPLY_BYTES]; 2], Some(&limiter));
+        let send =
+            |queue| push_frames(queue, vec![vec![0; REPLY_BYTES]; 2], Some(&limiter), || false);
         let check_progress = async {
             sleep(Duration::from_millis(500)).await;
             for expected_count in [1, 2, 3, 4, 4] {
@@ -147,6 +184,21 @@ mod tests {
             }
         };
         tokio::join!(send(&queues[0]), send(&queues[1]), check_progress);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_copy_that_becomes_urgent_waits_neither_for_the_rate_nor_for_other_copies() {
+        let (queue, limiter) = (ReplyQueue::new(Role::Host), RateLimiter::new(NonZeroU64::MIN));
+        let failure_time = Instant::now() + Duration::from_secs(5);
+        let is_urgent = || Instant::now() >= failure_time;
+        let semaphore = &queue.slice_permits[Pace::Repair as usize];
+        semaphore.forget_permits(semaphore.available_permits());
+        let ((pace, _permit), ()) = tokio::join!(
+            wait_for_start(&queue, Pace::Repair, is_urgent),
+            push_frames(&queue, vec![vec![0; 1000]; 3], Some(&limiter), is_urgent),
+        );
+        assert_eq!((pace, queue.frames.get_queued_bytes()), (Pace::Urgent, 3000));
+        assert!((failure_time..=failure_time + URGENCY_POLL_INTERVAL).contains(&Instant::now()));
     }
 
     #[tokio::test(start_paused = true)]
