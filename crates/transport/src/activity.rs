@@ -25,6 +25,8 @@ pub(crate) struct Activity {
     is_reading: AtomicBool,
     /// On a client, the least interval between its frames that the node has asked for.
     pub frame_interval_us: AtomicU32,
+    /// The least interval that the delay in the network calls for.
+    pub congestion_interval_us: AtomicU32,
 }
 
 #[derive(Default)]

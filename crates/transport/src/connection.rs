@@ -13,9 +13,11 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use crate::congestion::CongestionSampler;
 use crate::credentials::{Credential, CredentialError, format_dns_name, parse_role};
 use crate::dial::connect_tcp;
 use crate::frame_rate::FrameRate;
+use crate::handshake_rate::HandshakeRate;
 use crate::reload::ReloadingConfig;
 use crate::socket::{Socket, configure_socket};
 use crate::tls::{build_client_config, build_server_config};
@@ -149,7 +151,8 @@ impl Connector {
             let server_name = ServerName::try_from(format_dns_name(Role::Node(node.id)))
                 .expect("a role is a valid DNS name");
             let addresses = lookup_host(&node.address).await?.collect();
-            let socket = configure_socket(connect_tcp(addresses).await?)?;
+            let mut socket = configure_socket(connect_tcp(addresses).await?)?;
+            socket.get_mut().congestion = Some(CongestionSampler::default());
             let connector = TlsConnector::from(self.0.load_config().await);
             let mut connection =
                 Connection::new(connector.connect(server_name, socket).await?.into())?;
@@ -168,12 +171,14 @@ pub struct Acceptor {
     /// When a client of another wire version was last logged.
     last_mismatch: Arc<Mutex<Option<Instant>>>,
     frame_rate: Arc<FrameRate>,
+    handshake_rate: Arc<HandshakeRate>,
 }
 
 impl Acceptor {
     pub fn new(credential: &Credential) -> Result<Self, CredentialError> {
         let config = Arc::new(ReloadingConfig::new(credential, build_server_config)?);
-        Ok(Self { config, last_mismatch: Arc::default(), frame_rate: Arc::default() })
+        let (last_mismatch, frame_rate, handshake_rate) = Default::default();
+        Ok(Self { config, last_mismatch, frame_rate, handshake_rate })
     }
 
     /// Replaces the total frame rate above which hosts are asked to send less often.
@@ -197,6 +202,7 @@ impl Acceptor {
     /// Performs the handshake on `stream`, and returns the role of the client's certificate.
     pub async fn accept(&self, stream: TcpStream) -> io::Result<(Role, Connection)> {
         run_handshake(async {
+            self.handshake_rate.admit_handshake(&stream).await?;
             let acceptor = TlsAcceptor::from(self.config.load_config().await);
             let address = stream.peer_addr()?;
             let stream = acceptor.accept(configure_socket(stream)?).await.inspect_err(|error| {

@@ -175,10 +175,12 @@ impl FrameWriter {
         }
     }
 
-    /// Returns how long the node wants this client to wait after a frame.
+    /// Returns how long this client must wait after a frame, for the node and for the network.
     pub(crate) fn get_frame_interval(&self) -> Duration {
-        Duration::from_micros(self.activity.frame_interval_us.load(Relaxed).into())
-            .min(MAX_INTERVAL)
+        let Activity { frame_interval_us, congestion_interval_us, .. } = &*self.activity;
+        let advertised = Duration::from_micros(frame_interval_us.load(Relaxed).into());
+        let congestion = Duration::from_micros(congestion_interval_us.load(Relaxed).into());
+        advertised.min(MAX_INTERVAL).max(congestion)
     }
 
     /// Tells a host the node's frame interval, if that has changed.

@@ -1,6 +1,6 @@
 //! Keeps the frames that a node receives near a fixed rate, however many hosts send to it.
 //!
-//! A frame costs a node about 12 us whatever its size, so a hundred hosts that each send one every
+//! A frame costs a node 12 us or more whatever its size, so a hundred hosts that each send one every
 //! 500 us would saturate it. The node measures its total rate, and tells its hosts the least interval
 //! between two frames of one connection. Below the target rate that interval is 0.
 
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-const TARGET_FRAMES_PER_S: u32 = 20_000;
+const TARGET_FRAMES_PER_S: u32 = 10_000;
 const MEASUREMENT_PERIOD: Duration = Duration::from_millis(100);
 /// A shorter interval is not advertised: a host's timers are no finer, and its flusher sends less often
 /// than twice in it.
@@ -103,11 +103,11 @@ mod tests {
     fn the_rate_settles_near_the_target_and_few_hosts_are_not_delayed() {
         let rate = FrameRate::default();
         let mut now = Instant::now();
-        for connection_count in [100, 400, 20, 2, 200, 8] {
+        for connection_count in [100, 250, 20, 2, 200, 3] {
             let frames_per_s = 10 * run_connections(&rate, connection_count, &mut now);
             match connection_count {
                 ..10 => assert_eq!(rate.get_interval(), Duration::ZERO),
-                _ => assert!((14_000..=23_000).contains(&frames_per_s), "{frames_per_s}"),
+                _ => assert!((7_000..=11_500).contains(&frames_per_s), "{frames_per_s}"),
             }
         }
     }

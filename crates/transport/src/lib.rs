@@ -6,12 +6,14 @@
 
 mod activity;
 pub mod config;
+mod congestion;
 mod connection;
 pub mod credentials;
 mod dial;
 pub mod expiry;
 mod frame;
 mod frame_rate;
+mod handshake_rate;
 mod latency;
 mod link;
 mod reload;

@@ -20,6 +20,11 @@ use crate::{ConnectError, Connection, Connector, FrameReader, SendQueue};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// A silence that follows another within this time suggests an overloaded node, to which each
+/// handshake adds load. The replacement then waits, twice as long each time.
+const REPEATED_SILENCE_PERIOD: Duration = Duration::from_secs(10);
+const MIN_REPLACEMENT_DELAY: Duration = Duration::from_millis(250);
+const MAX_REPLACEMENT_DELAY: Duration = Duration::from_secs(8);
 
 /// What happened on a [`Link`].
 #[derive(Clone, Debug)]
@@ -91,6 +96,27 @@ impl Backoff {
     }
 }
 
+/// The end of a link's latest silence, and how long its replacement waited.
+#[derive(Default)]
+struct SilenceHistory {
+    end_time: Option<Instant>,
+    replacement_delay: Duration,
+}
+
+impl SilenceHistory {
+    /// Returns how long to wait for the old connection before opening another.
+    fn start_silence(&mut self, now: Instant) -> Duration {
+        let is_repeated = self.end_time.is_some_and(|time| now < time + REPEATED_SILENCE_PERIOD);
+        self.replacement_delay = match is_repeated {
+            true => {
+                (self.replacement_delay * 2).clamp(MIN_REPLACEMENT_DELAY, MAX_REPLACEMENT_DELAY)
+            }
+            false => Duration::ZERO,
+        };
+        self.replacement_delay
+    }
+}
+
 impl Driver {
     fn emit(&self, event: LinkEvent) {
         self.on_event.lock()(event);
@@ -108,6 +134,7 @@ impl Driver {
 
     async fn maintain_connection(self) {
         let mut backoff = Backoff(MIN_BACKOFF);
+        let mut silences = SilenceHistory::default();
         let mut connection = self.connect_with_retries(&mut backoff).await;
         loop {
             let connected_at = Instant::now();
@@ -119,7 +146,7 @@ impl Driver {
                 result = self.queue.write_to(writer) => {
                     result.and(Err(io::Error::other("the send queue was closed")))
                 }
-                replacement = self.replace_when_silent(&activity) => Ok(replacement),
+                replacement = self.replace_when_silent(&activity, &mut silences) => Ok(replacement),
             };
             connection = match result {
                 Ok(replacement) => replacement,
@@ -157,17 +184,47 @@ impl Driver {
     }
 
     /// Returns a new connection that was established while that of `activity` stayed silent.
-    async fn replace_when_silent(&self, activity: &Activity) -> Connection {
+    async fn replace_when_silent(
+        &self,
+        activity: &Activity,
+        silences: &mut SilenceHistory,
+    ) -> Connection {
         loop {
             let next_input = activity.wait_for_silence().await;
             let error = io::Error::new(io::ErrorKind::TimedOut, "it sent nothing for 500 ms");
             self.report_down(ConnectError::new(&self.node, error));
-            let mut backoff = Backoff(MIN_BACKOFF);
-            tokio::select! {
+            let delay = silences.start_silence(Instant::now());
+            let connect = async {
+                tokio::time::sleep(delay).await;
+                self.connect_with_retries(&mut Backoff(MIN_BACKOFF)).await
+            };
+            let replacement = tokio::select! {
                 biased;
-                () = next_input => self.report_up(),
-                connection = self.connect_with_retries(&mut backoff) => return connection,
+                () = next_input => None,
+                connection = connect => Some(connection),
+            };
+            silences.end_time = Some(Instant::now());
+            match replacement {
+                Some(connection) => return connection,
+                None => self.report_up(),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_repeated_silences_delay_the_replacement() {
+        let (mut history, mut now) = (SilenceHistory::default(), Instant::now());
+        let delays_ms = [0, 1, 1, 1, 1, 1, 1, 1, 10, 9].map(|gap_s| {
+            now += Duration::from_secs(gap_s);
+            let delay = history.start_silence(now);
+            history.end_time = Some(now);
+            delay.as_millis()
+        });
+        assert_eq!(delays_ms, [0, 250, 500, 1000, 2000, 4000, 8000, 8000, 0, 250]);
     }
 }

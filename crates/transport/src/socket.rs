@@ -1,17 +1,19 @@
 //! The TCP socket under TLS: its options, its read buffer and the wire byte counter.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::activity::Activity;
+use crate::congestion::CongestionSampler;
 
 /// rustls reads 4 KiB at a time, which without a buffer is one system call each.
 const READ_BUFFER_BYTES: usize = 128 << 10;
@@ -42,7 +44,7 @@ pub(crate) fn configure_socket(stream: TcpStream) -> io::Result<Socket> {
     sockopt::set_tcp_user_timeout(&stream, USER_TIMEOUT_MS)?;
     Ok(BufReader::with_capacity(
         READ_BUFFER_BYTES,
-        CountedStream { stream, activity: Arc::default() },
+        CountedStream { stream, activity: Arc::default(), congestion: None },
     ))
 }
 
@@ -50,6 +52,20 @@ pub(crate) fn configure_socket(stream: TcpStream) -> io::Result<Socket> {
 pub(crate) struct CountedStream {
     stream: TcpStream,
     pub activity: Arc<Activity>,
+    /// Present on a client.
+    pub congestion: Option<CongestionSampler>,
+}
+
+impl CountedStream {
+    fn record_output(&mut self) {
+        self.activity.record_output();
+        if let Some(sampler) = &mut self.congestion
+            && let Some(interval) = sampler.sample_interval(self.stream.as_fd(), Instant::now())
+        {
+            let interval_us = interval.as_micros() as u32;
+            self.activity.congestion_interval_us.store(interval_us, Ordering::Relaxed);
+        }
+    }
 }
 
 fn add_wire_bytes(byte_count: usize) -> usize {
@@ -78,7 +94,7 @@ impl AsyncWrite for CountedStream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.activity.record_output();
+        self.record_output();
         Pin::new(&mut self.stream).poll_write(context, bytes).map_ok(add_wire_bytes)
     }
 
@@ -87,7 +103,7 @@ impl AsyncWrite for CountedStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.activity.record_output();
+        self.record_output();
         Pin::new(&mut self.stream).poll_write_vectored(context, slices).map_ok(add_wire_bytes)
     }
 
