@@ -24,6 +24,7 @@ the [manual](../README.md) describes the current product.
 - [Bounding the backlog, send queues included](host-backlog.md)
 - [Capturing commits in a VFS](host-commit-capture.md)
 - [CPU per commit on the host](host-cpu.md)
+- [The host's share of a ticket's latency](host-latency.md)
 - [Host options](host-options.md)
 - [The page cache and the local files](host-page-cache.md)
 - [Learners](learners.md)

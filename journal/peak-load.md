@@ -39,6 +39,8 @@ machine's cores waited for the hypervisor in the whole run; the benchmark of `3c
 - A replica costs 40% less, so the host and its three replicas together cost 7% less.
 - The median local commit takes 2 to 4.5 ms instead of 0.2 ms. Three runs do not rank the two versions' ticket p99.
 
+[host-latency.md](host-latency.md) continues from here.
+
 ## Ten minutes
 
 The ten-minute run and the node failure of [Performance](../docs/performance.md) are of `2c1754b`, and its short runs are those of `70862f1` above.
