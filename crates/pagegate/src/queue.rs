@@ -20,7 +20,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 use crate::pool::{ConnectionPools, ConnectionSource};
-use crate::ticket::{Ticket, Verdict};
+use crate::ticket::{BarrierResolver, Ticket, Verdict};
 
 /// Each database may queue this many calls, whatever the others do.
 const RESERVED_CALL_COUNT: usize = 64;
@@ -58,6 +58,8 @@ pub(crate) enum Entry {
     /// A call that runs on its caller's thread.
     Request(oneshot::Sender<Turn>),
     Barrier(BarrierCallback),
+    /// A barrier whose ticket is determined before the result of the last call ahead is visible.
+    Ticket(BarrierResolver),
     Close(oneshot::Sender<()>),
 }
 
@@ -199,18 +201,15 @@ impl CallQueue {
     /// Returns a ticket for every call so far.
     pub fn issue_barrier(&self) -> Ticket {
         match self.add_barrier(|| {
-            let (sender, ticket) = Ticket::new_barrier(self.generation.issue_ticket());
-            (Box::new(|resolved| drop(sender.send(resolved))), ticket)
+            let (resolver, ticket) = Ticket::new_barrier(self.generation.issue_ticket());
+            (Entry::Ticket(resolver), ticket)
         }) {
             Ok(ticket) | Err(ticket) => ticket,
         }
     }
 
-    /// Queues the callback that `build_callback` returns, or returns the ticket if no call is ahead.
-    pub fn add_barrier<T>(
-        &self,
-        build_callback: impl FnOnce() -> (BarrierCallback, T),
-    ) -> Result<T, Ticket> {
+    /// Queues the barrier that `build_entry` returns, or returns the ticket if no call is ahead.
+    pub fn add_barrier<T>(&self, build_entry: impl FnOnce() -> (Entry, T)) -> Result<T, Ticket> {
         if self.generation.check_running() == Err(StopReason::Forked) {
             return Err(Ticket::new(self.generation.issue_ticket(), Verdict::Abandoned));
         }
@@ -218,8 +217,8 @@ impl CallQueue {
         if state.call_count == 0 {
             return Err(self.resolve_barrier(&state));
         }
-        let (callback, value) = build_callback();
-        state.entries.push_back(Entry::Barrier(callback));
+        let (entry, value) = build_entry();
+        state.entries.push_back(entry);
         Ok(value)
     }
 
@@ -244,7 +243,7 @@ impl CallQueue {
             generation.stop_after_flush(StopReason::RequiredCallFailed);
         };
         self.state.lock().close_reason.get_or_insert(StopReason::RequiredCallFailed);
-        if let Err(ticket) = self.add_barrier(|| (Box::new(stop.clone()), ())) {
+        if let Err(ticket) = self.add_barrier(|| (Entry::Barrier(Box::new(stop.clone())), ())) {
             stop(ticket);
         }
     }
@@ -257,6 +256,11 @@ impl CallQueue {
             match entry {
                 Entry::Barrier(callback) => {
                     continuation.barriers.push((callback, self.resolve_barrier(state)));
+                }
+                Entry::Ticket(resolver) => {
+                    let ticket = self.resolve_barrier(state);
+                    resolver.set_ticket(ticket.clone());
+                    continuation.barriers.push((Box::new(|_| drop(resolver)), ticket));
                 }
                 Entry::Close(sender) => continuation.closes.push(sender),
                 Entry::Request(sender) if sender.is_closed() => self.count_ended_call(state),

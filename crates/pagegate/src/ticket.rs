@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 
 use futures_channel::oneshot;
@@ -38,8 +38,27 @@ pub(crate) enum Verdict {
 pub struct Ticket {
     commits: pagegate_host::Ticket,
     verdict: Verdict,
-    /// Yields the ticket that replaces an undetermined one.
-    barrier: Option<Shared<oneshot::Receiver<Ticket>>>,
+    barrier: Option<Barrier>,
+}
+
+/// The ticket that replaces an undetermined one, and a channel that closes after it has been set.
+#[derive(Clone)]
+struct Barrier {
+    replacement: Arc<OnceLock<Ticket>>,
+    closed: Shared<oneshot::Receiver<()>>,
+}
+
+/// Determines a barrier's ticket. Dropping it wakes that ticket's waiters.
+pub(crate) struct BarrierResolver {
+    replacement: Arc<OnceLock<Ticket>>,
+    _sender: oneshot::Sender<()>,
+}
+
+impl BarrierResolver {
+    /// Wakes nobody, so it can be called under a lock.
+    pub fn set_ticket(&self, ticket: Ticket) {
+        self.replacement.set(ticket).expect("a barrier resolves once");
+    }
 }
 
 impl Ticket {
@@ -48,15 +67,18 @@ impl Ticket {
         Self { commits, verdict, barrier: None }
     }
 
-    /// Returns a ticket that stands for the one that will be sent. Until then it covers `commits`.
-    pub(crate) fn new_barrier(commits: pagegate_host::Ticket) -> (oneshot::Sender<Self>, Self) {
+    /// Returns a ticket that stands for the one that will be set. Until then it covers `commits`.
+    pub(crate) fn new_barrier(commits: pagegate_host::Ticket) -> (BarrierResolver, Self) {
         let (sender, receiver) = oneshot::channel();
-        (sender, Self { commits, verdict: Verdict::Undetermined, barrier: Some(receiver.shared()) })
+        let barrier = Barrier { replacement: Arc::default(), closed: receiver.shared() };
+        let resolver =
+            BarrierResolver { replacement: barrier.replacement.clone(), _sender: sender };
+        (resolver, Self { commits, verdict: Verdict::Undetermined, barrier: Some(barrier) })
     }
 
     fn inspect<T>(&self, inspect: impl FnOnce(&Self) -> T) -> T {
-        let replacement = self.barrier.clone().and_then(|barrier| barrier.now_or_never()?.ok());
-        inspect(replacement.as_ref().unwrap_or(self))
+        let replacement = self.barrier.as_ref().and_then(|barrier| barrier.replacement.get());
+        inspect(replacement.unwrap_or(self))
     }
 
     /// Returns the number of commits that the ticket covers, counted over all generations.
@@ -120,12 +142,12 @@ impl Ticket {
         &mut self,
         context: &mut Context<'_>,
     ) -> Poll<Result<(), StopReason>> {
-        if let Some(barrier) = &mut self.barrier {
-            let poll = barrier.poll_unpin(context);
-            if poll.is_pending() {
+        if let Some(Barrier { replacement, closed }) = &mut self.barrier {
+            if closed.poll_unpin(context).is_pending() {
                 check_not_in_closure(self.commits.get_id().generation);
+                return Poll::Pending;
             }
-            *self = ready!(poll).unwrap_or_else(|_| {
+            *self = replacement.get().cloned().unwrap_or_else(|| {
                 Self::new(self.commits.clone().into_failed(), Verdict::Abandoned)
             });
         }

@@ -116,6 +116,19 @@ async fn barrier_behind_a_call_that_never_ran_does_not_survive() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn barriers_behind_one_call_are_determined_together() {
+    let cluster = TestCluster::start().await;
+    let (_host, db) = create_room(&cluster).await;
+    db.ticket().await.unwrap();
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    let _call = db.transaction(move |_| Ok::<_, Error>(released.recv()));
+    let tickets: Vec<_> = (0..50_000).map(|_| db.ticket()).collect();
+    drop(release);
+    tickets[0].clone().await.unwrap();
+    assert_eq!(db.get_outcome(tickets.last().unwrap().id()).unwrap(), Outcome::Survived);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn discarded_failure_fails_the_next_barrier_or_the_close() {
     let cluster = TestCluster::start().await;
     let (_host, db) = create_room(&cluster).await;
