@@ -114,6 +114,31 @@ flushers 15.8. Switching and waking threads is over a third of the samples: ther
 A second flusher raised the flushers' share there from 10 to 17 us. An ordinary host can set `flusher_thread_count = 1`; the default cannot, because the peak needs 1.4 cores
 of them and a database never changes its flusher.
 
+## Result
+
+`peak.toml --actors 600 --max-size-mib 1 --host-cores 6 --latency 25ms --warmup 4s --duration 8s` (180,000/s; stock for 5 s), alternately on three small machines.
+Every run was verified. `*` marks steal above 2% over the whole run, which decides nothing. `6191350` includes the page cache's huge pages and the new storage engine.
+
+| | Machine 1 | 2 | 3 |
+|---|---|---|---|
+| Host us, `3c25492` pooled | 20.5, 20.6, 19.7\* | 20.5\*, 21.4, 21.0\* | 21.6, 21.7, 21.1 |
+| Host us, `6191350` | 18.9, 18.2, 19.0\* | 19.1\*, 19.4\*, 19.4\* | 19.0, 19.3\*, 18.9\* |
+| Host us, stock SQLite | 15.3, 16.5, 17.6 | 20.3\*, 19.1\*, 18.3\* | 16.0, 17.7\*, 18.6\* |
+| Ticket p99 ms, `3c25492` | 61, 67, 336\* | 118\*, 85, 44\* | 88, 353, 38 |
+| Ticket p99 ms, `6191350` | 36, 34, 44\* | 39\*, 37\*, 43\* | 36, 37\*, 43\* |
+| Commit p99 ms, `3c25492` | 0.6, 0.7, 5.2\* | 4.7\*, 1.9, 2.8\* | 1.7, 2.0, 0.9 |
+| Commit p99 ms, `6191350` | 3.6, 2.3, 7.4\* | 4.7\*, 5.6\*, 5.7\* | 2.3, 4.2\*, 6.3\* |
+
+The host costs about 11% less than the pooled path, and 1.16 times stock SQLite. Its local commit is slower: 0.5 ms at the median against 0.08.
+
+| Commits/s on six cores, one run on each machine | Host us | Ticket p99, ms |
+|---|---|---|
+| 45,000 | 26.9, 30.8\*, 29.7\* | 29.7, 34.3\*, 31.5\* |
+| 90,000 | 23.9\*, 25.1\*, 22.2 | 34.7\*, 34.8\*, 30.0 |
+| 270,000 | 16.3, 17.6\*, 14.8 | 57, 161\*, 38 |
+
+The p99 passes 30 ms at about 15,000 commits/s for each core, which is 40% of the peak's rate.
+
 ## Wrong guesses
 
 - I expected stealing and priorities to remove the tail, because a model with paused threads said so. tokio's workers and the flushers are paused just as often.
