@@ -11,8 +11,10 @@ use crate::wal::{HEADER_BYTES, compute_frame_charge, encode_batch, encode_change
 
 /// The size after which a destination's next message starts another frame.
 const FRAME_BYTES: usize = 256 << 10;
-/// The size of the open group at which the node stops reading requests.
+/// The size of the open group at which the node takes only hosts' small requests.
 const MAX_GROUP_BYTES: usize = 16 << 20;
+/// The size at which it takes none. It holds a second of peak load, while the disk stalls.
+const MAX_EXTENDED_GROUP_BYTES: usize = 64 << 20;
 
 /// The copy of a deleted database is smaller than this, and is always accepted.
 const MIN_COPY_LIMIT_BYTES: u64 = 2048;
@@ -100,6 +102,13 @@ impl Outbox {
 
     pub fn is_group_full(&self) -> bool {
         self.open.frame.len() + self.open.message_bytes >= MAX_GROUP_BYTES
+    }
+
+    /// Returns whether the open group takes small requests although it is full.
+    pub fn can_extend_group(&self) -> bool {
+        self.open.frame.len() + self.open.message_bytes < MAX_EXTENDED_GROUP_BYTES
+            // Two groups can be unwritten, and each goes to the WAL and then to a segment.
+            && self.spare_disk_bytes >= 4 * MAX_EXTENDED_GROUP_BYTES as u64
     }
 
     /// Returns `wal_offset` with the charge of the open frame.

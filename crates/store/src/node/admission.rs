@@ -12,6 +12,12 @@ use crate::throttle::WalUsage;
 /// How often a driver asks again while the node is overloaded, or a checkpoint may end a pause.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// The patches of a record that may extend a full group. Imports and bulk changes may not.
+const MAX_SMALL_RECORD_BYTES: usize = 64 << 10;
+
+fn is_small(request: &Request) -> bool {
+    !matches!(request, Request::Append { record, .. } if record.patches.len() > MAX_SMALL_RECORD_BYTES)
+}
 
 /// How far background work yields to commits.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,6 +52,14 @@ impl Node {
         }
     }
 
+    fn may_extend_group(&self, role: Role, requests: &[Request]) -> bool {
+        let open_bytes = self.outbox.get_open_offset() - self.outbox.wal_offset;
+        !matches!(role, Role::Node(_))
+            && self.outbox.can_extend_group()
+            && open_bytes < self.options.checkpoint_wal_bytes / 4
+            && requests.iter().all(is_small)
+    }
+
     /// Handles and removes all of `requests`, which `role` may send and are not admin requests. If
     /// the disk is behind, it handles none, and returns the time after which the driver tries again.
     pub fn handle_requests(
@@ -55,7 +69,7 @@ impl Node {
         now: Duration,
     ) -> Result<(), Duration> {
         // A read adds nothing to the WAL, and a peer may need it to form a quorum without this node.
-        if self.outbox.is_group_full()
+        if self.outbox.is_group_full() && !self.may_extend_group(role, requests)
             || self.is_wal_blocked() && !requests.iter().all(Request::is_bulk)
         {
             count_branch("node: requests deferred by overload");
@@ -71,5 +85,49 @@ impl Node {
         self.replica.prefetch_logs(requests);
         requests.drain(..).for_each(|request| self.handle_request(connection, role, request, now));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use pagegate_protocol::{
+        ClusterMap, DatabaseName, Generation, NodeId, NodeInfo, Position, Record, RecordKind,
+    };
+    use pagegate_replication::replica::ReplicaOutput;
+
+    use super::*;
+    use crate::{Directory, Identity, MemoryDisk, StorageOptions, recover_node};
+
+    #[test]
+    fn a_stalled_wal_defers_large_records_at_16_mib_and_small_ones_at_64() {
+        let describe =
+            |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
+        let map = Arc::new(ClusterMap::build((0..3).map(describe).collect(), 2).unwrap());
+        let identity = Identity { cluster_id: "test".into(), node: NodeId(0), shard_count: 2 };
+        let directory = Directory::new(Arc::new(MemoryDisk::new(Default::default())));
+        let (mut node, _) =
+            recover_node(&directory, identity, map, StorageOptions::default(), 1).unwrap();
+        let database = "room".parse::<DatabaseName>().unwrap().to_id();
+        let [small, large] = [100, 1 << 20].map(|length| {
+            let generation = Generation { epoch: 1, counter: 1, nonce: 1 };
+            let patches = vec![0; length].into();
+            Record::seal(generation, Position::default(), RecordKind::Batch, 0, 0, patches)
+        });
+        let is_taken = |node: &mut Node, record: &Record| {
+            let record = record.clone();
+            let request = Request::Append { database, config_epoch: 1, record, durable_index: 0 };
+            let sender = (ConnectionId(0), Role::Host);
+            node.handle_requests(sender, &mut vec![request], Duration::ZERO).is_ok()
+        };
+        for group_mib in 0..66 {
+            node.outbox.spare_disk_bytes = 100 << 20;
+            assert_eq!(is_taken(&mut node, &small), group_mib < 16);
+            node.outbox.spare_disk_bytes = u64::MAX;
+            assert_eq!(is_taken(&mut node, &small), group_mib < 64);
+            assert_eq!(is_taken(&mut node, &large), group_mib < 16);
+            node.outbox.persist_extension(database, &large, 0);
+        }
     }
 }
