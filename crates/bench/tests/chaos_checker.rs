@@ -95,10 +95,11 @@ impl History {
     ) {
         let writes = ids.iter().copied().map(build_write).collect();
         let is_required = violating_index.is_some();
+        let refusable_indexes = if is_required { Vec::new() } else { vec![1] };
         self.add_call(
             label,
             Some("fourth"),
-            Request::Burst { writes, is_required, violating_index, refusable_indexes: Vec::new() },
+            Request::Burst { writes, is_required, violating_index, refusable_indexes },
             response,
         );
     }
@@ -380,13 +381,27 @@ fn unanswered_burst_may_skip_only_refusable_calls_that_left_no_trace() {
         let burst = history.get_call("burst");
         burst.response = None;
         let Request::Burst { refusable_indexes, .. } = &mut burst.request else { unreachable!() };
-        refusable_indexes.push(refusable_index);
+        *refusable_indexes = vec![refusable_index];
         let sequence = recovered_ids.len() as u64;
         history.add_open("fifth", FIFTH, sequence, recovered_ids);
         let last_burst = Some(BurstMark { first_write_id: 20, applied_mask });
         let snapshot = Snapshot { last_burst, ..build_snapshot(recovered_ids) };
         history.set_response("fifth read", Response::Gated { sequence, snapshot });
         assert_eq!(history.list_violated(), expected, "{applied_mask:b}, {recovered_ids:?}");
+    }
+}
+
+#[test]
+fn only_a_refusable_call_of_a_burst_may_fail_without_a_stop() {
+    for (refusable_index, expected) in [(1, &[][..]), (0, &[Promise::ExpectedErrors])] {
+        let mut history = History(Process::default());
+        history.add_open("fourth", FOURTH, 0, &[]);
+        let response = build_burst(&[Durable, NotApplied, Durable], false);
+        history.add_burst("burst", &[20, 21, 22], None, response);
+        let burst = history.get_call("burst");
+        let Request::Burst { refusable_indexes, .. } = &mut burst.request else { unreachable!() };
+        *refusable_indexes = vec![refusable_index];
+        assert_eq!(history.list_violated(), expected);
     }
 }
 

@@ -269,7 +269,8 @@ impl Actor {
         let violation = (self.random.random_range(0..length), self.choose_violation());
         // No history could tell which of the dropped calls were refused.
         let is_required = has_violation || self.may_refuse || self.random.random_bool(0.3);
-        handle.run_burst(dropped_flags, is_required, has_violation.then_some(violation)).await;
+        let violation = has_violation.then_some(violation);
+        handle.run_burst(dropped_flags, is_required, violation, self.has_local_files).await;
     }
 
     fn retain_tickets(&mut self, name: &str, handle: &mut Handle) {

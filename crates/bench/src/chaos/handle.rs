@@ -109,12 +109,14 @@ impl Handle {
         matches!(self.run_call(request, command, NO_TABLES).await, Some(Response::Gated { .. }))
     }
 
-    /// Makes one call for each of `dropped_flags`. With a `violation`, that call fails.
+    /// Makes one call for each of `dropped_flags`. With a `violation`, that call fails. Only a host
+    /// without local files may refuse a synchronous call.
     pub async fn run_burst(
         &mut self,
         dropped_flags: Vec<bool>,
         is_required: bool,
         violation: Option<(usize, Violation)>,
+        has_local_files: bool,
     ) {
         let dialect = self.client.get_dialect();
         if !dialect.has_calls {
@@ -133,8 +135,9 @@ impl Handle {
             BurstCall { script, is_dropped, is_synchronous }
         });
         let calls: Vec<_> = calls.collect();
-        let refusable_indexes =
-            (0..calls.len()).filter(|index| calls[*index].is_synchronous && !is_required).collect();
+        let refusable_indexes = (0..calls.len())
+            .filter(|index| !has_local_files && calls[*index].is_synchronous && !is_required)
+            .collect();
         let command = Command::Burst { handle: self.open_index, is_required, calls };
         let violating_index = violation.map(|it| it.0);
         let request = Request::Burst { writes, is_required, violating_index, refusable_indexes };

@@ -88,6 +88,14 @@ pub(super) fn check_bursts(calls: &[&Call], report: &mut Report) {
         let context =
             format_args!("expected a result for each call, and no success after a failure");
         report.check_call(Promise::QueueOrder, holds, call, context);
+        if let (Request::Burst { refusable_indexes, .. }, Ok(())) = (&call.request, barrier)
+            && let Some((index, _)) = results.iter().enumerate().find(|(index, result)| {
+                **result == CallResult::NotApplied && !refusable_indexes.contains(index)
+            })
+        {
+            let context = format_args!("call {index} was not applied, without a cause or a stop");
+            report.check_call(Promise::ExpectedErrors, false, call, context);
+        }
         if !burst.cancelled_writes.is_empty() {
             let holds = barrier.as_ref().is_err_and(Failure::is_stop)
                 && results.iter().skip(run_count).all(|it| *it != CallResult::Durable);
