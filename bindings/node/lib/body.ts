@@ -6,6 +6,7 @@
  */
 
 import { AsyncResource } from "node:async_hooks";
+import { performance } from "node:perf_hooks";
 import { Call, readError } from "./call.js";
 import { PagegateError, type StoppedError, UsageError } from "./errors.js";
 import { BEGIN, COMMIT, IS_REQUIRED, NEEDS_LOCAL, ROLL_BACK, STATUS_OK } from "./native.js";
@@ -28,6 +29,7 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
   #effects: { scope: Scope; apply: () => void }[] | undefined;
   /** Gives a body that starts later the `AsyncLocalStorage` contexts of its caller. */
   #callerContext: AsyncResource | undefined;
+  #queueStartMs = 0;
 
   constructor(
     readonly session: Session,
@@ -62,6 +64,7 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
 
   handleQueued(): void {
     this.#callerContext ??= new AsyncResource("pagegate");
+    this.#queueStartMs = performance.now();
   }
 
   start(): void {
@@ -73,7 +76,9 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
     session.beginBody(this);
     this.state = "beginning";
     const flags = (this.isRequired ? IS_REQUIRED : 0) | (this.isSynchronous ? NEEDS_LOCAL : 0);
-    writeNextDatabaseIds(sharedWords.clear());
+    const queuedMs = this.#callerContext ? performance.now() - this.#queueStartMs : 0;
+    sharedWords.clear().writeNumber(Math.floor(queuedMs * 1000));
+    writeNextDatabaseIds(sharedWords);
     this.#submitOperation(BEGIN | flags);
   }
 

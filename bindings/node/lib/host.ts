@@ -1,3 +1,4 @@
+import { EventEmitter } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Database } from "./database.js";
 import {
@@ -13,7 +14,7 @@ import { connect, type NativeHost } from "./native.js";
 import { Prefetch } from "./prefetch.js";
 import { getCurrentScope } from "./scope.js";
 import { Session } from "./session.js";
-import type { DatabaseInfo, HostStatistics } from "./types.js";
+import type { DatabaseInfo, HostStatistics, SlowCall } from "./types.js";
 
 export interface OpenOptions {
   /** Whether to create an empty database if none has the name. */
@@ -58,8 +59,16 @@ function createDrainError(operation = "open"): StoppedError {
 /** The bound of `#unnoticedLossNames`. */
 const MAX_LOSS_NAME_COUNT = 1 << 16;
 
-/** The threads, connections, page cache and backlog that the databases of a process share. */
-export class Host {
+/** The addon keeps the listener, which must therefore not keep the host alive. */
+function createSlowCallListener(host: WeakRef<Host>): (call: SlowCall) => void {
+  return (call) => host.deref()?.emit("slowCall", call);
+}
+
+/**
+ * The threads, connections, page cache and backlog that the databases of a process share. It emits
+ * `slowCall` for a call that exceeds `slow_call_threshold`, at most 20 times a second.
+ */
+export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
   readonly #native: NativeHost;
   readonly #durabilityTimeoutMs: number;
   /** The generations that have not stopped, by name. */
@@ -72,6 +81,8 @@ export class Host {
   #finishedDrainCount = 0;
 
   private constructor(native: NativeHost) {
+    super();
+    native.observeSlowCalls(createSlowCallListener(new WeakRef(this)));
     this.#native = native;
     this.#durabilityTimeoutMs = native.getDurabilityTimeoutMs();
   }
@@ -150,6 +161,11 @@ export class Host {
 
   #closePrefetches(name: string): void {
     for (const prefetch of this.#prefetches.get(name) ?? []) prefetch.close();
+  }
+
+  /** Returns the host's metrics in the OpenMetrics text format. */
+  renderMetrics(): string {
+    return this.#native.renderMetrics();
   }
 
   /** Lists the databases in the order of their names, without fencing any. */

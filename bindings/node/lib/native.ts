@@ -2,7 +2,7 @@
 
 import { createRequire } from "node:module";
 import type { StopCode } from "./errors.js";
-import type { DatabaseInfo, HostStatistics, Outcome } from "./types.js";
+import type { DatabaseInfo, HostStatistics, Outcome, SlowCall } from "./types.js";
 
 /** The operations of `submit`, and their flags. See `native/runner.rs`. */
 export const BEGIN = 0;
@@ -68,6 +68,8 @@ export interface NativeHost {
   import(path: string, name: string): Promise<void>;
   export(name: string, path: string): Promise<void>;
   getDurabilityTimeoutMs(): number;
+  observeSlowCalls(listener: (call: SlowCall) => void): void;
+  renderMetrics(): string;
   getStatistics(): HostStatistics;
 }
 

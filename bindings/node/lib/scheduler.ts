@@ -75,7 +75,7 @@ function startReadySessions(): void {
   readyIndex = 0;
 }
 
-/** Writes the request of `BEGIN`: the databases of the next bodies, whose state the addon prefetches. */
+/** Appends to the request of `BEGIN` the databases of the next bodies, whose state the addon prefetches. */
 export function writeNextDatabaseIds(words: WordBuffer): void {
   const endIndex = Math.min(readyIndex + PREFETCH_DISTANCE, readyIds.length);
   for (let index = readyIndex; index < endIndex; index++) words.writeNumber(readyIds[index] ?? 0);

@@ -39,3 +39,25 @@ export interface HostStatistics {
   fetchedPageCount: number;
   openDatabaseCount: number;
 }
+
+/** The argument of a host's `slowCall` event. The five stages add up to `totalMs`. */
+export interface SlowCall {
+  database: string;
+  /** It is `stopped` if the generation stopped before the call's result was durable. */
+  outcome: "durable" | "stopped";
+  /** The longest stage. */
+  cause: "queue" | "pages" | "backlog" | "sql" | "replication";
+  totalMs: number;
+  queueMs: number;
+  pagesMs: number;
+  backlogMs: number;
+  /** It includes whatever else the body ran or awaited. */
+  sqlMs: number;
+  replicationMs: number;
+  /** The database's replicas. */
+  nodes: number[];
+  /** If replication is the cause: the node that completed the quorum, and those that were later. */
+  lateNodes: number[];
+  /** The slow calls since the previous event that got none. */
+  suppressedCount: number;
+}

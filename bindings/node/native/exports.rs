@@ -26,7 +26,7 @@ thread_local! {
 /// A panic fails only the operation's own call.
 fn run_operation(database_id: u32, operation: u32, request: &[Word], response: &mut Writer) {
     if operation & OPERATION_MASK == BEGIN {
-        prefetch_databases(request);
+        prefetch_databases(request.get(1..).unwrap_or_default());
     }
     let result = with_runner(database_id, |runner| {
         let run = AssertUnwindSafe(|| runner.run_operation(operation, request, response));

@@ -14,6 +14,7 @@ use pagegate::{ConnectionSetup, DatabaseInfo, Host, HostConfig, OpenOptions, Pre
 use crate::database::NativeDatabase;
 use crate::error::spawn_promise;
 use crate::notifier::{Events, Notifier};
+use crate::slow_calls::{SlowCallEvent, create_observer};
 
 /// One event loop makes few commits for each frame, so more flushers or shorter frames would cost
 /// more in wake-ups than its SQL does. See journal/node-binding.md.
@@ -210,6 +211,17 @@ impl NativeHost {
     #[napi]
     pub fn get_durability_timeout_ms(&self) -> f64 {
         self.durability_timeout.as_millis().clamp(1, i32::MAX as u128) as f64
+    }
+
+    #[napi]
+    pub fn observe_slow_calls(&self, listener: Function<'_, SlowCallEvent, ()>) -> Result<()> {
+        pagegate::binding::observe_slow_calls(&self.host, create_observer(listener)?);
+        Ok(())
+    }
+
+    #[napi]
+    pub fn render_metrics(&self) -> String {
+        self.host.render_metrics()
     }
 
     #[napi]

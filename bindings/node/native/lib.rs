@@ -13,6 +13,7 @@ mod notifier;
 mod placement;
 mod response;
 mod runner;
+mod slow_calls;
 mod statement;
 mod statement_cache;
 mod words;

@@ -10,6 +10,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use pagegate::binding::{self, CallMode, Commit, Lease, WorkingSet};
 use pagegate::{Database, Error, Gated, rusqlite};
@@ -20,7 +21,7 @@ use crate::error::Failure;
 use crate::notifier::{Notifier, StepWaker};
 use crate::response::{create_response, write_call_end, write_failure, write_success};
 use crate::statement::run_statements;
-use crate::words::{Word, Writer, build_malformed_failure};
+use crate::words::{Reader, Word, Writer, build_malformed_failure};
 
 /// The operations, and the flags that are added to them. `lib/native.ts` repeats them.
 pub const BEGIN: u32 = 0;
@@ -105,7 +106,7 @@ impl Runner {
         response.0.clear();
         let is_required = operation & IS_REQUIRED != 0;
         let result = match operation & OPERATION_MASK {
-            BEGIN => self.begin_body(is_required, operation & NEEDS_LOCAL != 0, response),
+            BEGIN => self.begin_body(is_required, operation & NEEDS_LOCAL != 0, request, response),
             RUN_STATEMENT => self.run_statement(request, response),
             COMMIT => self.commit_body(response),
             ROLL_BACK => self.roll_back_body(response),
@@ -146,14 +147,18 @@ impl Runner {
         Ok(())
     }
 
+    /// `request` starts with the microseconds for which the call was queued in JavaScript.
     fn begin_body(
         &mut self,
         is_required: bool,
         needs_local: bool,
+        request: &[Word],
         response: &mut Writer,
     ) -> Result<(), Failure> {
         assert!(self.body.is_none() && self.step.is_none(), "a body began during another call");
+        let queue_duration = Duration::from_micros(Reader(request).read_integer()?.max(0) as u64);
         let prepare_lease = move |mut lease: Lease| {
+            lease.add_queue_duration(queue_duration);
             if is_required {
                 lease.set_required();
             }

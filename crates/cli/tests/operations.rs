@@ -9,4 +9,5 @@ mod operations {
     mod monitoring;
     mod reports;
     mod restarts;
+    mod slow_calls;
 }

@@ -62,6 +62,10 @@ pub struct HostConfig {
     /// How long an open, a listing or a status query retries. Default: `"30s"`.
     #[serde(with = "humantime_serde")]
     pub open_timeout: Duration,
+    /// A call that takes this long to become durable is counted, and explained by a `tracing` event.
+    /// Default: `"250ms"`.
+    #[serde(with = "humantime_serde")]
+    pub slow_call_threshold: Duration,
     /// The threads that replicate commits. Each has two connections to every node that it uses.
     /// Default: one for every eight cores.
     pub flusher_thread_count: usize,
@@ -94,6 +98,7 @@ impl Default for HostConfig {
             idle_timeout: Duration::from_secs(30),
             durability_timeout: client.durability_timeout,
             open_timeout: client.open_timeout,
+            slow_call_threshold: Duration::from_millis(250),
             flusher_thread_count: core_count.div_ceil(8),
             frame_delay: Duration::from_millis(1),
             max_records_in_flight: client.max_records_in_flight,
@@ -161,6 +166,11 @@ impl HostConfig {
             ("durability_timeout", self.durability_timeout, Duration::from_millis(1)..=MAX_TIMEOUT),
             ("idle_timeout", self.idle_timeout, Duration::from_secs(1)..=MAX_TIMEOUT),
             ("open_timeout", self.open_timeout, Duration::from_millis(1)..=MAX_TIMEOUT),
+            (
+                "slow_call_threshold",
+                self.slow_call_threshold,
+                Duration::from_millis(1)..=MAX_TIMEOUT,
+            ),
             ("frame_delay", self.frame_delay, Duration::ZERO..=Duration::from_millis(50)),
         ];
         for (key, value, range) in durations {

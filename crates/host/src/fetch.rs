@@ -9,6 +9,7 @@ use pagegate_replication::client::ReadPriority;
 use crate::cache::PageCache;
 use crate::error::Error;
 use crate::generation::LocalGeneration;
+use crate::metrics::WaitTimer;
 
 /// The pages of one request: 512 KiB.
 pub(crate) const REQUEST_PAGE_COUNT: usize = 128;
@@ -24,6 +25,7 @@ impl LocalGeneration {
         page_index: u32,
         plan_read_ahead: impl FnOnce(&PageCache) -> Vec<u32>,
     ) -> Result<(), Error> {
+        let _timer = WaitTimer::new(&self.turn_waits.pages_us);
         self.wait_for_burst(page_index).await;
         let (pages, min_flushed, request_sequence) = {
             let mut cache = self.cache.lock();

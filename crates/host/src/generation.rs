@@ -24,6 +24,7 @@ use crate::call_failures::{CallFailures, CoveredFailures};
 use crate::config::{BacklogPolicy, HostConfig};
 use crate::error::Error;
 use crate::flusher_thread::Writer;
+use crate::metrics::{CallTiming, TurnWaits, WaitTimer};
 use crate::page_prefetch::Prefetcher;
 use crate::progress::Progress;
 use crate::registry::Registry;
@@ -62,6 +63,7 @@ pub struct LocalGeneration {
     pub cache: Mutex<PageCache>,
     pub(crate) writer: Writer,
     committed: AtomicU64,
+    pub(crate) turn_waits: TurnWaits,
     /// The number of trim intervals since the last use, or `IDLE_MARKER`.
     pub(crate) idle_interval_count: AtomicU32,
     flush_reason: OnceLock<StopReason>,
@@ -88,6 +90,7 @@ impl LocalGeneration {
             cache: Mutex::new(cache),
             writer,
             committed: AtomicU64::new(opened_state.commit_sequence),
+            turn_waits: TurnWaits::default(),
             idle_interval_count: AtomicU32::new(IDLE_MARKER),
             flush_reason: OnceLock::new(),
             is_closing: AtomicBool::new(false),
@@ -194,6 +197,7 @@ impl LocalGeneration {
         if config.backlog_policy == BacklogPolicy::Refuse {
             return Ok(None);
         }
+        let _timer = WaitTimer::new(&self.turn_waits.backlog_us);
         let reservation = Reservation::wait(&self.writer.account, bytes);
         tokio::select! {
             biased;
@@ -241,6 +245,7 @@ impl LocalGeneration {
         &self,
         patches: &mut Vec<u8>,
         reservation: Reservation,
+        mut timing: CallTiming,
         update_cache: impl FnOnce(&mut PageCache, &[u8]),
     ) -> Result<u64, StopReason> {
         let mut cache = self.cache.lock();
@@ -250,8 +255,22 @@ impl LocalGeneration {
         assert_eq!(cache.get_sequence(), sequence, "a commit must advance the cache by one");
         reservation.transfer_to_flusher(compute_commit_charge(patches.len()));
         self.committed.store(sequence, Ordering::Release);
-        self.writer.commit(patches, cache.get_file_size());
+        timing.end_turn(&self.turn_waits);
+        self.writer.commit(patches, cache.get_file_size(), timing);
         Ok(sequence)
+    }
+
+    /// Ends the timing of a call without a commit. It is reported only if it is slow already.
+    #[inline]
+    pub fn end_timing(&self, mut timing: CallTiming) {
+        timing.end_turn(&self.turn_waits);
+        let duration = timing.get_local_duration();
+        if !duration.is_zero()
+            && duration >= self.get_config().slow_call_threshold
+            && self.writer.progress.check_running().is_ok()
+        {
+            self.writer.report_slow_call(timing);
+        }
     }
 
     pub async fn confirm_ownership(&self) -> Result<(), Error> {

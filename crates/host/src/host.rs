@@ -82,11 +82,14 @@ impl Host {
         let (permit, revocation) = self.context.registry.begin_open()?;
         let mode = if creates { OpenMode::ExistingOrCreate } else { OpenMode::Existing };
         let request = OpenRequest { epoch, ..build_open_request(name.clone(), mode) };
-        let generation = tokio::select! {
+        let start_time = std::time::Instant::now();
+        let result = tokio::select! {
             biased;
             () = revocation => return Err(StopReason::Closed.into()),
-            result = self.start_generation(request) => result?,
+            result = self.start_generation(request) => result,
         };
+        self.context.store.metrics.open_latency.observe(start_time.elapsed().as_secs_f64());
+        let generation = result?;
         self.context.registry.register(permit, &name, generation.get_generation(), &generation)?;
         generation.mark_used();
         generation.start_prefetch();

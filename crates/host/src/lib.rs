@@ -44,6 +44,7 @@ pub use fork::ProcessMarker;
 pub use generation::{GenerationOwner, LocalGeneration};
 pub use handover::Prefetch;
 pub use host::Host;
+pub use metrics::{CallTiming, SlowCall, SlowCallObserver};
 pub use pagegate_replication::client::{StopReason, compute_commit_charge};
 pub use progress::{Progress, ProgressObserver};
 pub use runtime::BackgroundRuntime;

@@ -9,6 +9,7 @@ use tokio::net::TcpListener;
 
 use crate::error::Error;
 use crate::host::Host;
+use crate::metrics::SlowCallObserver;
 use crate::store_client::StoreClient;
 
 /// A snapshot of a host's resource use.
@@ -64,8 +65,33 @@ impl Host {
         );
         exposition.add_metric(
             "ticket_latency_seconds",
-            "The time until a commit is durable, for a random 1 in 64 commits",
+            "The time from a call until its commit is durable, for a random 1 in 64 commits",
             metrics.ticket_latency.clone(),
+        );
+        for node in &cluster.get_map().nodes {
+            let label = [("node", node.id.0)];
+            drop(metrics.ack_latencies.get_or_create(&label));
+            drop(metrics.ack_timeout_counts.get_or_create(&label));
+        }
+        exposition.add_metric(
+            "ack_latency_seconds",
+            "The time until a node acknowledges a record, for one record at a time",
+            metrics.ack_latencies.clone(),
+        );
+        exposition.add_metric(
+            "ack_timeouts",
+            "Timed records that a node did not acknowledge within 1 s",
+            metrics.ack_timeout_counts.clone(),
+        );
+        exposition.add_metric(
+            "open_latency_seconds",
+            "The time until an open succeeds or fails",
+            metrics.open_latency.clone(),
+        );
+        exposition.add_metric(
+            "slow_calls",
+            "Calls that exceeded slow_call_threshold, by their longest stage",
+            metrics.slow_calls.counts.clone(),
         );
         exposition.add_metric("commits", "Local commits", metrics.commit_count.clone());
         exposition.add_metric("stops", "Generations that stopped", metrics.stop_counts.clone());
@@ -93,6 +119,11 @@ impl Host {
         exposition.add_gauge("map_version", "The version of the cluster map", map_version);
         exposition.add_certificate_expiry(connector.get_expiry());
         exposition.render_text()
+    }
+
+    /// Reports each event of a slow call to `observer` too. Only the first observer is kept.
+    pub fn set_slow_call_observer(&self, observer: SlowCallObserver) {
+        drop(self.context.store.metrics.slow_calls.observer.set(observer));
     }
 
     /// Serves `/metrics` on `metrics_listen`, if that is set, for as long as the host lives.

@@ -55,7 +55,7 @@ impl StoreClient {
                 config.host_backlog_mib << 20,
                 config.database_backlog_mib << 20,
             ),
-            metrics: Arc::new(HostMetrics::new()),
+            metrics: Arc::new(HostMetrics::new(config.slow_call_threshold)),
             process: ProcessMarker::from_current_process(),
             runtime: BackgroundRuntime::start(config.flusher_thread_count.max(2))
                 .map_err(describe)?,

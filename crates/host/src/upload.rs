@@ -11,6 +11,7 @@ use pagegate_replication::client::{OpenMode, StopReason, compute_commit_charge};
 use crate::cache::LocalPages;
 use crate::error::Error;
 use crate::flusher_thread::{FlusherThread, build_open_request};
+use crate::metrics::CallTiming;
 use crate::query::query_latest_state;
 use crate::store_client::StoreClient;
 use crate::ticket::Ticket;
@@ -55,7 +56,7 @@ pub(crate) async fn upload_database(
         store.backlog.refusal_count.fetch_add(1, Relaxed);
         return Err(Error::Refused);
     }
-    writer.commit(&mut patches, file_size);
+    writer.commit(&mut patches, file_size, CallTiming::start_call());
     // The close record follows the commit without a round trip of its own.
     let ticket = Ticket::new(writer.progress.clone(), opened.state.commit_sequence + 1);
     let position = writer.close().await;

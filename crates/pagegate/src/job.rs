@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagegate_host::Error;
+use pagegate_host::{CallTiming, Error};
 use pagegate_vfs::{CallMode, Transaction};
 use parking_lot::Mutex;
 
@@ -13,7 +13,7 @@ use crate::queue::{CallQueue, Continuation, Entry, Job, Turn};
 use crate::ticket::Ticket;
 
 pub(crate) struct ClosureJob<F> {
-    closure: Mutex<Option<F>>,
+    closure: Mutex<Option<(F, CallTiming)>>,
     mode: CallMode,
     is_required: bool,
 }
@@ -31,7 +31,8 @@ where
     F: FnOnce(&Transaction<'_>) -> Result<T, E> + Send + 'static,
 {
     queue.prefetch_admission();
-    let job = ClosureJob { closure: Mutex::new(Some(closure)), mode, is_required };
+    let closure = Mutex::new(Some((closure, CallTiming::start_call())));
+    let job = ClosureJob { closure, mode, is_required };
     let cell = Arc::new(CallCell::new(queue.clone(), job));
     let admission = queue.admit(Entry::Job(cell.clone()));
     let is_admitted = admission.is_ok();
@@ -109,9 +110,9 @@ where
 {
     fn run(self: Arc<Self>, turn: Turn) {
         let ClosureJob { ref closure, mode, is_required } = self.job;
-        let closure = closure.lock().take().expect("a job runs once");
+        let (closure, timing) = closure.lock().take().expect("a job runs once");
         let completion = Completion { cell: Some(self) };
-        let mut lease = Lease::new(turn);
+        let mut lease = Lease::new(turn, timing);
         if is_required {
             lease.set_required();
         }

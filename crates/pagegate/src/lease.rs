@@ -12,9 +12,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use futures_channel::oneshot as result_channel;
-use pagegate_host::{Error, LocalGeneration, StopReason, Task};
+use pagegate_host::{CallTiming, Error, LocalGeneration, StopReason, Task};
 use pagegate_vfs::{
     CallMode, Failure, MissPolicy, PendingCommit, RowCounts, SqlConnection, Transaction,
 };
@@ -47,12 +48,15 @@ pub struct Lease {
     has_unpublished_commit: bool,
     /// Whether the call has been applied, or its failure has been accounted for.
     is_settled: bool,
+    /// Taken by the commit, or at the end.
+    timing: Option<CallTiming>,
     turn: Turn,
 }
 
 impl Lease {
     #[inline]
-    pub(crate) fn new(turn: Turn) -> Self {
+    pub(crate) fn new(turn: Turn, mut timing: CallTiming) -> Self {
+        timing.start_turn();
         Self {
             connection: None,
             miss_policy: MissPolicy::Block,
@@ -61,6 +65,7 @@ impl Lease {
             is_pinned: false,
             has_unpublished_commit: false,
             is_settled: false,
+            timing: Some(timing),
             turn,
         }
     }
@@ -72,6 +77,13 @@ impl Lease {
     /// Returns the counts with which the next [`Self::begin`] starts.
     pub(crate) fn get_row_counts(&mut self) -> &mut RowCounts {
         &mut self.turn.connections.row_counts
+    }
+
+    /// Adds `duration`, which the call spent in a binding's own queue, to its measured time.
+    pub fn add_queue_duration(&mut self, duration: Duration) {
+        if let Some(timing) = &mut self.timing {
+            timing.add_queue_duration(duration);
+        }
     }
 
     /// Makes any other end than a commit stop the generation, before the next call runs.
@@ -202,7 +214,8 @@ impl Lease {
 
     #[inline]
     fn publish(&mut self, commit: PendingCommit) -> Result<CallEnd, StopReason> {
-        commit.publish(self.get_generation())?;
+        let timing = self.timing.take().expect("a call commits once");
+        commit.publish(self.get_generation(), timing)?;
         self.is_settled = true;
         Ok((Ok(()), self.issue_ticket(Verdict::Commit)))
     }
@@ -299,6 +312,9 @@ impl Lease {
             self.convert_failure(failure);
         }
         let generation = &self.turn.queue.generation;
+        if let Some(timing) = self.timing.take() {
+            generation.end_timing(timing);
+        }
         if std::mem::take(&mut self.has_unpublished_commit) {
             self.turn.connections.forget_schema();
         }
@@ -370,12 +386,15 @@ impl Future for Commit {
 
 /// A place in a database's queue, which resolves to its [`Lease`]. Dropping it gives the place up.
 #[must_use = "later calls wait until the lease has been received and has ended"]
-pub struct LeaseRequest(Result<oneshot::Receiver<Turn>, Option<Error>>);
+pub struct LeaseRequest(Result<oneshot::Receiver<Turn>, Option<Error>>, CallTiming);
 
 impl LeaseRequest {
     pub(crate) fn new(queue: &Arc<CallQueue>) -> Self {
         let (sender, receiver) = oneshot::channel();
-        Self(queue.admit(Entry::Request(sender)).map(|()| receiver).map_err(Some))
+        Self(
+            queue.admit(Entry::Request(sender)).map(|()| receiver).map_err(Some),
+            CallTiming::start_call(),
+        )
     }
 }
 
@@ -383,10 +402,12 @@ impl Future for LeaseRequest {
     type Output = Result<Lease, Error>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        match &mut self.get_mut().0 {
+        let Self(admission, timing) = self.get_mut();
+        let create_lease = |turn| Lease::new(turn, timing.clone());
+        match admission {
             Ok(receiver) => Pin::new(receiver)
                 .poll(context)
-                .map(|turn| turn.map(Lease::new).map_err(|_| StopReason::InternalError.into())),
+                .map(|turn| turn.map(create_lease).map_err(|_| StopReason::InternalError.into())),
             Err(error) => Poll::Ready(Err(error.take().expect("it has not resolved before"))),
         }
     }

@@ -4,6 +4,7 @@
 use std::panic::resume_unwind;
 use std::sync::Arc;
 
+use pagegate_host::CallTiming;
 use pagegate_vfs::{CallMode, Failure, MissPolicy, Transaction, fetch_with_read_ahead};
 
 use crate::call::LocalResult;
@@ -29,7 +30,7 @@ pub(crate) async fn run_repeatable<T, E: From<rusqlite::Error>>(
     closure: impl Fn(&Transaction<'_>) -> Result<T, E>,
 ) -> LocalResult<T, E> {
     let mut lease = match queue.try_take_turn()? {
-        Some(turn) => Lease::new(turn),
+        Some(turn) => Lease::new(turn, CallTiming::start_call()),
         None => LeaseRequest::new(queue).await?,
     };
     (lease.is_repeatable, lease.miss_policy) = (true, MissPolicy::Fail);

@@ -3,7 +3,9 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use pagegate_host::{Error, LocalGeneration, Reservation, StopReason, compute_commit_charge};
+use pagegate_host::{
+    CallTiming, Error, LocalGeneration, Reservation, StopReason, compute_commit_charge,
+};
 
 use crate::staging::Staging;
 
@@ -68,11 +70,15 @@ impl PendingCommit {
     }
 
     /// Makes the reserved commit visible, and returns its sequence.
-    pub fn publish(self, generation: &LocalGeneration) -> Result<u64, StopReason> {
+    pub fn publish(
+        self,
+        generation: &LocalGeneration,
+        timing: CallTiming,
+    ) -> Result<u64, StopReason> {
         let Self { staging, mut patches } = self;
         let publish = || {
             let reservation = patches.reservation.take().expect("the backlog is reserved");
-            generation.publish(&mut patches.bytes, reservation, |cache, patches| {
+            generation.publish(&mut patches.bytes, reservation, timing, |cache, patches| {
                 staging.apply_patches(cache, patches);
             })
         };

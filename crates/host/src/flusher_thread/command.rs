@@ -9,6 +9,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::backlog::Account;
 use crate::error::Error;
+use crate::metrics::CallTiming;
 use crate::progress::Progress;
 
 pub(super) type Responder<T> = oneshot::Sender<Result<T, Error>>;
@@ -25,11 +26,18 @@ pub(super) enum Command {
         session: SessionId,
         file_size: u64,
         patches: Range<usize>,
+        timing: CallTiming,
     },
     LargeCommit {
         session: SessionId,
         file_size: u64,
         patches: Vec<u8>,
+        timing: CallTiming,
+    },
+    /// A slow call without a commit. It ends once the earlier commits are durable.
+    SlowCall {
+        session: SessionId,
+        timing: CallTiming,
     },
     Fetch {
         session: SessionId,

@@ -27,7 +27,7 @@ fn create_links() -> (Links, mpsc::UnboundedReceiver<NodeEvent>, TcpListener) {
         connector: Connector::new(&Credential::load(&ca_path, &path, Role::Host).unwrap()).unwrap(),
         bulk_runtime: Handle::current(),
         backlog: HostBacklog::new(1 << 20, 1 << 20),
-        metrics: Arc::new(HostMetrics::new()),
+        metrics: Arc::new(HostMetrics::new(std::time::Duration::MAX)),
         client_options: ClientOptions::default(),
         queue_limit_bytes: 1 << 20,
         short_queue_bytes: 1 << 10,

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 
 use pagegate_protocol::cpu_cache::{self, AddressRange};
 use pagegate_protocol::{
-    ClusterMap, DatabaseName, FetchedPage, NodeId, Position, Request, SessionId,
+    Ack, ClusterMap, DatabaseName, FetchedPage, NodeId, Position, Request, SessionId,
 };
 use pagegate_replication::client::{ClientOutput, Event, Opened, StopReason};
 use rustc_hash::FxHashMap;
@@ -15,7 +16,7 @@ use super::links::Links;
 use super::{FlusherThread, Responder};
 use crate::backlog::Account;
 use crate::error::Error;
-use crate::metrics::{CommitSampler, SessionSamples};
+use crate::metrics::{AckProbes, CommitSampler, SessionSamples, Timestamp};
 use crate::progress::Progress;
 
 pub(super) struct PendingOpen {
@@ -26,7 +27,7 @@ pub(super) struct PendingOpen {
 
 /// A running generation. Dropping it stops the generation, so a panic of the thread fails every waiter.
 pub(super) struct RunningSession {
-    progress: Arc<Progress>,
+    pub progress: Arc<Progress>,
     account: Arc<Account>,
     /// The pending fetches and confirmations, by token.
     responders: FxHashMap<u64, Responder<Vec<FetchedPage>>>,
@@ -58,6 +59,7 @@ pub(super) struct Output {
     pub opens: FxHashMap<SessionId, PendingOpen>,
     pub sessions: FxHashMap<SessionId, RunningSession>,
     pub sampler: CommitSampler,
+    pub probes: AckProbes,
     /// Progress is delivered in groups, so that the cache misses of its sessions overlap. It
     /// precedes every other event, and every stop.
     undelivered: Vec<SessionProgress>,
@@ -73,12 +75,17 @@ struct SessionProgress {
 impl Output {
     pub fn new(flusher: Arc<FlusherThread>, links: Links, sampler: CommitSampler) -> Self {
         let (opens, sessions, undelivered, wakers) = Default::default();
-        Self { flusher, links, opens, sessions, sampler, undelivered, wakers }
+        let probes = AckProbes::new(sampler.metrics.clone());
+        Self { flusher, links, opens, sessions, sampler, probes, undelivered, wakers }
     }
 
     /// Releases the backlog and resolves the tickets of the progress that the client has reported.
     /// [`Self::wake_tasks`] follows before the thread waits.
     pub fn deliver_progress(&mut self) {
+        if self.undelivered.is_empty() {
+            return;
+        }
+        let now = Timestamp::read_clock();
         let sessions =
             self.undelivered.iter().filter_map(|entry| self.sessions.get(&entry.session));
         sessions.clone().for_each(cpu_cache::prefetch);
@@ -88,7 +95,7 @@ impl Output {
         }
         for SessionProgress { session, flushed, released_bytes } in self.undelivered.drain(..) {
             if let Some(running) = self.sessions.get_mut(&session) {
-                running.samples.complete_samples(flushed);
+                running.samples.end_calls(session, Some(flushed), now, &mut self.sampler);
                 running.account.release(released_bytes);
                 running.progress.advance(flushed, &mut self.wakers);
             }
@@ -104,7 +111,9 @@ impl Output {
 
     pub fn stop_session(&mut self, session: SessionId, reason: StopReason) {
         self.deliver_progress();
-        if let Some(running) = self.sessions.remove(&session) {
+        self.probes.remove_session(session);
+        if let Some(mut running) = self.sessions.remove(&session) {
+            running.samples.end_calls(session, None, Timestamp::read_clock(), &mut self.sampler);
             running.progress.stop(reason);
         } else if let Some(open) = self.opens.remove(&session) {
             drop(open.responder.send(Err(reason.into())));
@@ -126,6 +135,11 @@ impl ClientOutput for Output {
 
     fn is_responsive(&self, node: NodeId) -> bool {
         self.links.is_responsive(node)
+    }
+
+    #[inline]
+    fn observe_ack(&mut self, node: NodeId, ack: &Ack, now: Duration) {
+        self.probes.handle_ack(node, ack, now);
     }
 
     fn install_map(&mut self, map: &Arc<ClusterMap>) {
@@ -154,7 +168,11 @@ impl ClientOutput for Output {
                     responders: FxHashMap::default(),
                     last_token: 0,
                     close_responder: None,
-                    samples: SessionSamples::new(self.sampler.metrics.clone(), progress.clone()),
+                    samples: SessionSamples::new(
+                        self.sampler.metrics.clone(),
+                        progress.clone(),
+                        open.name,
+                    ),
                 };
                 self.sessions.insert(session, running);
                 drop(open.responder.send(Ok((opened, progress))));

@@ -1,21 +1,53 @@
 //! Feeds the flusher thread's sampler from the protocol client.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use pagegate_protocol::SessionId;
+use pagegate_protocol::{NodeId, SessionId};
 use pagegate_replication::client::Client;
+use tokio::runtime::Handle;
 
 use super::output::Output;
+use crate::metrics::{CallTiming, Timestamp};
 
 impl Output {
-    /// Counts the commit that `client` has just received for `session`.
+    /// Counts a commit of `session`, and keeps its `timing` until it is durable.
     #[inline]
-    pub fn sample_commit(&mut self, client: &Client, session: SessionId) {
-        if self.sampler.count_commit()
-            && let Some(sequence) = client.get_committed_sequence(session)
-            && let Some(running) = self.sessions.get_mut(&session)
-        {
-            running.samples.add_sample(sequence, Instant::now());
+    pub fn sample_commit(&mut self, session: SessionId, timing: CallTiming) {
+        let is_sampled = self.sampler.count_commit();
+        if let Some(running) = self.sessions.get_mut(&session) {
+            running.samples.add_commit(timing, is_sampled);
+        }
+    }
+
+    pub fn add_slow_call(&mut self, session: SessionId, timing: CallTiming) {
+        let Some(running) = self.sessions.get_mut(&session) else { return };
+        let (flushed, now) = (running.progress.get_flushed(), Timestamp::read_clock());
+        running.samples.add_call(timing, false);
+        running.samples.end_calls(session, Some(flushed), now, &mut self.sampler);
+    }
+
+    /// Times the acknowledgements of the record that `client` has just sent for `session`.
+    pub fn start_probes(&mut self, client: &Client, session: SessionId, now: Duration) {
+        let Some(index) = client.get_sent_index(session) else { return };
+        for node in client.iter_nodes_behind(session, index) {
+            self.probes.offer_record(node, session, index, now);
+        }
+    }
+
+    /// Emits the events of the slow calls that have ended. `sender` sent the replies that ended them.
+    #[inline]
+    pub fn report_slow_calls(&mut self, client: &Client, sender: Option<NodeId>, runtime: &Handle) {
+        for (session, event) in self.sampler.events.drain(..) {
+            let map = client.get_map();
+            let config = map.get_config(map.get_shard(event.get_database().to_id()));
+            let flushed = client.get_flushed_position(session);
+            let is_late = |node| match flushed {
+                Some(_) if sender == Some(node) => true,
+                Some(it) => client.iter_nodes_behind(session, it.index).any(|late| late == node),
+                None => !self.links.is_responsive(node),
+            };
+            let replicas = config.iter_nodes().map(|node| (node, is_late(node)));
+            self.sampler.metrics.slow_calls.queue_event(event, replicas, runtime);
         }
     }
 

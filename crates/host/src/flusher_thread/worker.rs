@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use pagegate_protocol::{ClusterMap, NodeId, Reply, Request, codec};
 use pagegate_replication::client::{Client, PREFETCH_COUNT, StopReason, TICK_INTERVAL};
 use pagegate_transport::{LinkEvent, PreciseTimer};
+use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{mpsc, watch};
 
 use super::links::{Links, NodeEvent};
@@ -49,6 +50,7 @@ struct Worker {
     /// The maps that any flusher thread has received.
     maps: watch::Receiver<Arc<ClusterMap>>,
     output: Output,
+    background_runtime: Handle,
     events: mpsc::UnboundedReceiver<NodeEvent>,
     routes: FxHashMap<u64, mpsc::UnboundedSender<(NodeId, Reply)>>,
     frame_delay: Duration,
@@ -64,6 +66,7 @@ impl Worker {
             maps: config.cluster.subscribe(),
             client: Client::new(config.cluster.get_map(), config.client_options),
             output: Output::new(flusher.clone(), links, CommitSampler::new(config.metrics)),
+            background_runtime: config.bulk_runtime,
             flusher,
             events,
             routes: FxHashMap::default(),
@@ -98,6 +101,7 @@ impl Worker {
             }
             self.output.wake_tasks();
             self.output.links.flush();
+            self.output.report_slow_calls(&self.client, None, &self.background_runtime);
             if has_commits || self.client.needs_flush() {
                 self.handle_events_until(iteration_time + self.frame_delay, &mut timer).await;
             } else if !self.is_shut_down {
@@ -162,6 +166,12 @@ impl Worker {
             let map = self.maps.borrow_and_update().clone();
             self.client.install_map(map, now, &mut self.output);
         }
+        let probed_session = match batch.commands.choose(&mut rand::rng()) {
+            Some(Command::Commit { session, .. } | Command::LargeCommit { session, .. }) => {
+                Some(*session)
+            }
+            _ => None,
+        };
         let mut commands = batch.commands.drain(..);
         while commands.len() > 0 {
             let next_commands = commands.as_slice().iter().take(PREFETCH_COUNT);
@@ -175,6 +185,9 @@ impl Worker {
         }
         drop(commands);
         self.client.flush(now, &mut self.output);
+        if let Some(session) = probed_session {
+            self.output.start_probes(&self.client, session, now);
+        }
         batch.patch_bytes.clear();
         batch.patch_bytes.shrink_to(RETAINED_PATCH_BYTES);
         batch.commands.shrink_to(RETAINED_COMMAND_COUNT);
@@ -183,14 +196,15 @@ impl Worker {
     fn handle_command(&mut self, command: Command, patch_bytes: &[u8], now: Duration) {
         let Self { client, output, .. } = self;
         match command {
-            Command::Commit { session, file_size, patches } => {
+            Command::Commit { session, file_size, patches, timing } => {
                 client.commit(session, &patch_bytes[patches], file_size, now);
-                output.sample_commit(client, session);
+                output.sample_commit(session, timing);
             }
-            Command::LargeCommit { session, file_size, patches } => {
+            Command::LargeCommit { session, file_size, patches, timing } => {
                 client.commit(session, patches, file_size, now);
-                output.sample_commit(client, session);
+                output.sample_commit(session, timing);
             }
+            Command::SlowCall { session, timing } => output.add_slow_call(session, timing),
             Command::Open { session, request, account, responder } => {
                 let name = request.name.clone();
                 output.opens.insert(session, PendingOpen { name, account, responder });
@@ -265,6 +279,7 @@ impl Worker {
                 self.handle_reply(node, reply, now);
             }
             self.output.deliver_progress();
+            self.output.report_slow_calls(&self.client, Some(node), &self.background_runtime);
         }
     }
 

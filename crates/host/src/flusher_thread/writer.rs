@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use super::{Command, FlusherThread};
 use crate::backlog::Account;
 use crate::error::Error;
+use crate::metrics::CallTiming;
 use crate::progress::Progress;
 
 /// A longer patch list is moved to the flusher thread, not copied under the inbox's lock.
@@ -62,17 +63,21 @@ pub(crate) struct Writer {
 
 impl Writer {
     /// Appends a commit whose charge the caller has reserved. May take the contents of `patches`.
-    pub fn commit(&self, patches: &mut Vec<u8>, file_size: u64) {
+    pub fn commit(&self, patches: &mut Vec<u8>, file_size: u64, timing: CallTiming) {
         let SessionGuard { ref flusher, session } = self.guard;
         if patches.len() > MAX_COPIED_PATCH_BYTES {
             let patches = std::mem::take(patches);
-            return flusher.submit(Command::LargeCommit { session, file_size, patches });
+            return flusher.submit(Command::LargeCommit { session, file_size, patches, timing });
         }
         let mut inbox = flusher.inbox.lock();
         let start = inbox.batch.patch_bytes.len();
         inbox.batch.patch_bytes.extend_from_slice(patches);
         let patches = start..start + patches.len();
-        flusher.push_command(inbox, Command::Commit { session, file_size, patches });
+        flusher.push_command(inbox, Command::Commit { session, file_size, patches, timing });
+    }
+
+    pub fn report_slow_call(&self, timing: CallTiming) {
+        self.guard.flusher.submit(Command::SlowCall { session: self.guard.session, timing });
     }
 
     /// Requests `page_indexes` at once, as of commit `min_flushed` or a later one.

@@ -8,6 +8,7 @@ use pagegate_metrics::{Counter, Family, Histogram, create_latency_histogram};
 use pagegate_replication::client::StopReason;
 use parking_lot::Mutex;
 
+use super::slow_calls::SlowCalls;
 use crate::progress::Progress;
 
 const STOP_REASONS: [&str; 8] = [
@@ -21,9 +22,18 @@ const STOP_REASONS: [&str; 8] = [
     "internal_error",
 ];
 
+/// Few, because a host has one such histogram for each node.
+const ACK_BUCKETS_S: [f64; 9] = [0.002, 0.01, 0.02, 0.03, 0.045, 0.06, 0.1, 0.25, 1.0];
+
+type NodeLabel = [(&'static str, u32); 1];
+
 /// What the flusher threads of a host record.
 pub(crate) struct HostMetrics {
     pub ticket_latency: Histogram,
+    pub open_latency: Histogram,
+    pub ack_latencies: Family<NodeLabel, Histogram>,
+    pub ack_timeout_counts: Family<NodeLabel, Counter>,
+    pub slow_calls: Arc<SlowCalls>,
     pub commit_count: Counter,
     pub stop_counts: Family<[(&'static str, &'static str); 1], Counter>,
     pub connection_error_count: Counter,
@@ -33,12 +43,16 @@ pub(crate) struct HostMetrics {
 }
 
 impl HostMetrics {
-    pub fn new() -> Self {
+    pub fn new(slow_call_threshold: Duration) -> Self {
         let (commit_count, stop_counts, connection_error_count, pending_commits) =
             Default::default();
         let ticket_latency = create_latency_histogram();
         let metrics = Self {
             ticket_latency,
+            open_latency: create_latency_histogram(),
+            ack_latencies: Family::new_with_constructor(|| Histogram::new(ACK_BUCKETS_S)),
+            ack_timeout_counts: Family::default(),
+            slow_calls: Arc::new(SlowCalls::new(slow_call_threshold)),
             commit_count,
             stop_counts,
             connection_error_count,

@@ -1,24 +1,34 @@
-//! Measures commits on a flusher thread. An unsampled commit costs one increment and one comparison
-//! of thread-local integers.
+//! Measures calls on a flusher thread. Each is compared with `slow_call_threshold` when it becomes
+//! durable, and only a sample touches the shared histogram.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use pagegate_protocol::{DatabaseName, SessionId};
 use parking_lot::Mutex;
 
 use super::registry::{HostMetrics, PendingCommit, PendingCommits};
+use super::slow_calls::AdmittedEvent;
+use super::{CallTiming, Timestamp};
 use crate::progress::Progress;
 
 /// The mean number of commits between two samples. The gaps are random, so that a periodic workload
 /// cannot hide a database. They count commits and not time, so that a stall has its true weight.
 const MEAN_SAMPLE_GAP: u64 = 64;
+/// Beyond this many pending calls, a generation keeps only the timings of samples.
+const MAX_TIMED_CALL_COUNT: usize = 256;
+/// An empty queue of calls with a larger capacity than this is freed.
+const RETAINED_CALL_COUNT: usize = 32;
 /// The least time between two snapshots of the pending commits.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The part of the metrics that one flusher thread owns.
 pub(crate) struct CommitSampler {
     pub metrics: Arc<HostMetrics>,
+    /// The slow calls that have ended since the flusher thread last looked up their nodes.
+    pub events: Vec<(SessionId, AdmittedEvent)>,
+    slow_call_threshold: Duration,
     pending_commits: Arc<Mutex<PendingCommits>>,
     commit_count: u64,
     published_commit_count: u64,
@@ -31,7 +41,9 @@ impl CommitSampler {
         let pending_commits = Arc::<Mutex<PendingCommits>>::default();
         metrics.pending_commits.lock().push(pending_commits.clone());
         Self {
+            slow_call_threshold: metrics.slow_calls.threshold,
             metrics,
+            events: Vec::new(),
             pending_commits,
             commit_count: 0,
             published_commit_count: 0,
@@ -70,29 +82,68 @@ fn draw_sample_gap() -> u64 {
     rand::random_range(1..2 * MEAN_SAMPLE_GAP)
 }
 
-/// The sampled commits of one generation. Dropping it counts the generation's stop.
+/// A call that waits for commit `sequence` to become durable.
+struct PendingCall {
+    sequence: u64,
+    is_sampled: bool,
+    timing: CallTiming,
+}
+
+/// The pending calls of one generation. Dropping it counts the generation's stop.
 pub(crate) struct SessionSamples {
     metrics: Arc<HostMetrics>,
     progress: Arc<Progress>,
-    /// The sequence and start time of each sampled commit that is not durable.
-    samples: VecDeque<(u64, Instant)>,
+    name: DatabaseName,
+    calls: VecDeque<PendingCall>,
+    committed_sequence: u64,
     snapshot_sequence: u64,
 }
 
 impl SessionSamples {
-    pub fn new(metrics: Arc<HostMetrics>, progress: Arc<Progress>) -> Self {
-        Self { metrics, progress, samples: VecDeque::new(), snapshot_sequence: 0 }
+    pub fn new(metrics: Arc<HostMetrics>, progress: Arc<Progress>, name: DatabaseName) -> Self {
+        let (calls, committed_sequence) = (VecDeque::new(), progress.get_flushed());
+        Self { metrics, progress, name, calls, committed_sequence, snapshot_sequence: 0 }
     }
 
-    pub fn add_sample(&mut self, sequence: u64, start_time: Instant) {
-        self.samples.push_back((sequence, start_time));
-    }
-
-    /// Records the latency of the samples up to commit `flushed`.
     #[inline]
-    pub fn complete_samples(&mut self, flushed: u64) {
-        while let Some((_, start_time)) = self.samples.pop_front_if(|sample| sample.0 <= flushed) {
-            self.metrics.ticket_latency.observe(start_time.elapsed().as_secs_f64());
+    pub fn add_commit(&mut self, timing: CallTiming, is_sampled: bool) {
+        self.committed_sequence += 1;
+        self.add_call(timing, is_sampled);
+    }
+
+    /// Adds a call that waits for every commit so far.
+    #[inline]
+    pub fn add_call(&mut self, timing: CallTiming, is_sampled: bool) {
+        if is_sampled || self.calls.len() < MAX_TIMED_CALL_COUNT {
+            let sequence = self.committed_sequence;
+            self.calls.push_back(PendingCall { sequence, is_sampled, timing });
+        }
+    }
+
+    /// Ends the calls up to commit `flushed`. With `None` the generation has stopped, and all end.
+    #[inline]
+    pub fn end_calls(
+        &mut self,
+        session: SessionId,
+        flushed: Option<u64>,
+        now: Timestamp,
+        sampler: &mut CommitSampler,
+    ) {
+        let has_ended = |call: &mut PendingCall| call.sequence <= flushed.unwrap_or(u64::MAX);
+        while let Some(PendingCall { is_sampled, timing, .. }) = self.calls.pop_front_if(has_ended)
+        {
+            let age = timing.compute_age(now);
+            if is_sampled && flushed.is_some() {
+                self.metrics.ticket_latency.observe(age.as_secs_f64());
+            }
+            if age >= sampler.slow_call_threshold {
+                let outcome = if flushed.is_some() { "durable" } else { "stopped" };
+                let event = self.metrics.slow_calls.count_call(&self.name, outcome, timing, now);
+                sampler.events.extend(event.map(|event| (session, event)));
+            }
+        }
+        if self.calls.is_empty() {
+            self.calls.shrink_to(RETAINED_CALL_COUNT);
         }
     }
 

@@ -10,8 +10,8 @@ mod shared_file;
 
 use std::sync::Arc;
 
-use pagegate_host::Task;
-pub use pagegate_host::{ProgressObserver, block_on};
+use pagegate_host::{CallTiming, Task};
+pub use pagegate_host::{ProgressObserver, SlowCall, SlowCallObserver, block_on};
 use pagegate_protocol::cpu_cache::AddressRange;
 pub use pagegate_protocol::cpu_cache::prefetch;
 pub use pagegate_vfs::{
@@ -31,7 +31,7 @@ use crate::{Database, Error, StopReason, Transaction};
 /// [`Error::Stopped`].
 #[inline]
 pub fn try_lease(database: &Database) -> Result<Option<Lease>, Error> {
-    Ok(database.queue.try_take_turn()?.map(Lease::new))
+    Ok(database.queue.try_take_turn()?.map(|turn| Lease::new(turn, CallTiming::start_call())))
 }
 
 /// The addresses of what every call of one database uses. With thousands of databases, each range
@@ -54,6 +54,11 @@ impl WorkingSet {
 /// Loads the pages that the database's next call probably uses. Call this one call ahead.
 pub fn prefetch_pages(database: &Database) {
     database.queue.prefetch();
+}
+
+/// Reports each event of a slow call to `observer` too. Only a host's first observer is kept.
+pub fn observe_slow_calls(host: &crate::Host, observer: SlowCallObserver) {
+    host.inner.set_slow_call_observer(observer);
 }
 
 /// Takes the next place in the database's queue.

@@ -4,7 +4,7 @@
 use std::ffi::c_int;
 use std::sync::Arc;
 
-use pagegate_host::{Error, LocalGeneration, block_on};
+use pagegate_host::{CallTiming, Error, LocalGeneration, block_on};
 use pagegate_vfs::{DatabaseFile, Failure, LockTable, MissPolicy, SqliteHeader};
 use parking_lot::Mutex;
 use rusqlite::ffi::SQLITE_LOCK_NONE;
@@ -113,10 +113,11 @@ impl SharedFile {
             return Ok(());
         };
         let generation = self.file.get_generation();
+        let timing = CallTiming::start_call();
         if !commit.is_reserved() {
             block_on(wait_for_backlog(generation, &mut commit))?;
         }
-        commit.publish(generation)?;
+        commit.publish(generation, timing)?;
         self.file.record_published();
         Ok(())
     }

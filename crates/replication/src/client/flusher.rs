@@ -157,7 +157,12 @@ impl Flusher {
 
     /// Returns whether the replica in `slot` has yet to acknowledge a record that was sent.
     pub fn is_behind(&self, slot: usize) -> bool {
-        self.acknowledged.get_current(slot).is_none_or(|index| *index < self.get_sent_index())
+        self.lacks_ack(slot, self.get_sent_index())
+    }
+
+    /// Returns whether the replica in `slot` has yet to acknowledge the record at `index`.
+    pub fn lacks_ack(&self, slot: usize, index: u64) -> bool {
+        self.acknowledged.get_current(slot).is_none_or(|acknowledged| *acknowledged < index)
     }
 
     fn has_pending(&self) -> bool {
@@ -319,7 +324,7 @@ impl Flusher {
         Request::Append { database, config_epoch, record, durable_index: self.flushed.index }
     }
 
-    fn get_sent_index(&self) -> u64 {
+    pub fn get_sent_index(&self) -> u64 {
         match self.queue.front() {
             Some(first) => first.record.previous.index + self.sent_count as u64,
             None => self.flushed.index,

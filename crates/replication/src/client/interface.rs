@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::{
-    Changes, ClusterMap, DatabaseName, FetchedPage, Generation, LogState, NodeId, Position,
+    Ack, Changes, ClusterMap, DatabaseName, FetchedPage, Generation, LogState, NodeId, Position,
     Request, SessionId,
 };
 
@@ -211,6 +211,9 @@ pub trait ClientOutput {
     fn is_responsive(&self, _node: NodeId) -> bool {
         true
     }
+
+    /// Reports every acknowledgement, for metrics.
+    fn observe_ack(&mut self, _node: NodeId, _ack: &Ack, _now: Duration) {}
 
     /// Reports a newer map, before any request to the nodes that it adds.
     fn install_map(&mut self, _map: &Arc<ClusterMap>) {}

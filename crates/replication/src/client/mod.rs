@@ -256,6 +256,7 @@ impl Client {
         output: &mut impl ClientOutput,
     ) {
         self.silent_nodes.record_answer(node);
+        output.observe_ack(node, ack, now);
         let vote = (node, Some(ack.incarnations.config_epoch));
         self.update_with_vote(ack.nonce, vote, now, output, |session, window, output| {
             session.handle_ack(node, ack, window, now, output)
@@ -395,6 +396,22 @@ impl Client {
     /// Returns the sequence of an open session's latest commit.
     pub fn get_committed_sequence(&self, id: SessionId) -> Option<u64> {
         self.sessions.get(&id)?.get_flusher().map(Flusher::get_committed_sequence)
+    }
+
+    /// Returns the index of the last record that an open session has sent.
+    pub fn get_sent_index(&self, id: SessionId) -> Option<u64> {
+        self.sessions.get(&id)?.get_flusher().map(Flusher::get_sent_index)
+    }
+
+    /// Iterates over the replicas of an open session that have not acknowledged record `index`.
+    pub fn iter_nodes_behind(&self, id: SessionId, index: u64) -> impl Iterator<Item = NodeId> {
+        self.sessions.get(&id).into_iter().flat_map(move |session| {
+            let route = session.get_route();
+            let is_behind = move |slot: &usize| {
+                session.get_flusher().is_some_and(|it| it.lacks_ack(*slot, index))
+            };
+            (0..route.get_nodes().len()).filter(is_behind).map(move |slot| route.get_nodes()[slot])
+        })
     }
 
     /// Returns the last durable record of an open session.
