@@ -12,6 +12,7 @@ mod sharing;
 mod sql;
 #[path = "../support/mod.rs"]
 mod support;
+mod transfers;
 
 use pagegate::rusqlite::types::FromSql;
 use pagegate::rusqlite::{self, Connection};
