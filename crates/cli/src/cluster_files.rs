@@ -187,13 +187,20 @@ fn get_relative_credential_path(role: Role) -> PathBuf {
     Path::new(CREDENTIALS_DIRECTORY).join(format!("{}.pem", format_role(role)))
 }
 
-fn build_node_config(specification: &ClusterSpecification, node: &NodeInfo) -> NodeConfig {
-    let listen = match node.address.rsplit_once(':') {
-        Some((host, port)) if specification.listens_on_all_interfaces => {
-            format!("{}:{port}", if host.starts_with('[') { "[::]" } else { "0.0.0.0" })
+/// Returns the `listen` of a node that others reach at `address`.
+pub(crate) fn format_listen_address(address: &str, listens_on_all_interfaces: bool) -> String {
+    match address.rsplit_once(':') {
+        Some((host, port)) if listens_on_all_interfaces => {
+            // A name may resolve to either IP version.
+            let is_ipv4 = host.parse::<std::net::Ipv4Addr>().is_ok();
+            format!("{}:{port}", if is_ipv4 { "0.0.0.0" } else { "[::]" })
         }
-        _ => node.address.clone(),
-    };
+        _ => address.to_owned(),
+    }
+}
+
+fn build_node_config(specification: &ClusterSpecification, node: &NodeInfo) -> NodeConfig {
+    let listen = format_listen_address(&node.address, specification.listens_on_all_interfaces);
     let data_root = ClusterDirectory::new(specification.data_root.clone().unwrap_or_default());
     NodeConfig {
         format: CONFIG_FORMAT,

@@ -8,12 +8,12 @@ use anyhow::{Context, Result, bail, ensure};
 use pagegate_controller::CallError;
 use pagegate_controller::message::{OperatorRequest, Refusal};
 use pagegate_protocol::{NodeId, NodeInfo};
-use pagegate_transport::ClusterConfig;
 use pagegate_transport::config::validate_nodes;
+use pagegate_transport::{ClusterConfig, NodeConfig};
 use serde::de::DeserializeOwned;
 
 use crate::admin::AdminClient;
-use crate::cluster_files::ClusterDirectory;
+use crate::cluster_files::{ClusterDirectory, format_listen_address};
 use crate::cluster_status::ClusterStatus;
 use crate::config_file::update_config;
 use crate::local_cluster::directory::{choose_added_node, is_local_node};
@@ -46,6 +46,12 @@ pub async fn add_node(
     let retry_hint = || format!("to finish, run `cluster add-node --node {address}@{zone}` again");
     let request = OperatorRequest::AddNode { address: address.clone(), zone: zone.clone() };
     let node: NodeInfo = call_leader(&AdminClient::from_file(config_path)?, request).await?;
+    ensure!(
+        config.nodes.iter().all(|listed| listed.id != node.id),
+        "node {0} still has address {address:?} in the cluster map; run `cluster set-address \
+         --node {0}` first",
+        node.id
+    );
     directory.write_added_node(&authority, &specification, &node).with_context(retry_hint)?;
     update_nodes(config_path, |nodes| {
         nodes.retain(|listed| listed.id != node.id);
@@ -83,6 +89,39 @@ pub async fn remove_node(
         }
     })
     .with_context(|| format!("node {id} was removed, but {config_path:?} still lists it"))
+}
+
+/// Changes the address of node `id` in the map, in `config_path` and in the nodes' files beside it.
+/// A call that failed can be repeated.
+pub async fn set_address(config_path: &Path, id: NodeId, address: &str) -> Result<()> {
+    let nodes = ClusterConfig::from_file(config_path)?.nodes;
+    if let Some(node) = nodes.iter().find(|node| node.id != id && node.address == address) {
+        bail!("node {} already has address {address:?}", node.id);
+    }
+    let admin = AdminClient::from_file(config_path)?;
+    let request = OperatorRequest::SetAddress { id, address: address.to_owned() };
+    call_leader::<u64>(&admin, request).await?;
+    let update_address = |nodes: &mut Vec<NodeInfo>| {
+        let Some(node) = nodes.iter_mut().find(|node| node.id == id) else { return };
+        let previous_address = std::mem::replace(&mut node.address, address.to_owned());
+        // A node's file keeps the entries of removed nodes, and may list no address twice.
+        if let Some(removed) = nodes.iter_mut().find(|it| it.id != id && it.address == address) {
+            removed.address = previous_address;
+        }
+    };
+    let directory = ClusterDirectory::new(config_path.parent().unwrap_or(Path::new("")));
+    let map = admin.get_map();
+    let paths = map.nodes.iter().map(|node| directory.get_node_config_path(node.id));
+    for path in paths.filter(|path| path.exists()) {
+        update_config(&path, |config: &mut NodeConfig| {
+            if config.id == id {
+                let is_wildcard = config.nodes.iter().all(|node| node.address != config.listen);
+                config.listen = format_listen_address(address, is_wildcard);
+            }
+            update_address(&mut config.nodes);
+        })?;
+    }
+    update_nodes(config_path, update_address)
 }
 
 pub async fn cancel_removal(admin: &AdminClient, id: NodeId) -> Result<()> {

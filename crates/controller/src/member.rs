@@ -248,6 +248,11 @@ impl Controller {
             OperatorRequest::CancelRemoval(id) => {
                 operator::set_draining(self, id, false).await.map(|version| codec::encode(&version))
             }
+            OperatorRequest::SetAddress { id, address } => {
+                operator::set_address(self, id, &address)
+                    .await
+                    .map(|version| codec::encode(&version))
+            }
             OperatorRequest::Reset { lost_ids } => {
                 self.reset_group(&lost_ids).await.map(|()| Vec::new())
             }
@@ -291,6 +296,7 @@ impl Controller {
 
     pub(crate) fn answer_poll(&self, map: Option<Arc<ClusterMap>>) -> NodeStatus {
         map.into_iter().for_each(|map| self.node.install_map(map));
+        self.peers.add_addresses(&self.node.get_map());
         self.node.get_status()
     }
 

@@ -42,6 +42,8 @@ pub enum OperatorRequest {
     /// To any node, after the permanent loss of most voters. It becomes the only voter. Every node
     /// but those of `lost_ids` must answer it.
     Reset { lost_ids: Vec<NodeId> },
+    /// To the leader. The response is the version of a map in which the node has `address`.
+    SetAddress { id: NodeId, address: String },
 }
 
 impl OperatorRequest {

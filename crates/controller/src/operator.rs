@@ -59,6 +59,24 @@ pub async fn set_draining(
     .await
 }
 
+/// Returns the version of a map in which node `id` has `address`.
+pub async fn set_address(
+    controller: &Controller,
+    id: NodeId,
+    address: &str,
+) -> Result<u64, Refusal> {
+    update_map(controller, |map, _| {
+        validate_address(address)?;
+        match map.nodes.iter().find(|node| node.address == address) {
+            Some(node) if node.id == id => {}
+            Some(node) => return Err(format!("node {} already has address {address:?}", node.id)),
+            None => map.set_address(id, address.to_owned()).map_err(|error| error.to_string())?,
+        }
+        Ok(map.version)
+    })
+    .await
+}
+
 /// Calls `update` with the current map and the next unused id, and commits its change, if any.
 async fn update_map<T>(
     controller: &Controller,

@@ -18,9 +18,14 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct Peers {
     node: Arc<dyn LocalNode>,
     transport: Box<dyn Transport>,
-    /// Every node that this process has heard of. The first address of an id stays, so those of the
-    /// configuration file outrank those of a map.
-    addresses: Mutex<BTreeMap<NodeId, NodeInfo>>,
+    addresses: Mutex<Addresses>,
+}
+
+struct Addresses {
+    /// The entries of the configuration file that no map has repeated. They outrank `known`.
+    overrides: Vec<NodeInfo>,
+    /// Every node that this process has heard of, with the version of the newest map that lists it.
+    known: BTreeMap<NodeId, (u64, NodeInfo)>,
 }
 
 impl Peers {
@@ -29,19 +34,23 @@ impl Peers {
         transport: Box<dyn Transport>,
         seeds: &[NodeInfo],
     ) -> Self {
-        let addresses = Mutex::new(seeds.iter().map(|info| (info.id, info.clone())).collect());
+        let known = seeds.iter().map(|info| (info.id, (0, info.clone()))).collect();
+        let addresses = Mutex::new(Addresses { overrides: seeds.to_vec(), known });
         Self { node, transport, addresses }
     }
 
     pub fn add_addresses(&self, map: &ClusterMap) {
         let mut addresses = self.addresses.lock();
+        map.retain_overrides(&mut addresses.overrides);
         for info in &map.nodes {
-            addresses.entry(info.id).or_insert_with(|| info.clone());
+            if addresses.known.get(&info.id).is_none_or(|(version, _)| *version <= map.version) {
+                addresses.known.insert(info.id, (map.version, info.clone()));
+            }
         }
     }
 
     pub fn get_known_ids(&self) -> Vec<NodeId> {
-        self.addresses.lock().keys().copied().collect()
+        self.addresses.lock().known.keys().copied().collect()
     }
 
     pub fn close_idle_connections(&self) {
@@ -70,7 +79,9 @@ impl Peers {
     }
 
     fn get_info(&self, peer: NodeId) -> io::Result<NodeInfo> {
-        let info = self.addresses.lock().get(&peer).cloned();
+        let Addresses { overrides, known } = &*self.addresses.lock();
+        let info = overrides.iter().find(|info| info.id == peer);
+        let info = info.or_else(|| Some(&known.get(&peer)?.1)).cloned();
         info.ok_or_else(|| io::Error::other(format!("the address of node {peer} is unknown")))
     }
 }

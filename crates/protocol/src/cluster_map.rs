@@ -118,6 +118,14 @@ impl ClusterMap {
         configured.iter().find(|node| node.id == id).or_else(|| self.get_node(id))
     }
 
+    /// Removes the entries of `configured` whose address is this map's, so that
+    /// [`Self::resolve_node`] follows a later change of the map. Version 0 only repeats the file.
+    pub fn retain_overrides(&self, configured: &mut Vec<NodeInfo>) {
+        configured.retain(|node| {
+            self.version == 0 || self.get_node(node.id).is_none_or(|it| it.address != node.address)
+        });
+    }
+
     pub fn get_shard(&self, database: DatabaseId) -> ShardId {
         ShardId(((u128::from(database.high) * self.shards.len() as u128) >> 64) as u32)
     }

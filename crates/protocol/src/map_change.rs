@@ -17,6 +17,13 @@ impl ClusterMap {
         Ok(())
     }
 
+    pub fn set_address(&mut self, id: NodeId, address: String) -> Result<(), MapError> {
+        let node = self.nodes.iter_mut().find(|node| node.id == id);
+        node.ok_or(MapError::UnknownNode(id))?.address = address;
+        self.version += 1;
+        Ok(())
+    }
+
     pub fn set_draining(&mut self, node: NodeId, is_draining: bool) -> Result<(), MapError> {
         self.get_node(node).ok_or(MapError::UnknownNode(node))?;
         if is_draining {

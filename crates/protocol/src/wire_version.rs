@@ -12,7 +12,7 @@ pub struct WireVersion {
 }
 
 impl WireVersion {
-    pub const CURRENT: Self = Self { version: 2, revision: 4 };
+    pub const CURRENT: Self = Self { version: 2, revision: 5 };
     /// Newest first.
     pub const SUPPORTED: &[Self] = &[Self::CURRENT];
 

@@ -133,6 +133,15 @@ pub enum ClusterCommand {
         #[arg(long)]
         cancel: bool,
     },
+    /// Change a node's address in the cluster map, and in the files beside cluster.toml
+    ///
+    /// Stop the node first. Running hosts and nodes follow the map without a restart.
+    SetAddress {
+        #[arg(long, value_name = "ID")]
+        node: u32,
+        #[arg(long, value_name = "HOST:PORT")]
+        address: String,
+    },
     /// Wait until every shard has three complete replicas, so that any one node can be restarted
     WaitReady {
         /// Wait only until this node has complete replicas, and hosts and peers reach it

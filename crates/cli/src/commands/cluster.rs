@@ -118,5 +118,14 @@ pub fn parse_location(text: &str) -> Result<(String, String)> {
         .split_once('@')
         .filter(|(_, zone)| !zone.is_empty())
         .with_context(|| format!("--node {text:?} is not HOST:PORT@ZONE"))?;
-    Ok((address.to_owned(), zone.to_owned()))
+    Ok((parse_address(address)?, zone.to_owned()))
+}
+
+/// Refuses an IPv6 address without brackets, whose last group could be taken for the port.
+pub fn parse_address(address: &str) -> Result<String> {
+    anyhow::ensure!(
+        address.matches(':').count() < 2 || address.starts_with('['),
+        "address {address:?} is not HOST:PORT; write an IPv6 address in brackets, as in [::1]:7400"
+    );
+    Ok(address.to_owned())
 }

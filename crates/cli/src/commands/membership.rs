@@ -1,4 +1,4 @@
-//! `cluster add-node` and `cluster remove-node`.
+//! `cluster add-node`, `cluster remove-node` and `cluster set-address`.
 
 use std::path::{Path, PathBuf};
 
@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use pagegate_controller::planner::Health;
 use pagegate_protocol::NodeId;
 
-use super::cluster::parse_location;
+use super::cluster::{parse_address, parse_location};
 use super::output::{print_diagnostic, print_line};
 use crate::admin::AdminClient;
 use crate::cluster_status::ClusterStatus;
@@ -51,6 +51,14 @@ to its machine, and run: pagegate store --config {}",
 pub async fn remove_node(config_path: &Path, id: NodeId) -> Result<()> {
     membership::remove_node(config_path, id, build_progress_reporter(id)).await?;
     print_line(format_args!("node {id} is removed; it can be switched off and its files deleted"))
+}
+
+pub async fn set_address(config_path: &Path, id: NodeId, address: &str) -> Result<()> {
+    membership::set_address(config_path, id, &parse_address(address)?).await?;
+    print_line(format_args!(
+        "Node {id} has address {address}. Start it there with the new node-{id}.toml.
+Copy cluster.toml to the hosts, and each node-i.toml to its node, before they next start."
+    ))
 }
 
 /// Returns a function that prints the progress of node `id` whenever it has changed.

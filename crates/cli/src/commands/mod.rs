@@ -87,6 +87,9 @@ async fn run_command(command: Command, config_path: Option<PathBuf>) -> Result<(
             crate::membership::cancel_removal(&load_admin()?, NodeId(node)).await?;
             print_line(format_args!("node {node} stays in the cluster"))
         }
+        Command::Cluster(ClusterCommand::SetAddress { node, address }) => {
+            membership::set_address(get_config_path()?, NodeId(node), &address).await
+        }
         Command::Cluster(ClusterCommand::WaitReady { node, timeout }) => {
             maintenance::wait_until_ready(&load_admin()?, node.map(NodeId), timeout).await
         }

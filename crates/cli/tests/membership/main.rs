@@ -1,5 +1,6 @@
 //! The controller and membership changes, against real storage processes under write load.
 
+mod addresses;
 mod commands;
 mod histories;
 mod moves;

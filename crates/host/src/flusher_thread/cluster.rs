@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pagegate_protocol::{ClusterMap, NodeId, NodeInfo};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 pub(crate) struct ClusterView {
-    /// The nodes of the configuration file.
-    seeds: Vec<NodeInfo>,
+    /// The nodes of the configuration file whose address no map has repeated.
+    overrides: Mutex<Vec<NodeInfo>>,
     map: watch::Sender<Arc<ClusterMap>>,
     /// The nodes whose latest connection, on any flusher thread, failed or ended.
     down_ids: watch::Sender<BTreeSet<NodeId>>,
@@ -17,7 +18,7 @@ pub(crate) struct ClusterView {
 impl ClusterView {
     pub fn new(seed_map: ClusterMap) -> Self {
         Self {
-            seeds: seed_map.nodes.clone(),
+            overrides: Mutex::new(seed_map.nodes.clone()),
             map: watch::Sender::new(Arc::new(seed_map)),
             down_ids: watch::Sender::default(),
         }
@@ -38,6 +39,7 @@ impl ClusterView {
             let is_adopted = map.version > current.version && current.check_successor(map).is_ok();
             if is_adopted {
                 tracing::debug!(version = map.version, "adopted a cluster map");
+                map.retain_overrides(&mut self.overrides.lock());
                 *current = map.clone();
             }
             is_adopted
@@ -57,6 +59,6 @@ impl ClusterView {
     pub fn resolve_node(&self, id: NodeId) -> Option<NodeInfo> {
         let map = self.map.borrow();
         map.get_node(id)?;
-        map.resolve_node(id, &self.seeds).cloned()
+        map.resolve_node(id, &self.overrides.lock()).cloned()
     }
 }

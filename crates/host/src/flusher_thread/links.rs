@@ -63,6 +63,7 @@ pub(super) struct Links {
 }
 
 struct NodeChannels {
+    address: String,
     /// The log channel and the bulk channel.
     channels: [Channel; 2],
     /// The calls of [`Links::close_unused`] that they survive without another request.
@@ -151,7 +152,11 @@ impl Links {
                             Link::spawn(connector, info.clone(), self.queue_limit_bytes, on_event);
                         Channel { link, frame: Vec::new(), error: None, unanswered_since: None }
                     });
-                    entry.insert(NodeChannels { channels, remaining_sweep_count: 0 })
+                    entry.insert(NodeChannels {
+                        address: info.address,
+                        channels,
+                        remaining_sweep_count: 0,
+                    })
                 }
             };
             if !matches!(request, Request::GetMap { .. }) {
@@ -224,6 +229,12 @@ impl Links {
     pub fn install_map(&mut self, map: &Arc<ClusterMap>) {
         self.cluster.install_map(map);
         self.nodes.retain(|node, _| map.get_node(*node).is_some());
+        let moved = self.nodes.extract_if(|node, entry| {
+            self.cluster.resolve_node(*node).is_some_and(|info| info.address != entry.address)
+        });
+        let moved_nodes: Vec<_> = moved.map(|(node, _)| node).collect();
+        // The request opens the links to their new addresses.
+        self.send(&moved_nodes, &Request::GetMap { known_version: map.version });
     }
 
     /// Frees the budget of what has been written or dropped, then queues every frame.

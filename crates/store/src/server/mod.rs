@@ -33,7 +33,6 @@ use pagegate_protocol::NodeId;
 use pagegate_protocol::admin::NodeStatus;
 use pagegate_transport::{Link, NodeConfig};
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
-use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
@@ -173,7 +172,7 @@ pub async fn run_node(
     let (node, commit_loop) = tokio::task::block_in_place(|| {
         recover_node(&directory, identity, map, options.clone(), rand::random())
     })?;
-    let listener = TcpListener::bind(&config.listen)
+    let listener = pagegate_transport::bind_listener(&config.listen)
         .await
         .map_err(|error| NodeError::Listen { address: config.listen.clone(), error })?;
     let metrics_listener = monitor::bind_listener(config.metrics_listen).await?;
@@ -214,12 +213,7 @@ pub async fn run_node(
     });
     let threads = threads::spawn_threads(&server, commit_loop, options.get_held_disk_bytes());
     let mut tasks = JoinSet::new();
-    tasks.spawn(peers::maintain_peer_links(
-        server.clone(),
-        config.id,
-        config.nodes.clone(),
-        connector.clone(),
-    ));
+    tasks.spawn(peers::maintain_peer_links(server.clone(), config.id, connector.clone()));
     tasks.spawn(connections::accept_connections(
         server.clone(),
         listener,

@@ -30,7 +30,8 @@ pub(super) struct Monitor {
     pub accepted_count: AtomicU64,
     pub status_requests: StatusRequests,
     own_id: NodeId,
-    configured_nodes: Vec<NodeInfo>,
+    /// The nodes of the configuration file whose address no map has repeated.
+    pub configured_nodes: parking_lot::Mutex<Vec<NodeInfo>>,
     /// For each [`PollPath`], the latest poll of the cluster and its start time. The lock admits one
     /// poll at a time.
     latest_polls: [tokio::sync::Mutex<Option<(Instant, ClusterHealth)>>; 2],
@@ -51,7 +52,7 @@ impl Monitor {
             acceptor,
             connector,
             accepted_count: AtomicU64::new(0),
-            configured_nodes: config.nodes.clone(),
+            configured_nodes: config.nodes.clone().into(),
             status_requests: StatusRequests::default(),
             own_id: config.id,
             latest_polls: Default::default(),
@@ -118,7 +119,7 @@ async fn compute_cluster_health(server: &Arc<Server>, path: PollPath) -> Cluster
             poll_peer_statuses(server, monitor.own_id, ids, STATUS_TIMEOUT).await
         }
         PollPath::NewConnections => {
-            let resolve_node = |id| map.resolve_node(id, &monitor.configured_nodes).cloned();
+            let resolve_node = |id| map.resolve_node(id, &monitor.configured_nodes.lock()).cloned();
             let nodes: Vec<_> = ids.into_iter().filter_map(resolve_node).collect();
             fetch_statuses(&monitor.connector, nodes, STATUS_TIMEOUT).await
         }

@@ -11,15 +11,22 @@ use super::Server;
 const PEER_QUEUE_BYTES: usize = 16 << 20;
 
 /// Keeps a link to every other node of the node's map, so that a map reaches nodes without shards.
-pub(super) async fn maintain_peer_links(
-    server: Arc<Server>,
-    own: NodeId,
-    configured: Vec<NodeInfo>,
-    connector: Connector,
-) {
+pub(super) async fn maintain_peer_links(server: Arc<Server>, own: NodeId, connector: Connector) {
     let mut linked = Vec::<NodeInfo>::new();
     loop {
         let map = server.node.lock().get_map().clone();
+        if map.version > 0 && map.get_node(own).is_none() {
+            tracing::warn!(
+                node = %own,
+                map_version = map.version,
+                "this node is not in the cluster map: it was removed, unless it has just been added"
+            );
+        }
+        let configured = {
+            let mut configured = server.monitor.configured_nodes.lock();
+            map.retain_overrides(&mut configured);
+            configured.clone()
+        };
         let peers = map.nodes.iter().filter(|node| node.id != own);
         let peers: Vec<_> =
             peers.filter_map(|node| map.resolve_node(node.id, &configured)).cloned().collect();

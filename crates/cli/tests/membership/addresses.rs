@@ -1,0 +1,108 @@
+//! `cluster set-address`, IPv6 addresses, and a removed node that starts again.
+
+use std::process::Stdio;
+
+use pagegate_transport::{ClusterConfig, NodeConfig, bind_listener};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+
+use super::support::await_with_timeout;
+use super::support::command::{Invocation, format_path};
+use super::*;
+
+fn get_address(cluster: &TestCluster, index: usize) -> String {
+    ClusterConfig::from_file(cluster.get_config_path()).unwrap().nodes.remove(index).address
+}
+
+/// Returns a free port on the loopback address of the running node `index`.
+async fn choose_address(cluster: &TestCluster, index: usize) -> String {
+    let current: std::net::SocketAddr = get_address(cluster, index).parse().unwrap();
+    TcpListener::bind((current.ip(), 0)).await.unwrap().local_addr().unwrap().to_string()
+}
+
+fn build_set_address(cluster: &TestCluster, index: usize, address: &str) -> Invocation {
+    let id = index.to_string();
+    cluster.build_command(&["cluster", "set-address", "--node", &id, "--address", address])
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_node_moves_with_or_without_its_disk_while_a_host_commits() {
+    let mut cluster = start_cluster(3).await;
+    let load = Load::start(&cluster).await;
+    for (index, keeps_disk) in [(0, true), (1, false), (2, true)] {
+        let address = choose_address(&cluster, index).await;
+        match keeps_disk {
+            true => cluster.kill_node(index).unwrap(),
+            false => destroy_node(&mut cluster, NodeId(index as u32)),
+        }
+        load.expect_progress().await;
+        build_set_address(&cluster, index, &address).expect_success().await;
+        assert_eq!(get_address(&cluster, index), address);
+        cluster.start_node(index).unwrap();
+        cluster.build_command(&["cluster", "wait-ready"]).expect_success().await;
+    }
+    load.verify(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_address_is_free_only_once_its_node_has_left_it_in_the_map() {
+    let cluster = start_cluster(3).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let other_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let [old, new] = [&listener, &other_listener].map(|it| it.local_addr().unwrap().to_string());
+    for listener in [listener, other_listener] {
+        tokio::spawn(async move { while listener.accept().await.is_ok() {} });
+    }
+    let build_add_node =
+        || cluster.build_command(&["cluster", "add-node", "--node", &format!("{old}@other")]);
+    build_add_node().expect_success().await;
+    let text = std::fs::read_to_string(cluster.get_config_path()).unwrap();
+    std::fs::write(cluster.get_config_path(), text.replace(&old, &new)).unwrap();
+    build_add_node().expect_failure("node 3 still has address").await;
+    build_set_address(&cluster, 0, &old).expect_failure("node 3 already has address").await;
+    build_set_address(&cluster, 3, "::1:7400").expect_failure("in brackets").await;
+
+    build_set_address(&cluster, 3, &new).expect_success().await;
+    build_set_address(&cluster, 9, &old).expect_failure("the cluster has no node 9").await;
+    assert!(build_add_node().expect_success().await.contains("Added node 4"));
+    assert_eq!([3, 4].map(|index| get_address(&cluster, index)), [new, old]);
+}
+
+#[tokio::test]
+async fn a_node_with_a_host_name_listens_on_both_ip_versions() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let build_init = |first: &str| {
+        let nodes = ["--node", first, "--node", "localhost:1@b", "--node", "localhost:2@c"];
+        let command = ["cluster", "init", "--output-dir", format_path(directory.path())];
+        Invocation::new(&[&command[..], &nodes].concat())
+    };
+    build_init("::1:7400@a").expect_failure("in brackets").await;
+    build_init("localhost:0@a").expect_success().await;
+    let config = NodeConfig::from_file(directory.path().join("node-0.toml")).unwrap();
+    assert_eq!(config.listen, "[::]:0");
+    let listener = bind_listener(&config.listen).await.unwrap();
+    let port = listener.local_addr().unwrap().port();
+    TcpStream::connect(("127.0.0.1", port)).await.unwrap();
+    if TcpListener::bind("[::1]:0").await.is_ok() {
+        TcpStream::connect(("::1", port)).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_was_removed_while_down_says_so_when_it_starts() {
+    let mut cluster = start_cluster(4).await;
+    cluster.kill_node(3).unwrap();
+    remove_node(&mut cluster, NodeId(3)).await;
+    let mut node = tokio::process::Command::new(env!("CARGO_BIN_EXE_pagegate"))
+        .args(["store", "--config", format_path(&cluster.get_node_config_path(3))])
+        .env_remove("RUST_LOG")
+        .stderr(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(node.stderr.take().unwrap()).lines();
+    await_with_timeout("the node reports its removal", async {
+        while !lines.next_line().await.unwrap().expect("the node runs").contains("was removed") {}
+    })
+    .await;
+}
