@@ -5,16 +5,22 @@ use std::path::Path;
 use std::process::{Command, Output};
 
 use pagegate::{Host, HostConfig};
+use pagegate_bench::chaos::checker::{Promise, check_history};
 use pagegate_bench::chaos::history::read_history;
 use pagegate_cli::local_cluster::{LocalCluster, LocalClusterOptions};
 
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_pagegate-bench");
 
 /// `arguments` are separated by spaces.
-fn run_chaos(directory: &Path, arguments: &str) -> Output {
+fn build_chaos_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(EXECUTABLE);
     command.current_dir(directory).env_remove("PAGEGATE_CLUSTER").arg("chaos");
-    command.args(arguments.split_whitespace()).output().unwrap()
+    command.args(arguments.split_whitespace());
+    command
+}
+
+fn run_chaos(directory: &Path, arguments: &str) -> Output {
+    build_chaos_command(directory, arguments).output().unwrap()
 }
 
 fn format_output(output: &Output) -> String {
@@ -71,6 +77,47 @@ async fn check_finds_a_change_that_no_history_records() {
     let output = run_chaos(directory.path(), &format!("check {flags} h"));
     let text = format_output(&output);
     assert!(!output.status.success() && text.contains("ExactContents is violated"), "{text}");
+}
+
+/// Runs two hosts that have the deliberate `bug` on a cluster without faults, until their histories
+/// show that a generation started from stale pages.
+async fn check_detection_of_stale_pages(bug: &str) {
+    const MAX_ROUND_COUNT: usize = 20;
+    let directory = tempfile::tempdir().unwrap();
+    let options = LocalClusterOptions::new(EXECUTABLE, directory.path().join("cluster"));
+    let _cluster = LocalCluster::start(options).await.unwrap();
+    for round in 0..MAX_ROUND_COUNT {
+        let hosts = [0, 1].map(|index| {
+            let history = format!("history-{round}-{index}");
+            let arguments = format!(
+                "host --cluster cluster/cluster.toml --history {history} --index {index} \
+                 --duration 3s --databases 12 --seed {round} --name-prefix {round}/"
+            );
+            let mut command = build_chaos_command(directory.path(), &arguments);
+            (command.env("PAGEGATE_DELIBERATE_BUG", bug).spawn().unwrap(), history)
+        });
+        let histories = hosts.into_iter().flat_map(|(mut host, history)| {
+            host.wait().unwrap();
+            read_history(&directory.path().join(history)).unwrap()
+        });
+        let violated = check_history(&histories.collect::<Vec<_>>()).list_violated();
+        if [Promise::Durability, Promise::ExactContents].iter().any(|it| violated.contains(it)) {
+            return;
+        }
+    }
+    panic!("the checker did not detect {bug} in {MAX_ROUND_COUNT} rounds");
+}
+
+#[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no deliberate bugs")]
+async fn check_finds_stale_pages_of_a_prefetch() {
+    check_detection_of_stale_pages("KeepCopyWithoutValidation").await;
+}
+
+#[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no deliberate bugs")]
+async fn check_finds_stale_pages_of_a_closed_database() {
+    check_detection_of_stale_pages("KeepClosedPagesAtAnyHead").await;
 }
 
 #[test]

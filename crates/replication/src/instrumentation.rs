@@ -58,6 +58,8 @@ pub enum Bug {
     KeepPagesBeyondFile,
     KeepPagesWithOtherChecksum,
     KeepChangedPages,
+    KeepCopyWithoutValidation,
+    KeepClosedPagesAtAnyHead,
     AssumeCleanClose,
     DecideTailUnderPromise,
     MergeFirstPageOnly,
@@ -118,10 +120,17 @@ impl Bug {
         Self::KeepPagesBeyondFile,
         Self::KeepPagesWithOtherChecksum,
         Self::KeepChangedPages,
+        Self::KeepCopyWithoutValidation,
+        Self::KeepClosedPagesAtAnyHead,
         Self::AssumeCleanClose,
         Self::DecideTailUnderPromise,
         Self::MergeFirstPageOnly,
     ];
+
+    /// Returns the defect with the variant name `name`.
+    pub fn find_by_name(name: &str) -> Option<Self> {
+        Self::ALL.iter().copied().find(|bug| format!("{bug:?}") == name)
+    }
 }
 
 #[cfg(all(feature = "instrumentation", debug_assertions))]
@@ -131,8 +140,14 @@ mod implementation {
 
     use super::Bug;
 
+    /// Returns the initial bug of every thread, with which a test starts a real process.
+    fn read_environment_bug() -> Option<Bug> {
+        let name = std::env::var("PAGEGATE_DELIBERATE_BUG").ok()?;
+        Some(Bug::find_by_name(&name).expect("PAGEGATE_DELIBERATE_BUG names no variant of Bug"))
+    }
+
     thread_local! {
-        static BUG: Cell<Option<Bug>> = const { Cell::new(None) };
+        static BUG: Cell<Option<Bug>> = Cell::new(read_environment_bug());
         static BRANCH_COUNTS: RefCell<BTreeMap<&'static str, u64>> = RefCell::default();
     }
 

@@ -140,6 +140,9 @@ impl<S: PageStorage> PageCopy<S> {
     /// open that was given [`Self::get_version`], and the copy has not changed since.
     pub fn into_opened_pages(mut self, changes: &Changes) -> S {
         assert_eq!(changes.since, self.position, "the changes belong to another copy");
+        if has_bug(Bug::KeepCopyWithoutValidation) {
+            return self.storage;
+        }
         self.advance(changes);
         for (checksum, page_index) in changes.iter_checksums().zip(0..) {
             if self.storage.contains_page(page_index)

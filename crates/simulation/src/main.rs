@@ -33,8 +33,7 @@ struct Arguments {
 }
 
 fn parse_bug(name: &str) -> Result<Bug, String> {
-    let bug = Bug::ALL.iter().find(|bug| format!("{bug:?}") == name);
-    bug.copied().ok_or_else(|| format!("expected one of {:?}", Bug::ALL))
+    Bug::find_by_name(name).ok_or_else(|| format!("expected one of {:?}", Bug::ALL))
 }
 
 fn main() -> ExitCode {

@@ -247,7 +247,8 @@ impl Opener {
             Bytes::new(),
         );
         state.apply(&record);
-        let is_cache_valid = self.request.cached_head_hash == Some(head.hash);
+        let is_cache_valid = (self.request.cached_head_hash)
+            .is_some_and(|hash| hash == head.hash || has_bug(Bug::KeepClosedPagesAtAnyHead));
         let needs_read = issues_tickets && state.file_size > 0 && !is_cache_valid;
         let copy = self.request.copy.filter(|copy| copy.has_timeline_of(&state));
         let read =

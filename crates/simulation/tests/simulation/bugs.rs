@@ -35,9 +35,11 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::SkipDirectoryFsyncAtCommit | Bug::RemoveFilesDuringReads => {
             ("unexplained damage", None)
         }
-        Bug::KeepPagesBeyondFile | Bug::KeepPagesWithOtherChecksum | Bug::KeepChangedPages => {
-            ("stale page", None)
-        }
+        Bug::KeepPagesBeyondFile
+        | Bug::KeepPagesWithOtherChecksum
+        | Bug::KeepChangedPages
+        | Bug::KeepCopyWithoutValidation => ("stale page", None),
+        Bug::KeepClosedPagesAtAnyHead => ("wrong read: the local file", None),
         Bug::KeepPagesOfOtherTimeline => {
             ("stale page", Some(prefetches::a_copy_from_before_an_accepted_loss_is_discarded))
         }
