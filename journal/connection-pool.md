@@ -84,4 +84,31 @@ has a simple answer: the closure gets a wrapper, and *dereferencing* it makes th
 
 The differential test then found that an R*Tree keeps SQLite's read lock after a conflict rollback, that a cached `COMMIT` bypasses the authorizer, and that a rerun
 counted its abandoned rows. A model reviewer found that a cached `prepare` described another database's rolled-back table, and that a setup which reads its database
-configured others. Virtual tables and statistics still prevent sharing: statistics change query plans, and with them the order of unordered rows.
+configured others. At that time virtual tables and statistics prevented sharing, because statistics change query plans, and with them the order of unordered rows.
+
+## The planner's history
+
+Once FTS5, R*Tree and equal statistics could share, an independent review compared 44,653 random calls through Node.js with an own connection. No row was
+wrong, but `PRAGMA optimize` wrote other statistics, and a plan differed after `ALTER TABLE`. The differential test had missed both: it compares with stock
+SQLite, so it sorts every query and never asks for a plan. `sqlite_cases/planner.rs` now gives the same calls to a sharing and a private database, and compares
+plans, unsorted rows and `sqlite_stat1`. 12 of its first 60 seeds failed. SQLite 3.55's source shows three causes:
+
+| State of the connection | How it differed | Fix |
+|---|---|---|
+| `TF_MaybeReanalyze`, which the planner sets on a table, and which selects the tables of `PRAGMA optimize` | Other databases' queries had set it. Making the connection private *at* the pragma was too late. | Before the pragma compiles, a self-join of each table sets every flag |
+| The parsed schema after DDL. A new index has no statistics, a dropped one leaves its row estimate, and the order of the tables is that of their creation. | Only a sharing database reloaded it, to read its key | Every connection reloads it after a call that compiled a change of the schema or the statistics |
+| An R*Tree's row estimate, which it reads when it connects | Another database's query had connected it before this one's `ANALYZE` | Every R*Tree connects when the schema is loaded |
+
+After the fixes 400 of 400 seeds pass. An ordinary call gains one comparison of a byte. The pragma no longer makes a connection private unless it analyzes a table.
+
+| Rejected for `PRAGMA optimize` | Why |
+|---|---|
+| Track the flags for each database | SQLite sets them when it compiles, so a cached statement sets none |
+| Clear them by a schema reset | The pragma would never notice a grown table. A reset also forgets that the open transaction has changed the schema, and aborts open cursors. |
+| Rewrite it to the mask `0x10002`, or deny other masks | The file control cannot add an argument, and SQL text also arrives through scripts, `pragma_optimize` and the raw connection. A denial breaks working programs. |
+| Set the flags when the schema is loaded | It costs every open, and misses a table that is first analyzed later in the same call |
+| Compile the joins through `Connection::from_handle` | Some accepted versions of rusqlite may remove the connection's hooks when that wrapper is dropped |
+
+A join marks only a table with a row count in its statistics. One whose last full index was dropped has none, and a query of its partial index still marks it, so
+such a database does not share. SQLite 3.40 marks a table only for the search of an index, so each join also names the first column of one; a table with only
+partial or expression indexes can still differ there.

@@ -34,6 +34,7 @@ Rust and Node.js cases also used the source. Findings are from `fe9c113` and `04
 | Rust | A closure waits for a later call of its own database | A deadlock | Fixed: it panics with the cause |
 | Rust | 60 closures sleep, on 4 cores | Another database's commit took 1,887 ms | Fixed: 12 ms |
 | Rust | `tokio::spawn` in a closure, which worked in 0.1.0 | A panic, and no upgrade step | The changelog has the step |
+| Rust, Node.js | `PRAGMA optimize`, or a query after a schema change, on a shared connection; from a later review | Other statistics and plans than on an own connection | [Fixed](connection-pool.md#the-planners-history) |
 | Node.js | One branch of `Promise.all` fails, and another later sends through a gate | The client got the message of a rolled-back body | Fixed |
 | Node.js | A statement fails inside `forEach(async ...)`, and the body awaits a later one | Durable without that row | Fixed |
 | Node.js | A statement fails after losing a `Promise.race`; a timer of a rolled-back body sends; a ticket follows an unhandled call | Durable success | [Fixed later](node-unseen-failures.md) |

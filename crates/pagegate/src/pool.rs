@@ -126,6 +126,7 @@ impl ConnectionSource {
         setup: Option<&ConnectionSetup>,
         pools: &ConnectionPools,
     ) -> Result<(), Failure> {
+        connection.load_schema()?;
         if matches!(self.sharing, Sharing::Unknown) && !connection.is_private() {
             let key = connection.read_schema_key(setup)?;
             self.sharing =

@@ -36,6 +36,11 @@ pub trait MainFile: Send {
     fn sync(&mut self, has_super_journal: bool) -> c_int;
     /// `SQLITE_FCNTL_COMMIT_PHASETWO`.
     fn commit(&mut self) -> c_int;
+    /// Returns what is to run before SQLite compiles the pragma `name`. That may run statements, and
+    /// thereby call this file's methods.
+    fn get_pragma_hook(&self, _name: &[u8]) -> Option<Box<dyn FnOnce()>> {
+        None
+    }
     /// Any other `xFileControl`.
     ///
     /// # Safety
@@ -265,17 +270,25 @@ unsafe extern "C" fn control_file(
     let Contents::Database(file) = (unsafe { get_contents(file) }) else {
         return ffi::SQLITE_NOTFOUND;
     };
-    run_operation(file, |file| match operation {
+    let mut pragma_hook = None;
+    let code = run_operation(file, |file| match operation {
         ffi::SQLITE_FCNTL_SYNC => file.sync(!argument.is_null()),
         ffi::SQLITE_FCNTL_COMMIT_PHASETWO => file.commit(),
         ffi::SQLITE_FCNTL_PRAGMA => {
             // SAFETY: for this operation the argument is an array of a result, a name and a value.
-            unsafe { decline_pragma(*argument.cast()) };
+            unsafe {
+                let arguments: [*mut c_char; 3] = *argument.cast();
+                decline_pragma(arguments);
+                pragma_hook = file.get_pragma_hook(CStr::from_ptr(arguments[1]).to_bytes());
+            }
             ffi::SQLITE_NOTFOUND
         }
         // SAFETY: SQLite passes the argument that belongs to the operation.
         _ => unsafe { file.control(operation, argument) },
-    })
+    });
+    // No reference to the file is live here.
+    let result = pragma_hook.map_or(Ok(()), |hook| catch_unwind(AssertUnwindSafe(hook)));
+    result.map_or(ffi::SQLITE_IOERR, |()| code)
 }
 
 /// Turns a pragma that selects an unsupported mode into a query. SQLite answers a mode that it does

@@ -71,7 +71,7 @@ impl Fixture {
 }
 
 /// Prints how to replay a seed that fails.
-struct SeedGuard(u64);
+pub struct SeedGuard(pub u64);
 
 impl Drop for SeedGuard {
     fn drop(&mut self) {
@@ -81,7 +81,7 @@ impl Drop for SeedGuard {
     }
 }
 
-fn read_seeds(default: Range<u64>) -> Range<u64> {
+pub fn read_seeds(default: Range<u64>) -> Range<u64> {
     let Ok(text) = std::env::var(SEEDS_VARIABLE) else { return default };
     let parse = |(start, end): (&str, &str)| Some(start.parse().ok()?..end.parse().ok()?);
     let seeds = text.split_once("..").and_then(parse).filter(|seeds| !seeds.is_empty());

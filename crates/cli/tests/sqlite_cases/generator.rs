@@ -134,7 +134,7 @@ impl Generator {
         blob
     }
 
-    fn choose_statement(&mut self, templates: &[&str]) -> Statement {
+    pub fn choose_statement(&mut self, templates: &[&str]) -> Statement {
         let template = templates.choose(&mut self.random).unwrap();
         self.expand_template(template)
     }

@@ -8,6 +8,7 @@ mod files;
 mod generations;
 mod generator;
 mod model;
+mod planner;
 mod room;
 mod script;
 #[path = "../support/mod.rs"]

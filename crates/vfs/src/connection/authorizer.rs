@@ -14,7 +14,7 @@ use super::state::{ConnectionState, Phase};
 /// Whether the library has turned off SQLite's memory statistics, on which the heap limits rely.
 pub(super) static ARE_HEAP_LIMITS_IGNORED: AtomicBool = AtomicBool::new(false);
 
-/// Pragmas whose argument names an object, or is stored in the file.
+/// Pragmas whose argument names an object, selects an action, or is stored in the file.
 const STATELESS_PRAGMAS: &[&str] = &[
     "application_id",
     "foreign_key_check",
@@ -25,6 +25,7 @@ const STATELESS_PRAGMAS: &[&str] = &[
     "index_xinfo",
     "integrity_check",
     "locking_mode",
+    "optimize",
     "quick_check",
     "table_info",
     "table_list",
@@ -32,9 +33,6 @@ const STATELESS_PRAGMAS: &[&str] = &[
     "user_version",
     "wal_checkpoint",
 ];
-
-/// Pragmas whose result depends on what the connection has done, even without an argument.
-const HISTORY_PRAGMAS: &[&str] = &["data_version", "optimize"];
 
 /// Settings that no database can change, so that all databases with one setup may share them.
 const SHAREABLE_SETTINGS: &[&str] = &[
@@ -96,7 +94,8 @@ fn check_pragma(
     let is_setup = state.phase.get() == Phase::Setup;
     let is_shared_setting = is_setup && is_one_of(name, SHAREABLE_SETTINGS);
     let Some(value) = value else {
-        return Ok(is_one_of(name, HISTORY_PRAGMAS) || is_setup && !is_shared_setting);
+        // Two values of `data_version` are comparable only if they are from one connection.
+        return Ok(is_one_of(name, &["data_version"]) || is_setup && !is_shared_setting);
     };
     if is_one_of(name, &["foreign_keys"]) {
         if keeps_foreign_keys(state, value) {
@@ -126,12 +125,11 @@ fn check_pragma(
     Ok(!is_shareable)
 }
 
-/// Returns whether the rows of `table` are part of the database's schema key.
-fn is_in_key(state: &ConnectionState, table: &[u8]) -> bool {
+/// Returns whether `table` holds the options of an FTS5 table in the database's schema key.
+fn is_full_text_config(state: &ConnectionState, table: &[u8]) -> bool {
     let key = state.full_text_key.borrow();
     let mut full_text_tables = key.iter().flat_map(|key| &key.full_text_tables);
-    table.starts_with(STATISTICS_PREFIX.as_bytes())
-        || full_text_tables.any(|it| it.config_name.as_bytes() == table)
+    full_text_tables.any(|it| it.config_name.as_bytes() == table)
 }
 
 /// Returns whether the action leaves state in the connection, or why it is denied.
@@ -167,9 +165,11 @@ fn check_action(
             Ok(false)
         }
         ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE
-            if schema == Some(b"main") && first.is_some_and(|table| is_in_key(state, table)) =>
+            if let (Some(b"main"), Some(table)) = (schema, first) =>
         {
-            Ok(true)
+            let is_statistics = table.starts_with(STATISTICS_PREFIX.as_bytes());
+            state.has_compiled_schema_change.update(|has_change| has_change || is_statistics);
+            Ok(is_statistics || is_full_text_config(state, table))
         }
         // The end of the call detects an attached database, because VACUUM attaches one too.
         ffi::SQLITE_ATTACH | ffi::SQLITE_DETACH if state.is_repeatable.get() => {
@@ -180,7 +180,10 @@ fn check_action(
         ffi::SQLITE_FUNCTION => {
             Ok(is_one_of(second.unwrap_or_default(), &["fts3_tokenizer", "load_extension"]))
         }
-        ffi::SQLITE_ANALYZE => Ok(true),
+        ffi::SQLITE_ANALYZE => {
+            state.has_compiled_schema_change.set(true);
+            Ok(true)
+        }
         _ => Ok(false),
     }
 }

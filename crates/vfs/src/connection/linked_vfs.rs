@@ -10,6 +10,7 @@ use pagegate_host::Error;
 use rusqlite::ffi::{self, SQLITE_OK};
 
 use super::authorizer::ARE_HEAP_LIMITS_IGNORED;
+use super::planner::mark_tables_as_queried;
 use super::state::{ConnectionState, Phase};
 use crate::file::{DatabaseFile, Failure};
 use crate::io_methods::{MainFile, finish_read, open_journal};
@@ -142,6 +143,11 @@ impl MainFile for LeasedFile {
     fn commit(&mut self) -> c_int {
         self.0.file.borrow_mut().confirm();
         SQLITE_OK
+    }
+
+    fn get_pragma_hook(&self, name: &[u8]) -> Option<Box<dyn FnOnce()>> {
+        let state = name.eq_ignore_ascii_case(b"optimize").then(|| self.0.clone())?;
+        Some(Box::new(move || mark_tables_as_queried(&state)))
     }
 
     unsafe fn control(&mut self, _operation: c_int, _argument: *mut c_void) -> c_int {

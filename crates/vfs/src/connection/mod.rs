@@ -7,6 +7,7 @@ mod hooks;
 mod keyword;
 mod linked_vfs;
 mod math_functions;
+mod planner;
 mod row_counts;
 mod schema_key;
 mod setup;

@@ -49,9 +49,12 @@ impl SchemaKey {
             let Ok((name, sql, is_virtual)) = <(String, String, bool)>::try_from(row) else {
                 return Ok(None);
             };
-            let quote = |suffix| format!("main.\"{}{suffix}\"", name.replace('"', "\"\""));
+            let quote = |suffix| format!("main.{}", quote_name(&format!("{name}{suffix}")));
             let module = is_virtual.then(|| find_module(&name, &sql).unwrap_or_default());
             let state_sql = match module.as_deref() {
+                None if name == "sqlite_stat1" && has_only_partial_statistics(connection) => {
+                    return Ok(None);
+                }
                 None if name.starts_with(STATISTICS_PREFIX) => {
                     format!("SELECT * FROM {} ORDER BY rowid", quote(""))
                 }
@@ -80,6 +83,15 @@ impl SchemaKey {
     }
 }
 
+/// Returns whether a table has statistics, but only for partial indexes. Queries can mark such a
+/// table for `PRAGMA optimize`, and [`super::planner::mark_tables_as_queried`] cannot.
+fn has_only_partial_statistics(connection: &Connection) -> bool {
+    let sql = "SELECT tbl FROM main.sqlite_stat1 EXCEPT SELECT tbl FROM main.sqlite_stat1
+               WHERE NOT EXISTS (SELECT 1 FROM pragma_index_list(tbl, 'main')
+                                 WHERE name = idx COLLATE NOCASE AND partial)";
+    connection.prepare(sql).and_then(|mut statement| statement.exists([])).unwrap_or(true)
+}
+
 /// Adds the values of the query `sql` to `hasher`, in an encoding that is free of prefixes.
 fn hash_rows(connection: &Connection, sql: &str, hasher: &mut Sha256) -> rusqlite::Result<()> {
     let mut statement = connection.prepare(sql)?;
@@ -102,8 +114,12 @@ fn hash_rows(connection: &Connection, sql: &str, hasher: &mut Sha256) -> rusqlit
     Ok(())
 }
 
+pub(super) fn quote_name(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
 /// Returns the module of the virtual table `name` in lower case, unless `sql` has an unusual form.
-fn find_module(name: &str, sql: &str) -> Option<String> {
+pub(super) fn find_module(name: &str, sql: &str) -> Option<String> {
     const QUOTES: [char; 5] = ['"', '\'', '`', '[', ']'];
     let sql = sql.strip_prefix("CREATE VIRTUAL TABLE ")?.trim_start_matches(QUOTES);
     let sql = sql.strip_prefix(name)?.trim_start_matches(QUOTES).to_ascii_lowercase();

@@ -1,14 +1,19 @@
 //! One SQLite connection, and the steps of a call on it.
 //!
 //! ```text
-//! open | bind -> [read_schema_key] -> begin -> get_transaction* -> commit | roll_back -> unbind
+//! open | bind -> load_schema -> [read_schema_key] -> begin -> get_transaction*
+//!             -> commit | roll_back -> unbind
 //! ```
 //!
-//! Invariant: between two calls the connection has no transaction, no running statement, no staged
-//! write and no generation.
+//! Invariants:
+//!
+//! 1. Between two calls the connection has no transaction, no running statement, no staged write and
+//!    no generation.
+//! 2. A call begins with the parsed schema and the statistics of a new connection. They decide the
+//!    order of triggers and constraints, and query plans.
 
 use std::any::Any;
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::ffi::{c_int, c_void};
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -23,6 +28,7 @@ use rusqlite::{Connection, DropBehavior, OpenFlags, Statement, ffi};
 use super::hooks::install_hooks;
 use super::linked_vfs::open_with;
 use super::math_functions::register_math_functions;
+use super::planner::connect_rtrees;
 use super::row_counts::RowCounts;
 use super::schema_key::SchemaKey;
 use super::setup::ConnectionSetup;
@@ -50,6 +56,16 @@ pub enum CallMode {
     Autocommit,
 }
 
+/// How SQLite's parsed schema compares with the one that [`SqlConnection::load_schema`] builds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SchemaState {
+    Loaded,
+    /// The connection is new, or its schema has been reset.
+    Unloaded,
+    /// A call may have modified it.
+    Modified,
+}
+
 pub struct SqlConnection {
     /// Dropped before the connection, so that it can finalize statements.
     attachment: OnceCell<Box<dyn Any + Send>>,
@@ -57,6 +73,7 @@ pub struct SqlConnection {
     /// From `Box::leak`.
     connection: NonNull<Connection>,
     state: Rc<ConnectionState>,
+    schema_state: Cell<SchemaState>,
     has_changed_schema: bool,
     is_shared: bool,
     mode: CallMode,
@@ -130,6 +147,7 @@ impl SqlConnection {
                 handles: ManuallyDrop::new(handles),
                 connection,
                 state,
+                schema_state: Cell::new(SchemaState::Unloaded),
                 has_changed_schema: false,
                 is_shared: false,
                 mode: CallMode::Transaction,
@@ -195,15 +213,26 @@ impl SqlConnection {
         file.prefetch_pages();
     }
 
+    /// Establishes invariant 2. A malformed schema is left for the call's statements to report.
+    #[inline]
+    pub fn load_schema(&self) -> Result<(), Failure> {
+        match self.schema_state.get() {
+            SchemaState::Loaded => return Ok(()),
+            SchemaState::Unloaded => {}
+            SchemaState::Modified => self.reset_schema()?,
+        }
+        drop(connect_rtrees(self.get_connection()));
+        self.check_connection_failure()?;
+        self.schema_state.set(SchemaState::Loaded);
+        Ok(())
+    }
+
     /// Returns the key of the databases that may use this connection, if any others may.
     pub fn read_schema_key(
         &mut self,
         setup: Option<&ConnectionSetup>,
     ) -> Result<Option<SchemaKey>, Failure> {
-        // The order of indexes and triggers in memory must be that of any other connection.
-        if std::mem::take(&mut self.has_changed_schema) {
-            self.reset_schema()?;
-        }
+        self.has_changed_schema = false;
         let header = self.state.file.borrow_mut().read_header()?;
         let key = SchemaKey::read(self.get_connection(), SqliteHeader(&header), setup.cloned());
         self.check_connection_failure()?;
@@ -285,7 +314,10 @@ impl SqlConnection {
         if let Err(error) = self.finish_statements() {
             return self.roll_back().map(|()| Err(error));
         }
-        self.has_changed_schema |= self.state.file.borrow().changes_schema();
+        if self.state.file.borrow().changes_schema() {
+            self.has_changed_schema = true;
+            self.schema_state.set(SchemaState::Modified);
+        }
         let commit = self.check_failure().and_then(|()| self.state.take_commit());
         commit.map(Ok).inspect_err(|_| self.discard_changes(true))
     }
@@ -356,6 +388,7 @@ impl SqlConnection {
             (self.get_connection(), DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA);
         let is_writable = connection.db_config(option)?;
         connection.execute_batch("PRAGMA writable_schema = RESET")?;
+        self.schema_state.set(SchemaState::Unloaded);
         connection.set_db_config(option, is_writable).map(drop)
     }
 
@@ -398,6 +431,7 @@ impl SqlConnection {
         }
         if state.has_compiled_schema_change.take() {
             self.get_connection().flush_prepared_statement_cache();
+            self.schema_state.set(SchemaState::Modified);
         }
         state.is_aborted.set(false);
         state.has_discarded_rows.set(false);

@@ -50,7 +50,8 @@ pub(super) struct ConnectionState {
     pub denial: Cell<Option<&'static str>>,
     /// The number of `Statement`s that exist.
     pub statement_count: Cell<usize>,
-    /// This call has compiled a schema change, so cached statements may describe another schema.
+    /// This call has compiled a change of the schema or the statistics, so the parsed schema and the
+    /// cached statements may differ from those of a new connection.
     pub has_compiled_schema_change: Cell<bool>,
     /// The key with which the connection was last used, if that has a full-text table.
     pub full_text_key: RefCell<Option<Arc<SchemaKey>>>,
