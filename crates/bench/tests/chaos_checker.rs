@@ -222,6 +222,9 @@ const MUTATIONS: &[Mutation] = &[
     // A lost commit returns.
     (Promise::CommitPrefix, |h| h.set_response("fourth read", build_gated(1, &[1, 2, 3, 4]))),
     (Promise::CommitPrefix, |h| h.set_response("fourth read", build_gated(1, &[99]))),
+    // The sequence counts a commit too many or too few.
+    (Promise::CommitPrefix, |h| h.set_response("second", Response::Opened { generation: SECOND, sequence: 4 })),
+    (Promise::CommitPrefix, |h| h.set_response("second", Response::Opened { generation: SECOND, sequence: 2 })),
     // A hole: the head is right, but the rows of write 2 are missing.
     (Promise::ExactContents, |h| h.set_response("second read", build_gated(3, &[1, 3]))),
     (Promise::ExactContents, |h| h.set_response("own read", build_gated(2, &[1, 6, 2]))),
@@ -299,6 +302,12 @@ const MUTATIONS: &[Mutation] = &[
     (Promise::Delete, |h| h.set_response("third read", build_gated(0, &[1, 2, 3, 8]))),
     (Promise::AtomicImport, |h| h.set_failure("export of import", Failure::NotFound)),
     (Promise::AtomicImport, |h| h.set_failure("import", Failure::Unavailable(String::new()))),
+    (Promise::AtomicImport, |h| h.set_failure("import", FENCED)),
+    // An import that timed out appears, and then disappears.
+    (Promise::AtomicImport, |h| {
+        h.set_failure("import", Failure::DurabilityTimeout);
+        h.add_call("second export of import", None, Request::Export, Response::Failed(Failure::NotFound));
+    }),
     (Promise::AtomicImport, |h| {
         h.set_response("export of import", Response::Exported(build_snapshot(&[])));
     }),
@@ -363,17 +372,31 @@ fn write_without_a_ticket_may_survive_but_a_failed_one_may_not() {
 }
 
 #[test]
+fn import_that_timed_out_may_appear_later() {
+    let mut history = History(Process::default());
+    let timeout = Response::Failed(Failure::DurabilityTimeout);
+    history.add_call("import", None, Request::Import(build_write(9)), timeout);
+    for response in [Response::Failed(Failure::NotFound), Response::Exported(build_snapshot(&[9]))]
+    {
+        history.add_call("export of import", None, Request::Export, response);
+    }
+    assert_eq!(history.list_violated(), []);
+}
+
+#[test]
 fn unanswered_burst_may_skip_only_refusable_calls_that_left_no_trace() {
-    let violation = [Promise::ExactContents];
-    for (refusable_index, applied_mask, recovered_ids, expected) in [
-        (1, 0b101, &[20, 22][..], &[][..]),
-        (1, 0b111, &[20, 21, 22], &[]),
-        (1, 0b001, &[20], &[]),
+    let violations = [Promise::CommitPrefix, Promise::ExactContents];
+    for (refusable_index, applied_mask, recovered_ids, sequence, expected) in [
+        (1, 0b101, &[20, 22][..], 2, &[][..]),
+        (1, 0b111, &[20, 21, 22], 3, &[]),
+        (1, 0b001, &[20], 1, &[]),
         // A call that cannot be refused is missing.
-        (0, 0b101, &[20, 22], &violation),
+        (0, 0b101, &[20, 22], 2, &violations),
         // A call was applied only in part.
-        (1, 0b111, &[20, 22], &violation),
-        (1, 0b101, &[20, 21, 22], &violation),
+        (1, 0b111, &[20, 22], 3, &[Promise::ExactContents]),
+        (1, 0b101, &[20, 21, 22], 2, &[Promise::ExactContents]),
+        // A refusable call committed, and was lost from the middle.
+        (1, 0b101, &[20, 22], 3, &[Promise::CommitPrefix]),
     ] {
         let mut history = History(Process::default());
         history.add_open("fourth", FOURTH, 0, &[]);
@@ -382,7 +405,6 @@ fn unanswered_burst_may_skip_only_refusable_calls_that_left_no_trace() {
         burst.response = None;
         let Request::Burst { refusable_indexes, .. } = &mut burst.request else { unreachable!() };
         *refusable_indexes = vec![refusable_index];
-        let sequence = recovered_ids.len() as u64;
         history.add_open("fifth", FIFTH, sequence, recovered_ids);
         let last_burst = Some(BurstMark { first_write_id: 20, applied_mask });
         let snapshot = Snapshot { last_burst, ..build_snapshot(recovered_ids) };
@@ -393,10 +415,17 @@ fn unanswered_burst_may_skip_only_refusable_calls_that_left_no_trace() {
 
 #[test]
 fn only_a_refusable_call_of_a_burst_may_fail_without_a_stop() {
-    for (refusable_index, expected) in [(1, &[][..]), (0, &[Promise::ExpectedErrors])] {
+    let (violation, stop) = ([Promise::ExpectedErrors], Err(Failure::DurabilityTimeout));
+    for (refusable_index, last_result, barrier, expected) in [
+        (1, Durable, Ok(()), &[][..]),
+        (0, NotApplied, stop.clone(), &[]),
+        (0, Durable, Ok(()), &violation),
+        // The stop came after the next call, so it is not the cause.
+        (0, Durable, stop, &violation),
+    ] {
         let mut history = History(Process::default());
         history.add_open("fourth", FOURTH, 0, &[]);
-        let response = build_burst(&[Durable, NotApplied, Durable], false);
+        let response = Response::Burst { results: vec![Durable, NotApplied, last_result], barrier };
         history.add_burst("burst", &[20, 21, 22], None, response);
         let burst = history.get_call("burst");
         let Request::Burst { refusable_indexes, .. } = &mut burst.request else { unreachable!() };

@@ -88,10 +88,11 @@ pub(super) fn check_bursts(calls: &[&Call], report: &mut Report) {
         let context =
             format_args!("expected a result for each call, and no success after a failure");
         report.check_call(Promise::QueueOrder, holds, call, context);
-        if let (Request::Burst { refusable_indexes, .. }, Ok(())) = (&call.request, barrier)
+        if let Request::Burst { refusable_indexes, .. } = &call.request
             && let Some((index, _)) = results.iter().enumerate().find(|(index, result)| {
                 **result == CallResult::NotApplied && !refusable_indexes.contains(index)
             })
+            && (barrier.is_ok() || results[index..].contains(&CallResult::Durable))
         {
             let context = format_args!("call {index} was not applied, without a cause or a stop");
             report.check_call(Promise::ExpectedErrors, false, call, context);

@@ -91,14 +91,14 @@ fn check_import(
     state: WriteId,
     report: &mut Report,
 ) {
+    let may_be_applied = matches!(import.get_failure(), None | Some(Failure::DurabilityTimeout));
+    let proves_presence =
+        |call: &Call| matches!(call.get_response(), Some(Response::Done | Response::Exported(_)));
     for call in database.host_calls.iter().filter(|call| call.request == Request::Export) {
         let holds = match call.get_response() {
-            Some(Response::Exported(snapshot)) => {
-                snapshot.state == state && import.get_failure().is_none_or(Failure::is_stop)
-            }
-            Some(Response::Failed(Failure::NotFound)) => {
-                import.get_response() != Some(&Response::Done) || !import.has_returned_before(call)
-            }
+            Some(Response::Exported(snapshot)) => snapshot.state == state && may_be_applied,
+            Some(Response::Failed(Failure::NotFound)) => !(database.host_calls.iter())
+                .any(|earlier| proves_presence(earlier) && earlier.has_returned_before(call)),
             _ => continue,
         };
         let context = format_args!("{} returned {:?}", import.location, import.get_response());

@@ -42,8 +42,7 @@ fn check_recovery(database: &DatabaseHistory<'_>, report: &mut Report) {
         }
         let location = &next.open.location;
         let context = format_args!("it reported {durable:?}; {location} recovered {recovered:?}");
-        let is_prefix = previous.initial_state == Some(recovered.state)
-            || previous.writes.iter().any(|write| write.id == recovered.state);
+        let is_prefix = previous.has_prefix(recovered);
         report.check_call(Promise::CommitPrefix, is_prefix, previous.open, context);
         if durable.state != EMPTY_STATE {
             let holds = database.states.includes_write(recovered.state, durable.state)

@@ -60,7 +60,7 @@ define_promises! {
     DurableExport: "The next generation has every commit that an export showed",
     FreshCatalog: "Open, list and status reflect every earlier create and durable commit",
     Delete: "After a delete, the next generation starts empty",
-    AtomicImport: "An import is complete or absent, and present once it has returned",
+    AtomicImport: "An import is complete or absent, and present once it or an export has succeeded",
     ExpectedErrors: "No fault causes an SQL error, a contradiction or an internal error",
     Progress: "After the faults, every host and every database commits again",
 }

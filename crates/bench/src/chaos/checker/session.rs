@@ -2,7 +2,7 @@
 
 use super::burst::{Burst, check_bursts};
 use super::{Promise, Report};
-use crate::chaos::contents::{Write, WriteId};
+use crate::chaos::contents::{EMPTY_STATE, Write, WriteId};
 use crate::chaos::history::{Call, CallResult, Generation, Request, Response, Timestamp};
 
 /// A state that the library reported as durable.
@@ -106,6 +106,18 @@ impl<'a> Session<'a> {
         check_bursts(&calls, report);
         check_settings(&calls, report);
         Some(Self { open, generation, is_prefetched, calls, initial_state, writes, durable_points })
+    }
+
+    /// Returns whether a prefix of the commits ends at the state and the sequence of `point`. A
+    /// commit that is missing from the middle, or applied twice, changes only the sequence.
+    pub fn has_prefix(&self, point: DurablePoint) -> bool {
+        let mut states = self.initial_state.into_iter().chain(self.writes.iter().map(|it| it.id));
+        let Some(write_count) = states.position(|state| state == point.state) else { return false };
+        let vacuum_count = self.calls.iter().filter(|call| call.request == Request::Vacuum).count();
+        let commit_count = point.sequence.wrapping_sub(self.durable_points[0].sequence) as usize;
+        // The delete of an empty database changes its sequence, but not its state.
+        point.state == EMPTY_STATE
+            || (write_count..=write_count + vacuum_count).contains(&commit_count)
     }
 }
 
