@@ -53,7 +53,7 @@ export class StoppedError extends PagegateError<StopCode> {
   constructor(
     code: StopCode,
     message: string,
-    /** What is known of the call or the ticket that failed. It is undefined for any other error. */
+    /** What is known of the call, ticket or import that failed. It is undefined for other errors. */
     readonly outcome?: "unknown" | "not-applied",
     /** The identifier that a later generation's `getOutcome` resolves for that call or ticket. */
     readonly ticketId?: string,

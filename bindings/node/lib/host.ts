@@ -181,9 +181,17 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
     await awaitNative(() => this.#native.delete(name, epoch));
   }
 
-  /** Creates database `name` from an SQLite file, atomically and durably. */
-  import(path: string, name: string): Promise<void> {
-    return awaitNative(() => this.#native.import(path, name));
+  /**
+   * Creates database `name` from an SQLite file, atomically and durably. After a `StoppedError` the
+   * outcome is unknown: the database is either complete or absent.
+   */
+  async import(path: string, name: string): Promise<void> {
+    try {
+      await awaitNative(() => this.#native.import(path, name));
+    } catch (error) {
+      if (!(error instanceof StoppedError)) throw error;
+      throw new StoppedError(error.code, error.message, "unknown");
+    }
   }
 
   /** Writes database `name` to an SQLite file, atomically and without fencing its owner. */

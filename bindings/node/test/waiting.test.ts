@@ -188,6 +188,20 @@ test("a timeout fails every waiter, and warns if nobody listens", async () => {
   assert.match(String((await warning)[0]), /1 commit\(s\) of database "timeout" may be lost/);
 });
 
+test("an import that times out has an unknown outcome", async () => {
+  const path = `${cluster.directory}/import.db`;
+  await (await createDatabase(host, "import/source")).close();
+  await host.export("import/source", path);
+  const importer = await cluster.connectHost('durability_timeout = "100ms"');
+  await cluster.injectFault("latency", "1s");
+  try {
+    const expected = { code: "STOPPED_DURABILITY_TIMEOUT", outcome: "unknown" };
+    await assert.rejects(importer.import(path, "import/late"), expected);
+  } finally {
+    await cluster.injectFault("clear");
+  }
+});
+
 test("the acknowledgements that arrive while the event loop is blocked are all delivered", async () => {
   const databases = await Promise.all(
     listIntegers(600).map((index) => createDatabase(host, `batch/${index}`)),
