@@ -330,3 +330,15 @@ To name a full disk, the library replaced that timeout with `ImportRefused` when
 The nodes held the import, and it appeared after the fault. So the message was false, and Node.js gave it a generic code. It is now `ImportTimeout`, which says that the
 database is complete or absent, and has the code of any other durability timeout. The Rust client of the chaos run classifies it as the Node.js driver does.
 The checks are unchanged. Returning the plain timeout and logging the cause was the other option; a program without a log subscriber would then not learn of the full disk.
+
+## The review of three changes to the checker
+
+A sixth checker (a model that wrote neither the system nor these changes) compared each with the test that it replaced. None hid a loss of data.
+Each left a gap, which now has a test in `tests/chaos_checker.rs` or, for Node.js, in `waiting.test.ts`.
+
+| Commit | Verdict | Gap | Now |
+|---|---|---|---|
+| 6c6bb57, an import's timeout | As strict. It corrected a false message of the product, and changed no check. | The product's fix was incomplete. In Node.js the error had no `outcome`, and the manual says that a rejection without `"unknown"` was not applied. The Rust manual's table said "no" for a `Stopped` call. | The error has `outcome: "unknown"`, and both manuals name the case. |
+| | | AtomicImport, already before, excused an import after any stop, even a fence that nothing can cause. An import that timed out could also appear and then vanish. | Only a timeout leaves the outcome open, and a database that an export has shown must stay. |
+| b4e4c6d, the bits of a burst | **Less strict** in one case. | It trusts the database about which calls were refused. A synchronous call that committed and was then lost from the middle has no bit either, and the old checker reported that. The search by hand had ruled it out with sequence numbers, but the checker required only a sequence at or above the durable one. | CommitPrefix requires every recovery's sequence to equal the number of commits in its prefix, give or take the generation's `VACUUM`s. |
+| 7e60c1f, the cause of a refusal | Stricter. Its edit of the fixture only declares the refusal that the correct history already had. | It checked a burst only if its barrier succeeded, so any later stop excused a refusal. | A refusal without a cause is also a violation if a later call of the burst is durable. |
