@@ -1,5 +1,6 @@
 //! Queues a closure, and runs it at most once on a library thread.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use pagegate_host::{CallTiming, Error};
@@ -90,7 +91,9 @@ impl<T, E: From<rusqlite::Error>, F> Completion<T, E, F> {
     fn complete_commit(self, lease: Lease, value: T, end: Result<CallEnd, Error>) {
         let sql_error = end.as_ref().ok().and_then(|(result, _)| result.as_ref().err());
         let sql_error = sql_error.map(ToString::to_string);
-        self.complete(lease, end.map(|end| gate_result(value, end)), sql_error);
+        // `E::from` is the application's. Its panic must be recorded before the turn ends.
+        let result = catch_unwind(AssertUnwindSafe(|| end.map(|end| gate_result(value, end))));
+        self.complete(lease, result.unwrap_or_else(|_| Err(Error::Panicked)), sql_error);
     }
 }
 

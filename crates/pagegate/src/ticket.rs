@@ -143,7 +143,7 @@ impl Ticket {
         context: &mut Context<'_>,
     ) -> Poll<Result<(), StopReason>> {
         if let Some(Barrier { replacement, closed }) = &mut self.barrier {
-            if closed.poll_unpin(context).is_pending() {
+            if replacement.get().is_none() && closed.poll_unpin(context).is_pending() {
                 check_not_in_closure(self.commits.get_id().generation);
                 return Poll::Pending;
             }

@@ -121,3 +121,13 @@ fn output_gate_is_ordered_bounded_and_cancel_safe() {
     drop(gate);
     assert!(matches!(receive_once(), Poll::Ready(None)));
 }
+
+#[test]
+fn determined_barrier_resolves_before_its_waiters_are_woken() {
+    let commits = pagegate_host::Ticket::new(create_progress(), 0);
+    let (resolver, mut barrier) = Ticket::new_barrier(commits.clone());
+    assert!(poll_once(&mut barrier).is_pending());
+    resolver.set_ticket(Ticket::new(commits, Verdict::Prefix));
+    assert!(barrier.is_durable());
+    assert!(matches!(poll_once(&mut barrier), Poll::Ready(Ok(()))));
+}

@@ -63,6 +63,54 @@ async fn write_that_fails_after_returning_its_row_is_an_error() {
     assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM owner").await, 0);
 }
 
+/// Some accepted versions of rusqlite have safe methods that do this on a `&Connection`.
+#[tokio::test(flavor = "multi_thread")]
+async fn closure_that_replaces_a_transaction_hook_is_not_applied() {
+    use rusqlite::ffi::{sqlite3_commit_hook, sqlite3_rollback_hook};
+    let cluster = TestCluster::start().await;
+    let (_host, mut db) = create_room(&cluster).await;
+    let insert_orphan = |tx: &pagegate::Transaction<'_>| {
+        tx.query_row("INSERT INTO owner VALUES (7) RETURNING item", [], |row| row.get::<_, i64>(0))
+    };
+    for is_commit_hook in [false, true] {
+        let call = db.execute(move |tx| {
+            // SAFETY: the connection is open.
+            unsafe {
+                match is_commit_hook {
+                    true => sqlite3_commit_hook(tx.handle(), None, std::ptr::null_mut()),
+                    false => sqlite3_rollback_hook(tx.handle(), None, std::ptr::null_mut()),
+                }
+            };
+            tx.execute(INSERT_ROW, []).and_then(|_| insert_orphan(tx))
+        });
+        let result = call.durable().await;
+        assert!(matches!(result, Err(CallError::NotApplied(Error::Unsupported(_)))), "{result:?}");
+        let result = db.execute(insert_orphan).durable().await;
+        assert!(matches!(result, Err(CallError::RolledBack(_))), "{result:?}");
+    }
+    assert_eq!(query_value::<i64>(&mut db, COUNT_ROWS).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn barrier_fails_behind_a_call_whose_error_conversion_panics() {
+    struct PanickingError;
+    impl From<rusqlite::Error> for PanickingError {
+        fn from(_: rusqlite::Error) -> Self {
+            panic!("expected by the test")
+        }
+    }
+    let cluster = TestCluster::start().await;
+    let (_host, db) = create_room(&cluster).await;
+    let blocker = block_queue(&db);
+    let call = db.transaction(|tx| {
+        Ok::<_, PanickingError>(tx.execute("INSERT INTO owner VALUES (7)", []).unwrap())
+    });
+    let barrier = db.ticket();
+    drop(blocker);
+    assert!(matches!(barrier.await, Err(Error::DiscardedCall(_))));
+    assert!(matches!(call.await, Err(Error::Panicked)));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn execute_is_applied_as_a_whole_or_not_at_all() {
     let cluster = TestCluster::start().await;

@@ -19,11 +19,26 @@ pub(super) unsafe fn install_hooks(state: &ConnectionState) {
     let (handle, context) = (state.handle.get(), std::ptr::from_ref(state).cast_mut().cast());
     // SAFETY: the caller's contract keeps `context` valid.
     unsafe {
-        ffi::sqlite3_commit_hook(handle, Some(handle_commit), context);
-        ffi::sqlite3_rollback_hook(handle, Some(handle_rollback), context);
+        install_transaction_hooks(state);
         ffi::sqlite3_progress_handler(handle, PROGRESS_STEP_COUNT, Some(handle_progress), context);
         install_authorizer(state);
     }
+}
+
+/// Installs the commit hook and the rollback hook. Returns whether both were installed already.
+///
+/// # Safety
+/// As for [`install_hooks`].
+pub(super) unsafe fn install_transaction_hooks(state: &ConnectionState) -> bool {
+    let (handle, context) = (state.handle.get(), std::ptr::from_ref(state).cast_mut().cast());
+    // SAFETY: the caller's contract keeps `context` valid.
+    let previous_contexts = unsafe {
+        [
+            ffi::sqlite3_commit_hook(handle, Some(handle_commit), context),
+            ffi::sqlite3_rollback_hook(handle, Some(handle_rollback), context),
+        ]
+    };
+    previous_contexts == [context; 2]
 }
 
 fn permit_commit(state: &ConnectionState) -> bool {

@@ -25,7 +25,7 @@ use pagegate_host::{Error, LocalGeneration};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, DropBehavior, OpenFlags, Statement, ffi};
 
-use super::hooks::install_hooks;
+use super::hooks::{install_hooks, install_transaction_hooks};
 use super::linked_vfs::open_with;
 use super::math_functions::register_math_functions;
 use super::planner::connect_rtrees;
@@ -392,9 +392,15 @@ impl SqlConnection {
         connection.set_db_config(option, is_writable).map(drop)
     }
 
-    /// Resets the statements that the closure leaked, and detects an attached database.
+    /// Resets the statements that the closure leaked, and detects replaced hooks and an attached
+    /// database.
     fn end_statements(&self) {
         let state = &*self.state;
+        // SAFETY: as in `open_file`. Only the raw connection can replace a hook, and its use makes
+        // the connection private. Without the hooks, a statement's rollback may have gone unnoticed.
+        if state.is_private.get() && !unsafe { install_transaction_hooks(state) } {
+            state.record_failure(Error::Unsupported("a commit hook or a rollback hook"));
+        }
         if state.statement_count.take() > 0 || self.has_lock_in_autocommit() {
             self.reset_running_statements();
         }
