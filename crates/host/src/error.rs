@@ -140,3 +140,13 @@ impl From<StopReason> for Error {
         Self::Stopped(reason)
     }
 }
+
+impl std::str::FromStr for TicketId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        Self::parse_text(text).ok_or_else(|| {
+            Error::InvalidTicket(format!("{text:?} is not TIMELINE@EPOCH.COUNTER.NONCE:SEQUENCE"))
+        })
+    }
+}

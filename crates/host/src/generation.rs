@@ -25,7 +25,7 @@ use crate::config::{BacklogPolicy, HostConfig};
 use crate::error::Error;
 use crate::flusher_thread::Writer;
 use crate::metrics::{CallTiming, TurnWaits, WaitTimer};
-use crate::page_prefetch::Prefetcher;
+use crate::page_pacer::PagePacer;
 use crate::progress::Progress;
 use crate::registry::Registry;
 use crate::runtime::{BackgroundRuntime, join_task};
@@ -54,7 +54,10 @@ pub(crate) struct GenerationContext {
     pub registry: Registry<LocalGeneration>,
     /// Receives each generation that is used after it was idle.
     pub activations: mpsc::UnboundedSender<Weak<LocalGeneration>>,
-    pub prefetcher: Prefetcher,
+    /// Receives each generation whose background copy can continue.
+    pub prefetch_jobs: mpsc::UnboundedSender<Weak<LocalGeneration>>,
+    /// `None` if pages are fetched only on demand.
+    pub prefetch_pacer: Option<Arc<PagePacer>>,
 }
 
 /// The fields that every commit uses come first.

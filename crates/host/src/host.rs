@@ -16,6 +16,7 @@ use crate::error::Error;
 use crate::flusher_thread::build_open_request;
 use crate::generation::{GenerationContext, LocalGeneration};
 use crate::handover::{Prefetch, Prefetches};
+use crate::page_pacer::PagePacer;
 use crate::query::query_latest_state;
 use crate::registry::Registry;
 use crate::runtime::BackgroundRuntime;
@@ -42,13 +43,12 @@ impl Host {
         )?;
         let memory = Arc::new(MemoryBudget::new((config.page_cache_mib << 20) / PAGE_SIZE));
         store.fetch_map().await?;
+        let prefetch_pacer = PagePacer::new(config.prefetch_mib_per_s).map(Arc::new);
         let context = GenerationContext {
             registry: Registry::new(),
             activations: idle::start_idle_tracker(&runtime.handle),
-            prefetcher: page_prefetch::Prefetcher::start(
-                &runtime.handle,
-                config.prefetch_mib_per_s,
-            ),
+            prefetch_jobs: page_prefetch::start_prefetcher(&runtime.handle, prefetch_pacer.clone()),
+            prefetch_pacer,
             store,
         };
         Ok(Self { context: Arc::new(context), memory, local_files, prefetches: Arc::default() })

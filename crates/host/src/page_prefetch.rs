@@ -9,17 +9,16 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use pagegate_protocol::{PAGE_SIZE, count_pages};
+use pagegate_protocol::count_pages;
 use pagegate_replication::client::ReadPriority;
-use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::time::Instant;
 
 use crate::cache::PageCache;
 use crate::error::Error;
 use crate::fetch::{REQUEST_PAGE_COUNT, iter_pages};
 use crate::generation::LocalGeneration;
+use crate::page_pacer::PagePacer;
 
 /// A demand fetch may queue behind this many requests of the background copy.
 const MAX_CONCURRENT_PREFETCH_COUNT: usize = 8;
@@ -33,53 +32,24 @@ const BURST_TIMEOUT: Duration = Duration::from_millis(100);
 /// A database whose copy continues at its cache's `copy_index`.
 type PrefetchJob = Weak<LocalGeneration>;
 
-pub(crate) struct Prefetcher {
-    jobs: mpsc::UnboundedSender<PrefetchJob>,
-    /// `None` if pages are fetched only on demand.
-    pacer: Option<Arc<Pacer>>,
-}
-
-impl Prefetcher {
-    pub fn start(runtime: &Handle, prefetch_mib_per_s: usize) -> Self {
-        let (jobs, receiver) = mpsc::unbounded_channel();
-        let pacer = (prefetch_mib_per_s > 0).then(|| {
-            let page_duration =
-                Duration::from_secs(1).div_f64(((prefetch_mib_per_s << 20) / PAGE_SIZE) as f64);
-            let pacer = Arc::new(Pacer { page_duration, next_time: Mutex::new(Instant::now()) });
-            runtime.spawn(run_prefetcher(receiver, pacer.clone()));
-            pacer
-        });
-        Self { jobs, pacer }
+/// Returns the queue of a host's jobs. Without a `pacer` pages are fetched only on demand, and the
+/// queue is closed.
+pub(crate) fn start_prefetcher(
+    runtime: &Handle,
+    pacer: Option<Arc<PagePacer>>,
+) -> mpsc::UnboundedSender<PrefetchJob> {
+    let (jobs, receiver) = mpsc::unbounded_channel();
+    if let Some(pacer) = pacer {
+        runtime.spawn(run_prefetcher(receiver, pacer));
     }
-}
-
-/// Keeps the copies of a host at `prefetch_mib_per_s`.
-struct Pacer {
-    page_duration: Duration,
-    /// When the pages that have been requested are paid for.
-    next_time: Mutex<Instant>,
-}
-
-impl Pacer {
-    /// Counts `page_count` pages and returns true, unless that puts the host more than
-    /// `max_lead_count` pages ahead of its rate.
-    fn try_charge(&self, page_count: usize, max_lead_count: usize) -> bool {
-        let (mut next_time, now) = (self.next_time.lock(), Instant::now());
-        let charged_time = (*next_time).max(now) + self.page_duration * page_count as u32;
-        let is_allowed = charged_time - now <= self.page_duration * max_lead_count as u32;
-        if is_allowed {
-            *next_time = charged_time;
-        }
-        is_allowed
-    }
+    jobs
 }
 
 /// Serves the databases in turn, one request each.
-async fn run_prefetcher(mut jobs: mpsc::UnboundedReceiver<PrefetchJob>, pacer: Arc<Pacer>) {
+async fn run_prefetcher(mut jobs: mpsc::UnboundedReceiver<PrefetchJob>, pacer: Arc<PagePacer>) {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_PREFETCH_COUNT));
     while let Some(weak_generation) = jobs.recv().await {
-        let next_time = *pacer.next_time.lock();
-        tokio::time::sleep_until(next_time).await;
+        pacer.wait_until_paid().await;
         let permit = permits.clone().acquire_owned().await;
         let Some(generation) = weak_generation.upgrade() else { continue };
         let Some(prefetch) = generation.plan_prefetch() else { continue };
@@ -95,7 +65,7 @@ async fn run_prefetcher(mut jobs: mpsc::UnboundedReceiver<PrefetchJob>, pacer: A
                 Ok(false) | Err(_) => generation.cache.lock().copy_index = None,
             }
             drop(permit);
-            drop(generation.context.prefetcher.jobs.send(weak_generation));
+            drop(generation.context.prefetch_jobs.send(weak_generation));
         });
     }
 }
@@ -105,7 +75,7 @@ impl LocalGeneration {
     pub(crate) fn start_prefetch(self: &Arc<Self>) {
         let mut cache = self.cache.lock();
         if cache.copy_index.is_some() && !std::mem::replace(&mut cache.has_copy_job, true) {
-            drop(self.context.prefetcher.jobs.send(Arc::downgrade(self)));
+            drop(self.context.prefetch_jobs.send(Arc::downgrade(self)));
         }
     }
 
@@ -125,7 +95,7 @@ impl LocalGeneration {
 
     /// Requests every absent page but `requested_pages`, if they are few and the host's rate allows it.
     pub(crate) fn start_burst(self: &Arc<Self>, requested_pages: &[u32]) {
-        let Some(pacer) = &self.context.prefetcher.pacer else { return };
+        let Some(pacer) = &self.context.prefetch_pacer else { return };
         let mut cache = self.cache.lock();
         if cache.copy_index.is_none() || !cache.burst.is_empty() {
             return;

@@ -1,11 +1,8 @@
 //! The identifier of a ticket, and what became of it.
 
 use std::fmt;
-use std::str::FromStr;
 
 use pagegate_protocol::{Generation, Timeline};
-
-use crate::error::Error;
 
 /// The name of a ticket, which outlives its generation and its process. Its text is
 /// `TIMELINE@GENERATION:SEQUENCE`, with a suffix for any kind but [`TicketKind::Commits`].
@@ -43,6 +40,19 @@ impl TicketKind {
 }
 
 impl TicketId {
+    pub(crate) fn parse_text(text: &str) -> Option<Self> {
+        let (timeline, text) = match text.split_once('@') {
+            Some((timeline, text)) => (Some(timeline.parse().ok()?), text),
+            None => (None, text),
+        };
+        let (kind, text) = [TicketKind::NotApplied, TicketKind::Undetermined, TicketKind::Commits]
+            .into_iter()
+            .find_map(|kind| Some((kind, text.strip_suffix(kind.get_suffix())?)))?;
+        let (generation, sequence) = text.split_once(':')?;
+        let (generation, sequence) = (generation.parse().ok()?, sequence.parse().ok()?);
+        Some(Self { generation, sequence, timeline, kind })
+    }
+
     /// Returns the identifier of the same generation's commits up to `sequence`.
     pub fn with_sequence(self, sequence: u64) -> Self {
         Self { sequence, kind: TicketKind::Commits, ..self }
@@ -60,29 +70,6 @@ impl fmt::Display for TicketId {
             write!(formatter, "{timeline}@")?;
         }
         write!(formatter, "{}:{}{}", self.generation, self.sequence, self.kind.get_suffix())
-    }
-}
-
-impl FromStr for TicketId {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self, Error> {
-        let parse = || {
-            let (timeline, text) = match text.split_once('@') {
-                Some((timeline, text)) => (Some(timeline.parse().ok()?), text),
-                None => (None, text),
-            };
-            let (kind, text) =
-                [TicketKind::NotApplied, TicketKind::Undetermined, TicketKind::Commits]
-                    .into_iter()
-                    .find_map(|kind| Some((kind, text.strip_suffix(kind.get_suffix())?)))?;
-            let (generation, sequence) = text.split_once(':')?;
-            let (generation, sequence) = (generation.parse().ok()?, sequence.parse().ok()?);
-            Some(Self { generation, sequence, timeline, kind })
-        };
-        parse().ok_or_else(|| {
-            Error::InvalidTicket(format!("{text:?} is not TIMELINE@EPOCH.COUNTER.NONCE:SEQUENCE"))
-        })
     }
 }
 
