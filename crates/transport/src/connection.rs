@@ -18,6 +18,7 @@ use crate::credentials::{Credential, CredentialError, format_dns_name, parse_rol
 use crate::dial::connect_tcp;
 use crate::frame_rate::FrameRate;
 use crate::handshake_rate::HandshakeRate;
+use crate::path_probe::PathProbes;
 use crate::reload::ReloadingConfig;
 use crate::socket::{Socket, configure_socket};
 use crate::tls::{build_client_config, build_server_config};
@@ -101,10 +102,11 @@ impl ConnectError {
 pub struct Connection {
     reader: FrameReader,
     writer: FrameWriter,
+    pub(crate) peer_address: SocketAddr,
 }
 
 impl Connection {
-    fn new(mut stream: TlsStream<Socket>) -> io::Result<Self> {
+    fn new(mut stream: TlsStream<Socket>, peer_address: SocketAddr) -> io::Result<Self> {
         if stream.get_ref().1.alpn_protocol().and_then(WireVersion::find_supported).is_none() {
             return Err(io::Error::other(rustls::Error::NoApplicationProtocol));
         }
@@ -117,7 +119,11 @@ impl Connection {
         let is_accepted = matches!(stream, TlsStream::Server(_));
         let (read_half, write_half) = tokio::io::split(stream);
         let reader = FrameReader::new(read_half, activity.clone());
-        Ok(Self { reader, writer: FrameWriter::new(write_half, activity, is_accepted) })
+        Ok(Self {
+            reader,
+            writer: FrameWriter::new(write_half, activity, is_accepted),
+            peer_address,
+        })
     }
 
     /// Returns the two directions. The socket closes when both are dropped.
@@ -128,21 +134,25 @@ impl Connection {
 
 /// Opens connections to nodes with the current contents of one credential file.
 #[derive(Clone)]
-pub struct Connector(Arc<ReloadingConfig<ClientConfig>>);
+pub struct Connector {
+    config: Arc<ReloadingConfig<ClientConfig>>,
+    pub(crate) path_probes: Arc<PathProbes>,
+}
 
 impl Connector {
     pub fn new(credential: &Credential) -> Result<Self, CredentialError> {
-        Ok(Self(Arc::new(ReloadingConfig::new(credential, build_client_config)?)))
+        let config = Arc::new(ReloadingConfig::new(credential, build_client_config)?);
+        Ok(Self { config, path_probes: Arc::default() })
     }
 
     /// Returns when the certificate for new connections expires. It waits at most 50 ms for the file.
     pub fn get_expiry(&self) -> SystemTime {
-        self.0.get_expiry()
+        self.config.get_expiry()
     }
 
     /// Logs a warning every hour while the certificate is near its expiry. It never returns.
     pub async fn monitor_expiry(self) {
-        self.0.monitor_expiry().await;
+        self.config.monitor_expiry().await;
     }
 
     /// Connects to `node`. Succeeds only if the server is that node and accepts the credential.
@@ -151,11 +161,12 @@ impl Connector {
             let server_name = ServerName::try_from(format_dns_name(Role::Node(node.id)))
                 .expect("a role is a valid DNS name");
             let addresses = lookup_host(&node.address).await?.collect();
-            let mut socket = configure_socket(connect_tcp(addresses).await?)?;
+            let stream = connect_tcp(addresses).await?;
+            let (address, mut socket) = (stream.peer_addr()?, configure_socket(stream)?);
             socket.get_mut().congestion = Some(CongestionSampler::default());
-            let connector = TlsConnector::from(self.0.load_config().await);
+            let connector = TlsConnector::from(self.config.load_config().await);
             let mut connection =
-                Connection::new(connector.connect(server_name, socket).await?.into())?;
+                Connection::new(connector.connect(server_name, socket).await?.into(), address)?;
             // A TLS 1.3 client finishes its handshake before the server verifies its certificate.
             connection.reader.expect_frame().await?;
             Ok(connection)
@@ -215,7 +226,7 @@ impl Acceptor {
             let role = certificate
                 .and_then(parse_role)
                 .ok_or_else(|| io::Error::other("the client certificate has no pagegate role"))?;
-            let mut connection = Connection::new(stream.into())?;
+            let mut connection = Connection::new(stream.into(), address)?;
             connection.reader.frame_rate = Some(self.frame_rate.clone());
             connection.writer.advertised_rate =
                 (role == Role::Host).then(|| (self.frame_rate.clone(), Duration::ZERO));

@@ -17,6 +17,7 @@ mod handshake_rate;
 mod latency;
 mod link;
 mod listen;
+mod path_probe;
 mod reload;
 mod rpc;
 mod send_queue;

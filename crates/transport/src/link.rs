@@ -7,6 +7,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,7 +22,8 @@ use crate::{ConnectError, Connection, Connector, FrameReader, SendQueue};
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// A silence that follows another within this time suggests an overloaded node, to which each
-/// handshake adds load. The replacement then waits, twice as long each time.
+/// handshake adds load. The replacement then waits, twice as long each time, unless the path to the
+/// node fails and recovers meanwhile.
 const REPEATED_SILENCE_PERIOD: Duration = Duration::from_secs(10);
 const MIN_REPLACEMENT_DELAY: Duration = Duration::from_millis(250);
 const MAX_REPLACEMENT_DELAY: Duration = Duration::from_secs(8);
@@ -139,6 +141,7 @@ impl Driver {
         loop {
             let connected_at = Instant::now();
             self.report_up();
+            let address = connection.peer_address;
             let (reader, writer) = connection.into_split();
             let activity = reader.activity.clone();
             let result = tokio::select! {
@@ -146,7 +149,9 @@ impl Driver {
                 result = self.queue.write_to(writer) => {
                     result.and(Err(io::Error::other("the send queue was closed")))
                 }
-                replacement = self.replace_when_silent(&activity, &mut silences) => Ok(replacement),
+                replacement = self.replace_when_silent(address, &activity, &mut silences) => {
+                    Ok(replacement)
+                }
             };
             connection = match result {
                 Ok(replacement) => replacement,
@@ -183,9 +188,11 @@ impl Driver {
         }
     }
 
-    /// Returns a new connection that was established while that of `activity` stayed silent.
+    /// Returns a new connection that was established while that of `activity`, to `address`, stayed
+    /// silent.
     async fn replace_when_silent(
         &self,
+        address: SocketAddr,
         activity: &Activity,
         silences: &mut SilenceHistory,
     ) -> Connection {
@@ -195,7 +202,10 @@ impl Driver {
             self.report_down(ConnectError::new(&self.node, error));
             let delay = silences.start_silence(Instant::now());
             let connect = async {
-                tokio::time::sleep(delay).await;
+                if !delay.is_zero() {
+                    let recovery = self.connector.path_probes.wait_for_recovery(address);
+                    _ = tokio::time::timeout(delay, recovery).await;
+                }
                 self.connect_with_retries(&mut Backoff(MIN_BACKOFF)).await
             };
             let replacement = tokio::select! {

@@ -63,7 +63,6 @@ pub(super) async fn accept_connections(
         match listener.accept().await {
             Ok((stream, address)) => {
                 has_failed = false;
-                server.monitor.accepted_count.fetch_add(1, Relaxed);
                 let (server, acceptor) = (server.clone(), acceptor.clone());
                 let runtime = commit_threads.select_runtime();
                 tasks.spawn(async move {
@@ -99,6 +98,7 @@ async fn serve_connection(
         TcpStream::from_std(stream)
     })?;
     let (role, connection) = acceptor.accept(stream).await?;
+    server.monitor.accepted_count.fetch_add(1, Relaxed);
     let bulk_request = Arc::new(Notify::new());
     let mut exchange =
         Box::pin(exchange_frames(server.clone(), id, role, connection, bulk_request.clone()));

@@ -186,7 +186,7 @@ fn render_metrics(server: &Server, health: &ClusterHealth) -> String {
     for (name, help, value) in [
         (
             "handshakes",
-            "Connections accepted since the start",
+            "Connections authenticated since the start",
             server.monitor.accepted_count.load(Relaxed),
         ),
         ("checkpoints", "Completed checkpoints", status.checkpoint_count),

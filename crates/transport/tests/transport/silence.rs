@@ -5,6 +5,7 @@ use std::time::Duration;
 use pagegate_protocol::Role;
 use pagegate_transport::{Link, LinkEvent, SendQueue};
 use rustix::fs::{CWD, Mode, mkfifoat};
+use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::timeout;
 
@@ -57,6 +58,35 @@ async fn a_paused_node_keeps_its_connection_and_gets_no_stale_queue() {
         stale_count += 1;
     }
     assert!(stale_count < sent_count, "only the kernel's buffers remain");
+}
+
+#[tokio::test]
+async fn repeated_silences_spare_a_slow_node_and_do_not_delay_the_end_of_a_partition() {
+    let (link, mut events, server, _authority) = start_link().await;
+    let (_, _reader, mut writer) = server.accept_connection().await.unwrap();
+    let mut start_silence = async || {
+        assert!(matches!(receive_event(&mut events).await, LinkEvent::Up));
+        assert!(link.send(b"request"));
+        assert!(matches!(receive_event(&mut events).await, LinkEvent::Down(_)));
+    };
+    // The seventh silence delays its replacement by 8 s.
+    for _ in 0..6 {
+        start_silence().await;
+        writer.write_frame(&[]).await.unwrap();
+    }
+    start_silence().await;
+    let accept_replacement = async || while server.accept_connection().await.is_err() {};
+    let result = timeout(Duration::from_secs(1), accept_replacement()).await;
+    assert!(result.is_err(), "a node that answers each SYN received a handshake");
+
+    // While the listener's backlog is full, the kernel drops each SYN.
+    rustix::net::listen(&server.listener, 0).unwrap();
+    let queued = timeout(Duration::from_secs(1), TcpStream::connect(&server.node.address)).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    drop(queued);
+    rustix::net::listen(&server.listener, 128).unwrap();
+    let result = timeout(Duration::from_secs(3), accept_replacement()).await;
+    assert!(result.is_ok(), "the replacement waited for its delay after the partition");
 }
 
 #[tokio::test]
