@@ -24,7 +24,7 @@ use crate::verification::Outcomes;
 use crate::workload::Overrides;
 
 /// Starts every connection, in both directions.
-const GREETING: &[u8; 16] = b"pagegate-bench/4";
+const GREETING: &[u8; 16] = b"pagegate-bench/5";
 
 /// Everything from which a host derives the schedule and its engine.
 #[derive(Clone, Serialize, Deserialize)]
@@ -60,6 +60,8 @@ pub struct ActorState {
     pub actor: u32,
     pub cursor: Cursor,
     pub outcomes: Outcomes,
+    /// When its latest result was released, or 0.
+    pub last_reply_ns: u64,
 }
 
 /// From the coordinator to a host, in the order of a run.

@@ -83,6 +83,8 @@ pub struct Window {
     pub displaced: Histogram,
     /// The part of `displaced` that arrived after the open had returned.
     pub resumed: Histogram,
+    /// For each actor of a host that has left, how long an arrival waited without any reply.
+    pub pause: Histogram,
     /// The local commits of quiet actors, which are not in `commit`.
     pub quiet_commit: Histogram,
     /// The part of `refused_count` that belongs to quiet actors.
@@ -101,6 +103,7 @@ impl Window {
         self.watched.merge_histogram(&other.watched);
         self.displaced.merge_histogram(&other.displaced);
         self.resumed.merge_histogram(&other.resumed);
+        self.pause.merge_histogram(&other.pause);
         self.quiet_commit.merge_histogram(&other.quiet_commit);
         self.quiet_refused_count += other.quiet_refused_count;
     }
@@ -219,6 +222,13 @@ impl Recorder {
         if let Some(now_ns) = now_ns.filter(|now_ns| *now_ns < self.end_ns) {
             self.update_window(now_ns, |window| window.durable_count += 1);
         }
+    }
+
+    /// Records that `arrival`, the first on this host, completed at `now_ns`. The previous host
+    /// released its last reply at `last_reply_ns`.
+    pub fn record_pause(&self, arrival: Arrival, last_reply_ns: u64, now_ns: u64) {
+        let pause_us = now_ns.saturating_sub(last_reply_ns.max(arrival.time_ns)).div_ceil(1000);
+        self.update_window(arrival.time_ns, |window| window.pause.record_values(pause_us, 1));
     }
 
     pub fn take_windows(&self) -> Windows {

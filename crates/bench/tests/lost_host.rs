@@ -91,5 +91,7 @@ fn a_deploy_hands_every_actor_to_the_successor() {
         assert_eq!(report["left_hosts"][0]["successor"], 1);
         assert_eq!(report["failed_count"], 0);
         assert_eq!(report["open_ms"]["count"], report["left_hosts"][0]["actor_count"]);
+        assert_eq!(report["pause_ms"]["count"], report["open_ms"]["count"]);
+        assert!(report["pause_ms"]["max"].as_f64() <= report["open_ms"]["max"].as_f64());
     }
 }

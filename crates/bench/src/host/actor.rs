@@ -5,7 +5,7 @@
 //! receives the results from that gate, as the task that answers the players would.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -34,6 +34,7 @@ pub struct Results {
     pub outcomes: Mutex<Outcomes>,
     /// Whether the session has failed, so that the next arrival must reopen the database.
     has_failed: AtomicBool,
+    last_reply_ns: AtomicU64,
 }
 
 /// How an actor comes to a host.
@@ -67,9 +68,13 @@ pub async fn run_actor<E: Engine>(
     state: ActorState,
     origin: Origin<E::Session>,
 ) -> Notice {
-    let ActorState { actor: index, cursor, outcomes } = state;
-    let has_failed = AtomicBool::new(false);
-    let results = Arc::new(Results { actor: index, outcomes: outcomes.into(), has_failed });
+    let ActorState { actor: index, cursor, outcomes, last_reply_ns } = state;
+    let results = Arc::new(Results {
+        actor: index,
+        outcomes: outcomes.into(),
+        has_failed: AtomicBool::new(false),
+        last_reply_ns: last_reply_ns.into(),
+    });
     load.actor_results.lock().insert(index, Arc::clone(&results));
     let result = Actor { index, load, results, room: None }.run_schedule(cursor, origin).await;
     result.unwrap_or_else(|error| Notice::Failed(format!("actor {index}: {error:#}")))
@@ -144,7 +149,8 @@ impl<E: Engine> Actor<E> {
         load.actor_results.lock().remove(&index);
         let mut outcomes = std::mem::take(&mut *self.results.outcomes.lock());
         outcomes.arrival_count = cursor.arrival_count;
-        let state = ActorState { actor: index, cursor, outcomes };
+        let last_reply_ns = self.results.last_reply_ns.load(Ordering::Relaxed);
+        let state = ActorState { actor: index, cursor, outcomes, last_reply_ns };
         Ok(match destination {
             Some(destination) => Notice::Handoff { destination, state },
             None => Notice::Finished(state),
@@ -297,6 +303,11 @@ impl Results {
                         + u64::from(!get_transaction().read_only)
                 });
                 outcomes.acknowledge_arrival(sequence, commit_count);
+                if arrival.opens_database && arrival.is_displaced {
+                    let last_reply_ns = self.last_reply_ns.load(Ordering::Relaxed);
+                    load.recorder.record_pause(arrival, last_reply_ns, now_ns);
+                }
+                self.last_reply_ns.store(now_ns, Ordering::Relaxed);
                 match now_ns <= load.deadline_ns {
                     true => load.recorder.record_ticket(arrival, Some(now_ns)),
                     false => load.record_failure(self.actor, arrival, DRAIN_TIMEOUT),

@@ -153,6 +153,7 @@ pub struct Report {
     /// The tickets of actors in the 10 s after they came from a host that was lost or has left.
     pub displaced_ms: Percentiles,
     pub resumed_ms: Percentiles,
+    pub pause_ms: Percentiles,
     pub open_ms: Percentiles,
     pub heavy_ms: Percentiles,
     pub quiet_commit_us: Percentiles,
@@ -302,6 +303,7 @@ impl Report {
             watched_ms: Percentiles::compute(&total.watched, MICROS_PER_MILLI),
             displaced_ms: Percentiles::compute(&total.displaced, MICROS_PER_MILLI),
             resumed_ms: Percentiles::compute(&total.resumed, MICROS_PER_MILLI),
+            pause_ms: Percentiles::compute(&total.pause, MICROS_PER_MILLI),
             open_ms: Percentiles::compute(&total.open, MICROS_PER_MILLI),
             heavy_ms: Percentiles::compute(&total.heavy, MICROS_PER_MILLI),
             quiet_commit_us: Percentiles::compute(&total.quiet_commit, 1.0),

@@ -62,6 +62,7 @@ impl Report {
             ("watched, ms", &self.watched_ms),
             ("displaced, ms", &self.displaced_ms),
             ("resumed, ms", &self.resumed_ms),
+            ("pause, ms", &self.pause_ms),
         ];
         let periods = self
             .periods
