@@ -188,6 +188,12 @@ test("the Rust actor example keeps its scores", async () => {
   assert.match(await runExample(), /ada has 14 points\n$/);
 });
 
+test("the Rust transfer example moves gold across a deploy", async () => {
+  const path = join(process.env.PAGEGATE_OUTPUT_DIRECTORY ?? "", "pagegate-transfer-example");
+  const { stdout } = await runProgram(path, [cluster.configPath]);
+  assert.equal(stdout, "example/market has 999970 gold, and example/castle has 1000030\n");
+});
+
 test(
   "loading the addon keeps the process's setting of huge pages",
   { skip: process.platform !== "linux" },
