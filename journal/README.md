@@ -20,6 +20,7 @@ the [manual](../README.md) describes the current product.
 - [Checks for results that are false](false-results.md)
 - [The shape of the fenced log](fenced-log.md)
 - [The figures of release 0.1.0](figures-of-0.1.0.md)
+- [Handing rooms over](handover.md)
 - [Health by progress](health.md)
 - [Bounding the backlog, send queues included](host-backlog.md)
 - [Capturing commits in a VFS](host-commit-capture.md)
@@ -50,6 +51,7 @@ the [manual](../README.md) describes the current product.
 - [Silent connections and silent peers](silent-connections.md)
 - [One million seeds](simulation-million.md)
 - [Deterministic simulation](simulation.md)
+- [Explaining a slow call](slow-calls.md)
 - [The `sql` shell: when a row may be printed](sql-shell.md)
 - [Checking the capture against stock SQLite](sqlite-capture.md)
 - [The loadable SQLite extension](sqlite-extension.md)
