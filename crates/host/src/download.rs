@@ -18,8 +18,8 @@ use crate::flusher_thread::build_open_request;
 use crate::query::query_database;
 use crate::store_client::StoreClient;
 
-/// How long the first replica may be silent before the export asks the quorum again. It doubles
-/// with each attempt.
+/// How long the first replica may be silent before the export asks the quorum again, if that is
+/// at most half of `open_timeout`. It doubles with each attempt.
 const INITIAL_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -39,7 +39,7 @@ pub(crate) async fn download_database<T: Send + 'static>(
     let (mut node, mut state) = query_existing_state(&store, &name).await?;
     let _memory = store.reserve_file_memory(state.file_size.max(MIN_RESERVED_BYTES)).await;
     let deadline = Instant::now() + store.config.open_timeout;
-    let mut silence_timeout = INITIAL_SILENCE_TIMEOUT;
+    let mut silence_timeout = INITIAL_SILENCE_TIMEOUT.min(store.config.open_timeout / 2);
     loop {
         let reason = match pull_log(&store, node, &name, silence_timeout).await {
             Ok(transfer) => {

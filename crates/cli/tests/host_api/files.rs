@@ -136,6 +136,29 @@ async fn export_tolerates_a_paused_node_and_protects_its_target() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn export_replaces_a_silent_source_within_a_short_open_timeout() {
+    let mut cluster = TestCluster::start().await;
+    let host =
+        cluster.connect_host_with(|config| config.open_timeout = Duration::from_secs(5)).await;
+    let mut db = host.open_or_create("room").await.unwrap();
+    run_durably(&mut db, &build_seed_sql(10)).await;
+    let expected = load_items(&mut db).await;
+    cluster.inject_fault(None, Fault::SetLatency("200ms".parse().unwrap())).await;
+    for index in 0..3 {
+        let target = cluster.get_scratch_path(format!("export-{index}.db"));
+        // The query takes one round trip, and the copy at least two more.
+        let pause = async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            cluster.pause_node(index).unwrap();
+        };
+        tokio::join!(host.export("room", &target), pause).0.unwrap();
+        assert!(read_items(&Connection::open(&target).unwrap()).unwrap() == expected);
+        cluster.resume_node(index).unwrap();
+        cluster.wait_until_ready().await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn export_omits_a_commit_that_only_one_replica_holds() {
     let cluster = TestCluster::start().await;
     let partition_node = async |index, hosts, peers: &[u32]| {
