@@ -58,7 +58,10 @@ impl Client {
         if !silent.is_empty() {
             count_branch("client: silent nodes reported");
             let request = Request::ReportSilentNodes(Vec::from_iter(silent));
-            output.send(&Vec::from_iter(recipients), &request);
+            let recipients = Vec::from_iter(recipients);
+            output.send(&recipients, &request);
+            // A silent node may have another address, which changes no epoch and stalls no session.
+            output.send(&recipients, &Request::GetMap { known_version: self.map.version });
         }
     }
 }

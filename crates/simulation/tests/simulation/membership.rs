@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use pagegate_protocol::NodeId;
 use pagegate_protocol::admin::ShardCondition;
+use pagegate_protocol::{ClusterMap, NodeId};
 use pagegate_replication::client::{OpenError, OpenMode};
 use pagegate_simulation::Endpoint::{Host, Node};
 use pagegate_simulation::{LinkMode, Profile, SessionState, Simulation, Termination, Write};
@@ -171,6 +171,22 @@ fn a_host_finds_its_shard_through_a_node_that_was_never_a_member() {
     simulation.set_all_link_modes(Host(0), LinkMode::Deliver);
     assert_eq!(simulation.get_host_map(0).version, 1);
     simulation.write_durably(session, Write::Small);
+    simulation.check_recovery();
+}
+
+#[test]
+fn a_host_that_commits_without_a_member_learns_its_new_address_within_three_seconds() {
+    let (mut simulation, session) = start_cluster();
+    simulation.set_link_mode(Host(0), Node(C), LinkMode::Drop);
+    let mut map = ClusterMap::clone(simulation.get_map());
+    map.set_address(NodeId(C as u32), "moved:7400".to_owned()).unwrap();
+    simulation.commit_map(map);
+    simulation.publish_map(&[A, B]);
+    for _ in 0..30 {
+        simulation.send_write(session, Write::Small);
+        simulation.run_for(Duration::from_millis(100));
+    }
+    assert_eq!(simulation.get_host_map(0), simulation.get_map());
     simulation.check_recovery();
 }
 
