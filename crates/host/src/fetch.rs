@@ -2,6 +2,7 @@
 //! flusher thread never waits for a database's lock or for the local disk.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use pagegate_protocol::{FetchedPage, Page, count_pages};
 use pagegate_replication::client::ReadPriority;
@@ -18,27 +19,34 @@ pub(crate) const REQUEST_PAGE_COUNT: usize = 128;
 const BULK_PAGE_COUNT: usize = 4096;
 
 impl LocalGeneration {
-    /// Fetches `page_index` and the pages that are likely to be needed next. `plan_read_ahead`
-    /// returns absent pages, the most likely first, starting with `page_index`.
+    /// Fetches `page_index` and the pages that are likely to be needed next, after `miss_count`
+    /// earlier misses of the same transaction. `plan_read_ahead` returns at most its second argument
+    /// of absent pages, the most likely first, starting with `page_index`.
     pub async fn fetch_missing_page(
         self: &Arc<Self>,
         page_index: u32,
-        plan_read_ahead: impl FnOnce(&PageCache) -> Vec<u32>,
+        miss_count: u32,
+        plan_read_ahead: impl Fn(&PageCache, usize) -> Vec<u32>,
     ) -> Result<(), Error> {
         let _timer = WaitTimer::new(&self.turn_waits.pages_us);
         self.wait_for_burst(page_index).await;
+        let is_congested = self.context.miss_latency.is_congested();
         let (pages, min_flushed, request_sequence) = {
             let mut cache = self.cache.lock();
             if !cache.is_absent(page_index) {
                 return Ok(());
             }
-            let mut pages = plan_read_ahead(&cache);
+            let mut pages = plan_read_ahead(&cache, usize::MAX);
             // A page that neither memory nor the local files can keep is not worth fetching.
             let retainable_count = cache.count_retainable_pages().max(1);
             let remainder = pages.iter().skip(retainable_count);
             let local_count =
                 remainder.take_while(|index| cache.allocate_local_page(**index)).count();
-            pages.truncate(retainable_count + local_count);
+            // While space or the link is scarce, only a transaction that keeps missing reads ahead.
+            if retainable_count + local_count < pages.len() || is_congested {
+                let max_count = 4_usize.saturating_pow(miss_count);
+                pages = plan_read_ahead(&cache, max_count.min(retainable_count + local_count));
+            }
             (pages, cache.get_eviction_sequence(), cache.get_sequence())
         };
         // The missed page is installed last, so that the others cannot evict it.
@@ -46,10 +54,15 @@ impl LocalGeneration {
         let responses: Vec<_> = requests
             .map(|pages| self.writer.fetch_pages(pages.to_vec(), min_flushed, ReadPriority::Miss))
             .collect();
-        self.start_burst(&pages);
-        let mut missed_page = None;
+        if !is_congested {
+            self.start_burst(&pages);
+        }
+        let (mut missed_page, mut start_time) = (None, Some(Instant::now()));
         for response in responses {
             let mut pages = response.await?;
+            if let Some(start_time) = start_time.take() {
+                self.context.miss_latency.record_miss(start_time.elapsed());
+            }
             let position = pages.iter().position(|page| page.page_index == page_index);
             missed_page = position.map(|position| pages.remove(position)).or(missed_page);
             self.install_pages(&pages, request_sequence);
@@ -82,11 +95,12 @@ impl LocalGeneration {
                         .into(),
                 ));
             }
-            let list_absent_pages = |cache: &PageCache| {
+            let list_absent_pages = |cache: &PageCache, max_count: usize| {
                 let candidates = page_index..count_pages(cache.get_file_size());
-                candidates.filter(|index| cache.is_absent(*index)).take(BULK_PAGE_COUNT).collect()
+                let absent_pages = candidates.filter(|index| cache.is_absent(*index));
+                absent_pages.take(BULK_PAGE_COUNT.min(max_count)).collect()
             };
-            self.fetch_missing_page(page_index, list_absent_pages).await?;
+            self.fetch_missing_page(page_index, u32::MAX, list_absent_pages).await?;
         }
     }
 

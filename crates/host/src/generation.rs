@@ -25,6 +25,7 @@ use crate::config::{BacklogPolicy, HostConfig};
 use crate::error::Error;
 use crate::flusher_thread::Writer;
 use crate::metrics::{CallTiming, TurnWaits, WaitTimer};
+use crate::miss_latency::MissLatency;
 use crate::page_pacer::PagePacer;
 use crate::progress::Progress;
 use crate::registry::Registry;
@@ -58,6 +59,7 @@ pub(crate) struct GenerationContext {
     pub prefetch_jobs: mpsc::UnboundedSender<Weak<LocalGeneration>>,
     /// `None` if pages are fetched only on demand.
     pub prefetch_pacer: Option<Arc<PagePacer>>,
+    pub miss_latency: MissLatency,
 }
 
 /// The fields that every commit uses come first.

@@ -49,6 +49,7 @@ impl Host {
             activations: idle::start_idle_tracker(&runtime.handle),
             prefetch_jobs: page_prefetch::start_prefetcher(&runtime.handle, prefetch_pacer.clone()),
             prefetch_pacer,
+            miss_latency: Default::default(),
             store,
         };
         Ok(Self { context: Arc::new(context), memory, local_files, prefetches: Arc::default() })

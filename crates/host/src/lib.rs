@@ -20,6 +20,7 @@ mod handover;
 mod host;
 mod idle;
 mod metrics;
+mod miss_latency;
 mod page_pacer;
 mod page_prefetch;
 mod progress;

@@ -28,19 +28,24 @@ pub async fn fetch_with_read_ahead(
     page_index: u32,
     miss_count: u32,
 ) -> Result<(), Error> {
-    generation
-        .fetch_missing_page(page_index, |cache| plan_read_ahead(cache, page_index, miss_count))
-        .await
+    let plan =
+        |cache: &PageCache, max_count| plan_read_ahead(cache, page_index, miss_count, max_count);
+    generation.fetch_missing_page(page_index, miss_count, plan).await
 }
 
 /// Returns absent pages, the most likely first, starting with `page_index` if it is absent.
-/// Their number grows fourfold with `miss_count`, so that a scan needs few round trips.
+/// Their number grows fourfold with `miss_count` up to `max_count`, so that a scan needs few round trips.
 ///
 /// A write to a leaf may rebalance it with its b-tree siblings and allocate from the freelist,
 /// and a scan continues with those siblings. Overflow pages usually follow in the file.
-pub fn plan_read_ahead(cache: &PageCache, page_index: u32, miss_count: u32) -> Vec<u32> {
-    let limit =
-        (MIN_READ_AHEAD_PAGE_COUNT << (2 * miss_count.min(8))).min(MAX_READ_AHEAD_PAGE_COUNT);
+pub fn plan_read_ahead(
+    cache: &PageCache,
+    page_index: u32,
+    miss_count: u32,
+    max_count: usize,
+) -> Vec<u32> {
+    let max_count = max_count.min(MAX_READ_AHEAD_PAGE_COUNT);
+    let limit = (MIN_READ_AHEAD_PAGE_COUNT << (2 * miss_count.min(8))).min(max_count);
     let header = cache.peek_page(0);
     let header = header.and_then(|page| page.first_chunk().map(SqliteHeader));
     let header = header.filter(|header| header.get_page_size() == PAGE_SIZE);

@@ -35,7 +35,7 @@ fn read_ahead_includes_the_freelist_trunk_and_scattered_siblings() {
     }
     let freelist_trunk = u32::from_be_bytes(image[32..36].try_into().unwrap()) - 1;
     for window in leaves.windows(5) {
-        let pages = plan_read_ahead(&cache, window[2], 0);
+        let pages = plan_read_ahead(&cache, window[2], 0, usize::MAX);
         assert_eq!((pages[0], pages.len()), (window[2], 16));
         assert!(window.iter().chain([&freelist_trunk]).all(|index| pages.contains(index)));
     }
@@ -55,7 +55,7 @@ fn read_ahead_accepts_arbitrary_pages() {
             (page[0], page[16], page[17]) = (5, 16, 0);
             cache.install_page(page_index, &page, 0);
         }
-        let mut pages = plan_read_ahead(&cache, 14, miss_count);
+        let mut pages = plan_read_ahead(&cache, 14, miss_count, usize::MAX);
         assert!(pages[0] == 14 && pages.iter().all(|index| (8..1000).contains(index)));
         pages.sort_unstable();
         assert!(pages.windows(2).all(|pair| pair[0] < pair[1]));

@@ -92,6 +92,42 @@ async fn rooms_that_exceed_both_caches_commit_within_the_memory_limit() {
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rooms_with_few_cached_pages_fetch_little_more_than_they_read() {
+    const SMALL_ROOM_COUNT: usize = 20;
+    const LOOKUP_COUNT: usize = 50;
+    let cluster = TestCluster::start().await;
+    let host = cluster
+        .connect_host_with(|config| {
+            (config.page_cache_mib, config.local_file_limit_mib) = (1, 0);
+            config.sqlite_cache_kib = 40;
+        })
+        .await;
+    let mut rooms = Vec::new();
+    for index in 0..SMALL_ROOM_COUNT {
+        let mut db = host.open_or_create(&format!("room/{index}")).await.unwrap();
+        run_durably(&mut db, &build_seed_sql(ROOM_ROW_COUNT)).await;
+        rooms.push(db);
+    }
+    let count_fetched = || host.get_statistics().fetched_page_count as usize;
+    let initial_count = count_fetched();
+    for lookup in 0..LOOKUP_COUNT {
+        let id = 1 + lookup * 457 % ROOM_ROW_COUNT;
+        let sql = format!("SELECT length(payload) FROM item WHERE id = {id}");
+        for db in &mut rooms {
+            assert_eq!(query_value::<i64>(db, &sql).await, 1000);
+        }
+    }
+    let lookup_page_count = count_fetched() - initial_count;
+    assert!(lookup_page_count <= 2 * SMALL_ROOM_COUNT * LOOKUP_COUNT, "{lookup_page_count} pages");
+
+    let initial_count = count_fetched();
+    let row_count = rooms[0].execute(|tx| scan_items(tx)).durable().await.unwrap();
+    let scan_page_count = count_fetched() - initial_count;
+    assert_eq!(row_count, ROOM_ROW_COUNT as i64);
+    assert!(scan_page_count <= 2 * ROOM_PAGE_COUNT, "{scan_page_count} pages");
+}
+
 /// Truncates the unnamed files that this process has open in `directory`.
 fn truncate_local_files(directory: &Path) {
     let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.path());

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use pagegate_protocol::{DatabaseName, PAGE_SIZE, Page, compute_checksum};
 use parking_lot::Mutex;
@@ -28,6 +29,9 @@ const FILE_COUNT: usize = 16;
 
 const MAX_RETAINED_DATABASE_COUNT: usize = 1 << 16;
 
+/// For this long after a failed write, no page is fetched in order to be stored.
+const WRITE_FAILURE_PERIOD: Duration = Duration::from_secs(5);
+
 /// The stored checksum of a page that has no local copy.
 const ABSENT: u32 = 0;
 
@@ -36,6 +40,7 @@ pub struct LocalFiles {
     files: Vec<File>,
     extent_limit: u32,
     state: Mutex<Allocation>,
+    last_write_failure: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -99,7 +104,8 @@ impl LocalFiles {
             create_files().map_err(Error::wrap_io("use cache_directory", &directory))?;
         let extent_limit =
             (limit_bytes.min(free_bytes / 2) / EXTENT_BYTES).try_into().unwrap_or(u32::MAX);
-        Ok(Arc::new(Self { directory, files, extent_limit, state: Mutex::default() }))
+        let (state, last_write_failure) = Default::default();
+        Ok(Arc::new(Self { directory, files, extent_limit, state, last_write_failure }))
     }
 
     pub fn get_used_bytes(&self) -> usize {
@@ -125,6 +131,18 @@ impl LocalFiles {
             state.evict_oldest_retained()?;
         };
         Some(Extent { id, checksums: [ABSENT; EXTENT_PAGE_COUNT] })
+    }
+
+    fn is_failing(&self) -> bool {
+        self.last_write_failure.lock().is_some_and(|time| time.elapsed() < WRITE_FAILURE_PERIOD)
+    }
+
+    fn record_write_failure(&self, error: &std::io::Error) {
+        if !self.is_failing() {
+            let directory = self.directory.display();
+            tracing::warn!(%directory, %error, "cannot write to cache_directory; pages are fetched on demand");
+        }
+        *self.last_write_failure.lock() = Some(Instant::now());
     }
 
     fn locate_page(&self, extent: &Extent, slot: usize) -> (&File, u64) {
@@ -184,8 +202,13 @@ impl LocalPages {
             && compute_stored_checksum(page) == extent.checksums[slot]
     }
 
-    /// Allocates the extent of `page_index` if needed. Returns false if the files are full.
+    /// Allocates the extent of `page_index` if needed. Returns false if the files are full, or if a
+    /// write to them has recently failed.
     pub fn allocate(&mut self, page_index: u32) -> bool {
+        !self.files.is_failing() && self.allocate_missing_extent(page_index)
+    }
+
+    fn allocate_missing_extent(&mut self, page_index: u32) -> bool {
         let (position, _) = split_index(page_index);
         if self.extents.len() <= position {
             // This is most of an idle database's memory, so it grows by an eighth, and does not double.
@@ -205,12 +228,13 @@ impl LocalPages {
     pub fn write(&mut self, mut page_index: u32, mut pages: &[Page]) -> bool {
         while !pages.is_empty() {
             let (position, slot) = split_index(page_index);
-            self.allocate(page_index);
+            self.allocate_missing_extent(page_index);
             let Some(extent) = &mut self.extents[position] else { return false };
             let (run, remainder) =
                 pages.split_at(pages.len().min(MAX_WRITE_PAGE_COUNT - slot % MAX_WRITE_PAGE_COUNT));
             let (file, offset) = self.files.locate_page(extent, slot);
-            if file.write_all_at(run.as_flattened(), offset).is_err() {
+            if let Err(error) = file.write_all_at(run.as_flattened(), offset) {
+                self.files.record_write_failure(&error);
                 return false;
             }
             for (checksum, page) in extent.checksums[slot..].iter_mut().zip(run) {
@@ -289,4 +313,24 @@ fn split_index(page_index: u32) -> (usize, usize) {
 
 fn compute_stored_checksum(page: &Page) -> u32 {
     compute_checksum(page).max(ABSENT + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_space_is_promised_for_a_period_after_a_failed_write() {
+        let mut files = LocalFiles::create(Some(&std::env::temp_dir()), 1 << 20).unwrap();
+        let read_only = tempfile::NamedTempFile::new().unwrap();
+        Arc::get_mut(&mut files).unwrap().files[0] = File::open(read_only.path()).unwrap();
+        let (mut failing, mut other) =
+            (LocalPages::new(files.clone()), LocalPages::new(files.clone()));
+        assert!(failing.allocate(0) && other.allocate(0));
+        assert!(!failing.write(0, &[[1; PAGE_SIZE]]));
+        assert!(!failing.allocate(0) && !other.allocate(0));
+        assert!(other.write(0, &[[1; PAGE_SIZE]]), "an evicted page is still saved if it can be");
+        *files.last_write_failure.lock() = Instant::now().checked_sub(WRITE_FAILURE_PERIOD);
+        assert!(other.allocate(0));
+    }
 }
