@@ -27,6 +27,8 @@ pub(super) struct File {
     pub damaged_blocks: BTreeSet<usize>,
     /// What the last write-back replaced on the device.
     replaced_blocks: BTreeMap<usize, Vec<u8>>,
+    /// The length beyond which the file was discarded. The bytes keep their space until the removal.
+    pub discarded_offset: Option<usize>,
     /// Each open descriptor holds a clone.
     pub handle: Arc<()>,
 }
@@ -56,7 +58,9 @@ impl File {
     /// A direct read sees a dirty block too, which is then only in the device's volatile cache.
     pub fn read_range(&self, buffer: &mut [u8], offset: usize, mode: CacheMode) -> io::Result<()> {
         let range = offset..offset.saturating_add(buffer.len());
-        buffer.copy_from_slice(self.cached.get(range.clone()).ok_or(io::ErrorKind::UnexpectedEof)?);
+        let remaining =
+            &self.cached[..self.discarded_offset.unwrap_or(usize::MAX).min(self.cached.len())];
+        buffer.copy_from_slice(remaining.get(range.clone()).ok_or(io::ErrorKind::UnexpectedEof)?);
         let is_clean = |block: &&usize| !self.dirty_blocks.contains(block) && !range.is_empty();
         if self.unreadable_blocks.range(list_blocks(&range)).any(|block| is_clean(&block)) {
             count_branch("disk: read failed");

@@ -151,6 +151,15 @@ impl DiskFile for OpenFile {
         self.write_all_at(&vec![0; (length - start) as usize], start)
     }
 
+    fn discard_from(&self, length: u64) -> io::Result<()> {
+        let mut state = self.disk.0.lock();
+        if state.termination.is_none() {
+            let file = state.files.get_mut(&self.inode).expect("an open file exists");
+            file.discarded_offset = Some(length as usize);
+        }
+        Ok(())
+    }
+
     fn is_at_path(&self) -> io::Result<bool> {
         Ok(self.disk.0.lock().names.get(&self.name) == Some(&self.inode))
     }

@@ -1,7 +1,10 @@
 //! The file operations of the engine, with classified errors.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+
+use parking_lot::Mutex;
 
 use super::pacer::{DiskPace, Pacer, STEP_BYTES, Sleep};
 use super::reserve::Reserve;
@@ -14,6 +17,8 @@ use crate::error::Operation;
 pub struct Directory {
     disk: Arc<dyn Disk>,
     reserve: Arc<Reserve>,
+    /// The number of [`DataFile`]s that were opened under each name.
+    open_counts: Arc<Mutex<BTreeMap<String, usize>>>,
     may_use_reserve: bool,
     /// Set for a background job, whose operations are divided into steps.
     pacer: Option<Arc<Pacer>>,
@@ -32,9 +37,21 @@ impl std::fmt::Debug for DataFile {
     }
 }
 
+impl Drop for DataFile {
+    fn drop(&mut self) {
+        let mut counts = self.directory.open_counts.lock();
+        let count = counts.get_mut(&self.name).expect("open_file counted the file");
+        *count -= 1;
+        if *count == 0 {
+            counts.remove(&self.name);
+        }
+    }
+}
+
 impl Directory {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, reserve: Arc::default(), may_use_reserve: false, pacer: None }
+        let (reserve, open_counts) = Default::default();
+        Self { disk, reserve, open_counts, may_use_reserve: false, pacer: None }
     }
 
     /// Returns a handle whose operations spend the reserve when the file system has no free bytes
@@ -91,6 +108,7 @@ impl Directory {
             Operation::Create => self.disk.create(name, mode),
             _ => self.disk.open(name, mode),
         })?;
+        *self.open_counts.lock().entry(name.to_owned()).or_default() += 1;
         Ok(DataFile { file, name: name.to_owned(), directory: self.clone() })
     }
 
@@ -132,9 +150,10 @@ impl Directory {
         })
     }
 
-    /// Removes `name`, if it exists.
+    /// Removes `name`, if it exists. A [`DataFile`] that is already open keeps its contents.
     pub fn remove(&self, name: &str) -> Result<(), StorageError> {
-        if let Some(pacer) = &self.pacer {
+        let is_open = self.open_counts.lock().contains_key(name);
+        if let Some(pacer) = self.pacer.as_ref().filter(|_| !is_open) {
             // The removal frees whatever remains, and reports an error that lasts.
             let _ = self.discard_in_steps(name, pacer);
         }

@@ -255,6 +255,7 @@ impl DiskFile for RealFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::disk::{DiskPace, STEP_BYTES};
     use crate::{Directory, StorageError};
 
     fn create_directory() -> (tempfile::TempDir, Directory) {
@@ -275,6 +276,23 @@ mod tests {
         }
         let result = file.read_range(bytes.len() as u64 - 3, 4);
         assert!(matches!(result, Err(StorageError::Damaged(_))), "{result:?}");
+    }
+
+    #[test]
+    fn a_paced_removal_truncates_a_file_only_if_nothing_has_it_open() {
+        let (path, directory) = create_directory();
+        let paced = directory.with_pace(DiskPace::UNLIMITED, None);
+        let bytes = vec![7; 3 * STEP_BYTES];
+        for name in ["open", "closed"] {
+            directory.create(name).unwrap().write_all_at(&bytes, 0).unwrap();
+        }
+        let open = directory.open("open").unwrap();
+        drop(directory.open("open").unwrap());
+        let closed = File::open(path.path().join("closed")).unwrap();
+        ["open", "closed"].iter().try_for_each(|name| paced.remove(name)).unwrap();
+        assert!(open.read_range(0, bytes.len()).unwrap() == bytes);
+        assert_eq!(closed.metadata().unwrap().len(), 0);
+        assert!(directory.list().unwrap().is_empty());
     }
 
     #[test]
