@@ -74,8 +74,9 @@ pub struct DatabaseFile {
     /// The number of fetches of the current transaction, which sets the read-ahead.
     miss_count: u32,
     change_counter: ChangeCounter,
-    /// Whether SQLite's cache holds another generation's pages, so that no prediction applies.
-    has_changed_generation: bool,
+    /// Whether many databases use the connection. Its buffers then stay in the CPU's cache, and
+    /// `predictor` is not used.
+    pub(crate) is_shared: bool,
     predictor: PagePredictor,
 }
 
@@ -87,9 +88,6 @@ impl DatabaseFile {
     /// Makes the next transactions use `generation`. SQLite holds no lock on the file.
     pub fn bind(&mut self, generation: Arc<LocalGeneration>, miss_policy: MissPolicy) {
         assert!(self.staging.is_none(), "a file changes its generation while it has staged writes");
-        let cached_generation = self.change_counter.cached_commit.map(|(cached, _)| cached);
-        self.has_changed_generation =
-            cached_generation.is_some_and(|cached| cached != generation.get_generation());
         self.binding = Some(Binding { generation, miss_policy });
     }
 
@@ -110,7 +108,7 @@ impl DatabaseFile {
     /// Loads the pages that the next transaction is likely to use into the CPU's cache.
     pub fn prefetch_pages(&self) {
         let generation = &get_binding(&self.binding).generation;
-        if !self.has_changed_generation {
+        if !self.is_shared {
             self.predictor.prefetch_pages();
         } else {
             generation.cache.lock().begin_transaction();
@@ -144,7 +142,7 @@ impl DatabaseFile {
         if offset == 0 && length >= SECTOR_SIZE {
             self.change_counter.record_read(buffer.first_chunk().expect("it has a sector"));
         }
-        if !self.has_changed_generation {
+        if !self.is_shared {
             self.predictor.record_contents(offset, buffer);
         }
         Ok(length)
@@ -224,7 +222,7 @@ impl DatabaseFile {
         check_boundary(offset)?;
         check_boundary(offset + bytes.len() as u64)?;
         let generation = &get_binding(&self.binding).generation;
-        if !self.has_changed_generation {
+        if !self.is_shared {
             let path = generation.cache.lock().prefetch_page((offset / PAGE_SIZE as u64) as u32);
             self.predictor.record_write(offset, bytes, path);
         }
@@ -318,7 +316,7 @@ impl DatabaseFile {
         if let Some(staging) = &mut self.staging {
             staging.confirm();
         }
-        if !self.has_changed_generation {
+        if !self.is_shared {
             self.predictor.record_commit();
         }
     }

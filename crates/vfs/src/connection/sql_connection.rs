@@ -75,7 +75,6 @@ pub struct SqlConnection {
     state: Rc<ConnectionState>,
     schema_state: Cell<SchemaState>,
     has_changed_schema: bool,
-    is_shared: bool,
     mode: CallMode,
 }
 
@@ -149,7 +148,6 @@ impl SqlConnection {
                 state,
                 schema_state: Cell::new(SchemaState::Unloaded),
                 has_changed_schema: false,
-                is_shared: false,
                 mode: CallMode::Transaction,
             })),
             Err(error) => {
@@ -199,7 +197,7 @@ impl SqlConnection {
 
     /// Sizes the statement cache for a connection that many databases use, or only one.
     pub fn set_shared(&mut self, is_shared: bool) {
-        if std::mem::replace(&mut self.is_shared, is_shared) == is_shared {
+        if std::mem::replace(&mut self.state.file.borrow_mut().is_shared, is_shared) == is_shared {
             return;
         }
         let capacities = [OWN_STATEMENT_CACHE_CAPACITY, SHARED_STATEMENT_CACHE_CAPACITY];
