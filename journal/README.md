@@ -4,9 +4,11 @@ Each file records one decision or investigation, with its options, figures and f
 the [manual](../README.md) describes the current product.
 
 - [The cost of acknowledgements on a host](acknowledgements.md)
+- [Background disk work and the WAL's fsync](background-io.md)
 - [Bad input, damaged disks and full disks](bad-input.md)
 - [Baseline](baseline.md)
 - [Where a closure runs](call-executor.md)
+- [A node's return](catch-up.md)
 - [Chaos runs and the history checker](chaos.md)
 - [The cost of checkpoints and catch-up](checkpoints.md)
 - [Summaries, and the comparison of logs](comparison.md)
@@ -41,6 +43,7 @@ the [manual](../README.md) describes the current product.
 - [Outcomes across clean closes](outcomes.md)
 - [Page reads under overload](page-reads.md)
 - [The page store: layers in shared segments](page-store-layout.md)
+- [The pager's cost on a shared connection](pager-cost.md)
 - [Peak load, before and after queued calls](peak-load.md)
 - [Measuring SlateDB](peers.md)
 - [Placement](placement.md)

@@ -43,3 +43,15 @@ Nodes had 2 cores. Ticket latency in milliseconds, at the full rate:
 | 10 | 15 | 4 ms | 32.9 | 46.2 | 58.4 |
 | 10 | 30 | 500 us | 36.7 | 59.2 | 72.7 |
 | 100 | 150 | 30 ms | 85.6 | 145.2 | 171.3 |
+
+## Format 2 with 100 hosts
+
+Two runs of 100 hosts on separate machines were started. The reports of both were lost before they were copied, so what follows was seen while they ran, and there is no latency figure.
+
+- At `597c554` the fleet collapsed. A node that was slow for 0.5 s was declared silent by all its hosts. Their reconnects, the gaps from their dropped queues and the catch-up of those gaps
+  overloaded it further, and the overload did not end.
+- With `1ec2aaa` the fleet was stable. That commit [delays the replacement of a connection after repeated silences](silent-connections.md), limits a node's handshakes, halves its target
+  frame rate to 10,000/s, and lengthens a sender's frame interval when TCP's round trip grows. The changes have no separate figures. The repair of a lost node with 25,000 databases began about 33 s
+  after the loss, and took about 35 s.
+
+The wrong guess was that racing a new connection against a silent one is always harmless. It is for one host.
