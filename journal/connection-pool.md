@@ -95,7 +95,7 @@ plans, unsorted rows and `sqlite_stat1`. 12 of its first 60 seeds failed. SQLite
 
 | State of the connection | How it differed | Fix |
 |---|---|---|
-| `TF_MaybeReanalyze`, which the planner sets on a table, and which selects the tables of `PRAGMA optimize` | Other databases' queries had set it. Making the connection private *at* the pragma was too late. | Before the pragma compiles, a self-join of each table sets every flag |
+| `TF_MaybeReanalyze`, which the planner sets on a table, and which selects the tables of `PRAGMA optimize` | Other databases' queries had set it. Making the connection private *at* the pragma was too late. | Before the pragma compiles, compiling a self-join of each table sets every flag |
 | The parsed schema after DDL. A new index has no statistics, a dropped one leaves its row estimate, and the order of the tables is that of their creation. | Only a sharing database reloaded it, to read its key | Every connection reloads it after a call that compiled a change of the schema or the statistics |
 | An R*Tree's row estimate, which it reads when it connects | Another database's query had connected it before this one's `ANALYZE` | Every R*Tree connects when the schema is loaded |
 
@@ -107,8 +107,8 @@ After the fixes 400 of 400 seeds pass. An ordinary call gains one comparison of 
 | Clear them by a schema reset | The pragma would never notice a grown table. A reset also forgets that the open transaction has changed the schema, and aborts open cursors. |
 | Rewrite it to the mask `0x10002`, or deny other masks | The file control cannot add an argument, and SQL text also arrives through scripts, `pragma_optimize` and the raw connection. A denial breaks working programs. |
 | Set the flags when the schema is loaded | It costs every open, and misses a table that is first analyzed later in the same call |
-| Compile the joins through `Connection::from_handle` | Some accepted versions of rusqlite may remove the connection's hooks when that wrapper is dropped |
+| Compile the joins through `Connection::from_handle` | rusqlite 0.37 removes the connection's hooks when that wrapper is dropped |
 
 A join marks only a table with a row count in its statistics. One whose last full index was dropped has none, and a query of its partial index still marks it, so
-such a database does not share. SQLite 3.40 marks a table only for the search of an index, so each join also names the first column of one; a table with only
-partial or expression indexes can still differ there.
+such a database does not share. On the system's SQLite 3.40.1 the second seed still failed: a plain join marks nothing there. Each join therefore also
+searches the first column of an index, and before 3.46 a database with statistics, a partial index or an index on an expression does not share.

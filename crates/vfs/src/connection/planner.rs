@@ -12,7 +12,7 @@ use super::schema_key::{find_module, quote_name};
 use super::state::{ConnectionState, Phase};
 
 /// Returns the text of a query for each index and each table without one. A join marks a table that
-/// has statistics. SQLite 3.40 marks one only for the search of an index.
+/// has a row count in its statistics, and an older SQLite needs the search of an index.
 const LIST_MARKING_QUERIES: &CStr = cr#"
     SELECT printf('SELECT 1 FROM main."%w" a, main."%w" b', entry.name, entry.name)
         || iif(key.name IS NULL, '', printf(' WHERE a."%w" = ? COLLATE "%w"', key.name, key.coll))
@@ -20,6 +20,9 @@ const LIST_MARKING_QUERIES: &CStr = cr#"
     LEFT JOIN pragma_index_list(entry.name, 'main') AS list
     LEFT JOIN pragma_index_xinfo(list.name, 'main') AS key ON key.seqno = 0
     WHERE entry.type = 'table' AND entry.rootpage > 0"#;
+
+/// The first version of SQLite in which any join is known to mark its tables.
+const JOIN_MARKING_VERSION: i32 = 3_046_000;
 
 /// Connects every R*Tree. Each reads its row estimate from `sqlite_stat1` when it connects, which
 /// would otherwise be before or after an `ANALYZE`, depending on the queries of other databases.
@@ -32,6 +35,23 @@ pub(super) fn connect_rtrees(connection: &Connection) -> rusqlite::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns whether [`mark_tables_as_queried`] marks every table that a query can mark.
+pub(super) fn can_mark_all_tables(connection: &Connection) -> bool {
+    let has_rows = |sql| connection.prepare(sql).and_then(|mut it| it.exists([])).unwrap_or(true);
+    let has_statistics = has_rows("SELECT 1 FROM main.sqlite_schema WHERE name = 'sqlite_stat1'");
+    if rusqlite::version_number() < JOIN_MARKING_VERSION {
+        let list_partial_and_expression_indexes = "
+            SELECT 1 FROM main.sqlite_schema AS entry, pragma_index_list(entry.name, 'main') AS list,
+                pragma_index_xinfo(list.name, 'main') AS key
+            WHERE entry.type = 'table' AND (list.partial OR key.cid = -2)";
+        return !has_statistics && !has_rows(list_partial_and_expression_indexes);
+    }
+    let list_tables_without_row_count = "
+        SELECT tbl FROM main.sqlite_stat1 EXCEPT SELECT tbl FROM main.sqlite_stat1 WHERE NOT EXISTS
+            (SELECT 1 FROM pragma_index_list(tbl, 'main') WHERE name = idx COLLATE NOCASE AND partial)";
+    !has_statistics || !has_rows(list_tables_without_row_count)
 }
 
 /// Makes the `PRAGMA optimize` that is being compiled consider every table that has statistics. It

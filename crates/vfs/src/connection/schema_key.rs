@@ -52,9 +52,6 @@ impl SchemaKey {
             let quote = |suffix| format!("main.{}", quote_name(&format!("{name}{suffix}")));
             let module = is_virtual.then(|| find_module(&name, &sql).unwrap_or_default());
             let state_sql = match module.as_deref() {
-                None if name == "sqlite_stat1" && has_only_partial_statistics(connection) => {
-                    return Ok(None);
-                }
                 None if name.starts_with(STATISTICS_PREFIX) => {
                     format!("SELECT * FROM {} ORDER BY rowid", quote(""))
                 }
@@ -81,15 +78,6 @@ impl SchemaKey {
         let (layout, digest) = (header.get_layout(), hasher.finalize().into());
         Ok(Some(Self { layout, digest, setup, full_text_tables }))
     }
-}
-
-/// Returns whether a table has statistics, but only for partial indexes. Queries can mark such a
-/// table for `PRAGMA optimize`, and [`super::planner::mark_tables_as_queried`] cannot.
-fn has_only_partial_statistics(connection: &Connection) -> bool {
-    let sql = "SELECT tbl FROM main.sqlite_stat1 EXCEPT SELECT tbl FROM main.sqlite_stat1
-               WHERE NOT EXISTS (SELECT 1 FROM pragma_index_list(tbl, 'main')
-                                 WHERE name = idx COLLATE NOCASE AND partial)";
-    connection.prepare(sql).and_then(|mut statement| statement.exists([])).unwrap_or(true)
 }
 
 /// Adds the values of the query `sql` to `hasher`, in an encoding that is free of prefixes.

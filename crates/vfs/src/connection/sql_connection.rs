@@ -28,7 +28,7 @@ use rusqlite::{Connection, DropBehavior, OpenFlags, Statement, ffi};
 use super::hooks::{install_hooks, install_transaction_hooks};
 use super::linked_vfs::open_with;
 use super::math_functions::register_math_functions;
-use super::planner::connect_rtrees;
+use super::planner::{can_mark_all_tables, connect_rtrees};
 use super::row_counts::RowCounts;
 use super::schema_key::SchemaKey;
 use super::setup::ConnectionSetup;
@@ -233,6 +233,7 @@ impl SqlConnection {
         self.has_changed_schema = false;
         let header = self.state.file.borrow_mut().read_header()?;
         let key = SchemaKey::read(self.get_connection(), SqliteHeader(&header), setup.cloned());
+        let key = key.map(|key| key.filter(|_| can_mark_all_tables(self.get_connection())));
         self.check_connection_failure()?;
         Ok(key?)
     }
