@@ -91,15 +91,17 @@ configured others. At that time virtual tables and statistics prevented sharing,
 Once FTS5, R*Tree and equal statistics could share, an independent review compared 44,653 random calls through Node.js with an own connection. No row was
 wrong, but `PRAGMA optimize` wrote other statistics, and a plan differed after `ALTER TABLE`. The differential test had missed both: it compares with stock
 SQLite, so it sorts every query and never asks for a plan. `sqlite_cases/planner.rs` now gives the same calls to a sharing and a private database, and compares
-plans, unsorted rows and `sqlite_stat1`. 12 of its first 60 seeds failed. SQLite 3.55's source shows three causes:
+plans, unsorted rows and `sqlite_stat1`. 12 of its first 60 seeds failed. SQLite 3.55's source shows four causes:
 
 | State of the connection | How it differed | Fix |
 |---|---|---|
 | `TF_MaybeReanalyze`, which the planner sets on a table, and which selects the tables of `PRAGMA optimize` | Other databases' queries had set it. Making the connection private *at* the pragma was too late. | Before the pragma compiles, compiling a self-join of each table sets every flag |
-| The parsed schema after DDL. A new index has no statistics, a dropped one leaves its row estimate, and the order of the tables is that of their creation. | Only a sharing database reloaded it, to read its key | Every connection reloads it after a call that compiled a change of the schema or the statistics |
+| The parsed schema after DDL. A new index has no statistics, a dropped one leaves its row estimate, and the order of the tables is that of their creation. | Only a sharing database reloaded it, to read its key | Every connection reloads it after a call that committed a schema change, or compiled an index or a change of the statistics |
+| A table's row estimate, which compiling `CREATE INDEX` raises to 1,000 | Another database's unique index had failed, which SQLite does not treat as a schema change. The authorizer watched only updates of `sqlite_master`, and an index inserts. | The same reload |
 | An R*Tree's row estimate, which it reads when it connects | Another database's query had connected it before this one's `ANALYZE` | Every R*Tree connects when the schema is loaded |
 
-After the fixes 400 of 400 seeds pass. An ordinary call gains one comparison of a byte. The pragma no longer makes a connection private unless it analyzes a table.
+The review's script is lost, so which of the last three caused its plan after `ALTER TABLE` is not known. That statement reloads the schema itself, and a failed one
+leaked nothing. After the fixes 400 of 400 seeds pass. An ordinary call gains one comparison of a byte. The pragma no longer makes a connection private unless it analyzes a table.
 
 | Rejected for `PRAGMA optimize` | Why |
 |---|---|
@@ -112,3 +114,8 @@ After the fixes 400 of 400 seeds pass. An ordinary call gains one comparison of 
 A join marks only a table with a row count in its statistics. One whose last full index was dropped has none, and a query of its partial index still marks it, so
 such a database does not share. On the system's SQLite 3.40.1 the second seed still failed: a plain join marks nothing there. Each join therefore also
 searches the first column of an index, and before 3.46 a database with statistics, a partial index or an index on an expression does not share.
+
+My first version reloaded the schema after any statement that updates `sqlite_master`. SQLite 3.40 reports such an update whenever a virtual table connects, and a
+reload disconnects them, so a database with an FTS4 table parsed its schema in every call. `calls_of_either_form_keep_the_parsed_schema_and_its_statements` showed that.
+The planner tests passed 100 seeds each on 3.40.1 and on the SQLite of rusqlite 0.37. No script runs the suites on those; they need `cargo update rusqlite --precise 0.37.0`,
+because the hooks of 0.44 do not link with 3.40.

@@ -78,6 +78,29 @@ still succeeds. Two alternatives were rejected:
 - **Programs of 0.1.0:** the README's program ran unchanged, the actor example ran after adding `move`, and the snippets of the Rust manual compiled
   after replacing `pooled_transaction`.
 
+## A second review, after the speed work
+
+Another model reviewer read the changes from `573e944` to `4b88964`: cheaper calls and gates, successors on a lane, barriers, prefetch and slow-call events.
+It found no lost wake-up and no unsound `unsafe`. Each finding has a test that failed first.
+
+| Input | Result before | Fix |
+|---|---|---|
+| An `execute` closure sets a rollback hook, which is a safe call in rusqlite 0.37. Its `RETURNING` statement then fails a deferred foreign key. | `Ok(7)`, durably, and no row. The library's hook stayed lost for the generation. | The end of a call on a private connection installs both hooks again, and fails the call if one was replaced |
+| The error type's `From<rusqlite::Error>` panics at a failed commit | The turn ended before the failure was recorded, so a queued barrier succeeded | The conversion's panic is caught |
+| A barrier is polled after it is determined, and before its waiters are woken | `is_durable()` was true and the poll pending. Inside the next closure it would panic as a deadlock. | The poll reads the determined ticket first |
+
+Four programs then used the public interfaces for 60 s against one cluster, with a stall, lost acknowledgements or a disconnect every second. They fenced their
+databases at random, and compared each result with the recovered rows. None found a false result or waited 20 s.
+
+| Interface | Exercised | Durable | Unknown, resolved later | Generations |
+|---|---|--:|--:|--:|
+| Rust, one program on all cores and one on two | Gates of capacity 1 to 1,000, cancelled receives, blocking barriers, prefetch, spans | 94,306 | 4,506 | 1,998 |
+| Node.js | All three forms, gates, prefetch, FTS5, a `slowCall` listener that throws | 55,525 | 2,813 | 1,772 |
+| Extension | Three threads for each database, abandoned and failing `RETURNING`, reopens. It checked only that durable rows exist. | 30,624 | 398 | |
+
+One gap remains, from reading: in a forked child, a call or barrier that was still queued in the parent never resolves. The parent may apply that call, and the child has no
+ticket for it, so neither `NotApplied` nor `Unknown` describes it.
+
 ## The ported tests
 
 Six checks of `host_api` had become less strict. One masked exactly the change counter that it was meant to check, and one took its expectation

@@ -453,3 +453,30 @@ async fn connections_end_with_the_last_database_of_their_pool() {
     wait_until("the connections are closed", async || std::sync::Arc::strong_count(&marker) == 1)
         .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_of_either_form_keep_the_parsed_schema_and_its_statements() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let use_tables = |tx: &Transaction<'_>| {
+        tx.execute_batch("CREATE TABLE IF NOT EXISTS item (id); INSERT INTO search VALUES ('a')")?;
+        let mut statement = tx.prepare_cached("SELECT 1 FROM search, json_each('[1]')")?;
+        statement.exists([])?;
+        Ok::<_, rusqlite::Error>(statement.get_status(StatementStatus::Run))
+    };
+    // The first has a schema key, and the second has none.
+    for module in ["fts5", "fts4"] {
+        let sql =
+            format!("CREATE TABLE item (id); CREATE VIRTUAL TABLE search USING {module}(body)");
+        let db = create_database(&host, module, &sql).await;
+        let mut run_counts = Vec::new();
+        for _ in 0..3 {
+            run_counts.push(db.transaction(use_tables).durable().await.unwrap());
+            run_counts.push(db.execute(use_tables).durable().await.unwrap());
+        }
+        assert!(
+            run_counts[2..].windows(2).all(|it| it[1] == it[0] + 1),
+            "{module}: {run_counts:?}"
+        );
+    }
+}

@@ -43,6 +43,8 @@ const STRUCTURE_STATEMENTS: &[&str] = &[
     "ANALYZE {|$table|region_rowid|sqlite_schema}",
     "ALTER TABLE $table {ADD COLUMN extra|RENAME COLUMN extra TO other|DROP COLUMN extra}",
     "ALTER TABLE $table RENAME TO renamed; ALTER TABLE renamed RENAME TO $table",
+    "ALTER TABLE $table {ADD COLUMN checked DEFAULT 0 CHECK (checked)|DROP COLUMN a}",
+    "CREATE UNIQUE INDEX duplicate ON $table (a)",
     "CREATE INDEX i{4|5} ON $table ({a|b|a, b})",
     "DROP {INDEX i0|INDEX i4|INDEX i4|TABLE sqlite_stat1|TABLE sqlite_stat4}",
     "DELETE FROM sqlite_stat1 WHERE tbl = '{$table|region_rowid}'",
@@ -158,6 +160,14 @@ async fn rtree_estimate_does_not_depend_on_the_queries_of_another_database() {
     );
     let calls = ["ANALYZE; EXPLAIN QUERY PLAN SELECT * FROM item, region WHERE low = a"];
     compare_after_other_database(&schema, "SELECT * FROM region", &calls).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn failed_index_of_another_database_changes_no_row_estimate() {
+    let schema = format!("{ITEM_SCHEMA}; INSERT INTO item VALUES (1, 1); ANALYZE");
+    let other_sql = "CREATE UNIQUE INDEX duplicate ON item (a)";
+    let calls = ["EXPLAIN QUERY PLAN SELECT * FROM item x, item y WHERE x.b = y.b"];
+    compare_after_other_database(&schema, other_sql, &calls).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

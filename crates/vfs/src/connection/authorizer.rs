@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rusqlite::ffi;
 
 use super::schema_key::STATISTICS_PREFIX;
-use super::state::{ConnectionState, Phase};
+use super::state::{ConnectionState, Phase, SchemaState};
 
 /// Whether the library has turned off SQLite's memory statistics, on which the heap limits rely.
 pub(super) static ARE_HEAP_LIMITS_IGNORED: AtomicBool = AtomicBool::new(false);
@@ -160,15 +160,23 @@ fn check_action(
         ffi::SQLITE_PRAGMA => Ok(check_pragma(state, first.unwrap_or_default(), second)?
             || schema.is_some_and(|schema| is_one_of(schema, &["temp"]))),
         ffi::SQLITE_READ => Ok(state.phase.get() == Phase::Setup),
+        // SQLite 3.40 also reports this when a virtual table connects, so it must not cause a reset.
         ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE if first == Some(b"sqlite_master") => {
-            state.has_compiled_schema_change.set(true);
+            state.record_schema_change(SchemaState::Unloaded);
+            Ok(false)
+        }
+        // These only insert into `sqlite_master`. Compiling an index raises its table's row estimate.
+        ffi::SQLITE_CREATE_INDEX | ffi::SQLITE_CREATE_TRIGGER => {
+            state.record_schema_change(SchemaState::Modified);
             Ok(false)
         }
         ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE
             if let (Some(b"main"), Some(table)) = (schema, first) =>
         {
             let is_statistics = table.starts_with(STATISTICS_PREFIX.as_bytes());
-            state.has_compiled_schema_change.update(|has_change| has_change || is_statistics);
+            if is_statistics {
+                state.record_schema_change(SchemaState::Modified);
+            }
             Ok(is_statistics || is_full_text_config(state, table))
         }
         // The end of the call detects an attached database, because VACUUM attaches one too.
@@ -181,7 +189,7 @@ fn check_action(
             Ok(is_one_of(second.unwrap_or_default(), &["fts3_tokenizer", "load_extension"]))
         }
         ffi::SQLITE_ANALYZE => {
-            state.has_compiled_schema_change.set(true);
+            state.record_schema_change(SchemaState::Modified);
             Ok(true)
         }
         _ => Ok(false),

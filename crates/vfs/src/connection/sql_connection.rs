@@ -13,7 +13,7 @@
 //!    order of triggers and constraints, and query plans.
 
 use std::any::Any;
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 use std::ffi::{c_int, c_void};
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -32,7 +32,7 @@ use super::planner::{can_mark_all_tables, connect_rtrees};
 use super::row_counts::RowCounts;
 use super::schema_key::SchemaKey;
 use super::setup::ConnectionSetup;
-use super::state::{ConnectionState, FIRST_ATTACHED_INDEX, Phase};
+use super::state::{ConnectionState, FIRST_ATTACHED_INDEX, Phase, SchemaState};
 use super::transaction::Transaction;
 use crate::commit::PendingCommit;
 use crate::file::{Failure, MissPolicy};
@@ -56,16 +56,6 @@ pub enum CallMode {
     Autocommit,
 }
 
-/// How SQLite's parsed schema compares with the one that [`SqlConnection::load_schema`] builds.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum SchemaState {
-    Loaded,
-    /// The connection is new, or its schema has been reset.
-    Unloaded,
-    /// A call may have modified it.
-    Modified,
-}
-
 pub struct SqlConnection {
     /// Dropped before the connection, so that it can finalize statements.
     attachment: OnceCell<Box<dyn Any + Send>>,
@@ -73,7 +63,6 @@ pub struct SqlConnection {
     /// From `Box::leak`.
     connection: NonNull<Connection>,
     state: Rc<ConnectionState>,
-    schema_state: Cell<SchemaState>,
     has_changed_schema: bool,
     mode: CallMode,
 }
@@ -146,7 +135,6 @@ impl SqlConnection {
                 handles: ManuallyDrop::new(handles),
                 connection,
                 state,
-                schema_state: Cell::new(SchemaState::Unloaded),
                 has_changed_schema: false,
                 mode: CallMode::Transaction,
             })),
@@ -214,14 +202,14 @@ impl SqlConnection {
     /// Establishes invariant 2. A malformed schema is left for the call's statements to report.
     #[inline]
     pub fn load_schema(&self) -> Result<(), Failure> {
-        match self.schema_state.get() {
+        match self.state.schema_state.get() {
             SchemaState::Loaded => return Ok(()),
             SchemaState::Unloaded => {}
             SchemaState::Modified => self.reset_schema()?,
         }
         drop(connect_rtrees(self.get_connection()));
         self.check_connection_failure()?;
-        self.schema_state.set(SchemaState::Loaded);
+        self.state.schema_state.set(SchemaState::Loaded);
         Ok(())
     }
 
@@ -315,7 +303,7 @@ impl SqlConnection {
         }
         if self.state.file.borrow().changes_schema() {
             self.has_changed_schema = true;
-            self.schema_state.set(SchemaState::Modified);
+            self.state.schema_state.set(SchemaState::Modified);
         }
         let commit = self.check_failure().and_then(|()| self.state.take_commit());
         commit.map(Ok).inspect_err(|_| self.discard_changes(true))
@@ -387,7 +375,7 @@ impl SqlConnection {
             (self.get_connection(), DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA);
         let is_writable = connection.db_config(option)?;
         connection.execute_batch("PRAGMA writable_schema = RESET")?;
-        self.schema_state.set(SchemaState::Unloaded);
+        self.state.schema_state.set(SchemaState::Unloaded);
         connection.set_db_config(option, is_writable).map(drop)
     }
 
@@ -436,7 +424,6 @@ impl SqlConnection {
         }
         if state.has_compiled_schema_change.take() {
             self.get_connection().flush_prepared_statement_cache();
-            self.schema_state.set(SchemaState::Modified);
         }
         state.is_aborted.set(false);
         state.has_discarded_rows.set(false);

@@ -26,6 +26,17 @@ pub(super) enum Phase {
     Commit,
 }
 
+/// How SQLite's parsed schema compares with the one that a call must begin with.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum SchemaState {
+    Loaded,
+    /// The connection is new, or its schema may have been reset, as by the rollback of a change.
+    #[default]
+    Unloaded,
+    /// It may have changes that no rollback undoes, or lack statistics that the file has.
+    Modified,
+}
+
 #[derive(Default)]
 pub(super) struct ConnectionState {
     pub file: RefCell<DatabaseFile>,
@@ -50,9 +61,10 @@ pub(super) struct ConnectionState {
     pub denial: Cell<Option<&'static str>>,
     /// The number of `Statement`s that exist.
     pub statement_count: Cell<usize>,
-    /// This call has compiled a change of the schema or the statistics, so the parsed schema and the
-    /// cached statements may differ from those of a new connection.
+    /// This call has compiled a change of the schema or the statistics, so the cached statements
+    /// may describe another schema.
     pub has_compiled_schema_change: Cell<bool>,
+    pub schema_state: Cell<SchemaState>,
     /// The key with which the connection was last used, if that has a full-text table.
     pub full_text_key: RefCell<Option<Arc<SchemaKey>>>,
     pub flags: RefCell<FlagLog>,
@@ -61,6 +73,12 @@ pub(super) struct ConnectionState {
 impl ConnectionState {
     pub fn record_failure(&self, failure: impl Into<Failure>) {
         self.failure.borrow_mut().get_or_insert(failure.into());
+    }
+
+    /// Records a statement that may leave the parsed schema in `schema_state`.
+    pub fn record_schema_change(&self, schema_state: SchemaState) {
+        self.has_compiled_schema_change.set(true);
+        self.schema_state.set(self.schema_state.get().max(schema_state));
     }
 
     /// Returns the call's changes. If the backlog is full, `backlog_policy` may refuse them.
