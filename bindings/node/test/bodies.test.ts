@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { AsyncLocalStorage } from "node:async_hooks";
 import { stat } from "node:fs";
 import { after, test } from "node:test";
-import { setImmediate, setTimeout as sleep } from "node:timers/promises";
+import { setImmediate as waitForImmediate, setTimeout as sleep } from "node:timers/promises";
 import { runInNewContext } from "node:vm";
 import { type Database, type PagegateError, type Transaction, UsageError } from "pagegate";
 import { Cluster, isPending, PADDING_SQL, RecordingSocket, waitUntil } from "./cluster.js";
@@ -490,7 +490,7 @@ test("a vm timeout fails only the body that it interrupts", async () => {
   ];
   for (const source of sources) {
     // A body starts inside the script only in a new time slice, and a timer can fire in the old one.
-    await setImmediate();
+    await waitForImmediate();
     const runScript = () => void runInNewContext(source, { db, INSERT }, { timeout: 200 });
     assert.throws(runScript, { code: "ERR_SCRIPT_EXECUTION_TIMEOUT" });
     await other.transaction(() => other.prepare(INSERT).run(2));
