@@ -28,6 +28,9 @@ run used the development profile, at a load average above 100 on 32 cores:
 | Restart of all three nodes | 4.3 s | 14.8 s |
 | Repair of a node from an empty directory | 21.1 s | 55.5 s |
 
+With paced copies, in the release profile, on 256 shards and at load averages of 70 to 110, the upgrade took 10.2 s, a restart of all nodes 6.2 s and a
+repair 57.3 s. A cluster that had created the names itself restarted in 10.9 s, and was repaired in 29.3 s.
+
 Each time the live database kept its row, and every node ended with 320,001 logs.
 
 ## Comparison: only what has changed

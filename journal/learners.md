@@ -85,6 +85,26 @@ ticket and verified every database; steal was 0.2% and 0.9%.
 Two more faults proved nothing, and were repeated in the forms above: a disk that was filled once, on which the node freed 335 MiB at once,
 and a limit of 10 operations/s alone, which `status` never showed.
 
+## On one machine
+
+After copies were paced and reconnects delayed, the `move-*` scenarios of `experiments/link-faults` repeated the faults on real processes in the release
+profile: 700 databases, 6,000 commits/s, 25 ms, and a load average of 60 to 80 on 32 cores. Each fault lasted 4 s, once on each node. No ticket
+failed, and every database was verified. The figure is the longest ticket until the next fault, in milliseconds; without a fault it was 47 to 53.
+
+| Fault | Staying | Staying | Leaving | Joining |
+|---|---|---|---|---|
+| Killed and restarted | 47, the leader | 189 | 86 | 52, the leader |
+| Paused | 51 | 58, the leader | 56 | 50 |
+| Cut from peers | 46, the leader* | 56 | 38 | 52, the leader |
+| Cut from the host | 53, the leader | 49 | 53 | 55 |
+| The host's packets are lost | 54, the leader | 54 | 57 | 55 |
+| Its packets to the host are lost | 55, the leader | 51 | 50 | 51 |
+| 800 ms of delay | 47, the leader | 57 | 51 | 50 |
+| `fault stall-disk` | 51, the leader | 57 | 54 | 41 |
+| Full disk | 46, the leader* | 52* | 54 | 55 |
+
+\* No shard was moving when the fault began; otherwise four were. `status` named every fault but the delay, and was not asked during a pause.
+
 ## Model check
 
 The new small scenarios run in the tests. Of the large ones, `learner-rollback` (18.7 million states), `joining-rollback` (5.0 million),

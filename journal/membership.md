@@ -93,3 +93,11 @@ Random seeds missed five of the ten, so a clean run of seeds says little about t
   truncated at 10 to 15 million states. Without those polls, with messages of past epochs removed and with the first
   adoption in the setup, the ones that the tests run have 27,000 to 1.9 million. Only `stale-host` includes deletion.
   The largest, `rollback-to-old-epoch`, is exhaustive at 114 million states (153 s on 6 threads).
+
+## A node's address
+
+`cluster set-address` changes the map, and no epoch. When I ran the manual's procedure under load, `wait-ready` timed out after 20 s with
+`no reply reaches a host`: a host that still has a quorum asked for the map only every 30 s. It now asks whenever it reports a silent member.
+
+An address in a file overrides the map's, so a process that starts with an old file cannot reach a moved node. Trying both addresses was not built: a
+peer accepts a start only from the process at the one address that it has. The override is also what lets a cluster start after all addresses have changed.

@@ -45,3 +45,32 @@ link, and the link was back at its earlier 5 MiB/s after 18 s. The stall's recov
 link, so the 5 s of arrivals take about as long again to serve.
 
 An open gives up its hot pages when their read has not been sent by the end of its attempt. The misses that follow fetch only what is used.
+
+## Read-ahead as an amplifier
+
+The runs above had no scans, and none lost its cache disk. `experiments/link-faults` has both: `cold-scans.toml` with 600 rooms of 4 MiB, 64 MiB of
+memory, 1 GiB of local files on ext4, and 500 Mbit/s with 25 ms. At 385 calls/s the pages that SQLite reads are a tenth of the link. The host used two thirds
+of it without a fault, and collapsed when the disk failed. There were four causes:
+
+| Cause | Change |
+|---|---|
+| Read-ahead was planned for up to 4,096 pages and then cut to what the caches could keep. Without the parent page, the first eighth of a plan lies before the miss. So a scan received 12 pages for each one that it used, and 1 MiB took 6 s. | Plan again for the smaller count. |
+| An extent could be allocated although no write succeeded, so bursts and read-ahead fetched whole rooms for nothing. | No allocation succeeds for 5 s after a failed write. |
+| Each first miss replaced half of a room's 24 cached pages, its interior pages included. | If the caches cannot keep the plan, miss n fetches 4^n pages. |
+| Read-ahead and bursts did not react to a saturated link. | The same limit, and no burst, after 16 misses in a row that take 100 ms longer than the fastest. |
+
+One run each, at load averages of 40 to 115 on 32 cores. No ticket failed, and every run verified its databases. The changes were measured in pairs.
+
+| At 385 calls/s | Before | The first two changes | All four |
+|---|---|---|---|
+| No fault: link, MiB/s; longest call, s | 36 to 48; 6 to 14 | 26 to 36; 0.8 | 7 to 9; 0.8 |
+| The disk returns `EIO`: durable/s; p50, ms | About 150 until the end; 18,000 | About 370 with the link full; 400 | All; 52 |
+| The disk loses its pages and is full | About 150 until the end; 20,000 | About 380 with the link full; 380 | All; 52 |
+| All nodes stop for 5 s: seconds until p50 is as before | 4 | 4 | 1 |
+| All rooms reopen without local pages: the same | Over 30 | Over 30 | 21 to 26 |
+
+At 1,600 calls/s, with all four, a failed or full disk leaves every call served at a p50 of 52 ms and about 20 MiB/s, and a stall is over after 2 s. The
+earlier code served 950 of 1,280 calls/s without any fault. The mass open serves more than the offered load from 15 s on, and p50 is 41 ms after 30 s. That is
+slow because the link first carries 300 MiB of hot pages and 1 GiB for the local files, which take 23 s; calls wait for up to 21 s meanwhile.
+
+My first load was 1,280 calls/s. I took its collapse for the failed disk's, but the link had been full before the fault.
