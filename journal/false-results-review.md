@@ -90,13 +90,17 @@ It found no lost wake-up and no unsound `unsafe`. Each finding has a test that f
 | A barrier is polled after it is determined, and before its waiters are woken | `is_durable()` was true and the poll pending. Inside the next closure it would panic as a deadlock. | The poll reads the determined ticket first |
 
 Four programs then used the public interfaces for 60 s against one cluster, with a stall, lost acknowledgements or a disconnect every second. They fenced their
-databases at random, and compared each result with the recovered rows. None found a false result or waited 20 s.
+databases at random, and compared each result with the recovered rows. In this first run, none found a false result or waited 20 s.
 
 | Interface | Exercised | Durable | Unknown, resolved later | Generations |
 |---|---|--:|--:|--:|
 | Rust, one program on all cores and one on two | Gates of capacity 1 to 1,000, cancelled receives, blocking barriers, prefetch, spans | 94,306 | 4,506 | 1,998 |
 | Node.js | All three forms, gates, prefetch, FTS5, a `slowCall` listener that throws | 55,525 | 2,813 | 1,772 |
 | Extension | Three threads for each database, abandoned and failing `RETURNING`, reopens. It checked only that durable rows exist. | 30,624 | 398 | |
+
+A second run of the Node.js program failed. A body's first statement had found the generation stopped before the `stop` event arrived.
+No transaction had begun, so the rollback succeeded, and the call rejected with the statement's error, which has no outcome. Worse, the identifier of a `db.ticket()` behind it
+resolved as `survived`. A body now remembers such a stop and fails with it. The test fences the database from inside the body, so that the event cannot arrive.
 
 One gap remains, from reading: in a forked child, a call or barrier that was still queued in the parent never resolves. The parent may apply that call, and the child has no
 ticket for it, so neither `NotApplied` nor `Unknown` describes it.

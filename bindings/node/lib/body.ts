@@ -30,6 +30,8 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
   /** Gives a body that starts later the `AsyncLocalStorage` contexts of its caller. */
   #callerContext: AsyncResource | undefined;
   #queueStartMs = 0;
+  /** A stop that a statement found before its event arrived. It replaces the function's error. */
+  #stopError: StoppedError | undefined;
 
   constructor(
     readonly session: Session,
@@ -103,6 +105,8 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
     this.state = "ended";
     if (status !== STATUS_OK) {
       call.handleFailure(status, sequence, readError(response));
+    } else if (this.#stopError) {
+      call.fail(this.#stopError);
     } else if (this.hasFailed) {
       call.failWhenDurable(sequence, this.result);
     } else {
@@ -141,7 +145,7 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
   /** Returns the error of a statement. If a stop caused it, SQLite's message would mislead. */
   protected readStatementError(response: WordBuffer): Error {
     const error = readError(response);
-    return this.session.getStopError() ?? error;
+    return (this.#stopError = this.session.getStopError()) ?? error;
   }
 
   handleTermination(): void {

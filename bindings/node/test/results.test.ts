@@ -117,6 +117,32 @@ test("a stop fails a running body and its later statements", async () => {
   assert.deepEqual(await readLog(successor), []);
 });
 
+test("a body whose first statement precedes the stop event has an outcome", async () => {
+  for (const isSynchronous of [false, true]) {
+    const [owner, name] = [await cluster.connectHost(), `early-stop/${isSynchronous}`];
+    const db = await createDatabase(owner, name);
+    const fenceWithoutEvent = () => {
+      cluster.runCommandSynchronously("sql", name);
+      const deadline = Date.now() + 60_000;
+      while (!owner.renderMetrics().includes('stops_total{reason="fenced"} 1'))
+        assert(Date.now() < deadline, "timed out waiting for the fence");
+    };
+    const call = isSynchronous
+      ? db.transaction(() => {
+          fenceWithoutEvent();
+          db.prepare(INSERT).run(1, 0);
+        })
+      : db.transaction(async (tx) => {
+          fenceWithoutEvent();
+          await tx.run(INSERT, 1, 0).catch(() => assert.fail("the body's own error"));
+        });
+    const errors = await Promise.all([getStoppedError(call), getStoppedError(db.ticket())]);
+    const successor = await host.open(name);
+    assert.equal(successor.getOutcome(errors[1]), "lost");
+    assert.deepEqual([errors[0].outcome, successor.getOutcome(errors[0])], ["not-applied", "lost"]);
+  }
+});
+
 test("a required call that fails, in any way, stops the generation before the next call", async () => {
   const required = { required: true };
   const failingCalls: ((db: Database) => Promise<unknown>)[] = [
