@@ -101,6 +101,7 @@ databases at random, and compared each result with the recovered rows. In this f
 A second run of the Node.js program failed. A body's first statement had found the generation stopped before the `stop` event arrived.
 No transaction had begun, so the rollback succeeded, and the call rejected with the statement's error, which has no outcome. Worse, the identifier of a `db.ticket()` behind it
 resolved as `survived`. A body now remembers such a stop and fails with it. The test fences the database from inside the body, so that the event cannot arrive.
+Four further runs of 120 s, which also resolved each failed barrier, found nothing in 702,955 durable and 66,666 unknown calls.
 
 One gap remains, from reading: in a forked child, a call or barrier that was still queued in the parent never resolves. The parent may apply that call, and the child has no
 ticket for it, so neither `NotApplied` nor `Unknown` describes it.
