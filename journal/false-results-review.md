@@ -103,8 +103,8 @@ No transaction had begun, so the rollback succeeded, and the call rejected with 
 resolved as `survived`. A body now remembers such a stop and fails with it. The test fences the database from inside the body, so that the event cannot arrive.
 Four further runs of 120 s, which also resolved each failed barrier, found nothing in 702,955 durable and 66,666 unknown calls.
 
-One gap remains, from reading: in a forked child, a call or barrier that was still queued in the parent never resolves. The parent may apply that call, and the child has no
-ticket for it, so neither `NotApplied` nor `Unknown` describes it.
+One more came from reading: in a forked child, a call or barrier that was still queued in the parent never resolved. The parent may apply that call, so `NotApplied` would be false.
+It now fails with `Unknown`, and an identifier for which `get_outcome` has no answer.
 
 ## The ported tests
 

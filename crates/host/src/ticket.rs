@@ -47,6 +47,11 @@ impl Ticket {
         self.get_awaited_sequence() <= self.progress.get_flushed()
     }
 
+    /// Returns [`StopReason::Forked`] in a child of the process that issued the ticket.
+    pub fn check_not_forked(&self) -> Result<(), StopReason> {
+        self.progress.process.check_not_forked()
+    }
+
     /// Returns the memory that a poll uses.
     #[inline]
     pub fn get_working_set(&self) -> AddressRange {

@@ -276,6 +276,7 @@ impl<T, E> Call<T, E> {
     fn poll_result(&mut self, stage: Stage, context: &mut Context<'_>) -> Poll<LocalResult<T, E>> {
         let mut slot = self.cell.slot.lock();
         if let Slot::Queued(call) = &mut *slot {
+            call.queue.check_inherited_call()?;
             let previous_waiter = call.set_waiter(stage, context.waker());
             drop(slot);
             drop(previous_waiter);
@@ -292,8 +293,11 @@ impl<T, E> Call<T, E> {
         &mut self,
         context: &mut Context<'_>,
     ) -> Poll<Result<T, CallError<E>>> {
-        let mut gated =
-            ready!(self.poll_result(Stage::Durable, context)).map_err(CallError::NotApplied)?;
+        let result = ready!(self.poll_result(Stage::Durable, context));
+        let mut gated = result.map_err(|error| match error {
+            Error::Unknown { ticket, reason } => CallError::Unknown { ticket: *ticket, reason },
+            error => CallError::NotApplied(error),
+        })?;
         let Poll::Ready(flush) = gated.poll_release(context) else {
             unreachable!("a ticket that has resolved stays resolved");
         };

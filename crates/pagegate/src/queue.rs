@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use pagegate_host::{
-    Error, Executor, GenerationOwner, LocalGeneration, ProcessMarker, StopReason, Task, WorkingSet,
+    Error, Executor, GenerationOwner, LocalGeneration, ProcessMarker, StopReason, Task, TicketId,
+    TicketKind, WorkingSet,
 };
 use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_vfs::ConnectionSetup;
@@ -133,6 +134,18 @@ impl CallQueue {
     pub fn check_open(&self) -> Result<(), StopReason> {
         self.generation.check_running()?;
         self.state.lock().close_reason.clone().map_or(Ok(()), Err)
+    }
+
+    /// In a forked child, returns the error of a call that was queued in the parent, which may apply it.
+    #[inline]
+    pub fn check_inherited_call(&self) -> Result<(), Error> {
+        self.process.check_not_forked().map_err(|reason| {
+            let id = self.generation.issue_ticket().get_id();
+            Error::Unknown {
+                ticket: TicketId { kind: TicketKind::Undetermined, ..id }.into(),
+                reason,
+            }
+        })
     }
 
     /// Locks the queue for a new call, unless that is rejected for good.

@@ -143,7 +143,10 @@ impl Ticket {
         context: &mut Context<'_>,
     ) -> Poll<Result<(), StopReason>> {
         if let Some(Barrier { replacement, closed }) = &mut self.barrier {
-            if replacement.get().is_none() && closed.poll_unpin(context).is_pending() {
+            if replacement.get().is_none()
+                && self.commits.check_not_forked().is_ok()
+                && closed.poll_unpin(context).is_pending()
+            {
                 check_not_in_closure(self.commits.get_id().generation);
                 return Poll::Pending;
             }

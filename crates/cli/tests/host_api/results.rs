@@ -360,12 +360,19 @@ async fn forked_child_gets_errors() {
     let cluster = TestCluster::start().await;
     let (host, db) = create_room(&cluster).await;
     let is_forked = |error| matches!(error, Some(Error::Stopped(StopReason::Forked)));
-    // SAFETY: the child only makes calls that fail without a lock, and exits.
+    let release = block_queue(&db);
+    let (mut queued_call, mut barrier) = (submit_sql(&db, INSERT_ROW).durable(), db.ticket());
+    // SAFETY: the child only makes calls that fail without a contended lock, and exits.
     let pid = unsafe { libc::fork() };
     if pid == 0 {
         use futures_util::FutureExt;
         let has_errors =
             is_forked(submit_sql(&db, INSERT_ROW).now_or_never().and_then(Result::err))
+                && matches!(
+                    (&mut queued_call).now_or_never(),
+                    Some(Err(CallError::Unknown { reason: StopReason::Forked, .. }))
+                )
+                && is_forked((&mut barrier).now_or_never().and_then(Result::err))
                 && is_forked(db.ticket().now_or_never().and_then(Result::err))
                 && is_forked(host.open("room").now_or_never().and_then(Result::err))
                 && is_forked(db.close().now_or_never().and_then(Result::err));
@@ -375,6 +382,9 @@ async fn forked_child_gets_errors() {
     let mut status = -1;
     // SAFETY: `pid` is a child of this process, and `status` is writable.
     assert_eq!((unsafe { libc::waitpid(pid, &raw mut status, 0) }, status), (pid, 0));
+    drop(release);
+    queued_call.await.unwrap();
+    barrier.await.unwrap();
     submit_sql(&db, INSERT_ROW).durable().await.unwrap();
 }
 
