@@ -2,7 +2,9 @@
 //!
 //! Tickets share the network with the downloads, so the window follows the latency of the requests.
 //! It grows while that stays near its recent minimum, and shrinks once a queue forms anywhere: in
-//! the network, on a node, or before this host's disk. `journal/handover.md` has the measurements.
+//! the network, on a node, or before this host's disk. A queue delays even the fastest requests of a
+//! round. Waits for a core delay only some, and a smaller window would not end them, so the mean has a
+//! wider tolerance. `journal/handover.md` has the measurements.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,11 +20,14 @@ const MIN_WINDOW_PAGE_COUNT: usize = 2 * REQUEST_PAGE_COUNT;
 const MAX_WINDOW_PAGE_COUNT: usize = 16 << 10;
 
 /// A round ends with this many replies, and with at least one window of pages.
-const MIN_ROUND_REPLY_COUNT: u32 = 8;
-/// The rounds whose lowest mean latency counts as that of an empty queue.
+const MIN_ROUND_REPLY_COUNT: usize = 8;
+/// The *low latency* of a round is this percentile of its requests' latencies.
+const LOW_PERCENTILE: usize = 10;
+/// The rounds whose least low latency is the base, that of an empty queue.
 const BASE_ROUND_COUNT: usize = 64;
-/// The latency above the base that is tolerated: this fraction of it, and `TOLERATED_DELAY`.
-const TOLERATED_DELAY_DIVISOR: u32 = 10;
+/// How far the low and the mean latency may exceed the base, in addition to `TOLERATED_DELAY`.
+const LOW_TOLERANCE_PERCENT: u32 = 10;
+const MEAN_TOLERANCE_PERCENT: u32 = 30;
 const TOLERATED_DELAY: Duration = Duration::from_millis(1);
 
 /// Adjusts the window once in each round.
@@ -34,14 +39,13 @@ struct Controller {
     /// The requests that were sent before this time say nothing about the current window.
     round_start: Instant,
     round: Round,
-    mean_latencies: VecDeque<Duration>,
+    low_latencies: VecDeque<Duration>,
 }
 
 #[derive(Debug, Default)]
 struct Round {
-    reply_count: u32,
     page_count: usize,
-    latency_sum: Duration,
+    latencies: Vec<Duration>,
     /// Whether the window has delayed or shortened a request.
     is_limited: bool,
 }
@@ -53,7 +57,7 @@ impl Controller {
             is_starting: true,
             round_start: now,
             round: Round::default(),
-            mean_latencies: VecDeque::new(),
+            low_latencies: VecDeque::new(),
         }
     }
 
@@ -61,26 +65,30 @@ impl Controller {
         if send_time < self.round_start {
             return;
         }
-        self.round.reply_count += 1;
         self.round.page_count += page_count;
-        self.round.latency_sum += now - send_time;
-        if self.round.reply_count < MIN_ROUND_REPLY_COUNT
+        self.round.latencies.push(now - send_time);
+        if self.round.latencies.len() < MIN_ROUND_REPLY_COUNT
             || self.round.page_count < self.window_page_count
         {
             return;
         }
-        let round = std::mem::take(&mut self.round);
-        let latency = round.latency_sum / round.reply_count;
-        if self.mean_latencies.len() == BASE_ROUND_COUNT {
-            self.mean_latencies.pop_front();
+        let Round { mut latencies, is_limited, .. } = std::mem::take(&mut self.round);
+        latencies.sort_unstable();
+        let low = latencies[latencies.len() * LOW_PERCENTILE / 100];
+        let mean = latencies.iter().sum::<Duration>() / latencies.len() as u32;
+        if self.low_latencies.len() == BASE_ROUND_COUNT {
+            self.low_latencies.pop_front();
         }
-        self.mean_latencies.push_back(latency);
-        let base = self.mean_latencies.iter().fold(latency, |base, mean| base.min(*mean));
+        self.low_latencies.push_back(low);
+        let base = self.low_latencies.iter().fold(low, |base, other| base.min(*other));
+        let compute_limit = |percent| base + base * percent / 100 + TOLERATED_DELAY;
+        let has_queue = low > compute_limit(LOW_TOLERANCE_PERCENT)
+            || mean > compute_limit(MEAN_TOLERANCE_PERCENT);
         let window = self.window_page_count;
-        let window = if latency > base + base / TOLERATED_DELAY_DIVISOR + TOLERATED_DELAY {
+        let window = if has_queue {
             self.is_starting = false;
             window - window / 6
-        } else if !round.is_limited {
+        } else if !is_limited {
             window
         } else if self.is_starting {
             window + window / 2
@@ -89,7 +97,7 @@ impl Controller {
         };
         self.window_page_count = window.clamp(MIN_WINDOW_PAGE_COUNT, MAX_WINDOW_PAGE_COUNT);
         self.round_start = now;
-        tracing::trace!(?latency, ?base, self.window_page_count, "a round of prefetches ended");
+        tracing::trace!(?low, ?mean, ?base, self.window_page_count, "a round of prefetches ended");
     }
 }
 
@@ -193,3 +201,7 @@ impl Drop for Permit<'_> {
         state.wake_first_waiter();
     }
 }
+
+#[cfg(test)]
+#[path = "window_tests.rs"]
+mod tests;
