@@ -98,6 +98,7 @@ Random seeds missed five of the ten, so a clean run of seeds says little about t
 
 `cluster set-address` changes the map, and no epoch. When I ran the manual's procedure under load, `wait-ready` timed out after 20 s with
 `no reply reaches a host`: a host that still has a quorum asked for the map only every 30 s. It now asks whenever it reports a silent member.
+`wait-ready` then took 5.2 s after a move with the disk and 4.7 s after one without it, and the longest of 30,070 tickets took 51 ms.
 
 An address in a file overrides the map's, so a process that starts with an old file cannot reach a moved node. Trying both addresses was not built: a
 peer accepts a start only from the process at the one address that it has. The override is also what lets a cluster start after all addresses have changed.

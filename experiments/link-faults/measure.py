@@ -4,6 +4,7 @@ each second's commits, ticket latency and traffic. It needs root, and creates it
 Usage: measure.py BINARY_DIRECTORY SCENARIO [ARGUMENT_OF_PAGEGATE_BENCH...]
 """
 
+import atexit
 import ctypes
 import fcntl
 import json
@@ -163,7 +164,8 @@ def inject_faults_during_moves() -> None:
     """Node 3 replaces node 2, so nodes 0 and 1 stay."""
     run_pagegate(f"cluster add-node --node {NODE_IP}:7403@zone-2")
     start_node(3)
-    start_timer(0, lambda: run_pagegate("cluster remove-node --node 2"))
+    command = ["nsenter", "--net=/run/netns/nodes", binary_directory / "pagegate", "cluster", "remove-node", "--node", "2"]
+    atexit.register(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL).kill)
     time.sleep(5)
     for fault in MOVE_FAULTS[scenario].split():
         for index in range(4):
