@@ -5,7 +5,7 @@ the library's doc comments.
 
 ## Promises
 
-`crates/bench/src/chaos/checker/report.rs` has the 32 checks.
+`crates/bench/src/chaos/checker/report.rs` has the 33 checks.
 
 | Source | Checks |
 |---|---|
@@ -15,7 +15,7 @@ the library's doc comments.
 | Brief: one writer, explicit failure; rule 3 | SingleWriter, GenerationOrder, TicketOrder, PermanentStop, WaitersAnswered |
 | Brief: nothing silently dropped; rule 5 | RefusalLeavesNoTrace, BoundedBacklog, LargeTransaction |
 | Rule 4, `get_outcome` | SurvivedOutcome, LostOutcome |
-| Rule 12 | ExactContents on hosts with a 1 MiB cache, FreshExport, DurableExport, JustifiedFence |
+| Rule 12 | ExactContents on hosts with a 1 MiB cache, PrefetchedContents, FreshExport, DurableExport, JustifiedFence |
 | Queued calls and shared connections | ReportedViolation, NotAppliedOutcome, QueueOrder, RequiredCall, SingleRun, ConnectionSetting |
 | Interface and doc comments | StaleEpoch, ConfirmOwnership, FreshCatalog, Delete, AtomicImport, ExpectedErrors, Progress |
 
@@ -342,3 +342,120 @@ Each left a gap, which now has a test in `tests/chaos_checker.rs` or, for Node.j
 | | | AtomicImport, already before, excused an import after any stop, even a fence that nothing can cause. An import that timed out could also appear and then vanish. | Only a timeout leaves the outcome open, and a database that an export has shown must stay. |
 | b4e4c6d, the bits of a burst | **Less strict** in one case. | It trusts the database about which calls were refused. A synchronous call that committed and was then lost from the middle has no bit either, and the old checker reported that. The search by hand had ruled it out with sequence numbers, but the checker required only a sequence at or above the durable one. | CommitPrefix requires every recovery's sequence to equal the number of commits in its prefix, give or take the generation's `VACUUM`s. |
 | 7e60c1f, the cause of a refusal | Stricter. Its edit of the fixture only declares the refusal that the correct history already had. | It checked a burst only if its barrier succeeded, so any later stop excused a refusal. | A refusal without a cause is also a violation if a later call of the burst is durable. |
+
+## The check at commits 4b88964 to 4bdc9bf
+
+The same checker repeated the check, with the stricter rules above, after prefetch, sliced transfers, paced disk work and the reconnect backoff. No run violated a check, and each
+exercised all 33. The nodes' logs and the failed calls showed two defects that no check reports. Both were fixed before runs D and E.
+
+Release builds, 128 shards, 64 databases and a round trip of 20 ms; one run each. Five node machines had 2 cores, and three host machines 4, with one host of each binding. The fifth
+machine added and removed its node in a loop. `repair_mib_per_s` was 8 in run A and otherwise 2. Runs B and E had a `failure_timeout` of 5 s, and a `checkpoint_interval` of 1, 3, 7 and 60 s. Network tunnels took
+about half of the nodes' CPU, which reached 96%. Histories were on a disk that kept unsynced writes.
+
+| Run | Commit | Load | Nodes added, removed | Faults |
+|---|---|---|---|---|
+| A | 4b88964 | 660 s | 8, 8 | 26 of one node at a time, the last 14 with the fifth machine |
+| B | 4b88964 | 640 s | 11, 11 | 26 power losses (10 of every machine, 4 of all nodes, 8 of one, 4 of a host machine), 3 kills, 6 pauses, 6 partitions (2 one-way), 2 periods of lost, reordered and duplicated packets, 4 of full disks, and the leader destroyed and replaced |
+| C | 6f8524b | 500 s | 2, 2 | A power loss during another node's catch-up, 6 faults of a joining node, 3 of other nodes, and a node destroyed and replaced |
+| D | 4bdc9bf | 480 s | 1, 0 | 13 of one node at a time, each while shards moved |
+| E | 4bdc9bf | 600 s | 11, 10 | 18 power losses (8, 6, 2 and 2, as above), and the others that [the manual](../docs/guarantees.md#results-on-separate-machines) lists |
+
+In B and E, every machine also lost power after the replaced node had started with its empty disk. The destroyed machine's log was not read in run C.
+
+| Cases | A | B | C | D and E: Rust | Node.js | Extension |
+|---|--:|--:|--:|--:|--:|--:|
+| Tickets | 776,214 | 628,012 | 639,243 | 434,941 | 407,937 | 354,471 |
+| Durability | 19,582 | 18,431 | 15,570 | 10,088 | 10,115 | 12,216 |
+| CommitPrefix | 19,594 | 18,445 | 15,587 | 10,095 | 10,128 | 12,221 |
+| ExactContents | 97,842 | 82,867 | 79,922 | 55,215 | 51,725 | 47,001 |
+| PrefetchedContents | 23,826 | 19,996 | 18,870 | 17,265 | 16,888 | 0 |
+| ReadOwnWrites | 738,737 | 598,166 | 609,972 | 421,491 | 391,146 | 336,062 |
+| TicketSequence | 781,302 | 637,775 | 643,655 | 443,857 | 412,858 | 361,816 |
+| TicketOrder | 2,365 | 5,771 | 2,047 | 6,564 | 2,735 | 5,946 |
+| PermanentStop | 41,289 | 41,136 | 34,482 | 24,619 | 22,950 | 23,444 |
+| WaitersAnswered | 1,037,683 | 135,339 | 852,325 | 301,054 | 286,702 | 253,744 |
+| SingleWriter | 9,881 | 9,026 | 8,117 | 5,729 | 4,869 | 5,688 |
+| GenerationOrder | 24,242 | 23,707 | 19,476 | 13,077 | 13,135 | 14,837 |
+| StaleEpoch | 5,141 | 4,982 | 4,923 | 2,467 | 2,645 | 4,406 |
+| JustifiedFence | 7,906 | 8,793 | 6,491 | 6,130 | 5,498 | 2,568 |
+| ConfirmOwnership | 3,305 | 2,960 | 2,629 | 2,859 | 2,432 | 0 |
+| SurvivedOutcome | 76,514 | 59,402 | 59,868 | 30,626 | 33,399 | 49,694 |
+| LostOutcome | 2,401 | 2,857 | 2,210 | 2,160 | 1,959 | 1,550 |
+| RefusalLeavesNoTrace | 7,580 | 6,851 | 6,664 | 4,005 | 6,208 | 1,266 |
+| RollbackLeavesNoTrace | 64,446 | 51,436 | 52,762 | 36,899 | 33,598 | 29,190 |
+| ReportedViolation | 27,954 | 22,232 | 23,101 | 16,348 | 14,494 | 12,505 |
+| NotAppliedOutcome | 2,615 | 1,923 | 1,992 | 3,737 | 0 | 0 |
+| QueueOrder | 5,312 | 4,572 | 4,370 | 4,265 | 3,834 | 0 |
+| RequiredCall | 15,419 | 14,677 | 12,265 | 10,922 | 11,661 | 0 |
+| SingleRun | 502,690 | 417,392 | 412,217 | 360,516 | 412,858 | 0 |
+| ConnectionSetting | 109,642 | 82,723 | 95,214 | 76,230 | 75,221 | 0 |
+| BoundedBacklog | 7,859 | 7,366 | 5,974 | 6,299 | 6,265 | 0 |
+| LargeTransaction | 1,399 | 1,113 | 1,093 | 640 | 727 | 622 |
+| FreshExport | 1,679 | 1,101 | 1,443 | 1,170 | 1,117 | 0 |
+| DurableExport | 1,869 | 1,419 | 1,512 | 1,446 | 1,303 | 0 |
+| FreshCatalog | 1,595 | 1,005 | 1,324 | 1,795 | 374 | 0 |
+| Delete | 385 | 329 | 282 | 400 | 194 | 0 |
+| AtomicImport | 774 | 505 | 524 | 713 | 222 | 0 |
+| ExpectedErrors | 86,942 | 88,279 | 74,804 | 52,540 | 49,659 | 59,179 |
+| Progress | 647 | 336 | 344 | 622 | 6 | 6 |
+
+The first check of run A reported 11 violated promises. Three histories were missing, because their copy had started before the file server. With all nine it reported none.
+
+### A source that declared its own pages damaged
+
+One node in run B, and one in run C for two databases, logged `pages are damaged ... cannot read segment-4661: failed to fill whole buffer`. Nobody had damaged a disk. Peers repaired the
+databases, so no client saw it. The first guess was a partial write, since every disk was full at that moment in run B. Run C had no full disk on that node.
+
+The cause was two changes of the same hour. A transfer keeps its files open between slices, so that they can be removed meanwhile (eb4e15c). A paced removal first
+truncates a file in steps (e4abe54), which an open descriptor sees. So a slow copy or export of a database that was compacted meanwhile made its *source* treat an intact replica as damaged, until a repair or the next scrub. That is most likely
+while a lost node is being repaired, when only two replicas exist. The simulation missed it because its disk ignored the truncation.
+
+| Option | Result |
+|---|---|
+| A transfer holds a file guard for all its slices | One slow receiver would delay the removal of every file, which the slices were built to avoid |
+| No truncation in steps | Brings back the bursts of discards that delayed the WAL's fsync |
+| **`Directory` counts its open files, and truncates only one that nothing has open** | Chosen, in f892b32. The rare open file is freed at once when it closes. |
+
+The simulated disk now truncates. With that alone, the fixed seeds failed with "unexplained damage"; with the fix they pass, as did 3,000 other seeds.
+`a_paced_removal_truncates_a_file_only_if_nothing_has_it_open` covers the real file system. Runs D and E repeated the slow repair and logged no damage, which at
+three cases in three runs is weak evidence by itself.
+
+### An export that one silent node failed
+
+Three exports in run A failed as unavailable when their source was paused or cut off. An export waited 5 s for a silent source, and those hosts had an `open_timeout` of 4 s, so it never
+tried another. The first wait is now at most half of that timeout (6f8524b). No export was unavailable in runs C and D.
+
+### Waits under one fault
+
+A ninth machine ran `peak.toml --actors 160 --max-size-mib 5 --rate-scale 0.0625` with default host settings: 3,000 transactions per second. No ticket failed, and every database verified. Its
+steal was 0.5% in run A, and 12% in C and D. Each figure is the longest ticket, in ms, from the fault until the next one. Faults lasted 8 to 10 s.
+
+| Fault | A, a member | A, a member, with the fifth machine | A, the fifth node | C, the joining node | D, during moves |
+|---|--:|--:|--:|--:|--:|
+| Power loss | 47 | 82 | 75 | | 86, 57 |
+| Kill | 44 | 63 | | | 72 |
+| Pause | 46 | 93 | | 60 | 60 |
+| Partition from all; from hosts | 45 | 79; 131 | | | 103; 70 |
+| One-way: its packets lost; those to it | 46; 46 | none; 95 | 212 | 69; 84 | 57; 86 |
+| 20% loss | 51 | 71 | 81 | 64 | 60 |
+| 800 ms of delay; a link of 2 Mbit/s | 49; 48 | | | | |
+| A disk of 10 operations and 1 MiB per second | | 51 | 79 | 56 | 52 |
+| A full disk | 150 | 87 | 47 | 46 | 79 |
+| A clock a day ahead, and back | | | | | 50 |
+| Destroyed; then back with an empty disk | | | | | 72; 145 |
+
+The first column's faults, apart from the link and the full disk, were repeated after the chaos hosts had ended, because this load started late: it waits up to 4 minutes for an idle store. In run C:
+
+- Node 1 was killed for 10 s, and node 2 lost power 1.3 s after node 1's start. The longest ticket took 506 ms. The same faults without chaos hosts, in run A, gave 48 ms.
+- The host was cut off from all nodes for 4 s of every 6, eight times. The longest tickets took 4,338 to 4,534 ms, so commits resumed 0.3 to 0.5 s after each heal.
+- During moves, a power loss gave 87 ms, a partition from peers 56, a delay of 800 ms 73, and a destroyed node 102.
+
+Small writes on the three chaos hosts with a 1 GiB backlog took at most 0.57 s in these runs.
+
+### Seen, and not changed
+
+- **A backlog of 4 MiB makes large commits slow.** In run A, commits above `database_backlog_mib` took 0.63 s at the median on those hosts, against 0.04 s with 1 GiB. One `VACUUM` took over 7 s, and its generation
+  stopped at that host's `durability_timeout` of 2 s while one node's disk was full. It was the only stop by timeout in runs A, C and D. From reading, not from a trace: at a full backlog only a send queue of 43 KiB
+  is admitted, which is less than one database's window, so frames are dropped and resent every 200 ms. With the default backlog that queue has several MiB.
+- **Rival opens can starve one.** Opens took up to 2.4 s without any fault. In run D one timed out after 4 s, while 20 other opens of its database succeeded. The error is retryable.
+- **`status` says `no reply reaches a host` of a node that is catching up** from an empty disk, although its network is intact.
