@@ -13,7 +13,7 @@ use std::time::Duration;
 use pagegate_protocol::{NodeId, Role};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PublicKeyData,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -36,6 +36,12 @@ pub enum CredentialError {
     Generate(rcgen::Error),
 }
 
+/// The default of `rcgen` is P-384, whose handshakes cost several times as much CPU. A node's limit on
+/// their rate then does not protect it; see `journal/scale.md`.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
+}
+
 /// The key that signs every certificate of one cluster.
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
@@ -50,7 +56,7 @@ impl Authority {
         parameters.distinguished_name.push(DnType::CommonName, name);
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = KeyPair::generate().map_err(CredentialError::Generate)?;
+        let key = generate_key().map_err(CredentialError::Generate)?;
         let certificate = parameters.self_signed(&key).map_err(CredentialError::Generate)?;
         Ok(Self { issuer: Issuer::new(parameters, key), certificate_pem: certificate.pem() })
     }
@@ -106,7 +112,7 @@ impl Authority {
         if let Role::Node(_) = role {
             parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         Ok(parameters.signed_by(&key, &self.issuer)?.pem() + &key.serialize_pem())
     }
 }
