@@ -9,7 +9,9 @@ none of its metrics. `ticket_latency_seconds` also started at the local commit, 
   event while it lasts; `oldest_unflushed_commit_age_seconds` and `ack_timeouts_total` show it meanwhile.
 - **At most 20 events a second.** A stall makes every call slow, which is 600,000 a second at peak. `slow_calls_total` counts them all.
 - **One timed record at a time for each node**, so the cost of `ack_latency_seconds` does not grow with the load.
-- **A blocking thread emits the events**, because a subscriber may block and the flusher thread must not.
+- **Another thread emits the events**, because a subscriber may block and the flusher thread must not. It first came from tokio's
+  `spawn_blocking`, which panics if the kernel refuses a thread. When [1,000 hosts](scale.md#what-grows-with-the-hosts) exhausted the machine's process ids,
+  a slow call thus ended its flusher thread. The event is now dropped and counted as suppressed. No test reaches that branch.
 
 No alternative was built, and the CPU cost of the timing was not measured by itself.
 

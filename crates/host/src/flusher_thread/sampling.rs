@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use pagegate_protocol::{NodeId, SessionId};
 use pagegate_replication::client::Client;
-use tokio::runtime::Handle;
 
 use super::output::Output;
 use crate::metrics::{CallTiming, Timestamp};
@@ -36,7 +35,7 @@ impl Output {
 
     /// Emits the events of the slow calls that have ended. `sender` sent the replies that ended them.
     #[inline]
-    pub fn report_slow_calls(&mut self, client: &Client, sender: Option<NodeId>, runtime: &Handle) {
+    pub fn report_slow_calls(&mut self, client: &Client, sender: Option<NodeId>) {
         for (session, event) in self.sampler.events.drain(..) {
             let map = client.get_map();
             let config = map.get_config(map.get_shard(event.get_database().to_id()));
@@ -47,7 +46,7 @@ impl Output {
                 None => !self.links.is_responsive(node),
             };
             let replicas = config.iter_nodes().map(|node| (node, is_late(node)));
-            self.sampler.metrics.slow_calls.queue_event(event, replicas, runtime);
+            self.sampler.metrics.slow_calls.queue_event(event, replicas);
         }
     }
 

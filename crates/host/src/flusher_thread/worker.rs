@@ -9,7 +9,7 @@ use pagegate_replication::client::{Client, PREFETCH_COUNT, StopReason, TICK_INTE
 use pagegate_transport::{LinkEvent, PreciseTimer};
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 
 use super::links::{Links, NodeEvent};
@@ -50,7 +50,6 @@ struct Worker {
     /// The maps that any flusher thread has received.
     maps: watch::Receiver<Arc<ClusterMap>>,
     output: Output,
-    background_runtime: Handle,
     events: mpsc::UnboundedReceiver<NodeEvent>,
     routes: FxHashMap<u64, mpsc::UnboundedSender<(NodeId, Reply)>>,
     frame_delay: Duration,
@@ -66,7 +65,6 @@ impl Worker {
             maps: config.cluster.subscribe(),
             client: Client::new(config.cluster.get_map(), config.client_options),
             output: Output::new(flusher.clone(), links, CommitSampler::new(config.metrics)),
-            background_runtime: config.bulk_runtime,
             flusher,
             events,
             routes: FxHashMap::default(),
@@ -101,7 +99,7 @@ impl Worker {
             }
             self.output.wake_tasks();
             self.output.links.flush();
-            self.output.report_slow_calls(&self.client, None, &self.background_runtime);
+            self.output.report_slow_calls(&self.client, None);
             if has_commits || self.client.needs_flush() {
                 self.handle_events_until(iteration_time + self.frame_delay, &mut timer).await;
             } else if !self.is_shut_down {
@@ -279,7 +277,7 @@ impl Worker {
                 self.handle_reply(node, reply, now);
             }
             self.output.deliver_progress();
-            self.output.report_slow_calls(&self.client, Some(node), &self.background_runtime);
+            self.output.report_slow_calls(&self.client, Some(node));
         }
     }
 

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use pagegate_metrics::{Counter, Family};
 use pagegate_protocol::{DatabaseName, NodeId};
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 use tracing::Span;
 
 use super::call_timing::{CallTiming, Timestamp};
@@ -112,13 +111,12 @@ impl SlowCalls {
         Some(AdmittedEvent { call, span: timing.into_span() })
     }
 
-    /// Emits `event` on one thread of `runtime`, because a subscriber may block. `replicas` tells
-    /// for each node whether it was late.
+    /// Emits `event` on another thread, because a subscriber may block. If no thread can be started,
+    /// the event counts as suppressed. `replicas` tells for each node whether it was late.
     pub fn queue_event(
         self: &Arc<Self>,
         mut event: AdmittedEvent,
         replicas: impl Iterator<Item = (NodeId, bool)>,
-        runtime: &Handle,
     ) {
         for (NodeId(node), is_late) in replicas {
             event.call.nodes.push(node);
@@ -134,7 +132,15 @@ impl SlowCalls {
         if !std::mem::replace(&mut queue.is_emitting, true) {
             drop(queue);
             let slow_calls = self.clone();
-            runtime.spawn_blocking(move || slow_calls.emit_events());
+            // `spawn_blocking` would panic instead, and so end the flusher thread and its generations.
+            let builder = std::thread::Builder::new().name("pagegate-events".into());
+            if builder.spawn(move || slow_calls.emit_events()).is_err() {
+                let mut queue = self.queue.lock();
+                let events = std::mem::take(&mut queue.events);
+                queue.suppressed_count +=
+                    events.iter().map(|it| it.call.suppressed_count + 1).sum::<u64>();
+                queue.is_emitting = false;
+            }
         }
     }
 
