@@ -55,3 +55,42 @@ Two runs of 100 hosts on separate machines were started. The reports of both wer
   after the loss, and took about 35 s.
 
 The wrong guess was that racing a new connection against a silent one is always harmless. It is for one host.
+
+## What grows with the hosts
+
+`experiments/fleet/measure_growth.py target/release HOST_COUNT arbitrary` runs 12 nodes on 16 cores and the hosts on the other 16, with 24 tiny rooms
+and 6 commits/s for each host, and 25 ms injected. The machine was shared with other work. One run each; the figures are those of the median node unless
+stated. No ticket failed, and every database was verified.
+
+| | 10 hosts | 100 hosts | 500 hosts |
+|---|--:|--:|--:|
+| Keys | P-384 | P-384 | P-256 |
+| Steady: connections | 56 | 415 | 2,009 |
+| Steady: RSS, MiB | 29 | 60 | 171 |
+| Steady: CPU, cores | 0.04 | 0.15 | 0.42 |
+| Steady: CPU of the controller's leader, cores | 0.05 | 0.16 | 0.43 |
+| Steady: frames/s | 46 | 296 | 1,350 |
+| Steady: network, KB/s | 14 | 82 | 368 |
+| A zone returns: seconds until `wait-ready` | 5.1 | 6.1 | 9.1 |
+| A zone returns: handshakes of the busiest node | 83 | 449 | 2,049 |
+| A zone returns: CPU of the busiest node, s | 0.8 | 2.9 | 6.8 |
+| A node is added, in 154 versions of the map: network, MB | 1.1 | 3.0 | 11.5 |
+| Ticket p99 of the run, ms | 38 | 39 | 87 |
+| Ticket p99 of the 5 s in which the zone returns, ms | 70 | 93 | 859 |
+
+No resource grows faster than the load. A node has four connections for each host, two for each flusher thread, and a returning node makes one handshake
+for each. **The latency at a zone's return does grow**, and is not fixed. Its cause was not isolated: the 8,000 handshakes ran on the cores of the surviving nodes,
+and of the hosts.
+
+### 1,000 hosts collapsed on P-384
+
+The first run of 1,000 hosts ended while seeding, because no quorum answered within `open_timeout`. With timeouts of 120 s it had not recovered after 100 s.
+The nodes had accepted 520,000 connections where 48,000 were needed, and did not answer `/metrics`. About half of their CPU was P-384 arithmetic: that is the default of
+`rcgen`'s `KeyPair::generate`. The limit of 500 handshakes per second protects a node only if it can compute that many, and these nodes had 1.3 cores each.
+
+New credentials have P-256 keys. With them the same start completed within 26 s, in which the sampled node made 4,313 handshakes for 4,021 connections and used
+14 s of CPU, seeding included. The run then ended at the machine's limit of 32,768 process ids, which the hosts' threads exhausted while they opened their rooms.
+So there is no steady figure for 1,000 hosts.
+
+The limit is still a fixed rate. A node with a P-384 authority, or with far less than a core, can collapse in the same way. Admitting handshakes by their measured
+CPU time was not built.
