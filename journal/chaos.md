@@ -399,6 +399,9 @@ In B and E, every machine also lost power after the replaced node had started wi
 | ExpectedErrors | 86,942 | 88,279 | 74,804 | 52,540 | 49,659 | 59,179 |
 | Progress | 647 | 336 | 344 | 622 | 6 | 6 |
 
+A local run of 91d60b9 (seed 36, 4 nodes, 150 s, every binding) added wiped, rolled-back and bit-flipped disks, and passed with 98,872 tickets. Its first attempt ended early because the shared machine
+could start no thread or process. Its only violations were 19 such errors of the Python driver. In the second attempt the run had at most 569 threads, and the machine 21,610.
+
 The first check of run A reported 11 violated promises. Three histories were missing, because their copy had started before the file server. With all nine it reported none.
 
 ### A source that declared its own pages damaged
