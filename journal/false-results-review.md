@@ -106,6 +106,37 @@ Four further runs of 120 s, which also resolved each failed barrier, found nothi
 One more came from reading: in a forked child, a call or barrier that was still queued in the parent never resolved. The parent may apply that call, so `NotApplied` would be false.
 It now fails with `Unknown`, and an identifier for which `get_outcome` has no answer.
 
+## A third review, of prefetch, batches and required calls
+
+A third model reviewer wrote programs from the manual against `387707b`, and also read the latest fixes, the Node.js package and Rust's tickets. That reading
+suggested the first two findings. All three are in Node.js, and each has a test that failed first.
+
+| Input | Result before | Fix |
+|---|---|---|
+| A call fails and nothing handles that, or a stop hides its error. A `db.ticket()` follows. | The ticket rejected, but its identifier and its `StoppedError` resolved as `survived`, without the row | Not applied while a failure before it is unobserved, as in Rust |
+| A body writes, and then throws the `StoppedError` of an earlier generation's call | The rolled-back call rejected with `unknown`, which resolved as `survived` | It rejects with a `not-applied` copy, whose `cause` is the original |
+| A generator function as a body | Durable, and no statement ran | `UsageError` |
+
+The first version of the first fix waited until Node.js had decided whether a rejection was handled. A ticket taken inside the `catch` then had a lost identifier,
+although it succeeded. So `id` counts a delivered error as handled. If it is read in the event loop's turn in which a dropped `durable()` or `then` rejects,
+it can therefore still resolve as `survived`. The ticket's own result and error are exact.
+
+The random programs ran on debug builds with a round trip of 5 ms, and a stall, lost acknowledgements or a disconnect every 0.7 s. The three hosts of Rust and
+Node.js had a backlog of 1 MiB that waits, one that refuses, and no local files. None of the programs found a false outcome.
+
+| Interface | Exercised | Durable | Unknown, resolved later | Generations |
+|---|---|--:|--:|--:|
+| Rust, 120 s | Required, dropped and panicking calls, a barrier behind each, gates; 275 deletes and 1,075 restores of an older export beside prefetches | 17,443 | 19,530 | 4,564 |
+| Node.js, 100 s | `batch` and both bodies, required or not, barriers, gates; 1,476 deletes beside prefetches | 30,792 | 13,405 | 5,730 |
+| Extension, 30 s | Two connections, four forms of commit, a full backlog, fences and deletes by other processes, reopens | 8,826, unknown ones included | 860 lost | 251 |
+
+- **Outbox example:** 9,128 transfers between rooms with two competing owners, duplicate deliveries and cancellations. All 8 audits had the initial total.
+- **Shell:** 173 scripts beside a fence printed 6,044 rows, all of them recovered. In 15 scripts with failures, the database differed from that of `sqlite3` only after a refused feature.
+- **Node.js:** 47 fixed batches, scripts and bodies, with transaction statements, NUL, several statements in an entry, `OR FAIL` and `OR ROLLBACK`, found only the generator.
+- **Shared connections:** 87,500 calls from 47 statements on indexes, statistics, `optimize`, FTS5 and R*Tree ran on a sharing database and on a twin with its own setup.
+  Only `PRAGMA database_list`, which lists `temp` once the connection has used it, and `module_list`, which gains the pragma functions that it has used, differed. Both
+  still do. They describe the connection, and the manual now says so.
+
 ## The ported tests
 
 Six checks of `host_api` had become less strict. One masked exactly the change counter that it was meant to check, and one took its expectation

@@ -46,6 +46,7 @@ export class Call<T> extends LazyPromise<Gated<T>> {
   hasEnded = false;
   readonly #session: Session;
   readonly #isRequired: boolean;
+  readonly #index: number;
   /** Set once the call has committed locally. */
   #sequence: number | undefined;
   #value: T | EncodedResult | undefined;
@@ -58,6 +59,7 @@ export class Call<T> extends LazyPromise<Gated<T>> {
     super();
     this.#session = session;
     this.#isRequired = isRequired;
+    this.#index = session.unhandledCalls.nextCallIndex++;
   }
 
   /** Resolves with the call's value once its commit, and everything that it read, is durable. */
@@ -120,21 +122,30 @@ export class Call<T> extends LazyPromise<Gated<T>> {
     session.hasInterruptedCall ||= this.#isRequired;
     this.hasEnded = true;
     session.recordCommitted(sequence);
+    session.unhandledCalls.recordFailure(this.#index);
+    // A body can throw the error of another call, whose outcome is not that of this one.
+    if (error instanceof StoppedError && error.outcome === "unknown")
+      error = Object.assign(session.describeStop(error, sequence, false), { cause: error });
     const rejectStopped = (stop: StoppedError) => {
       this.reject(session.describeStop(stop, sequence, false));
     };
-    session.addWaiter(sequence, error, (error) => this.reject(error), rejectStopped);
+    session.addWaiter(sequence, error, (error) => this.reject(error, true), rejectStopped);
   }
 
-  /** @internal Leaves an unhandled rejection unless the caller has subscribed, in either way. */
-  reject(error: unknown): void {
+  /**
+   * @internal Leaves an unhandled rejection unless the caller has subscribed, in either way.
+   * `isOwnError` tells that the call failed by itself, even if `error` is a `StoppedError`.
+   */
+  reject(error: unknown, isOwnError = false): void {
+    const session = this.#session;
     const isReportedElsewhere = this.#durable && !this.#local;
     this.hasEnded = true;
     this.#durable?.reject(error);
     (this.#local ??= new Deferred()).reject(error);
     if (isReportedElsewhere) this.#local.promise.catch(() => undefined);
     // A stop fails every later ticket by itself.
-    if (!(error instanceof StoppedError && (this.#session.stopError ?? this.#session.closingError)))
-      this.#session.unhandledCalls.observeRejection(error, () => this.#isSubscribed);
+    const isStop = error instanceof StoppedError && (session.stopError ?? session.closingError);
+    if (isOwnError || !isStop)
+      session.unhandledCalls.observeRejection(this.#index, error, () => this.#isSubscribed);
   }
 }

@@ -186,7 +186,9 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
 
   /** Inside a synchronous body: runs `body`, and undoes only its statements and messages if it throws. */
   savepoint<T>(body: SynchronousBody<T>): T {
-    return getSynchronousBody(this.#session, "savepoint()").runSavepoint<T>(body);
+    return getSynchronousBody(this.#session, "savepoint()").runSavepoint<T>(
+      checkFunction("body", body),
+    );
   }
 
   #createAutocommit(operation: Operation, parameters?: unknown[]): Batch {

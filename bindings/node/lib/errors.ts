@@ -1,3 +1,5 @@
+import { isGeneratorFunction } from "node:util/types";
+
 export type StopCode =
   | "STOPPED_FENCED"
   | "STOPPED_DURABILITY_TIMEOUT"
@@ -99,6 +101,8 @@ export async function awaitNative<T>(call: () => Promise<T>): Promise<T> {
 export const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
 export function checkFunction<T>(name: string, value: T): T {
+  if (isGeneratorFunction(value))
+    throw new UsageError(`${name} must not be a generator function, because nothing iterates it`);
   if (typeof value === "function") return value;
   throw new UsageError(`${name} must be a function, not ${typeof value}`);
 }

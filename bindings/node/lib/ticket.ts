@@ -46,11 +46,14 @@ export class Ticket extends LazyPromise<void> {
 
   /** For a ticket of `Database.ticket()`, the number of unhandled calls that had been reported. */
   #reportedCallCount: number | undefined;
+  /** The index of the first call that was made after the ticket. */
+  readonly #endCallIndex: number;
 
   /** @internal A barrier also fails behind a call whose failure nothing handled. */
   constructor(progress: Progress, isBarrier = false) {
     super();
     this.#progress = progress;
+    this.#endCallIndex = progress.unhandledCalls.nextCallIndex;
     if (isBarrier) this.#reportedCallCount = progress.unhandledCalls.reportedCount;
   }
 
@@ -77,7 +80,15 @@ export class Ticket extends LazyPromise<void> {
 
   /** An identifier that outlives the process, for `Database.getOutcome`. */
   get id(): string {
-    return this.#progress.native.formatTicketId(this.sequence, this.#isApplied);
+    // The handler of a call's error may be the reader.
+    return this.#progress.native.formatTicketId(this.sequence, this.#areCallsApplied(true));
+  }
+
+  /** Returns whether every call of the ticket has committed, or has had its failure observed. */
+  #areCallsApplied(acceptsDelivery: boolean): boolean {
+    const [{ unhandledCalls }, initialCount] = [this.#progress, this.#reportedCallCount];
+    if (!this.#isApplied || initialCount === undefined) return this.#isApplied;
+    return !unhandledCalls.hasUnobservedFailure(initialCount, this.#endCallIndex, acceptsDelivery);
   }
 
   get isDurable(): boolean {
@@ -91,9 +102,11 @@ export class Ticket extends LazyPromise<void> {
   protected getPromise(): Promise<void> {
     return (this.#promise ??= new Promise((resolve, reject) => {
       this.#startWait = () => {
-        const [progress, stopError] = [this.#progress, this.#stopError];
-        if (stopError) reject(progress.describeStop(stopError, this.sequence, this.#isApplied));
-        else progress.addWaiter(this.sequence, undefined, handleDurable, reject);
+        if (this.#stopError) handleStop(this.#stopError);
+        else this.#progress.addWaiter(this.sequence, undefined, handleDurable, handleStop);
+      };
+      const handleStop = (error: StoppedError) => {
+        reject(this.#progress.describeStop(error, this.sequence, this.#areCallsApplied(false)));
       };
       const handleDurable = () => this.#checkEarlierCalls(resolve, reject);
       if (this.#sequence !== undefined) this.#startWait();

@@ -9,19 +9,46 @@ import { PagegateError } from "./errors.js";
 import { addRejectionObserver, removeRejectionObserver } from "./unhandled-rejections.js";
 
 export class UnhandledCalls {
+  /** The index of the next call. */
+  nextCallIndex = 0;
   count = 0;
   /** The value of `count` when a ticket or a close last failed for it. */
   reportedCount = 0;
   #lastError: unknown;
   #deferredActionCount = 0;
+  /** The calls that have failed, and are not yet known to be handled or unhandled, by index. */
+  readonly #undecidedCalls = new Map<number, () => boolean>();
+  /** Has `count` elements. */
+  readonly #unhandledCallIndexes: number[] = [];
 
   /** Whether a call has been rejected, and Node.js may yet report that as unhandled. */
   get isUndecided(): boolean {
     return this.#deferredActionCount > 0;
   }
 
+  /** `isDelivered` tells whether a subscriber has been given the call's own error. */
+  recordFailure(callIndex: number, isDelivered = () => false): void {
+    this.#undecidedCalls.set(callIndex, isDelivered);
+  }
+
+  /**
+   * Returns whether a call before `endCallIndex` has failed and is not known to be handled. The
+   * first `initialCount` unhandled calls are ignored, because a ticket has reported them. With
+   * `acceptsDelivery`, a delivered error counts as handled until Node.js reports otherwise.
+   */
+  hasUnobservedFailure(
+    initialCount: number,
+    endCallIndex: number,
+    acceptsDelivery: boolean,
+  ): boolean {
+    for (const [index, isDelivered] of this.#undecidedCalls)
+      if (index < endCallIndex && !(acceptsDelivery && isDelivered())) return true;
+    return this.#unhandledCallIndexes.slice(initialCount).some((index) => index < endCallIndex);
+  }
+
   /** `isSubscribed` covers `--unhandled-rejections=warn`, under which no listener is called. */
-  observeRejection(error: unknown, isSubscribed: () => boolean): void {
+  observeRejection(callIndex: number, error: unknown, isSubscribed: () => boolean): void {
+    this.recordFailure(callIndex, isSubscribed);
     let isUnhandled = false;
     const observer = {
       hasDeliveredError: (reason: unknown) => reason === error,
@@ -30,8 +57,9 @@ export class UnhandledCalls {
     addRejectionObserver(observer);
     this.#deferAction(() => {
       removeRejectionObserver(observer);
+      this.#undecidedCalls.delete(callIndex);
       if (!isUnhandled && isSubscribed()) return;
-      this.count++;
+      this.count = this.#unhandledCallIndexes.push(callIndex);
       this.#lastError = error;
     });
   }

@@ -122,6 +122,23 @@ test("a call whose failure nothing handled fails the next ticket, message and cl
   ]);
 });
 
+test("the identifier of a ticket behind a call whose failure nothing handled is lost", async () => {
+  const ending = `
+    process.on("unhandledRejection", () => undefined);
+    const tickets = [db.ticket()];
+    for (const isHandled of [false, true]) {
+      const call = db.batch([["SELECT missing"]]);
+      if (isHandled) call.catch(() => undefined);
+      tickets.push(db.ticket());
+      await tickets.at(-1).catch(() => undefined);
+    }
+    tickets.push(await db.batch([["SELECT missing"]]).catch(() => db.ticket().id));
+    const successor = await host.open(db.name);
+    console.log(tickets.map((ticket) => successor.getOutcome(ticket)).join());`;
+  const { stdout } = await runNode(writeProgram("unhandled-outcome", ending));
+  assert.equal(stdout, "survived,lost,survived,survived\n");
+});
+
 test("it works in worker threads, and one can be terminated with a commit in flight", async () => {
   const ending = '(await import("node:worker_threads")).parentPort.postMessage(0);';
   const source = `

@@ -143,6 +143,48 @@ test("a body whose first statement precedes the stop event has an outcome", asyn
   }
 });
 
+test("a stop that hides a call's own error makes the ticket behind it not applied", async () => {
+  const db = await createDatabase(await cluster.connectHost(SHORT_TIMEOUT_HOST_TABLE), "hidden");
+  db.on("stop", () => undefined);
+  const errors = await cluster.runStalled(async () => {
+    await appendRow(db, 1);
+    return Promise.all([db.ticket(), appendRow(db, -1), db.ticket()].map(getStoppedError));
+  });
+  const outcomes = errors.map((error) => error.outcome);
+  assert.deepEqual(outcomes, ["unknown", "not-applied", "not-applied"]);
+});
+
+test("a body that throws the error of another call does not take its outcome", async () => {
+  const db = await createDatabase(await cluster.connectHost(SHORT_TIMEOUT_HOST_TABLE), "rethrown");
+  db.on("stop", () => undefined);
+  const cause = await cluster.runStalled(() => getStoppedError(appendRow(db, 1).durable()));
+  const successor = await host.open("rethrown");
+  const error = await getStoppedError(
+    successor.transaction(async (tx) => {
+      await tx.run(INSERT, 2, 0);
+      throw cause;
+    }),
+  );
+  assert.deepEqual([cause.outcome, error.outcome], ["unknown", "not-applied"]);
+  assert.deepEqual([error.code, error.cause], [cause.code, cause]);
+  assert.equal(successor.getOutcome(error), "lost");
+  assert(!(await readLog(successor)).includes(2));
+});
+
+test("a generator function, whose statements would never run, is refused as a body", async () => {
+  const db = await createDatabase(host, "generator");
+  function* appendRows() {
+    yield db.prepare(INSERT).run(1, 0);
+  }
+  async function* appendRowsAsynchronously() {
+    yield await Promise.resolve(db.prepare(INSERT).run(1, 0));
+  }
+  for (const body of [appendRows, appendRowsAsynchronously] as (() => unknown)[]) {
+    await assert.rejects(db.transaction(body).durable(), { code: "USAGE" });
+    await assert.rejects(db.synchronousTransaction(body).durable(), { code: "USAGE" });
+  }
+});
+
 test("a required call that fails, in any way, stops the generation before the next call", async () => {
   const required = { required: true };
   const failingCalls: ((db: Database) => Promise<unknown>)[] = [
