@@ -106,6 +106,8 @@ Four further runs of 120 s, which also resolved each failed barrier, found nothi
 One more came from reading: in a forked child, a call or barrier that was still queued in the parent never resolved. The parent may apply that call, so `NotApplied` would be false.
 It now fails with `Unknown`, and an identifier for which `get_outcome` has no answer.
 
+`drain` also listed a database that had lost nothing, in one of ten parallel runs of a test that commits during it. A call that the close had rejected counted as an unobserved failure until
+its caller polled it. Such a call follows the close, and no longer counts.
 ## A third review, of prefetch, batches and required calls
 
 A third model reviewer wrote programs from the manual against `387707b`, and also read the latest fixes, the Node.js package and Rust's tickets. That reading

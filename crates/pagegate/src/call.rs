@@ -121,6 +121,8 @@ impl<T, E> Slot<T, E> {
                 }
                 gated.failure.take()
             }
+            // The call follows the close, so it is no part of its result. Later barriers fail too.
+            Err(Error::Stopped(StopReason::Closed)) => None,
             Err(error) => generation.map(|it| FailureGuard::new(it, error.to_string())),
         };
         let mut other = Box::new(OtherResult { result, failure });

@@ -356,6 +356,21 @@ async fn previous_owner_cannot_delete_the_database() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn drain_does_not_list_a_database_for_a_call_that_follows_it() {
+    use futures_util::FutureExt;
+    let cluster = TestCluster::start().await;
+    let (host, db) = create_room(&cluster).await;
+    let release = block_queue(&db);
+    let mut drain = Box::pin(host.drain(TIMEOUT));
+    assert!((&mut drain).now_or_never().is_none());
+    let (call, barrier) = (submit_sql(&db, INSERT_ROW), db.ticket());
+    drop(release);
+    assert_eq!(drain.await, []);
+    assert!(matches!(barrier.await, Err(Error::Stopped(StopReason::Closed))));
+    assert!(matches!(call.await, Err(Error::Stopped(StopReason::Closed))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn forked_child_gets_errors() {
     let cluster = TestCluster::start().await;
     let (host, db) = create_room(&cluster).await;
