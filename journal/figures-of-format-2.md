@@ -1,6 +1,6 @@
 # The figures of format 2
 
-Every run behind [the performance page](../docs/performance.md), which describes the machines. Each commit ran on a different machine of that kind.
+Every run behind [the performance page](../docs/performance.md), which describes the machines. Each commit ran on a different machine of that kind, and so did the moves of 60 MiB.
 All runs use `pagegate-bench run` with `--host-cores 16 --latency 25ms`. Every run passed verification and had no failed ticket.
 
 ## Against release 0.1.0, and ten minutes
@@ -69,6 +69,7 @@ on the same disk and called `fdatasync` every 50 ms. *Probe* is its longest call
 | `many-indexes --actors 250` | 5 | 6908 | 27.5 / 29.0 / 29.5 / 30.8 | 29.2, 2 | 462 / 1147 | 169.41 / 35.46 | 695 / 819 | 1333 / 776 | 0.01 |
 | `cold-scans --actors 60` | 20-60 | 6409 | 27.0 / 28.9 / 29.4 / 31.6 | 29.0, 1 | 333 / 1253 | 140.56 / 37.53 | 59 / 1476 | 1442 / 1326 | 0.01 |
 | `room-moves`, with 290 opens of p50 81 and p99 111 ms | 5 | 1613 | 26.4 / 78.0 / 106 / 146 | 81.4, 1 | 250 / 53759 | 471.64 / 216.54 | 20472 / 2161 | 458 / 808 | 0.00 |
+| `room-moves --actors 24`, with 301 opens of p50 81 and p99 108 ms | 60 | 124 | 26.2 / 107 / 112 / 117 | 117, 1 | 324 / 80767 | 2672 / 1475 | 306175 / 4629 | 74 / 993 | 0.00 |
 | `mass-moves --actors 600`, with 300 opens of p50 198 and p99 308 ms | 5 | 7838 | 27.5 / 80.6 / 266 / 393 | 283, 1 | 354 / 43423 | 170.63 / 44.86 | 3670 / 250 | 1018 / 1204 | 0.01 |
 | `lost-host`, with 2,000 opens of p50 763 and at most 1,524 ms | 5 | 14891 | 28.0 / 1219 / 1423 / 1524 | 1403, 1 | 579 / 1173503 | 142.74 / 35.78 | 5665 / 209 | 1108 / 1337 | 0.01 |
 
@@ -94,7 +95,7 @@ With `refuse` the benchmark awaits every local commit. That form saturates near 
 
 ## Observations
 
-- Slow seconds at peak load mostly coincide with a slow probe, and their p99 exceeds the usual one by two to four times its length. This does not show whether the nodes' own writes make the device slow.
+- Slow seconds at peak load mostly coincide with a slow probe, and their p99 exceeds the usual one by one to four times its length. This does not show whether the nodes' own writes make the device slow.
 - `text-search.toml` stalls at its start. With 2,000 databases the nodes paused their reads for 13.5 s in total, and the p99 fell from 5,235 ms to 31 in six seconds.
   With 1,000 it was 945 and 223 ms in the first two seconds, and then 29 to 34. The cause was not profiled.
 - After a mass move or a lost host, the p99 of each second stayed at 54 to 59 ms, about two round trips, for the remaining 5 or 6 s.
