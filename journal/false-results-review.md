@@ -120,8 +120,8 @@ suggested the first two findings. All three are in Node.js, and each has a test 
 | A generator function as a body | Durable, and no statement ran | `UsageError` |
 
 The first version of the first fix waited until Node.js had decided whether a rejection was handled. A ticket taken inside the `catch` then had a lost identifier,
-although it succeeded. So `id` counts a delivered error as handled. If it is read in the event loop's turn in which a dropped `durable()` or `then` rejects,
-it can therefore still resolve as `survived`. The ticket's own result and error are exact.
+although it succeeded. The second version counted a delivered error as handled, which could still give `survived` in the event loop's turn in which a dropped
+`durable()` rejects. No answer is right in that turn, so `id` now throws in it.
 
 The random programs ran on debug builds with a round trip of 5 ms, and a stall, lost acknowledgements or a disconnect every 0.7 s. The three hosts of Rust and
 Node.js had a backlog of 1 MiB that waits, one that refuses, and no local files. None of the programs found a false outcome.

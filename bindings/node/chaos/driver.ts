@@ -5,6 +5,7 @@
  */
 
 import { createInterface } from "node:readline";
+import { setImmediate } from "node:timers/promises";
 import {
   type Database,
   type Gated,
@@ -179,7 +180,9 @@ class Room implements GateSocket {
     } catch (error) {
       if (!(error instanceof RollbackRequest)) throw error;
       printLine([id, "durable"]);
-      return { gated: { ticket: this.db.ticket().id, ...error.result } };
+      const ticket = this.db.ticket();
+      await setImmediate();
+      return { gated: { ticket: ticket.id, ...error.result } };
     }
   }
 }

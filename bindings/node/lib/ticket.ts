@@ -78,10 +78,18 @@ export class Ticket extends LazyPromise<void> {
     throw new UsageError("the ticket follows a call that has not ended; await that call first");
   }
 
-  /** An identifier that outlives the process, for `Database.getOutcome`. */
+  /**
+   * An identifier that outlives the process, for `Database.getOutcome`. For a ticket from
+   * `Database.ticket()`, it throws `UsageError` in the event loop's turn in which an earlier call
+   * rejects, because Node.js tells only afterwards whether that rejection was handled.
+   */
   get id(): string {
-    // The handler of a call's error may be the reader.
-    return this.#progress.native.formatTicketId(this.sequence, this.#areCallsApplied(true));
+    const [sequence, isApplied] = [this.sequence, this.#areCallsApplied(false)];
+    if (!isApplied && this.#areCallsApplied(true))
+      throw new UsageError(
+        "the ticket follows a call that has just rejected; await the ticket first",
+      );
+    return this.#progress.native.formatTicketId(sequence, isApplied);
   }
 
   /** Returns whether every call of the ticket has committed, or has had its failure observed. */

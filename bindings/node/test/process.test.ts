@@ -132,11 +132,27 @@ test("the identifier of a ticket behind a call whose failure nothing handled is 
       tickets.push(db.ticket());
       await tickets.at(-1).catch(() => undefined);
     }
-    tickets.push(await db.batch([["SELECT missing"]]).catch(() => db.ticket().id));
+    tickets.push(await db.batch([["SELECT missing"]]).catch(async () => {
+      const ticket = db.ticket();
+      await ticket;
+      return ticket.id;
+    }));
+    const dropped = db.batch([["SELECT missing"]]);
+    const barrier = db.ticket();
+    dropped.durable();
+    await dropped.catch(() => {
+      try {
+        console.log(barrier.id);
+      } catch (error) {
+        console.log(error.code);
+      }
+    });
+    await barrier.catch(() => undefined);
+    tickets.push(barrier.id);
     const successor = await host.open(db.name);
     console.log(tickets.map((ticket) => successor.getOutcome(ticket)).join());`;
   const { stdout } = await runNode(writeProgram("unhandled-outcome", ending));
-  assert.equal(stdout, "survived,lost,survived,survived\n");
+  assert.equal(stdout, "USAGE\nsurvived,lost,survived,survived,lost\n");
 });
 
 test("it works in worker threads, and one can be terminated with a commit in flight", async () => {
