@@ -147,7 +147,7 @@ export class AsynchronousBody extends Body {
     scope: Scope,
     isAbandoned = false,
   ): void {
-    if (this.hasSettled && this.state === "open") this.recordFailure(error);
+    if (this.hasSettled && this.state === "open" && !scope.isRolledBack) this.recordFailure(error);
     promise.rejectSilently(error);
     if (this.state !== "open") return;
     (this.#failures ??= []).push(new StatementFailure(error, promise, scope, isAbandoned));
@@ -155,12 +155,13 @@ export class AsynchronousBody extends Body {
     addRejectionObserver(this);
   }
 
-  hasDeliveredError(error: unknown): boolean {
-    return this.#failures?.some((failure) => failure.error === error) ?? false;
+  hasDeliveredError(isReason: (error: unknown) => boolean): boolean {
+    return this.#failures?.some((failure) => isReason(failure.error)) ?? false;
   }
 
-  handleUnhandledRejection(error: unknown): void {
-    this.recordFailure(error);
+  handleUnhandledRejection(error: unknown, isReason: (error: unknown) => boolean): void {
+    const failure = this.#failures?.find((failure) => isReason(failure.error));
+    this.recordFailure(failure ? failure.error : error);
   }
 
   #stopObserving(): void {
@@ -201,7 +202,7 @@ export class AsynchronousBody extends Body {
   }
 
   /** Throws unless a call through the `tx` of `scope` would belong to the innermost savepoint. */
-  checkScope(scope: Scope): void {
+  checkScope(scope: Scope, isRollback = false): void {
     if (this.state !== "open")
       throw (
         this.#abortError ?? new UsageError("the body of this tx has ended; is an await missing?")
@@ -209,28 +210,32 @@ export class AsynchronousBody extends Body {
     if (!this.#hasUsedSavepoint) return;
     const current = getCurrentScope();
     const effective = current?.owner === this && current.depth > scope.depth ? current : scope;
-    if (effective === this.#innermostScope) return;
+    // A branch of a failed savepoint would otherwise write behind its rollback.
+    if (effective === this.#innermostScope && (isRollback || !effective.isRolledBack)) return;
     throw new UsageError(
       "a statement ran beside a savepoint, or after its own; await each in turn",
     );
   }
 
-  /** Returns the promise of a statement that could not be submitted. */
-  failStatement(error: unknown): Promise<unknown> {
+  /** Returns the promise of a statement that could not be submitted through the `tx` of `scope`. */
+  failStatement(error: unknown, scope: Scope): Promise<unknown> {
     // eslint-disable-next-line @typescript-eslint/prefer-promise-reject-errors -- it is rethrown
     if (this.state !== "open") return Promise.reject(error);
     this.#requestRound();
     const reason = error ?? new UsageError("a parameter's getter threw undefined");
-    return this.#addPendingStatement(undefined, undefined, reason);
+    // The rollback of a savepoint must not discard the failure of a statement beside it.
+    const current = getCurrentScope();
+    const callerScope = current?.owner === this ? current : scope;
+    return this.#addPendingStatement(undefined, undefined, reason, callerScope);
   }
 
   #addPendingStatement(
     operation: Operation | undefined,
     request: Uint8Array | undefined,
     error: unknown,
+    scope = this.#innermostScope,
   ): Promise<unknown> {
     const promise = TrackedPromise.create();
-    const scope = this.#innermostScope;
     const statement = { promise, operation, request, error, scope, isAbandoned: false };
     (this.#pendingStatements ??= new Queue()).push(statement);
     return promise;
@@ -315,7 +320,7 @@ export class AsynchronousBody extends Body {
 
   async #runInSavepoint(scope: Scope, body: TransactionBody<unknown>): Promise<unknown> {
     const runOwnOperation = (operation: Operation) => {
-      this.checkScope(scope);
+      this.checkScope(scope, operation === ROLL_BACK_SAVEPOINT);
       return this.runOperation(operation);
     };
     await runOwnOperation(BEGIN_SAVEPOINT);

@@ -115,7 +115,11 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
   get hasUnflushedCalls(): boolean {
     const session = this.#session;
     const flushed = session.stopError ? session.flushed : session.native.getFlushed();
-    const hasLostCall = session.hasInterruptedCall || this.#hasDiscardedCall;
+    const { unhandledCalls } = session;
+    const hasLostCall =
+      session.hasInterruptedCall ||
+      this.#hasDiscardedCall ||
+      unhandledCalls.hasUnobservedFailure(unhandledCalls.reportedCount, Infinity, false);
     return session.hasCalls || hasLostCall || flushed < session.committed;
   }
 
@@ -308,7 +312,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
       session.pollStop();
     }
     await new Promise<void>((resolve) => unhandledCalls.runWhenDecided(resolve));
-    const error = unhandledCalls.takeError(reportedCount);
+    const error = unhandledCalls.takeError(reportedCount, Infinity);
     this.#hasDiscardedCall = error !== undefined;
     if (error) throw error;
   }

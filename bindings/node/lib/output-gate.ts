@@ -32,8 +32,9 @@ interface Message {
   /** Sends the data or closes the socket. */
   readonly release: () => void;
   readonly byteCount: number;
-  /** It is not sent if `UnhandledCalls.count` exceeds this. */
-  readonly maxUnhandledCallCount: number;
+  /** It is not sent if `UnhandledCalls.hasUnhandledCall` is true for these two. */
+  readonly ignoredCallCount: number;
+  readonly endCallIndex: number;
 }
 
 /**
@@ -45,6 +46,8 @@ export class OutputGate {
   readonly #socket: GateSocket;
   readonly #maxMessageCount: number;
   readonly #maxBytes: number;
+  /** The unhandled calls that were known before this gate, and so do not close it. */
+  readonly #initialUnhandledCallCount: number;
   #messageCount = 0;
   #byteCount = 0;
   #isClosed = false;
@@ -58,6 +61,7 @@ export class OutputGate {
     if (socket.readyState === SOCKET_CONNECTING) throw new UsageError("socket is not open yet");
     this.#session = session;
     this.#socket = socket;
+    this.#initialUnhandledCallCount = session.unhandledCalls.count;
     trackCallbackOrigins();
     if (session.stopError || socket.readyState !== SOCKET_OPEN) {
       this.#handleStop();
@@ -100,8 +104,10 @@ export class OutputGate {
   #schedule(byteCount: number, release: () => void): void {
     const scope = getUnappliedScope();
     const isInBody = scope?.owner.session === this.#session;
-    const maxUnhandledCallCount = isInBody ? Infinity : this.#session.unhandledCalls.count;
-    const message = { release, byteCount, maxUnhandledCallCount };
+    const { reportedCount, nextCallIndex } = this.#session.unhandledCalls;
+    const ignoredCallCount = Math.max(this.#initialUnhandledCallCount, reportedCount);
+    const endCallIndex = isInBody ? 0 : nextCallIndex;
+    const message = { release, byteCount, ignoredCallCount, endCallIndex };
     if (scope && scope.owner.session !== this.#session && scope.owner.isRunning)
       throw new UsageError("a body cannot use the gate of another database");
     if (isInBody) {
@@ -156,7 +162,9 @@ export class OutputGate {
   };
 
   #releaseMessage(message: Message): void {
-    if (this.#session.unhandledCalls.count > message.maxUnhandledCallCount)
+    if (
+      this.#session.unhandledCalls.hasUnhandledCall(message.ignoredCallCount, message.endCallIndex)
+    )
       this.#abort(CLOSE_CODE_STOPPED, "an earlier call failed");
     if (this.#isClosed) return;
     this.#removeMessage(message);

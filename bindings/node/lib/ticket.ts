@@ -100,9 +100,11 @@ export class Ticket extends LazyPromise<void> {
   }
 
   get isDurable(): boolean {
-    const { isUndecided, count } = this.#progress.unhandledCalls;
-    if (this.#reportedCallCount !== undefined && (isUndecided || count > this.#reportedCallCount))
-      return false;
+    const [{ unhandledCalls }, initialCount] = [this.#progress, this.#reportedCallCount];
+    if (initialCount !== undefined) {
+      if (unhandledCalls.isUndecided) return false;
+      if (unhandledCalls.hasUnhandledCall(initialCount, this.#endCallIndex)) return false;
+    }
     return !this.#stopError && (this.#sequence ?? Infinity) <= this.#progress.flushed;
   }
 
@@ -128,7 +130,7 @@ export class Ticket extends LazyPromise<void> {
       return;
     }
     unhandledCalls.runWhenDecided(() => {
-      const error = unhandledCalls.takeError(initialCount);
+      const error = unhandledCalls.takeError(initialCount, this.#endCallIndex);
       if (error) reject(error);
       else resolve();
       // A ticket that has resolved stays durable.

@@ -71,7 +71,7 @@ export class Transaction {
       const query = Statement.getQuery(body.session, statement, mode);
       return body.runOperation(query, query.text.arrangeParameters(sqlArguments));
     } catch (error) {
-      return body.failStatement(error);
+      return body.failStatement(error, this.#scope);
     }
   }
 
@@ -80,7 +80,7 @@ export class Transaction {
       this.#body.checkScope(this.#scope);
       return startStatement();
     } catch (error) {
-      return this.#body.failStatement(error);
+      return this.#body.failStatement(error, this.#scope);
     }
   }
 }

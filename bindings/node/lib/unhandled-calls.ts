@@ -11,15 +11,18 @@ import { addRejectionObserver, removeRejectionObserver } from "./unhandled-rejec
 export class UnhandledCalls {
   /** The index of the next call. */
   nextCallIndex = 0;
-  count = 0;
-  /** The value of `count` when a ticket or a close last failed for it. */
+  /** How many of the first unhandled calls have failed a ticket or a close. */
   reportedCount = 0;
   #lastError: unknown;
   #deferredActionCount = 0;
   /** The calls that have failed, and are not yet known to be handled or unhandled, by index. */
   readonly #undecidedCalls = new Map<number, () => boolean>();
-  /** Has `count` elements. */
+  /** In ascending order. */
   readonly #unhandledCallIndexes: number[] = [];
+
+  get count(): number {
+    return this.#unhandledCallIndexes.length;
+  }
 
   /** Whether a call has been rejected, and Node.js may yet report that as unhandled. */
   get isUndecided(): boolean {
@@ -43,7 +46,16 @@ export class UnhandledCalls {
   ): boolean {
     for (const [index, isDelivered] of this.#undecidedCalls)
       if (index < endCallIndex && !(acceptsDelivery && isDelivered())) return true;
-    return this.#unhandledCallIndexes.slice(initialCount).some((index) => index < endCallIndex);
+    return this.hasUnhandledCall(initialCount, endCallIndex);
+  }
+
+  /** Returns whether an unhandled call, beyond the first `initialCount`, precedes `endCallIndex`. */
+  hasUnhandledCall(initialCount: number, endCallIndex: number): boolean {
+    return (this.#unhandledCallIndexes[initialCount] ?? Infinity) < endCallIndex;
+  }
+
+  #countCallsBefore(endCallIndex: number): number {
+    return this.#unhandledCallIndexes.findLastIndex((index) => index < endCallIndex) + 1;
   }
 
   /** `isSubscribed` covers `--unhandled-rejections=warn`, under which no listener is called. */
@@ -51,7 +63,7 @@ export class UnhandledCalls {
     this.recordFailure(callIndex, isSubscribed);
     let isUnhandled = false;
     const observer = {
-      hasDeliveredError: (reason: unknown) => reason === error,
+      hasDeliveredError: (isReason: (error: unknown) => boolean) => isReason(error),
       handleUnhandledRejection: () => (isUnhandled = true),
     };
     addRejectionObserver(observer);
@@ -59,7 +71,7 @@ export class UnhandledCalls {
       removeRejectionObserver(observer);
       this.#undecidedCalls.delete(callIndex);
       if (!isUnhandled && isSubscribed()) return;
-      this.count = this.#unhandledCallIndexes.push(callIndex);
+      this.#unhandledCallIndexes.splice(this.#countCallsBefore(callIndex), 0, callIndex);
       this.#lastError = error;
     });
   }
@@ -80,9 +92,9 @@ export class UnhandledCalls {
   }
 
   /** Returns the error of a ticket or a close that began when `reportedCount` was `initialCount`. */
-  takeError(initialCount: number): PagegateError | undefined {
-    if (this.count === initialCount) return undefined;
-    this.reportedCount = this.count;
+  takeError(initialCount: number, endCallIndex: number): PagegateError | undefined {
+    if (!this.hasUnhandledCall(initialCount, endCallIndex)) return undefined;
+    this.reportedCount = Math.max(this.reportedCount, this.#countCallsBefore(endCallIndex));
     const cause = this.#lastError;
     const reason = cause instanceof Error ? `: ${cause.message}` : "";
     const message = `an earlier call was not applied, and nothing handled its error${reason}`;

@@ -6,17 +6,26 @@
 import { getPromiseScope } from "./scope.js";
 
 export interface RejectionObserver {
-  hasDeliveredError(error: unknown): boolean;
-  handleUnhandledRejection(error: unknown): void;
+  hasDeliveredError(isReason: (error: unknown) => boolean): boolean;
+  handleUnhandledRejection(error: unknown, isReason: (error: unknown) => boolean): void;
 }
 
 const observers = new Set<RejectionObserver>();
 
+function hasStack(value: unknown): boolean {
+  return typeof value === "object" && value !== null && Object.hasOwn(value, "stack");
+}
+
 function handleRejection(error: unknown, promise: unknown): void {
+  // Node.js raises an error of its own in place of a reason without a stack, such as a string.
+  const isReplaced =
+    promise === "unhandledRejection" &&
+    (error as NodeJS.ErrnoException).code === "ERR_UNHANDLED_REJECTION";
+  const isReason = (value: unknown) => value === error || (isReplaced && !hasStack(value));
   const owner: unknown = promise instanceof Promise && getPromiseScope(promise)?.owner;
   for (const observer of observers)
-    if (observer === owner || observer.hasDeliveredError(error))
-      observer.handleUnhandledRejection(error);
+    if (observer === owner || observer.hasDeliveredError(isReason))
+      observer.handleUnhandledRejection(error, isReason);
 }
 
 export function addRejectionObserver(observer: RejectionObserver): void {

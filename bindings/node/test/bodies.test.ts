@@ -243,6 +243,41 @@ testBothPaths("statements that the body did not await are part of it", async (db
   assert.equal((await readLog(db)).length, 20);
 });
 
+testBothPaths("a branch of a failed savepoint cannot write after its rollback", async (db) => {
+  for (let delayCount = 0; delayCount < 8; delayCount++) {
+    const insertRows = async (tx: Transaction) => {
+      await tx.run(INSERT, 1);
+      for (let count = 0; count < delayCount; count++) await Promise.resolve();
+      await tx.run(INSERT, 2);
+      await tx.run(INSERT, 3);
+    };
+    await db.transaction(async (tx) => {
+      await tx
+        .savepoint((inner) => Promise.all([inner.run(FAILING_INSERT), insertRows(inner)]))
+        .catch(() => undefined);
+      await tx.run(INSERT, 0);
+    });
+    assert.deepEqual(await readLog(db), Array<number>(delayCount + 1).fill(0));
+  }
+});
+
+testBothPaths("a failed savepoint does not hide the error of a statement beside it", async (db) => {
+  const statements = [
+    (tx: Transaction) => tx.run(INSERT, 1),
+    (tx: Transaction) => tx.savepoint((inner) => inner.run(INSERT, 1)),
+  ];
+  for (const startStatement of statements) {
+    const call = db.transaction(async (tx) => {
+      await tx.run(INSERT, 0);
+      const savepoint = tx.savepoint((inner) => inner.run(FAILING_INSERT)).catch(() => undefined);
+      discard(startStatement(tx));
+      await savepoint;
+    });
+    await assert.rejects(call, { code: "USAGE", message: /beside a savepoint/ });
+  }
+  assert.deepEqual(await readLog(db), []);
+});
+
 testBothPaths("a handled error and a failed savepoint undo only their own part", async (db) => {
   const socket = new RecordingSocket();
   const gate = db.gate(socket);

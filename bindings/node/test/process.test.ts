@@ -122,6 +122,76 @@ test("a call whose failure nothing handled fails the next ticket, message and cl
   ]);
 });
 
+/** Runs `statements` in a program that survives `eventName`, and returns what they have recorded. */
+async function collectResults(name: string, statements: string, eventName = "unhandledRejection") {
+  const ending = `
+    process.on("${eventName}", () => undefined);
+    const results = [];
+    const recordResult = (promise) => promise.then(() => results.push("ok"), (error) => results.push(error.code ?? error));
+    const waitForTimer = () => new Promise((resolve) => setTimeout(resolve, 0));
+    const waitForReport = () => new Promise((resolve) => process.once("${eventName}", resolve)).then(waitForTimer).then(waitForTimer);
+    const recordValue = (value) => results.push(value);
+    const socket = { readyState: 1, bufferedAmount: 0, addEventListener() {}, send: recordValue, close: recordValue };
+    ${statements}
+    console.log(JSON.stringify(results));`;
+  return JSON.parse((await runNode(writeProgram(name, ending))).stdout) as unknown[];
+}
+
+test("an unhandled rejection counts even if its reason is not an Error", async () => {
+  const statements = `
+    for (const reason of ["refused", { reason: "refused" }]) {
+      db.transaction(() => { throw reason; }).durable();
+      db.gate(socket).send("sent");
+      await recordResult(db.ticket());
+    }
+    await recordResult(db.transaction(async (tx) => {
+      const report = waitForReport();
+      (async () => { await tx.savepoint(() => { throw "refused"; }); })();
+      await report;
+    }));`;
+  const failed = [4001, "DISCARDED_CALL"];
+  const results = await collectResults("unhandled-value", statements, "uncaughtException");
+  assert.deepEqual(results, [...failed, ...failed, "refused"]);
+});
+
+test("a message does not follow an unhandled call that failed in an earlier turn", async () => {
+  const statements = `
+    const [gate, idleGate] = [db.gate(socket), db.gate(socket)];
+    db.batch([["SELECT missing"]]);
+    await waitForReport();
+    gate.send("after the failure");
+    db.gate(socket).send("new gate");
+    await recordResult(db.ticket());
+    idleGate.send("after the ticket");
+    await recordResult(db.ticket());`;
+  const expected = [4001, "new gate", "DISCARDED_CALL", "after the ticket", "ok"];
+  assert.deepEqual(await collectResults("unhandled-earlier", statements), expected);
+});
+
+test("a ticket does not take the failure of a later call", async () => {
+  const statements = `
+    db.batch([["SELECT 1"]]);
+    const earlier = recordResult(db.ticket());
+    db.batch("not an array");
+    await earlier;
+    await recordResult(db.ticket());`;
+  assert.deepEqual(await collectResults("unhandled-later", statements), ["ok", "DISCARDED_CALL"]);
+});
+
+test("a drain that times out lists a database with an unhandled call", async () => {
+  const command = JSON.stringify(process.env.PAGEGATE_BINARY ?? "pagegate");
+  const statements = `
+    const { execFileSync } = await import("node:child_process");
+    const injectFault = (...fault) => execFileSync(${command}, ["fault", ...fault, "--cluster", "${cluster.configPath}"]);
+    await db.ticket();
+    db.batch([["SELECT missing"]]);
+    await waitForReport();
+    injectFault("stall", "10m");
+    results.push(...(await host.drain(50)));
+    injectFault("clear");`;
+  assert.deepEqual(await collectResults("unhandled-drain", statements), ["unhandled-drain"]);
+});
+
 test("the identifier of a ticket behind a call whose failure nothing handled is lost", async () => {
   const ending = `
     process.on("unhandledRejection", () => undefined);
