@@ -62,6 +62,8 @@ pub(crate) enum Entry {
     /// A barrier whose ticket is determined before the result of the last call ahead is visible.
     Ticket(BarrierResolver),
     Close(oneshot::Sender<()>),
+    /// The position of a call that was rejected for good, which fails only the barriers behind it.
+    RejectedCall,
 }
 
 /// The fields that a caller uses come first.
@@ -88,8 +90,19 @@ struct State {
     call_count: usize,
     connections: ConnectionSource,
     close_reason: Option<StopReason>,
-    /// Whether a call was refused because the generation is stopping.
+    /// Whether a call ahead of `entries` was refused because the generation is stopping.
     has_rejected_call: bool,
+}
+
+impl State {
+    #[cold]
+    fn record_rejected_call(&mut self) {
+        match self.entries.back() {
+            None => self.has_rejected_call = true,
+            Some(Entry::RejectedCall) => {}
+            Some(_) => self.entries.push_back(Entry::RejectedCall),
+        }
+    }
 }
 
 /// The exclusive right to run SQL on a database. Dropping it lets the next call start.
@@ -158,7 +171,7 @@ impl CallQueue {
         match running.err().or_else(|| state.close_reason.clone()) {
             None => Ok(state),
             Some(reason) => {
-                state.has_rejected_call = true;
+                state.record_rejected_call();
                 Err(reason)
             }
         }
@@ -276,6 +289,7 @@ impl CallQueue {
                     continuation.barriers.push((Box::new(|_| drop(resolver)), ticket));
                 }
                 Entry::Close(sender) => continuation.closes.push(sender),
+                Entry::RejectedCall => state.has_rejected_call = true,
                 Entry::Request(sender) if sender.is_closed() => self.count_ended_call(state),
                 Entry::Request(sender) => {
                     continuation.request = Some((sender, Turn::new(self.clone(), state)));

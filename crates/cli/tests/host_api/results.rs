@@ -371,6 +371,26 @@ async fn drain_does_not_list_a_database_for_a_call_that_follows_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rejected_call_does_not_fail_an_earlier_barrier() {
+    use futures_util::FutureExt;
+    let cluster = TestCluster::start().await;
+    let (host, db) = create_room(&cluster).await;
+    let release = block_queue(&db);
+    drop(submit_sql(&db, INSERT_ROW));
+    let earlier_barrier = db.ticket();
+    let mut drain = Box::pin(host.drain(TIMEOUT));
+    assert!((&mut drain).now_or_never().is_none());
+    drop(submit_sql(&db, INSERT_ROW));
+    let later_barrier = db.ticket();
+    drop(release);
+    assert_eq!(drain.await, []);
+    let successor = host.open("room").await.unwrap();
+    assert_eq!(successor.get_outcome(earlier_barrier.id()).unwrap(), Outcome::Survived);
+    assert_eq!(successor.get_outcome(later_barrier.id()).unwrap(), Outcome::Lost);
+    earlier_barrier.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn forked_child_gets_errors() {
     let cluster = TestCluster::start().await;
     let (host, db) = create_room(&cluster).await;
