@@ -108,6 +108,7 @@ It now fails with `Unknown`, and an identifier for which `get_outcome` has no an
 
 `drain` also listed a database that had lost nothing, in one of ten parallel runs of a test that commits during it. A call that the close had rejected counted as an unobserved failure until
 its caller polled it. Such a call follows the close, and no longer counts.
+
 ## A third review, of prefetch, batches and required calls
 
 A third model reviewer wrote programs from the manual against `387707b`, and also read the latest fixes, the Node.js package and Rust's tickets. That reading
@@ -138,6 +139,35 @@ Node.js had a backlog of 1 MiB that waits, one that refuses, and no local files.
 - **Shared connections:** 87,500 calls from 47 statements on indexes, statistics, `optimize`, FTS5 and R*Tree ran on a sharing database and on a twin with its own setup.
   Only `PRAGMA database_list`, which lists `temp` once the connection has used it, and `module_list`, which gains the pragma functions that it has used, differed. Both
   still do. They describe the connection, and the manual now says so.
+
+## A fourth review, of savepoints, unhandled calls and drains
+
+A fourth model reviewer read the manual and the Node.js package at `14c5ea6`, and then wrote 32 fixed Node.js cases, 22 for the extension, and two random
+programs. The reading suggested every Node.js finding; the random Rust program found the last row. Each has a test that failed first.
+
+| Interface | Input | Result before | Fix |
+|---|---|---|---|
+| Node.js | One branch of a `Promise.all` in a savepoint fails, and another continues | Its statements ran behind the rollback, and were committed | They fail with `UsageError` |
+| Node.js | A statement is not awaited and starts beside a savepoint, which then fails | Durable without that statement: its error was discarded with the savepoint | The error belongs to the caller's scope |
+| Node.js | A body throws a string or a plain object, nothing handles it, and the program listens only to `uncaughtException` | The ticket succeeded and the message left, because Node.js replaces such a reason | The replacement matches every such reason |
+| Node.js | A message is sent some turns after an unhandled call failed | It left | It closes a gate that existed then, unless a ticket has reported the failure |
+| Node.js | A ticket is pending, and a later call is refused and dropped | That ticket took the failure, and the next succeeded | A ticket covers only earlier calls |
+| Node.js | `drain` times out after an unhandled call | `[]` | It lists the database |
+| Rust | A barrier is queued, and a drain rejects a later call | It failed and resolved as `Lost`, with all of its rows present | A rejection has a position in the queue |
+
+| Random program | Before | After |
+|---|---|---|
+| Node.js, 15 s: trees of savepoints, branches and messages, on local and cold databases, with fences | 44,400 calls; 78 rows wrongly present, 38 absent | 43,200 calls; none |
+| Rust, 25 s: drains while calls continue, with fences and a fault every 0.7 s | 892 drains, 35,680 barriers; 85 wrongly `Lost` | 783 drains, 31,320 barriers; none |
+
+The extension's cases gave no false ticket. Nor did the third review's programs on `14c5ea6`, with 8,704 durable calls in Node.js, 2,354 in Rust and 5,741 in the extension.
+
+These remain in Node.js, and the manual now states the first three:
+
+- A synchronous body commits although a statement failed in an `async` function that it called, as with `better-sqlite3`. Noticing that needs promise hooks in every program.
+- A savepoint that throws the application's own error and loses a `Promise.race` is undone, and the rest commits.
+- A message from the callback of a child process leaves although the body that started it was rolled back. Handles are [not followed](node-unseen-failures.md#messages-from-callbacks).
+- `drain` does not list a database that was fenced earlier and whose only loss is an unhandled call.
 
 ## The ported tests
 
