@@ -162,12 +162,16 @@ programs. The reading suggested every Node.js finding; the random Rust program f
 
 The extension's cases gave no false ticket. Nor did the third review's programs on `14c5ea6`, with 8,704 durable calls in Node.js, 2,354 in Rust and 5,741 in the extension.
 
-These remain in Node.js, and the manual now states the first three:
+Two more were first left alone, and then fixed, each after a failing test:
 
-- A synchronous body commits although a statement failed in an `async` function that it called, as with `better-sqlite3`. Noticing that needs promise hooks in every program.
+- A synchronous body committed although a statement failed in an `async` function that it called, as with `better-sqlite3`. The wrong guess was that noticing it
+  needs promise hooks in every program. Only a body that has received an error can be affected, so only that body waits one phase for Node.js to report the rejection.
+- `drain` did not list a database that was fenced earlier and whose only loss was an unhandled call.
+
+These remain in Node.js, and the manual states them:
+
 - A savepoint that throws the application's own error and loses a `Promise.race` is undone, and the rest commits.
 - A message from the callback of a child process leaves although the body that started it was rolled back. Handles are [not followed](node-unseen-failures.md#messages-from-callbacks).
-- `drain` does not list a database that was fenced earlier and whose only loss is an unhandled call.
 
 ## The ported tests
 

@@ -59,15 +59,21 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
   #closing: Promise<void> | undefined;
   #hasDiscardedCall = false;
 
-  /** @internal `recordUnnoticedLoss` is called if commits are lost and nothing is told. */
+  /** @internal `recordUnnoticedLoss` is called if a commit or a call is lost and nothing is told. */
   constructor(session: Session, recordUnnoticedLoss: () => void) {
     super();
     this.#session = session;
     session.stopListeners.add((error) => {
-      const hasLoss = this.committed > this.flushed;
-      if (hasLoss && !this.#closing && this.listenerCount("stop") === 0) {
+      const isUnnoticed = !this.#closing && this.listenerCount("stop") === 0;
+      if (isUnnoticed && this.committed > this.flushed) {
         recordUnnoticedLoss();
         this.#warnOfLoss(error);
+      } else if (isUnnoticed) {
+        const { unhandledCalls } = session;
+        unhandledCalls.runWhenDecided(() => {
+          if (unhandledCalls.hasUnhandledCall(unhandledCalls.reportedCount, Infinity))
+            recordUnnoticedLoss();
+        });
       }
       // On its own tick, an exception from a listener does not affect other databases.
       process.nextTick(() => this.emit("stop", error));
@@ -185,14 +191,22 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
 
   /** Inside a synchronous body: runs any number of statements that have no parameters. */
   exec(sql: string, ...extraArguments: never[]): void {
-    getSynchronousBody(this.#session, "exec()").runOperation(new Script(sql, extraArguments));
+    const owner = getSynchronousBody(this.#session, "exec()");
+    try {
+      owner.runOperation(new Script(sql, extraArguments));
+    } catch (error) {
+      throw owner.recordDelivery(error);
+    }
   }
 
   /** Inside a synchronous body: runs `body`, and undoes only its statements and messages if it throws. */
   savepoint<T>(body: SynchronousBody<T>): T {
-    return getSynchronousBody(this.#session, "savepoint()").runSavepoint<T>(
-      checkFunction("body", body),
-    );
+    const owner = getSynchronousBody(this.#session, "savepoint()");
+    try {
+      return owner.runSavepoint<T>(checkFunction("body", body));
+    } catch (error) {
+      throw owner.recordDelivery(error);
+    }
   }
 
   #createAutocommit(operation: Operation, parameters?: unknown[]): Batch {

@@ -1,5 +1,5 @@
 import { EventEmitter } from "node:events";
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { Database } from "./database.js";
 import {
   awaitNative,
@@ -73,7 +73,7 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
   readonly #durabilityTimeoutMs: number;
   /** The generations that have not stopped, by name. */
   readonly #databases = new Map<string, Set<Database>>();
-  /** The databases that lost a commit with no `stop` listener and no `close()`, for `drain`. */
+  /** The databases that lost a commit or a call with no `stop` listener and no `close()`, for `drain`. */
   readonly #unnoticedLossNames = new Set<string>();
   /** The prefetches that have not been closed, by name. */
   readonly #prefetches = new Map<string, Set<Prefetch>>();
@@ -202,7 +202,8 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
   /**
    * Closes every open database, and fails the opens in flight. Resolves with the sorted names of
    * those whose calls were not all durable within `timeoutMs`, whose flush continues in the
-   * background, and of those that lost a commit earlier with no `stop` listener.
+   * background, and of those that stopped earlier with no `stop` listener, and with a lost commit
+   * or an unhandled call.
    */
   async drain(timeoutMs: number): Promise<string[]> {
     checkInteger("timeoutMs", timeoutMs, 0, MAX_TIMEOUT_MS);
@@ -214,6 +215,8 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
       databases.map((database) => database.close()),
       timeoutMs,
     );
+    // Node.js reports by then whether the rejections of this turn are handled.
+    await setImmediate();
     this.#finishedDrainCount++;
     const names = new Set(this.#unnoticedLossNames);
     this.#unnoticedLossNames.clear();

@@ -84,7 +84,11 @@ export class Statement<Row = SqlRow> {
 
   #execute(mode: number, sqlArguments: unknown[]): unknown {
     const body = getSynchronousBody(this.#session, "a statement's run(), get() or all()");
-    const query = getQuery(this.#text, mode | this.#formatFlags);
-    return body.runOperation(query, this.#text.arrangeParameters(sqlArguments));
+    try {
+      const query = getQuery(this.#text, mode | this.#formatFlags);
+      return body.runOperation(query, this.#text.arrangeParameters(sqlArguments));
+    } catch (error) {
+      throw body.recordDelivery(error);
+    }
   }
 }

@@ -1,6 +1,14 @@
-/** A body that runs to its end on the event loop, once every page of its database is local. */
+/**
+ * A body that runs to its end on the event loop, once every page of its database is local.
+ *
+ * An async function that the body calls turns a statement's error into a rejection. Node.js reports
+ * an unhandled one after the microtasks, so a body that has received an error commits in the next
+ * phase of the event loop, and is rolled back if that error was reported.
+ */
 
+import { setImmediate } from "node:timers";
 import { Body } from "./body.js";
+import { clearCallbackOrigin } from "./callback-origin.js";
 import { UsageError } from "./errors.js";
 import { RUN_STATEMENT, STATUS_OK } from "./native.js";
 import {
@@ -12,6 +20,7 @@ import {
 } from "./query.js";
 import { getCurrentScope, runInScope, Scope } from "./scope.js";
 import type { Session } from "./session.js";
+import { addRejectionObserver, removeRejectionObserver } from "./unhandled-rejections.js";
 
 function callSynchronously<T>(body: () => T): T {
   const value = body();
@@ -26,6 +35,9 @@ function callSynchronously<T>(body: () => T): T {
 }
 
 export class SynchronousBody extends Body {
+  /** The errors that statements and savepoints have thrown to the function. */
+  #deliveredErrors: unknown[] | undefined;
+
   constructor(
     session: Session,
     private readonly body: () => unknown,
@@ -44,7 +56,32 @@ export class SynchronousBody extends Body {
   }
 
   protected handleReturn(): void {
-    this.endTransaction();
+    if (this.hasFailed || !this.#deliveredErrors) {
+      this.#deliveredErrors = undefined;
+      this.endTransaction();
+      return;
+    }
+    addRejectionObserver(this);
+    setImmediate(() => {
+      clearCallbackOrigin();
+      removeRejectionObserver(this);
+      this.#deliveredErrors = undefined;
+      if (this.state === "open") this.endTransaction();
+    });
+  }
+
+  hasDeliveredError(isReason: (error: unknown) => boolean): boolean {
+    return this.#deliveredErrors?.some(isReason) ?? false;
+  }
+
+  handleUnhandledRejection(error: unknown, isReason: (error: unknown) => boolean): void {
+    this.recordFailure(this.#deliveredErrors?.find(isReason) ?? error);
+  }
+
+  /** Records that `error` is about to be thrown to the function, and returns it. */
+  recordDelivery(error: unknown): unknown {
+    (this.#deliveredErrors ??= []).push(error);
+    return error;
   }
 
   runOperation(operation: Operation, parameters?: unknown[]): unknown {

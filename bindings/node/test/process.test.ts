@@ -154,6 +154,34 @@ test("an unhandled rejection counts even if its reason is not an Error", async (
   assert.deepEqual(results, [...failed, ...failed, "refused"]);
 });
 
+test("a synchronous body is rolled back if an async function drops a statement's error", async () => {
+  const statements = `
+    await db.execute("CREATE TABLE item (id INTEGER PRIMARY KEY)");
+    const insert = db.prepare("INSERT INTO item VALUES (?)");
+    const gate = db.gate(socket);
+    const actions = [
+      () => insert.run(1),
+      () => insert.run(Symbol()),
+      () => insert.run({ missing: 1 }),
+      () => db.exec("SELECT missing"),
+      () => db.savepoint(() => { throw "refused"; }),
+      () => { try { insert.run(1); } catch { insert.run(2); } },
+    ];
+    for (const action of actions) {
+      const call = db.transaction(() => {
+        insert.run(1);
+        gate.send("sent");
+        [action].forEach(async (action) => action());
+      });
+      const count = db.transaction(() => db.prepare("SELECT count(*) AS n FROM item").get().n);
+      await recordResult(call.durable());
+      results.push(await count.durable());
+    }`;
+  const errors = ["SQLITE_CONSTRAINT_PRIMARYKEY", "USAGE", "USAGE", "SQLITE_ERROR", "refused"];
+  const expected = [...errors.flatMap((error) => [error, 0]), "sent", "ok", 2];
+  assert.deepEqual(await collectResults("unhandled-synchronous", statements), expected);
+});
+
 test("a message does not follow an unhandled call that failed in an earlier turn", async () => {
   const statements = `
     const [gate, idleGate] = [db.gate(socket), db.gate(socket)];
@@ -190,6 +218,23 @@ test("a drain that times out lists a database with an unhandled call", async () 
     results.push(...(await host.drain(50)));
     injectFault("clear");`;
   assert.deepEqual(await collectResults("unhandled-drain", statements), ["unhandled-drain"]);
+});
+
+test("a drain lists a database that was fenced after an unhandled call", async () => {
+  const statements = `
+    const handled = await host.openOrCreate("handled-fenced");
+    await handled.batch([["SELECT missing"]]).catch(() => undefined);
+    db.batch([["SELECT missing"]]);
+    await waitForReport();
+    for (const database of [db, handled]) {
+      await host.delete(database.name);
+      while (!database.stopError) await new Promise((resolve) => setTimeout(resolve, 5));
+    }
+    results.push(await host.drain(5000), await host.drain(5000));`;
+  assert.deepEqual(await collectResults("unhandled-fenced", statements), [
+    ["unhandled-fenced"],
+    [],
+  ]);
 });
 
 test("the identifier of a ticket behind a call whose failure nothing handled is lost", async () => {
