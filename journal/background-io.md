@@ -29,6 +29,11 @@ recorded, and the three changes have no separate figures.
 The rise is gone, and no node paused its reads. The cost is disk space: a node peaked at 16.5 GiB instead of 15.8, for about 11 GiB of data. In the last three seconds of the second
 run, all tickets stopped for over 4 s.
 
+On separate machines with 16,000 databases, `4119079` had these p99 in periods of 20 s. The disks were capped at 3,000 IOPS and 125 MiB/s in the bold ones. Steal was 1.4%.
+
+| 31.8 | 31.7 | **32.0** | **33.2** | **33.4** | **32.8** | **32.4** | **32.0** | 31.9 | 32.4 |
+|---|---|---|---|---|---|---|---|---|---|
+
 ## What it broke
 
 Truncating a removed file in steps also truncated it for a sliced transfer that still had it open. The source of a copy then took intact pages for damaged ones. A chaos run on separate

@@ -17,3 +17,13 @@ On separate machines it took their network.
 | The repair of a lost node ran at the priority of commits. | A copy is urgent only if another member of its own shard fails. It then stops waiting at once, also in its middle. |
 
 The figures of the runs between these changes were not recorded, so none has a gain of its own. 64 MiB/s is about what one TCP stream carries on the test machines; no other rate is on record.
+
+## Result
+
+`4119079` on seven machines of 8 cores, at 600,000 commits/s on 2,000 databases of 1 MiB. [The performance page](../docs/performance.md#a-nodes-return) has the four runs.
+The worst second after a return from about 30 s of downtime is 109 to 123 ms, against 122, 1,078 and 2,519 ms in 0.1.0. The return is no longer worse than the downtime
+itself, 114 to 142 ms, in which each ticket waits for the slower of two nodes. Both miss the goal of 37 ms.
+
+The price is a long catch-up, from 26 s to about a minute, and a second failure inside it is expensive. In one run a second node lost power then, and tickets waited for up to 11.2 s.
+None failed. The returning node had become part of every quorum while its WAL was near its limit, at 1.27 GiB. It paused its reads, wrote 200 to 285 MiB/s, and its commit threads
+were 78% and 35% busy. So the copy's pacing was not the limit; the node's intake was. At 3,000 to 45,000 commits/s the same fault cost 0.5 to 1.0 s. This is not fixed.

@@ -97,7 +97,8 @@ With `refuse` the benchmark awaits every local commit. That form saturates near 
 
 - Slow seconds at peak load mostly coincide with a slow probe, and their p99 exceeds the usual one by one to four times its length. This does not show whether the nodes' own writes make the device slow.
 - `text-search.toml` stalls at its start. With 2,000 databases the nodes paused their reads for 13.5 s in total, and the p99 fell from 5,235 ms to 31 in six seconds.
-  With 1,000 it was 945 and 223 ms in the first two seconds, and then 29 to 34. The cause was not profiled.
+  With 1,000 it was 945 and 223 ms in the first two seconds, and then 29 to 34. The cause was not profiled. With 100 rooms, runs of 5, 10 and 15 s sent 1,853, 1,021 and 755 bytes for
+  each commit, which fits a fixed 420 KB for each room, probably FTS5's first merge. For 2,000 rooms that is 840 MB to each replica at once.
 - After a mass move or a lost host, the p99 of each second stayed at 54 to 59 ms, about two round trips, for the remaining 5 or 6 s.
 - `fleet.toml` on `:memory:` costs 41 us with this load generator, so the goal of 25 us is below the benchmark's floor.
 - A first attempt at moves of 60 MiB did not start, because the edited workload's `name` differed from its file name.
