@@ -79,10 +79,15 @@ def query_value(connection: sqlite3.Connection, sql: str, *parameters: object) -
     return value
 
 
+def query_identifier(connection: sqlite3.Connection, sql: str, *parameters: str) -> str:
+    """Returns a ticket or a generation without its suffix: the checker judges whole prefixes."""
+    return str(query_value(connection, sql, *parameters)).partition("/")[0]
+
+
 def take_plain_ticket(connection: sqlite3.Connection) -> str | None:
     """Returns None if an earlier generation has lost a write. That is no stop of this one."""
     try:
-        return str(query_value(connection, "SELECT pagegate_ticket()"))
+        return query_identifier(connection, "SELECT pagegate_ticket()")
     except sqlite3.OperationalError as error:
         if "has lost a write of this process" not in str(error):
             raise
@@ -138,7 +143,7 @@ class Generation:
         self.waiter = ThreadPoolExecutor(1)
         self.ticket_connection.execute("BEGIN")
         try:
-            self.id = query_value(self.ticket_connection, "SELECT pagegate_generation()")
+            self.id = query_identifier(self.ticket_connection, "SELECT pagegate_generation()")
         except sqlite3.Error:
             # In a transaction the error has no extended code, so this query repeats it outside.
             self.ticket_connection.rollback()
@@ -149,7 +154,7 @@ class Generation:
     def take_ticket(self, connection: sqlite3.Connection | None = None) -> str:
         """Raises with the reason if the generation has stopped."""
         connection = connection or self.ticket_connection
-        return str(query_value(connection, "SELECT pagegate_ticket(?)", self.id))
+        return query_identifier(connection, "SELECT pagegate_ticket(?)", self.id)
 
     def wait_for_barrier(self, latest: "Generation | None") -> None:
         """Takes a ticket as a pool would, on a new connection to the `latest` generation."""

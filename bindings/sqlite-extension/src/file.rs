@@ -8,14 +8,15 @@ use std::ffi::{c_int, c_void};
 use std::ptr::{null, null_mut};
 use std::sync::Arc;
 
+use pagegate::Error;
 use pagegate::binding::{MainFile, SharedFile, SqliteHeader, finish_read};
 use pagegate::rusqlite::ffi::{self, SQLITE_OK, sqlite3};
-use pagegate::{Error, Generation, TicketId};
 
 use crate::error::SqlError;
 use crate::generation::SharedGeneration;
 use crate::registry::{self, ClusterId};
 use crate::target::Target;
+use crate::ticket::{GenerationToken, Ticket};
 use crate::transaction::{WriteTransaction, is_writing_attached_database};
 use crate::{api, process};
 
@@ -54,6 +55,8 @@ pub struct Binding {
     /// be open. Its next statement must not commit alone, so the connection fails for good.
     failure: Option<SqlError>,
     refusal: Refusal,
+    /// The sequence number of the connection's latest commit.
+    last_sequence: Option<u64>,
 }
 
 /// What a refused commit has left of the open transaction.
@@ -100,6 +103,7 @@ impl ConnectionFile {
             write_transaction: None,
             failure: None,
             refusal: Refusal::None,
+            last_sequence: None,
         });
         Ok(())
     }
@@ -109,7 +113,7 @@ impl ConnectionFile {
     }
 
     /// Implements `pagegate_ticket`.
-    pub fn issue_ticket(&self, generation: Option<Generation>) -> Result<TicketId, SqlError> {
+    pub fn issue_ticket(&self, token: Option<GenerationToken>) -> Result<Ticket, SqlError> {
         let binding = self.binding.as_ref().expect("the open of an unbound file fails");
         binding.check_usable()?;
         // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
@@ -122,7 +126,8 @@ impl ConnectionFile {
         }
         // The other connection's commit needs this one's lock, so a wait under it would deadlock.
         let wait_for_retry = || !binding.file.is_locked() && call_busy_handler(self.busy_handler);
-        binding.generation.issue_ticket(generation, wait_for_retry)
+        let id = binding.generation.issue_ticket(token.map(|token| token.id), wait_for_retry)?;
+        Ok(Ticket::new(id, token.map_or(binding.last_sequence, |token| token.first_sequence)))
     }
 
     fn get_usable_binding(&mut self) -> Result<&mut Binding, SqlError> {
@@ -305,6 +310,7 @@ impl MainFile for ConnectionFile {
                 return Err(Error::Unsupported("a write after a refused COMMIT with auto_vacuum"));
             }
             binding.file.commit()?;
+            binding.last_sequence = Some(binding.generation.database.get_committed());
             binding.end_write_transaction(false);
             Ok(SQLITE_OK)
         });

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use pagegate::binding::SharedDatabase;
 use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_context, sqlite3_value};
-use pagegate::{DatabaseName, Error, NameError, Outcome, TicketId};
+use pagegate::{DatabaseName, Error, NameError, Outcome};
 
 use crate::error::{SqlError, catch_panic};
 use crate::file::{Binding, ConnectionFile};
 use crate::registry::{self, Slot};
+use crate::ticket::{GenerationToken, Ticket};
 use crate::{api, process, target};
 
 struct Function {
@@ -161,10 +162,10 @@ impl Call<'_> {
     }
 
     /// Returns the ticket of the first argument, and the generation that can answer for it.
-    fn resolve_ticket(&self) -> Result<(TicketId, SharedDatabase), SqlError> {
-        let ticket = self.get_text(0, "ticket")?.parse::<TicketId>();
+    fn resolve_ticket(&self) -> Result<(Ticket, SharedDatabase), SqlError> {
+        let ticket = self.get_text(0, "ticket")?.parse::<Ticket>();
         let ticket = ticket.map_err(|error| build_error(error.to_string()))?;
-        let database = registry::find_database(ticket)
+        let database = registry::find_database(ticket.id)
             .or_else(|| self.get_binding().map(|binding| binding.generation.database.clone()))
             .ok_or_else(|| {
                 build_error(format!(
@@ -217,7 +218,10 @@ fn get_generation(call: &Call<'_>) -> Result<Value, SqlError> {
              statement that reads or writes the data",
         ));
     }
-    Ok(Value::Text(binding.generation.database.get_generation().to_string().into()))
+    let database = &binding.generation.database;
+    let first_sequence = Some(database.get_committed() + 1);
+    let token = GenerationToken { id: database.get_generation(), first_sequence };
+    Ok(Value::Text(token.to_string().into()))
 }
 
 fn build_uri(call: &Call<'_>) -> Result<Value, SqlError> {
@@ -227,10 +231,14 @@ fn build_uri(call: &Call<'_>) -> Result<Value, SqlError> {
 fn wait_for_ticket(call: &Call<'_>) -> Result<Value, SqlError> {
     let (ticket, database) = call.resolve_ticket()?;
     let timeout = call.get_unsigned(1, "timeout_ms")?.map(Duration::from_millis);
-    let outcome = database.wait_for_outcome(ticket, timeout);
-    let reason = match outcome.map_err(convert_error(database.get_name()))? {
+    let outcome = database.wait_for_outcome(ticket.id, timeout);
+    let convert_error = convert_error(database.get_name());
+    let reason = match outcome.map_err(&convert_error)? {
         Outcome::Survived => return Ok(Value::Boolean(true)),
         Outcome::Pending => "is still pending: the wait timed out",
+        Outcome::Lost if ticket.is_partial(&database).map_err(&convert_error)? => {
+            "is partial: its last commit is lost, and the caller's may be in the database"
+        }
         Outcome::Lost => "is lost: its commit is not in the database",
         Outcome::Expired => {
             "has expired: it belongs to another database, or its generation is too old"
@@ -241,13 +249,15 @@ fn wait_for_ticket(call: &Call<'_>) -> Result<Value, SqlError> {
 
 fn get_status(call: &Call<'_>) -> Result<Value, SqlError> {
     let (ticket, database) = call.resolve_ticket()?;
-    let status = match database.get_outcome(ticket) {
+    let convert_error = convert_error(database.get_name());
+    let status = match database.get_outcome(ticket.id) {
         Ok(Outcome::Survived) => "durable",
         Ok(Outcome::Pending) => "pending",
+        Ok(Outcome::Lost) if ticket.is_partial(&database).map_err(&convert_error)? => "partial",
         Ok(Outcome::Lost) => "lost",
         Ok(Outcome::Expired) => "expired",
         Err(Error::Stopped(_)) => "failed",
-        Err(error) => return Err(convert_error(database.get_name())(error)),
+        Err(error) => return Err(convert_error(error)),
     };
     Ok(Value::Text(status.into()))
 }

@@ -14,6 +14,7 @@ mod misplaced_uri;
 mod process;
 mod registry;
 mod target;
+mod ticket;
 mod transaction;
 
 use std::ffi::{CStr, c_char, c_int};

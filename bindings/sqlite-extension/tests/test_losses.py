@@ -57,7 +57,8 @@ def test_loss_fails_the_plain_ticket_for_the_life_of_the_process(room: Room) -> 
     with room.stop_generation("partition", "--hosts"):
         lossy_generation = query_value(room.db, INSERT, "lost")
     room.reconnect_after("pagegate_reopen")
-    with pytest.raises(sqlite3.OperationalError, match=f"{lossy_generation} has lost a write"):
+    message = f"{lossy_generation.partition('/')[0]} has lost a write"
+    with pytest.raises(sqlite3.OperationalError, match=message):
         room.db.execute(TICKET)
     generation = query_value(room.db, INSERT, "later")
     assert query_value(connect(room.uri), WAIT_FOR_GENERATION, generation) == 1
@@ -72,6 +73,22 @@ def test_loss_fails_the_plain_ticket_for_the_life_of_the_process(room: Room) -> 
     room.assert_ticket_fails()
     room.assert_ticket_fails(lossy_generation)
     assert query_value(room.db, "SELECT v FROM t") == "later"
+
+
+def test_loss_of_a_later_commit_does_not_report_the_callers_as_lost(room: Room) -> None:
+    others = [connect(room.uri), connect(room.uri)]
+    generations = [query_value(room.db, INSERT, "kept")]
+    assert query_value(room.db, WAIT) == 1
+    with room.stop_generation("partition", "--hosts"):
+        generations += [query_value(db, INSERT, "lost") for db in others]
+        tickets = [query_value(db, TICKET) for db in [room.db, *others]]
+        tickets += [query_value(others[0], "SELECT pagegate_ticket(?)", it) for it in generations]
+    room.reconnect_after("pagegate_reopen")
+    statuses = [query_value(room.db, "SELECT pagegate_status(?)", it) for it in tickets]
+    assert statuses == ["partial", "lost", "lost"] * 2
+    with pytest.raises(sqlite3.OperationalError, match="is partial"):
+        room.db.execute("SELECT pagegate_wait(?)", [tickets[0]])
+    assert room.db.execute("SELECT v FROM t").fetchall() == [("kept",)]
 
 
 def test_delete_does_not_hide_a_loss(room: Room) -> None:

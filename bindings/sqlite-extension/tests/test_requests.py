@@ -65,6 +65,7 @@ class Application:
         self.read_cursors: list[sqlite3.Cursor] = []
         self.requests: list[Request] = []
         self.tickets: list[tuple[int, str]] = []
+        self.generation_tickets: list[tuple[int, str]] = []
         self.absent_ids: set[int] = set()
         self.counts: Counter[str] = Counter()
 
@@ -140,6 +141,8 @@ class Application:
         with ThreadPoolExecutor(1) as executor, contextlib.suppress(sqlite3.OperationalError):
             ticket = executor.submit(query_value, db, sql, *arguments).result()
             self.tickets.append((request.row_id, ticket))
+            if arguments:
+                self.generation_tickets.append((request.row_id, ticket))
             self.counts["generation ticket" if arguments else "plain ticket"] += 1
 
     def recover_from_stop(self) -> None:
@@ -180,9 +183,15 @@ class Application:
     def verify_store(self) -> None:
         wait = "SELECT pagegate_wait(?)"
         durable_ids = {i for i, t in self.tickets if get_error_name(self.control, wait, t) is None}
+        lost_ids = {
+            row_id
+            for row_id, ticket in self.generation_tickets
+            if query_value(self.control, "SELECT pagegate_status(?)", ticket) == "lost"
+        }
         stored_ids = set(map(int, self.cluster.recover_rows(self.name, "SELECT id FROM t")))
         assert durable_ids - stored_ids == set(), "these writes were reported as durable"
         assert self.absent_ids & stored_ids == set(), "these writes were rolled back"
+        assert lost_ids & stored_ids == set(), "these writes were reported as lost"
         self.counts["durable"] += len(durable_ids)
 
 
