@@ -23,6 +23,9 @@ pub enum CallError<E> {
     /// everything that the closure saw is durable.
     #[error(transparent)]
     RolledBack(E),
+    /// The call is durable, and the closure of [`Gated::map`] turned its value into this error.
+    #[error(transparent)]
+    MapFailed(E),
     /// The library did not apply the call, and never will. [`Error::is_retryable`] tells whether
     /// this generation may accept it again.
     #[error(transparent)]
@@ -40,7 +43,7 @@ pub enum CallError<E> {
 impl<E: Into<Error>> From<CallError<E>> for Error {
     fn from(error: CallError<E>) -> Self {
         match error {
-            CallError::RolledBack(error) => error.into(),
+            CallError::RolledBack(error) | CallError::MapFailed(error) => error.into(),
             CallError::NotApplied(error) => error,
             CallError::Unknown { ticket, reason } => {
                 Self::Unknown { ticket: ticket.into(), reason }
@@ -304,6 +307,9 @@ impl<T, E> Call<T, E> {
             unreachable!("a ticket that has resolved stays resolved");
         };
         Poll::Ready(match flush {
+            Ok(()) if gated.ticket.is_applied() => {
+                gated.into_value_without_durability().map_err(CallError::MapFailed)
+            }
             Ok(()) => gated.into_value_without_durability().map_err(CallError::RolledBack),
             Err(Error::Stopped(reason)) if gated.ticket.has_own_commit() => {
                 Err(CallError::Unknown { ticket: gated.ticket.id(), reason })

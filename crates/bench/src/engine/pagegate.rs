@@ -187,7 +187,9 @@ impl Engine for PagegateEngine {
     async fn receive_result(receiver: &mut Self::Receiver) -> Option<Completion> {
         let (submission, result) = receiver.receive().await?;
         let result = result.map_err(|error| match error {
-            CallError::RolledBack(error) => ExecutionError::Fatal(error.into()),
+            CallError::RolledBack(error) | CallError::MapFailed(error) => {
+                ExecutionError::Fatal(error.into())
+            }
             CallError::NotApplied(error) => classify_error(error),
             CallError::Unknown { ticket, reason } => ExecutionError::Unknown {
                 ticket_id: ticket.to_string(),

@@ -46,6 +46,21 @@ async fn rolled_back_call_has_no_successful_ticket_and_never_survives() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn error_of_a_mapped_value_tells_whether_the_call_was_applied() {
+    let cluster = TestCluster::start().await;
+    let (_host, mut db) = create_room(&cluster).await;
+    let mut results = Vec::new();
+    for sql in [INSERT_ROW, VIOLATE_CHECK] {
+        let gated = submit_sql(&db, sql).await.unwrap().map(|_| Err::<(), _>("cannot encode"));
+        results.push(pagegate::Call::from(gated).durable().await);
+    }
+    let is_expected =
+        matches!(results[..], [Err(CallError::MapFailed(_)), Err(CallError::RolledBack(_))]);
+    assert!(is_expected, "{results:?}");
+    assert_eq!(query_value::<i64>(&mut db, COUNT_ROWS).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn write_that_fails_after_returning_its_row_is_an_error() {
     let cluster = TestCluster::start().await;
     let (_host, mut db) = create_room(&cluster).await;

@@ -195,6 +195,7 @@ async fn run_burst(
         results[index] = match result {
             Ok(_) => CallResult::Durable,
             Err(CallError::Unknown { ticket, .. }) => CallResult::Unknown(ticket.to_string()),
+            Err(CallError::MapFailed(error)) => return Err(error.into()),
             Err(CallError::RolledBack(error)) if !is_constraint_error(&error) => {
                 return Err(error.into());
             }
