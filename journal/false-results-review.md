@@ -173,6 +173,30 @@ These remain in Node.js, and the manual states them:
 - A savepoint that throws the application's own error and loses a `Promise.race` is undone, and the rest commits.
 - A message from the callback of a child process leaves although the body that started it was rolled back. Handles are [not followed](node-unseen-failures.md#messages-from-callbacks).
 
+## A fifth review, of later commits and other databases
+
+A fifth model reviewer chose its cases from the manual and this file, at `a665539`. It ran 30 fixed cases in Rust and 88 in Node.js, each local and cold, and 33 in the
+extension. Its random programs had stalls, lost acknowledgements, fences and 69 restarts of one to three nodes after SIGKILL. They found nothing in 29,700 durable calls of Rust and
+110,350 of Node.js. In the extension, with three writers for each database, 22 of 182 `lost` statuses had their row.
+
+| Interface | Input | Result before | Fix |
+|---|---|---|---|
+| Extension | Another connection commits between a `COMMIT` and its ticket, and only that later commit is lost | `lost`, with the row present. A retry would apply it twice. | `partial` |
+| Rust | `Call::from(gated.map(f))`, where `f` turns the value into an error | `RolledBack` for a durable commit | `MapFailed` |
+| Node.js | A body's timer sends through another database's gate, and the body's commit is then lost | The message left | It waits until that commit is durable, and later messages wait behind it |
+| Node.js | One body awaits another database's `ticket()` or `close()`, whose body calls the first | Both waited for their timeout | `DEADLOCK` |
+
+The extension's ticket could have been narrowed to the commit that follows `pagegate_generation()`, which would answer `durable` instead of `partial`. But a program that
+reads the generation once and uses it for many transactions would then wait for the wrong commit. So the ticket still covers everything, and only the answer `lost` became stricter.
+
+Five results were left alone. In each, the library's own result is true, and the manual states the rule:
+
+- A body queues a body on another database, whose timer sends a message. It leaves once the inner body is durable, even if the outer one fails.
+- A loop that consumes a body's events sends a message. It is not the body's code.
+- The SQL `ROLLBACK TO` undoes rows and withdraws no message. `savepoint` does both.
+- A call that fails after losing a `Promise.race` [counts as handled](node-unseen-failures.md#tickets-behind-an-unhandled-call).
+- A `repeatable_transaction` that sets `PRAGMA query_only` fails when it runs again after a page miss.
+
 ## The ported tests
 
 Six checks of `host_api` had become less strict. One masked exactly the change counter that it was meant to check, and one took its expectation

@@ -21,7 +21,8 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
   protected state: "queued" | "beginning" | "open" | "ending" | "ended" = "queued";
   /** Whether the function has returned or thrown, and any promise of it has settled. */
   protected hasSettled = false;
-  hasCommitted = false;
+  /** Set once the call has committed locally. */
+  #sequence: number | undefined;
   promiseCount = 0;
   protected hasFailed = false;
   /** The function's value, or the error that rolls the call back. */
@@ -56,6 +57,18 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
 
   get hasEnded(): boolean {
     return this.state === "ended";
+  }
+
+  get hasCommitted(): boolean {
+    return this.#sequence !== undefined;
+  }
+
+  get isDurable(): boolean {
+    return (this.#sequence ?? Infinity) <= this.session.flushed;
+  }
+
+  addDurabilityWaiter(resolve: () => void, reject: () => void): void {
+    this.session.addWaiter(this.#sequence ?? Infinity, undefined, resolve, reject);
   }
 
   addEffect(scope: Scope, apply: () => void): void {
@@ -110,7 +123,7 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
     } else if (this.hasFailed) {
       call.failWhenDurable(sequence, this.result);
     } else {
-      this.hasCommitted = true;
+      this.#sequence = sequence;
       session.recordCommitted(sequence);
       if (this.#effects)
         for (const { scope, apply } of this.#effects) if (!scope.isRolledBack) apply();

@@ -20,7 +20,7 @@ const hook = createHook({
     // `scope.ts` follows the promises of an asynchronous body.
     if (isPromise && scope && !scope.owner.isSynchronous) return;
     const origin = scope ?? (executionAsyncResource() as Resource)[ORIGIN];
-    if (origin && !origin.isApplied && (isPromise || CALLBACK_TYPES.test(type)))
+    if (origin && !origin.isDurable && (isPromise || CALLBACK_TYPES.test(type)))
       resource[ORIGIN] = origin;
   },
 });
@@ -32,10 +32,10 @@ export function trackCallbackOrigins(): void {
   hook.enable();
 }
 
-/** Returns the scope that scheduled the running callback, unless that has been committed. */
-export function getUnappliedOrigin(): Scope | undefined {
+/** Returns the scope that scheduled the running callback, unless that is durable. */
+export function getUnconfirmedOrigin(): Scope | undefined {
   const origin = getRunningScope() ? undefined : (executionAsyncResource() as Resource)[ORIGIN];
-  return origin?.isApplied ? undefined : origin;
+  return origin?.isDurable ? undefined : origin;
 }
 
 /** Called by a callback of this package that serves other calls than the one that scheduled it. */

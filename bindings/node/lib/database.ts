@@ -254,10 +254,16 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     return new UsageError(`${operation} cannot be called inside a synchronous body`);
   }
 
-  #checkNotNested(operation: string): void {
+  /** Throws if a wait for the calls made so far would wait for the calling body. */
+  #admitBarrier(operation: string): void {
     const caller = getCurrentScope()?.owner;
-    const error = caller && this.#findNestingError(caller, operation);
+    if (!caller) return;
+    const session = this.#session;
+    const error = this.#findNestingError(caller, operation) ?? findDeadlock(caller, session);
     if (error) throw error;
+    const barrier = { hasEnded: false };
+    recordOutgoingCall(caller, session, barrier);
+    session.runAfterCalls(() => (barrier.hasEnded = true));
   }
 
   /**
@@ -266,7 +272,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
    * was rejected, nothing handled that, and no earlier ticket has reported it.
    */
   ticket(): Ticket {
-    this.#checkNotNested("ticket()");
+    this.#admitBarrier("ticket()");
     const session = this.#session;
     const ticket = new Ticket(session, true);
     session.runAfterCalls((isInterrupted) => {
@@ -309,7 +315,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
    * `ticket` does.
    */
   close(): Promise<void> {
-    this.#checkNotNested("close()");
+    this.#admitBarrier("close()");
     return (this.#closing ??= this.#flushAndClose());
   }
 

@@ -1,18 +1,22 @@
 /** Refuses a call that would close a cycle of bodies, each of which has called the next's database. */
 
-import type { Call } from "./call.js";
 import { PagegateError } from "./errors.js";
 import type { ScopeOwner } from "./scope.js";
 import type { Session } from "./session.js";
 
+/** A call, a ticket or a close. Each waits for the running body of its database. */
+interface QueuedCall {
+  readonly hasEnded: boolean;
+}
+
 /** The calls that each body has made on other databases. */
-const outgoingCalls = new WeakMap<object, { target: Session; call: Call<unknown> }[]>();
+const outgoingCalls = new WeakMap<object, { target: Session; call: QueuedCall }[]>();
 
 function listPendingCalls(body: object | undefined) {
   return (body && outgoingCalls.get(body))?.filter(({ call }) => !call.hasEnded) ?? [];
 }
 
-export function recordOutgoingCall(body: ScopeOwner, target: Session, call: Call<unknown>): void {
+export function recordOutgoingCall(body: ScopeOwner, target: Session, call: QueuedCall): void {
   const calls = listPendingCalls(body).filter((earlier) => earlier.target !== target);
   outgoingCalls.set(body, [...calls, { target, call }]);
 }

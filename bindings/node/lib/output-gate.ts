@@ -1,7 +1,8 @@
 import { isUint8Array } from "node:util/types";
-import { getUnappliedOrigin, trackCallbackOrigins } from "./callback-origin.js";
+import { getUnconfirmedOrigin, trackCallbackOrigins } from "./callback-origin.js";
 import { checkInteger, checkOptions, UsageError } from "./errors.js";
-import { getUnappliedScope, type Scope } from "./scope.js";
+import { Queue } from "./queue.js";
+import { getUnconfirmedScope, type Scope } from "./scope.js";
 import type { Session } from "./session.js";
 
 /** The close code after a stop or an unhandled call: unanswered requests have unknown outcomes. */
@@ -35,6 +36,8 @@ interface Message {
   /** It is not sent if `UnhandledCalls.hasUnhandledCall` is true for these two. */
   readonly ignoredCallCount: number;
   readonly endCallIndex: number;
+  /** The body of another database whose callback sent it. It also waits for that body's commit. */
+  foreignOrigin: Scope | undefined;
 }
 
 /**
@@ -51,6 +54,8 @@ export class OutputGate {
   #messageCount = 0;
   #byteCount = 0;
   #isClosed = false;
+  /** A message that waits for its `foreignOrigin`, and the later ones that are otherwise ready. */
+  #blockedMessages: Queue<Message> | undefined;
 
   /** @internal */
   constructor(session: Session, socket: GateSocket, options: OutputGateOptions) {
@@ -102,12 +107,18 @@ export class OutputGate {
   }
 
   #schedule(byteCount: number, release: () => void): void {
-    const scope = getUnappliedScope();
-    const isInBody = scope?.owner.session === this.#session;
+    const scope = getUnconfirmedScope();
+    const isInBody = scope?.owner.session === this.#session && !scope.isApplied;
     const { reportedCount, nextCallIndex } = this.#session.unhandledCalls;
     const ignoredCallCount = Math.max(this.#initialUnhandledCallCount, reportedCount);
     const endCallIndex = isInBody ? 0 : nextCallIndex;
-    const message = { release, byteCount, ignoredCallCount, endCallIndex };
+    const message = {
+      release,
+      byteCount,
+      ignoredCallCount,
+      endCallIndex,
+      foreignOrigin: undefined,
+    };
     if (scope && scope.owner.session !== this.#session && scope.owner.isRunning)
       throw new UsageError("a body cannot use the gate of another database");
     if (isInBody) {
@@ -115,18 +126,21 @@ export class OutputGate {
         if (this.#admitMessage(message)) this.#awaitCommits(message);
       });
     } else {
-      this.#queueMessage(message, scope ?? getUnappliedOrigin());
+      this.#queueMessage(message, scope ?? getUnconfirmedOrigin());
     }
   }
 
-  /** `origin` is the scope whose callback or branch sent the message, if that has not committed. */
+  /** `origin` is the scope whose callback or branch sent the message, if that is not durable. */
   #queueMessage(message: Message, origin?: Scope): void {
-    if (origin?.owner.hasEnded) {
+    if (origin?.isApplied) {
+      if (origin.owner.session !== this.#session) message.foreignOrigin = origin;
+      this.#queueMessage(message);
+    } else if (origin?.owner.hasEnded) {
       const warning =
         "a message was not sent: the body that scheduled its callback was rolled back";
       process.emitWarning(warning, "PagegateWarning");
     } else if (origin && origin.owner.session !== this.#session) {
-      origin.owner.addEffect(origin, () => this.#queueMessage(message));
+      origin.owner.addEffect(origin, () => this.#queueMessage(message, origin));
     } else if (this.#admitMessage(message)) {
       this.#session.runAfterCalls((isInterrupted) => {
         if (origin && !origin.isApplied) this.#removeMessage(message);
@@ -158,7 +172,28 @@ export class OutputGate {
   }
 
   readonly #handleDurable = (message: Message): void => {
-    this.#session.unhandledCalls.runWhenDecided(() => this.#releaseMessage(message));
+    this.#session.unhandledCalls.runWhenDecided(() => {
+      if (this.#blockedMessages) {
+        this.#blockedMessages.push(message);
+      } else if (message.foreignOrigin) {
+        (this.#blockedMessages = new Queue()).push(message);
+        this.#releaseBlockedMessages();
+      } else {
+        this.#releaseMessage(message);
+      }
+    });
+  };
+
+  readonly #releaseBlockedMessages = (): void => {
+    for (let message; (message = this.#blockedMessages?.first); this.#blockedMessages.shift()) {
+      const owner = message.foreignOrigin?.owner;
+      if (owner && !owner.isDurable) {
+        owner.addDurabilityWaiter(this.#releaseBlockedMessages, this.#handleStop);
+        return;
+      }
+      this.#releaseMessage(message);
+    }
+    this.#blockedMessages = undefined;
   };
 
   #releaseMessage(message: Message): void {

@@ -15,12 +15,15 @@ export interface ScopeOwner {
   /** Whether the body's function has not finished, or its transaction has not ended. */
   readonly isRunning: boolean;
   readonly hasCommitted: boolean;
+  readonly isDurable: boolean;
   /** Whether its transaction has been committed or rolled back. */
   readonly hasEnded: boolean;
   /** The number of promises that its code has created, which grows whenever that continues. */
   promiseCount: number;
   /** Runs `apply` if the transaction commits and `scope` was not rolled back. */
   addEffect(scope: Scope, apply: () => void): void;
+  /** After the commit: calls one of the functions once it is durable, or the generation stops. */
+  addDurabilityWaiter(resolve: () => void, reject: () => void): void;
   /** Calls the body's function. It catches every exception. */
   callFunction(): void;
   /** V8 terminated `callFunction`, as it does at a `vm` timeout. */
@@ -43,9 +46,14 @@ export class Scope {
     return this.#isRolledBack || (this.parent?.isRolledBack ?? false);
   }
 
-  /** Whether its statements have been committed. Code that outlives it then belongs to no body. */
+  /** Whether its statements have been committed. */
   get isApplied(): boolean {
     return this.owner.hasCommitted && !this.isRolledBack;
+  }
+
+  /** Whether its statements are durable. Code that outlives it then belongs to no body. */
+  get isDurable(): boolean {
+    return this.owner.isDurable && !this.isRolledBack;
   }
 
   markRolledBack(): void {
@@ -92,7 +100,7 @@ export function installPromiseHooks(): void {
   promiseHooks.createHook({
     init(promise, parent: Promise<unknown> | undefined) {
       if (awaitedPromise) recordAwait(parent);
-      if (!currentScope || currentScope.owner.isSynchronous || currentScope.isApplied) return;
+      if (!currentScope || currentScope.owner.isSynchronous || currentScope.isDurable) return;
       currentScope.owner.promiseCount++;
       new ScopeField(promise);
     },
@@ -122,10 +130,10 @@ export function getCurrentScope(): Scope | undefined {
   return currentScope?.owner.isRunning ? currentScope : undefined;
 }
 
-/** Also returns the scope of a branch that has outlived its body, unless that was committed. */
-export function getUnappliedScope(): Scope | undefined {
+/** Also returns the scope of a branch that has outlived its body, unless that is durable. */
+export function getUnconfirmedScope(): Scope | undefined {
   isBodyOnStack();
-  return currentScope?.isApplied ? undefined : currentScope;
+  return currentScope?.isDurable ? undefined : currentScope;
 }
 
 /** Returns the scope of the running code in any state, and has no side effect. */

@@ -190,6 +190,38 @@ testBothPaths("an error that the body catches or examines lets it commit", async
   assert.deepEqual(await readLog(db), [...handlers.keys()]);
 });
 
+test("a message for another database's gate waits until its body is durable", async () => {
+  for (const isFenced of [false, true]) {
+    const [db, other] = [await createDatabase(), await createDatabase()];
+    await Promise.all([db.ticket(), other.ticket()]);
+    const sockets = [new RecordingSocket(), new RecordingSocket(), new RecordingSocket()];
+    const [early, timer, branch] = sockets.map((socket) => other.gate(socket));
+    let sendings!: Promise<unknown>[];
+    const sendLater = (gate: typeof timer) =>
+      new Promise((resolve) => setTimeout(() => resolve(gate?.send("won")), 1));
+    const checkWithheld = async () => {
+      await db
+        .transaction(async (tx) => {
+          await sendLater(early);
+          if (isFenced) cluster.runCommandSynchronously("delete", db.name);
+          sendings = [sendLater(timer).then(() => branch?.send("won"))];
+          await tx.run(INSERT, 1);
+        })
+        .catch(() => undefined);
+      await Promise.allSettled(sendings);
+      timer?.send("next");
+      await other.ticket();
+      for (const socket of sockets) assert(!socket.messages.includes("won"));
+    };
+    await (isFenced ? checkWithheld() : cluster.runStalled(checkWithheld));
+    await db.ticket().catch(() => undefined);
+    await other.ticket();
+    const messages = sockets.map((socket) => socket.messages);
+    if (isFenced) assert(!messages.flat().includes("won"));
+    else assert.deepEqual(messages, [["won"], ["won", "next"], ["won"]]);
+  }
+});
+
 testBothPaths("a callback sends only if the body that scheduled it commits", async (db) => {
   const socket = new RecordingSocket();
   const gate = db.gate(socket);
@@ -352,6 +384,14 @@ testBothPaths("of two bodies that wait for each other, one fails at once", async
   assert.deepEqual(codes.sort(), ["DEADLOCK", "committed"]);
   const cycle = db.transaction(async () => other.transaction(async () => db.batch([])));
   await assert.rejects(cycle, { code: "DEADLOCK" });
+  for (const method of ["ticket", "close"] as const) {
+    const lastWait = db.transaction(async () => other.transaction(async () => db[method]()));
+    await assert.rejects(lastWait, { code: "DEADLOCK" });
+    const calling = other.transaction(async () => sleep(5).then(() => db.batch([])));
+    const waiting = db.transaction(async () => other[method]());
+    await assert.rejects(calling, { code: "DEADLOCK" });
+    await waiting;
+  }
 });
 
 testBothPaths("a body that never finishes is rolled back, and stays without effect", async (db) => {

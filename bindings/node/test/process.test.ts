@@ -259,7 +259,7 @@ test("the identifier of a ticket behind a call whose failure nothing handled is 
       try {
         console.log(barrier.id);
       } catch (error) {
-        console.log(error.code);
+        console.log(error.code, /just rejected/.test(error.message));
       }
     });
     await barrier.catch(() => undefined);
@@ -267,7 +267,7 @@ test("the identifier of a ticket behind a call whose failure nothing handled is 
     const successor = await host.open(db.name);
     console.log(tickets.map((ticket) => successor.getOutcome(ticket)).join());`;
   const { stdout } = await runNode(writeProgram("unhandled-outcome", ending));
-  assert.equal(stdout, "USAGE\nsurvived,lost,survived,survived,lost\n");
+  assert.equal(stdout, "USAGE true\nsurvived,lost,survived,survived,lost\n");
 });
 
 test("it works in worker threads, and one can be terminated with a commit in flight", async () => {
