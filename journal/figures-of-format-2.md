@@ -12,6 +12,17 @@ All runs use `pagegate-bench run` with `--host-cores 16 --latency 25ms`. Every r
 | `3c25492` | 23.04, 23.18, 23.16 | 2.81, 3.08, 2.87 | 38.7 / 53.7, 42.7 / 296.7, 40.0 / 54.8 |
 | `4b88964` | 22.36, 23.32, 23.50 | 1.99, 2.10, 1.99 | 34.1 / 45.7, 34.8 / 44.6, 34.2 / 44.3 |
 
+The same without `--warmup` and `--duration`, so for 60 s, alternately on another machine:
+
+| Commit | Host CPU us | Replica CPU us | Ticket p50 ms | Ticket p99 ms | Worst second | Local commit p50 / p99 ms |
+|---|---|---|---|---|---|---|
+| `3c25492` | 23.30, 23.25, 22.23 | 3.04, 2.92, 2.60 | 30.2, 29.8, 45.3 | 60.4, 39.7, 1,014 | 113, 108, 1,331 | 0.16 / 5.9, 0.16 / 5.8, 1.2 / 41 |
+| `9b1990c` | 22.12, 22.48, 22.64 | 1.93, 1.83, 1.88 | 32.6, 33.3, 33.2 | 40.2, 52.5, 42.4 | 44, 153, 52 | 1.7 / 7.0, 1.8 / 7.7, 1.9 / 7.7 |
+
+The third run of `3c25492` lost about 5% of its core-seconds to steal, and decides nothing; the others lost at most 0.3%. The host's CPU fell by 3 to 5% and a replica's by a third. The p99 does not
+differ by more than its spread. **The median ticket is 3 ms worse.** The local commit accounts for 1.6 ms: 0.1.0's pooled path ran on the caller's thread, and a call now waits in a queue.
+The [group interval](wal.md#group-interval) accounts for about 1 ms.
+
 `4b88964` with `--duration 10m --period-s 60` needed 21.87 us on the host, with no read pause and 0.04% of steal.
 
 | Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |

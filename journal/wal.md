@@ -48,6 +48,17 @@ A group costs a write and a flush. The interval is 500 us for each entry of the 
 whole node makes 960 to 1,000 disk calls a second, checkpoints included. Against 500 us that adds 0.75 ms on average and 1.5 ms at most, by
 arithmetic. A fixed 2 ms would make a single writer on a local network four times slower.
 
+[A variant](../experiments/early-group-commit/README.md) ends the interval once 64 KiB have probably arrived. Three runs each, alternately, at 600,000 commits/s
+on databases of 1 MiB, with three nodes on one disk:
+
+| Interval | Ticket p50, ms | Ticket p99, ms | Replica CPU, us | Device operations/s of a node | Steal % |
+|---|---|---|---|---|---|
+| **Up to 2 ms** | 29.7, 31.5, 30.8 | 32.8, 604, 41.0 | 1.95, 2.08, 2.15 | 2,034, 1,917, 1,952 | 0.04, 1.49, 0.22 |
+| Until 64 KiB | 28.6, 29.7, 30.1 | 31.3, 34.8, 34.4 | 2.08, 2.31, 2.34 | 3,565, 3,364, 3,306 | 0.05, 0.51, 0.23 |
+
+It gains about 1 ms at the median, as the arithmetic predicts. The two high p99 come from single slow seconds, and three runs do not show that the variant prevents those.
+It is not in the product, because it takes a node at peak load beyond the 3,000 IOPS of a default cloud disk, and it has not run under such a cap.
+
 ## The checkers
 
 The simulator had its own copy of the commit loop, so it could not see the server's. Both now drive `CommitLoop`, the only code that can take
