@@ -197,6 +197,21 @@ Five results were left alone. In each, the library's own result is true, and the
 - A call that fails after losing a `Promise.race` [counts as handled](node-unseen-failures.md#tickets-behind-an-unhandled-call).
 - A `repeatable_transaction` that sets `PRAGMA query_only` fails when it runs again after a page miss.
 
+## A sixth review, of the fifth's fixes
+
+A sixth model reviewer ran the fifth's programs and 125 new fixed cases at `7c2a673`, with 133 faults. No write that was reported durable was absent, in 29,770 calls of Rust,
+109,854 of Node.js and 41,894 of the extension. All 140 `lost` rows of the extension were absent. It found these:
+
+| Interface | Input | Result before | State |
+|---|---|---|---|
+| Node.js | A running body's timer sends through another database's gate, and other code sends next | The second message left first | Fixed: the first takes its position at `send` |
+| Rust | `?` converts `MapFailed` | `Error::Sql`, which means no commit | Fixed: `Error::MapFailed` |
+| Extension | A durable write, another connection's lost commit, and then a statement that changes nothing | `lost` for the plain ticket | Fixed: `partial` |
+| Node.js | A body's timer sends, and then the body sends directly | The direct message leaves first | Kept, and the manual now defines the order. The timer's message must follow any call that the timer has queued. |
+| Node.js | An `async` helper of a synchronous body runs a statement after an `await`, or delays or wraps an error | The body commits without it, and the program gets an unhandled rejection | **Open.** To see the helper, every synchronous body would need promise hooks or a later commit. |
+
+The chaos run removes the suffix of the extension's tickets, so only the extension's own tests cover `partial`.
+
 ## The ported tests
 
 Six checks of `host_api` had become less strict. One masked exactly the change counter that it was meant to check, and one took its expectation

@@ -67,8 +67,9 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
     return (this.#sequence ?? Infinity) <= this.session.flushed;
   }
 
-  addDurabilityWaiter(resolve: () => void, reject: () => void): void {
-    this.session.addWaiter(this.#sequence ?? Infinity, undefined, resolve, reject);
+  addProgressWaiter(resolve: () => void, reject: () => void): void {
+    if (this.#sequence === undefined) this.session.runAfterCalls(resolve);
+    else this.session.addWaiter(this.#sequence, undefined, resolve, reject);
   }
 
   addEffect(scope: Scope, apply: () => void): void {

@@ -132,18 +132,14 @@ export class OutputGate {
 
   /** `origin` is the scope whose callback or branch sent the message, if that is not durable. */
   #queueMessage(message: Message, origin?: Scope): void {
-    if (origin?.isApplied) {
-      if (origin.owner.session !== this.#session) message.foreignOrigin = origin;
-      this.#queueMessage(message);
-    } else if (origin?.owner.hasEnded) {
+    if (origin?.owner.hasEnded && !origin.isApplied) {
       const warning =
         "a message was not sent: the body that scheduled its callback was rolled back";
       process.emitWarning(warning, "PagegateWarning");
-    } else if (origin && origin.owner.session !== this.#session) {
-      origin.owner.addEffect(origin, () => this.#queueMessage(message, origin));
     } else if (this.#admitMessage(message)) {
+      if (origin?.owner.session !== this.#session) message.foreignOrigin = origin;
       this.#session.runAfterCalls((isInterrupted) => {
-        if (origin && !origin.isApplied) this.#removeMessage(message);
+        if (origin && !message.foreignOrigin && !origin.isApplied) this.#removeMessage(message);
         // After an interrupted call the generation stops, which closes the socket.
         else if (!isInterrupted) this.#awaitCommits(message);
       });
@@ -186,12 +182,15 @@ export class OutputGate {
 
   readonly #releaseBlockedMessages = (): void => {
     for (let message; (message = this.#blockedMessages?.first); this.#blockedMessages.shift()) {
-      const owner = message.foreignOrigin?.owner;
-      if (owner && !owner.isDurable) {
-        owner.addDurabilityWaiter(this.#releaseBlockedMessages, this.#handleStop);
+      const origin = message.foreignOrigin;
+      if (!origin || origin.isDurable) {
+        this.#releaseMessage(message);
+      } else if (origin.owner.hasEnded && !origin.isApplied) {
+        this.#removeMessage(message);
+      } else {
+        origin.owner.addProgressWaiter(this.#releaseBlockedMessages, this.#handleStop);
         return;
       }
-      this.#releaseMessage(message);
     }
     this.#blockedMessages = undefined;
   };

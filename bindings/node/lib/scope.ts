@@ -22,8 +22,11 @@ export interface ScopeOwner {
   promiseCount: number;
   /** Runs `apply` if the transaction commits and `scope` was not rolled back. */
   addEffect(scope: Scope, apply: () => void): void;
-  /** After the commit: calls one of the functions once it is durable, or the generation stops. */
-  addDurabilityWaiter(resolve: () => void, reject: () => void): void;
+  /**
+   * Calls `resolve` once the transaction has ended. If it has committed already, calls `resolve`
+   * once that is durable, or `reject` if the generation stops first.
+   */
+  addProgressWaiter(resolve: () => void, reject: () => void): void;
   /** Calls the body's function. It catches every exception. */
   callFunction(): void;
   /** V8 terminated `callFunction`, as it does at a `vm` timeout. */

@@ -222,6 +222,36 @@ test("a message for another database's gate waits until its body is durable", as
   }
 });
 
+test("a message from a running body of another database keeps its position", async () => {
+  for (const sql of ["SELECT 1", FAILING_INSERT]) {
+    const [db, other] = [await createDatabase(), await createDatabase()];
+    const socket = new RecordingSocket();
+    const gate = other.gate(socket);
+    let resume: (() => void) | undefined;
+    const call = db.transaction(async (tx) => {
+      await tx.run(INSERT, 1);
+      await new Promise<void>((resolve) => {
+        setTimeout(() => {
+          gate.send("first");
+          resume = resolve;
+        });
+      });
+      await tx.exec(sql);
+    });
+    await waitUntil(() => resume !== undefined);
+    gate.send("second");
+    await other.ticket();
+    resume?.();
+    const isDurable = await call.durable().then(
+      () => true,
+      () => false,
+    );
+    await waitUntil(() => socket.messages.includes("second"));
+    assert.deepEqual(socket.messages, isDurable ? ["first", "second"] : ["second"]);
+    assert.equal(isDurable, sql !== FAILING_INSERT);
+  }
+});
+
 testBothPaths("a callback sends only if the body that scheduled it commits", async (db) => {
   const socket = new RecordingSocket();
   const gate = db.gate(socket);

@@ -309,8 +309,12 @@ impl MainFile for ConnectionFile {
             if binding.refusal == Refusal::WrittenAfterTruncation {
                 return Err(Error::Unsupported("a write after a refused COMMIT with auto_vacuum"));
             }
+            // The connection's lock excludes other commits. One without a change has no sequence.
+            let previous_sequence = binding.generation.database.get_committed();
             binding.file.commit()?;
-            binding.last_sequence = Some(binding.generation.database.get_committed());
+            if binding.generation.database.get_committed() > previous_sequence {
+                binding.last_sequence = Some(previous_sequence + 1);
+            }
             binding.end_write_transaction(false);
             Ok(SQLITE_OK)
         });

@@ -81,6 +81,7 @@ def test_loss_of_a_later_commit_does_not_report_the_callers_as_lost(room: Room) 
     assert query_value(room.db, WAIT) == 1
     with room.stop_generation("partition", "--hosts"):
         generations += [query_value(db, INSERT, "lost") for db in others]
+        room.db.execute("DELETE FROM t WHERE v = 'absent'")
         tickets = [query_value(db, TICKET) for db in [room.db, *others]]
         tickets += [query_value(others[0], "SELECT pagegate_ticket(?)", it) for it in generations]
     room.reconnect_after("pagegate_reopen")

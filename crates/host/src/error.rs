@@ -54,6 +54,9 @@ pub enum Error {
     /// The ticket belongs to a call that was rolled back. Nothing was applied.
     #[error("the call was rolled back; nothing was applied")]
     RolledBack,
+    /// The call is durable, and a function that mapped its value returned this error.
+    #[error("the call is durable, but mapping its value failed: {0}")]
+    MapFailed(Box<Self>),
     /// The closure panicked. Nothing was applied, and the database stays usable.
     #[error("the closure panicked; nothing was applied")]
     Panicked,

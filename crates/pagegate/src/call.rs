@@ -43,7 +43,8 @@ pub enum CallError<E> {
 impl<E: Into<Error>> From<CallError<E>> for Error {
     fn from(error: CallError<E>) -> Self {
         match error {
-            CallError::RolledBack(error) | CallError::MapFailed(error) => error.into(),
+            CallError::RolledBack(error) => error.into(),
+            CallError::MapFailed(error) => Self::MapFailed(Box::new(error.into())),
             CallError::NotApplied(error) => error,
             CallError::Unknown { ticket, reason } => {
                 Self::Unknown { ticket: ticket.into(), reason }

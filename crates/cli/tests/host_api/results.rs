@@ -51,12 +51,17 @@ async fn error_of_a_mapped_value_tells_whether_the_call_was_applied() {
     let (_host, mut db) = create_room(&cluster).await;
     let mut results = Vec::new();
     for sql in [INSERT_ROW, VIOLATE_CHECK] {
-        let gated = submit_sql(&db, sql).await.unwrap().map(|_| Err::<(), _>("cannot encode"));
+        let gated = submit_sql(&db, sql)
+            .await
+            .unwrap()
+            .map(|_| Err::<(), _>(rusqlite::Error::InvalidQuery));
         results.push(pagegate::Call::from(gated).durable().await);
     }
     let is_expected =
         matches!(results[..], [Err(CallError::MapFailed(_)), Err(CallError::RolledBack(_))]);
     assert!(is_expected, "{results:?}");
+    let errors: Vec<_> = results.into_iter().map(|it| Error::from(it.unwrap_err())).collect();
+    assert!(matches!(errors[..], [Error::MapFailed(_), Error::Sql(_)]), "{errors:?}");
     assert_eq!(query_value::<i64>(&mut db, COUNT_ROWS).await, 1);
 }
 
