@@ -8,6 +8,7 @@
 import { AsyncResource } from "node:async_hooks";
 import { performance } from "node:perf_hooks";
 import { Call, readError } from "./call.js";
+import { trackCallbackOrigins } from "./callback-origin.js";
 import { PagegateError, type StoppedError, UsageError } from "./errors.js";
 import { BEGIN, COMMIT, IS_REQUIRED, NEEDS_LOCAL, ROLL_BACK, STATUS_OK } from "./native.js";
 import { isSchedulerOnStack, recordBodyStart, writeNextDatabaseIds } from "./scheduler.js";
@@ -40,6 +41,7 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
     private readonly isRequired: boolean,
   ) {
     this.call = new Call(session, isRequired);
+    trackCallbackOrigins();
   }
 
   abstract callFunction(): void;

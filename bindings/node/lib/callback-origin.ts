@@ -3,7 +3,7 @@
  * and other handles that a body creates are not followed, because they serve later requests too.
  */
 
-import { createHook, executionAsyncResource } from "node:async_hooks";
+import { AsyncResource, createHook, executionAsyncResource } from "node:async_hooks";
 import { getRunningScope, type Scope } from "./scope.js";
 
 const ORIGIN = Symbol("pagegate.origin");
@@ -18,16 +18,22 @@ const hook = createHook({
     const scope = getRunningScope();
     const isPromise = type === "PROMISE";
     // `scope.ts` follows the promises of an asynchronous body.
-    if (isPromise && scope && !scope.owner.isSynchronous) return;
+    if (isPromise && scope) {
+      if (!scope.owner.isSynchronous) return;
+      scope.owner.promiseCount++;
+    }
     const origin = scope ?? (executionAsyncResource() as Resource)[ORIGIN];
-    if (origin && !origin.isDurable && (isPromise || CALLBACK_TYPES.test(type)))
+    if (!origin || origin.isDurable) return;
+    // Libraries use an `AsyncResource` to give a queued callback the context of its caller.
+    if (isPromise || resource instanceof AsyncResource || CALLBACK_TYPES.test(type))
       resource[ORIGIN] = origin;
   },
 });
 let isEnabled = false;
 
-/** Programs without a gate do not pay for the hook. */
+/** Programs without a body do not pay for the hook. */
 export function trackCallbackOrigins(): void {
+  if (isEnabled) return;
   isEnabled = true;
   hook.enable();
 }

@@ -1,5 +1,5 @@
 import { isUint8Array } from "node:util/types";
-import { getUnconfirmedOrigin, trackCallbackOrigins } from "./callback-origin.js";
+import { getUnconfirmedOrigin } from "./callback-origin.js";
 import { checkInteger, checkOptions, UsageError } from "./errors.js";
 import { Queue } from "./queue.js";
 import { getUnconfirmedScope, type Scope } from "./scope.js";
@@ -67,7 +67,6 @@ export class OutputGate {
     this.#session = session;
     this.#socket = socket;
     this.#initialUnhandledCallCount = session.unhandledCalls.count;
-    trackCallbackOrigins();
     if (session.stopError || socket.readyState !== SOCKET_OPEN) {
       this.#handleStop();
       return;

@@ -2,13 +2,14 @@
  * A body that runs to its end on the event loop, once every page of its database is local.
  *
  * An async function that the body calls turns a statement's error into a rejection. Node.js reports
- * an unhandled one after the microtasks, so a body that has received an error commits in the next
- * phase of the event loop, and is rolled back if that error was reported.
+ * an unhandled one after the microtasks, so a body that has created a promise commits in the next
+ * phase of the event loop. It is rolled back if one of its errors was reported by then, or if such a
+ * function has tried to run a further statement.
  */
 
 import { setImmediate } from "node:timers";
 import { Body } from "./body.js";
-import { clearCallbackOrigin } from "./callback-origin.js";
+import { clearCallbackOrigin, getUnconfirmedOrigin } from "./callback-origin.js";
 import { UsageError } from "./errors.js";
 import { RUN_STATEMENT, STATUS_OK } from "./native.js";
 import {
@@ -56,7 +57,7 @@ export class SynchronousBody extends Body {
   }
 
   protected handleReturn(): void {
-    if (this.hasFailed || !this.#deliveredErrors) {
+    if (this.hasFailed || this.promiseCount === 0) {
       this.#deliveredErrors = undefined;
       this.endTransaction();
       return;
@@ -76,6 +77,11 @@ export class SynchronousBody extends Body {
 
   handleUnhandledRejection(error: unknown, isReason: (error: unknown) => boolean): void {
     this.recordFailure(this.#deliveredErrors?.find(isReason) ?? error);
+  }
+
+  /** Rolls the body back with `error`, unless its transaction has ended. */
+  handleLateStatement(error: UsageError): void {
+    if (this.state === "open") this.recordFailure(error);
   }
 
   /** Records that `error` is about to be thrown to the function, and returns it. */
@@ -117,8 +123,13 @@ export class SynchronousBody extends Body {
 /** Throws unless the running code is a synchronous body of `session`. */
 export function getSynchronousBody(session: Session, operation: string): SynchronousBody {
   const owner = getCurrentScope()?.owner;
-  if (owner?.session !== session)
-    throw new UsageError(`${operation} must be called inside a synchronous body of its database`);
+  if (owner?.session !== session) {
+    const message = `${operation} must be called inside a synchronous body of its database`;
+    const [error, origin] = [new UsageError(message), getUnconfirmedOrigin()?.owner];
+    if (origin instanceof SynchronousBody && origin.session === session)
+      origin.handleLateStatement(error);
+    throw error;
+  }
   if (owner instanceof SynchronousBody) return owner;
   throw new UsageError(
     `${operation} cannot be called in an asynchronous body; await the method of tx instead`,

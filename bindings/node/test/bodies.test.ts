@@ -1,7 +1,7 @@
 /** Asynchronous bodies and batches. Each case runs on the event loop and on library threads. */
 
 import assert from "node:assert/strict";
-import { AsyncLocalStorage } from "node:async_hooks";
+import { AsyncLocalStorage, AsyncResource } from "node:async_hooks";
 import { stat } from "node:fs";
 import { after, test } from "node:test";
 import { setImmediate as waitForImmediate, setTimeout as sleep } from "node:timers/promises";
@@ -261,6 +261,8 @@ testBothPaths("a callback sends only if the body that scheduled it commits", asy
     (callback) => process.nextTick(callback),
     (callback) => queueMicrotask(callback),
     (callback) => stat(".", callback),
+    (callback) => setTimeout(AsyncResource.bind(callback), 1),
+    (callback) => setTimeout(() => void sleep(1).then(AsyncLocalStorage.bind(callback))),
   ];
   for (const schedule of schedulers) {
     for (const form of ["synchronous", "asynchronous", "awaited"]) {

@@ -182,6 +182,35 @@ test("a synchronous body is rolled back if an async function drops a statement's
   assert.deepEqual(await collectResults("unhandled-synchronous", statements), expected);
 });
 
+test("a synchronous body is rolled back if an async function continues its statements", async () => {
+  const statements = `
+    const gate = db.gate(socket);
+    const call = db.transaction(() => {
+      [1].forEach(async () => {
+        await db.exec("UPDATE saved SET n = n - 1");
+        await db.exec("INSERT INTO saved VALUES (1)");
+      });
+      gate.send("transferred");
+    });
+    await recordResult(call.durable());
+    await recordResult(db.transaction(() => void Promise.resolve().then(recordValue)).durable());
+    results.push(await db.execute("SELECT n FROM saved").durable());`;
+  const expected = ["USAGE", null, "ok", [{ n: 42 }]];
+  assert.deepEqual(await collectResults("late-statement", statements), expected);
+});
+
+test("a rolled-back body's timer does not send through the first gate of the process", async () => {
+  const statements = `
+    let sending;
+    await recordResult(db.transaction(() => {
+      sending = new Promise((resolve) => setTimeout(() => resolve(db.gate(socket).send("sent")), 1));
+      throw "refused";
+    }));
+    await sending;
+    await recordResult(db.ticket());`;
+  assert.deepEqual(await collectResults("first-gate", statements), ["refused", "ok"]);
+});
+
 test("a message does not follow an unhandled call that failed in an earlier turn", async () => {
   const statements = `
     const [gate, idleGate] = [db.gate(socket), db.gate(socket)];

@@ -56,7 +56,7 @@ pub struct Binding {
     failure: Option<SqlError>,
     refusal: Refusal,
     /// The sequence number of the connection's latest commit.
-    last_sequence: Option<u64>,
+    pub last_sequence: Option<u64>,
 }
 
 /// What a refused commit has left of the open transaction.

@@ -207,19 +207,24 @@ fn get_generation(call: &Call<'_>) -> Result<Value, SqlError> {
     let binding = call.get_binding().ok_or_else(build_local_database_error)?;
     binding.check_usable()?;
     // SAFETY: the connection is open.
-    let is_in_transaction = unsafe {
-        api::get_autocommit(call.connection) == 0
-            || api::txn_state(call.connection, c"main".as_ptr()) != ffi::SQLITE_TXN_NONE
+    let (is_autocommit, state) = unsafe {
+        (
+            api::get_autocommit(call.connection) != 0,
+            api::txn_state(call.connection, c"main".as_ptr()),
+        )
     };
     // After the transaction, a pool may have supplied a connection of a later generation.
-    if !is_in_transaction {
+    if is_autocommit && state == ffi::SQLITE_TXN_NONE {
         return Err(build_error(
             "pagegate_generation() needs an open transaction; call it before COMMIT, or in the \
              statement that reads or writes the data",
         ));
     }
     let database = &binding.generation.database;
-    let first_sequence = Some(database.get_committed() + 1);
+    // An open cursor keeps a read transaction open after a commit, which the caller may mean.
+    let is_reading = is_autocommit && state == ffi::SQLITE_TXN_READ;
+    let own_sequence = binding.last_sequence.filter(|_| is_reading);
+    let first_sequence = Some(own_sequence.unwrap_or(database.get_committed() + 1));
     let token = GenerationToken { id: database.get_generation(), first_sequence };
     Ok(Value::Text(token.to_string().into()))
 }

@@ -78,6 +78,8 @@ def test_loss_fails_the_plain_ticket_for_the_life_of_the_process(room: Room) -> 
 def test_loss_of_a_later_commit_does_not_report_the_callers_as_lost(room: Room) -> None:
     others = [connect(room.uri), connect(room.uri)]
     generations = [query_value(room.db, INSERT, "kept")]
+    with contextlib.closing(room.db.execute("SELECT * FROM t UNION ALL SELECT * FROM t")):
+        generations.append(query_value(room.db, "SELECT pagegate_generation()"))
     assert query_value(room.db, WAIT) == 1
     with room.stop_generation("partition", "--hosts"):
         generations += [query_value(db, INSERT, "lost") for db in others]
@@ -86,7 +88,7 @@ def test_loss_of_a_later_commit_does_not_report_the_callers_as_lost(room: Room) 
         tickets += [query_value(others[0], "SELECT pagegate_ticket(?)", it) for it in generations]
     room.reconnect_after("pagegate_reopen")
     statuses = [query_value(room.db, "SELECT pagegate_status(?)", it) for it in tickets]
-    assert statuses == ["partial", "lost", "lost"] * 2
+    assert statuses == ["partial", "lost", "lost", "partial", "partial", "lost", "lost"]
     with pytest.raises(sqlite3.OperationalError, match="is partial"):
         room.db.execute("SELECT pagegate_wait(?)", [tickets[0]])
     assert room.db.execute("SELECT v FROM t").fetchall() == [("kept",)]
@@ -116,6 +118,9 @@ def test_generation_is_read_in_a_transaction_of_the_same_database(room: Room) ->
         room.db.execute("SELECT pagegate_ticket(pagegate_generation())")
     _, generation = room.db.execute("SELECT count(*), pagegate_generation() FROM t").fetchone()
     room.db.execute("BEGIN")
-    assert query_value(room.db, "SELECT pagegate_generation()") == generation
+    assert (
+        query_value(room.db, "SELECT pagegate_generation()").split("/")[0]
+        == generation.split("/")[0]
+    )
     room.db.execute("COMMIT")
     Room(room.cluster, f"{room.name}-other").assert_ticket_fails(generation)

@@ -57,6 +57,10 @@ pub enum Error {
     /// The call is durable, and a function that mapped its value returned this error.
     #[error("the call is durable, but mapping its value failed: {0}")]
     MapFailed(Box<Self>),
+    /// The closure returned the error of another call, which may have been applied. Its own call
+    /// was rolled back.
+    #[error("the call was rolled back with the error of another call: {0}")]
+    Nested(Box<Self>),
     /// The closure panicked. Nothing was applied, and the database stays usable.
     #[error("the closure panicked; nothing was applied")]
     Panicked,

@@ -43,7 +43,12 @@ pub enum CallError<E> {
 impl<E: Into<Error>> From<CallError<E>> for Error {
     fn from(error: CallError<E>) -> Self {
         match error {
-            CallError::RolledBack(error) => error.into(),
+            CallError::RolledBack(error) => match error.into() {
+                error @ (Self::Unknown { .. } | Self::MapFailed(_)) => {
+                    Self::Nested(Box::new(error))
+                }
+                error => error,
+            },
             CallError::MapFailed(error) => Self::MapFailed(Box::new(error.into())),
             CallError::NotApplied(error) => error,
             CallError::Unknown { ticket, reason } => {

@@ -62,6 +62,9 @@ async fn error_of_a_mapped_value_tells_whether_the_call_was_applied() {
     assert!(is_expected, "{results:?}");
     let errors: Vec<_> = results.into_iter().map(|it| Error::from(it.unwrap_err())).collect();
     assert!(matches!(errors[..], [Error::MapFailed(_), Error::Sql(_)]), "{errors:?}");
+    let inner_error = errors.into_iter().next().unwrap();
+    let result = db.transaction(move |_| Err::<(), _>(inner_error)).durable().await;
+    assert!(matches!(result.map_err(Error::from), Err(Error::Nested(_))));
     assert_eq!(query_value::<i64>(&mut db, COUNT_ROWS).await, 1);
 }
 
