@@ -208,9 +208,35 @@ A sixth model reviewer ran the fifth's programs and 125 new fixed cases at `7c2a
 | Rust | `?` converts `MapFailed` | `Error::Sql`, which means no commit | Fixed: `Error::MapFailed` |
 | Extension | A durable write, another connection's lost commit, and then a statement that changes nothing | `lost` for the plain ticket | Fixed: `partial` |
 | Node.js | A body's timer sends, and then the body sends directly | The direct message leaves first | Kept, and the manual now defines the order. The timer's message must follow any call that the timer has queued. |
-| Node.js | An `async` helper of a synchronous body runs a statement after an `await`, or delays or wraps an error | The body commits without it, and the program gets an unhandled rejection | **Open.** To see the helper, every synchronous body would need promise hooks or a later commit. |
+| Node.js | An `async` helper of a synchronous body runs a statement after an `await`, or delays or wraps an error | The body commits without it, and the program gets an unhandled rejection | Partly fixed after the next review |
 
 The chaos run removes the suffix of the extension's tickets, so only the extension's own tests cover `partial`.
+
+## A seventh review, of callbacks
+
+A seventh model reviewer reran the earlier programs at `57aaf1c`, with 77 faults, and added about 400 fixed cases and two random programs. No write that was reported durable was absent, in
+18,009 calls of Rust, 100,740 of Node.js and 28,748 of the extension, and 80,335 messages kept the documented order.
+
+| Interface | Input | Result before | Fix |
+|---|---|---|---|
+| Node.js | A body sets a timer before the process has a gate, and is rolled back | The timer's message left | The first body enables the hook, not the first gate |
+| Node.js | Its callback passes through `AsyncResource.bind`, as in `p-limit` 5 | The message left | Such resources are followed |
+| Rust | A closure returns another call's `Unknown` or `MapFailed`, and `?` converts the rollback | That call's outcome looked like this one's | `Error::Nested` |
+| Extension | `pagegate_generation()` after an autocommit write, beside an open cursor; a later commit is lost | `lost`, with the row present | `partial` |
+
+This reviewer also judged the `async` helper of a synchronous body a false result. With the hook always on, a body now knows that it has created a promise. It then commits one phase later, and a statement
+that the helper attempts meanwhile rolls it back. That replaces the fourth review's rule, which waited after any error.
+
+The hook's cost is below the spread between runs. These are microseconds on the event loop for each commit, in three alternating runs of
+`bindings/bench/run.sh --interface node --shape small --warmup 2 --seconds 4 --rate-scale 3`, which has no gate:
+
+| Form | Without the hook | With it |
+|---|---|---|
+| `transaction` | 25.9, 22.8, 24.9 | 26.6, 22.1, 25.6; and 31.6 in a run before these |
+| `synchronousTransaction` | 24.0, 17.4, 21.2 | 23.7, 22.1, 20.6; and 24.4 |
+
+**Still open:** a helper that awaits a timer or I/O before its next statement, or wraps an error. The body has committed by then, and the program gets an unhandled rejection. Refusing every synchronous body
+that leaves a promise pending would close this, and would break programs that log asynchronously from a body. No review has followed these fixes, and none of the seven has ended without a finding.
 
 ## The ported tests
 

@@ -36,7 +36,7 @@ event loop has a plain promise and pays nothing. An exception of the application
 
 ## Messages from callbacks
 
-An `async_hooks` hook, enabled by the first gate, marks the timers, ticks and requests that a body schedules, and their descendants. The mark
+An `async_hooks` hook, enabled by the first body, marks the timers, ticks and requests that a body schedules, and their descendants. The mark
 only decides whether a message leaves, so a timer can still queue its own transaction. `AsyncLocalStorage` would also mark a connection that a
 body opens lazily, and every later message from it would be discarded. Throwing, as a branch of the body does, would end the process
 from a timer; the message is discarded with a warning.
