@@ -30,8 +30,20 @@ The [group interval](wal.md#group-interval) accounts for about 1 ms.
 | Ticket p99, ms | 120 | 40.1 | 40.2 | 40.5 | 39.7 | 39.6 | 39.1 | 39.8 | 39.4 | 3,457 |
 | Node's disk use, MiB | 12,672 | 13,390 | 14,024 | 14,777 | 15,597 | 16,372 | 16,777 | 16,862 | 16,839 | 16,567 |
 
-All tickets stalled for 4.3 s from about second 597, while the host's RSS rose by 460 MiB and a node's by 130. The cause is unknown. One second of the first minute had a p99 of 276 ms.
+All tickets stalled for 4.3 s from about second 597, while the host's RSS rose by 460 MiB and a node's by 130. One second of the first minute had a p99 of 276 ms.
 An earlier run of ten minutes had a p99 of 48 to 57 ms in the first five minutes, 130 to 299 ms in the others, and 190 ms in all.
+
+`73f91b3` repeated the ten minutes beside the fsync probe of the next section. It had a p50, p99, p99.9 and maximum of 32.4, 54.7, 115 and 161 ms, 21.58 us on the host, 2.32 us on a replica, no read pause and 0.43% of steal.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Ticket p99, ms | 38.4 | 40.3 | 44.3 | 42.7 | 50.6 | 51.0 | 44.0 | 41.6 | 43.4 | 115 |
+| Node's disk use, MiB | 12,728 | 13,452 | 14,093 | 14,727 | 15,668 | 16,364 | 16,937 | 17,090 | 17,121 | 16,731 |
+| Node's RSS, MiB | 832 | 688 | 663 | 651 | 669 | 681 | 673 | 676 | 668 | 694 |
+
+The only seconds with a p99 above 70 ms were 593 to 599, almost exactly where the first run stalled. The first guess was the scrub, whose interval is 600 s, but that had passed 67 s earlier.
+In those seconds the probe took 22 to 44 ms, and the nodes' disk calls fell from 1,500 to 570 a second while the device's operations stayed near 1,800. So another writer had begun. This machine has
+`vm.dirty_expire_centisecs = 60000`, and the host had filled its 10 GiB of local files about 610 s before. Their writeback is the likely cause; no run with another setting has tested that.
 
 ## Single runs
 
