@@ -124,6 +124,9 @@ pub enum ShardCondition {
 }
 
 impl ShardCondition {
+    /// No database lags, but a power loss would still undo the end of the catch-up.
+    pub const SYNCING: Self = Self::CatchingUp(0);
+
     /// Returns whether the replica votes, on all but the databases that the condition counts.
     pub fn is_voting(&self) -> bool {
         match self {
@@ -147,6 +150,7 @@ impl fmt::Display for ShardCondition {
                 "{} lost state; restore a disk, or run `pagegate cluster accept-loss`",
                 join(nodes)
             ),
+            &Self::SYNCING => formatter.write_str("caught up, and waiting for the fsync"),
             Self::CatchingUp(count) => write!(formatter, "catching up on {count} databases"),
             Self::NoIntactCopy(count) => write!(
                 formatter,

@@ -2,11 +2,14 @@
 
 mod admission;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_protocol::admin::NodeStatus;
-use pagegate_protocol::{ClusterMap, MapError, NodeId, Record, RecordKind, Reply, Request, Role};
+use pagegate_protocol::admin::{NodeStatus, ShardCondition};
+use pagegate_protocol::{
+    ClusterMap, MapError, NodeId, Record, RecordKind, Reply, Request, Role, ShardId,
+};
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{ConnectionId, Replica, ReplicaOutput};
 
@@ -256,6 +259,13 @@ impl Node {
         self.outbox.drops_acks = drops_acks;
     }
 
+    fn list_incomplete_shards(&self) -> Vec<(ShardId, ShardCondition)> {
+        let unsynced = self.outbox.unsynced_repairs.keys().map(|id| (*id, ShardCondition::SYNCING));
+        let mut conditions = BTreeMap::from_iter(unsynced);
+        conditions.extend(self.replica.list_incomplete_shards());
+        conditions.into_iter().collect()
+    }
+
     /// Returns the status, without the counters of the process.
     pub fn get_status(&self) -> NodeStatus {
         let needs_space = self.lacks_space_for_chunks()
@@ -269,7 +279,7 @@ impl Node {
             nodes_silent_for_hosts: self.replica.list_nodes_silent_for_hosts(),
             map_version: self.durable_map_version,
             shard_count: self.replica.iter_shard_records().count() as u32,
-            incomplete_shards: self.replica.list_incomplete_shards(),
+            incomplete_shards: self.list_incomplete_shards(),
             copied_shards: self.replica.list_copied_shards(self.outbox.durable_lsn),
             retired_shard_count: self.replica.count_retired_shards() as u32,
             database_count: self.replica.count_logs() as u64,

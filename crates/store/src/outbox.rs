@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use pagegate_protocol::{DatabaseId, NodeId, Record, Reply, Request, codec};
+use pagegate_protocol::{DatabaseId, NodeId, Record, Reply, Request, ShardId, codec};
 use pagegate_replication::replica::{Change, ConnectionId, ReadTask, ReplicaOutput};
 use serde::Serialize;
 
@@ -69,6 +69,8 @@ pub(crate) struct Outbox {
     pub next_lsn: u64,
     /// The changes below this LSN are fsynced.
     pub durable_lsn: u64,
+    /// The shards with a repair that is not fsynced, each with the LSN that follows it.
+    pub unsynced_repairs: BTreeMap<ShardId, u64>,
     /// The charges of all frames handed to the WAL, replayed ones included.
     pub wal_offset: u64,
     pub reads: VecDeque<ReadTask>,
@@ -137,6 +139,7 @@ impl Outbox {
 
     pub fn complete_group(&mut self, mut group: Group) {
         self.durable_lsn = group.first_lsn + u64::from(group.entry_count);
+        self.unsynced_repairs.retain(|_, end_lsn| *end_lsn > self.durable_lsn);
         if group.frame.capacity() <= 4 * MAX_GROUP_BYTES {
             group.frame.clear();
             self.spare_frame = group.frame;
@@ -170,6 +173,12 @@ impl ReplicaOutput for Outbox {
 
     fn start_read(&mut self, task: ReadTask) {
         self.reads.push_back(task);
+    }
+
+    fn report_repair(&mut self, shard: ShardId) {
+        if self.next_lsn > self.durable_lsn {
+            self.unsynced_repairs.insert(shard, self.next_lsn);
+        }
     }
 
     fn is_overloaded(&self) -> bool {

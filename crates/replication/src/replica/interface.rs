@@ -123,6 +123,9 @@ pub trait ReplicaOutput {
 
     fn start_read(&mut self, task: ReadTask);
 
+    /// Reports that the replica of `shard` is incomplete until every earlier change is fsynced.
+    fn report_repair(&mut self, _shard: ShardId) {}
+
     /// Returns whether the disk is too far behind for more copies from peers.
     fn is_overloaded(&self) -> bool;
 

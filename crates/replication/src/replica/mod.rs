@@ -249,7 +249,8 @@ impl Replica {
         self.shards.iter().map(|(id, shard)| (*id, shard.record))
     }
 
-    /// Lists the shards of which this node does not hold a complete, voting replica.
+    /// Lists the shards of which this node does not hold a complete, voting replica. The caller adds
+    /// those of [`ReplicaOutput::report_repair`].
     pub fn list_incomplete_shards(&self) -> Vec<(ShardId, ShardCondition)> {
         let conditions = self.shards.iter().filter_map(|(id, shard)| {
             Some((
@@ -257,7 +258,8 @@ impl Replica {
                 shard
                     .get_wait()
                     .or_else(|| self.find_catch_up_condition(*id))
-                    .or_else(|| self.find_confirmation_condition(*id))?,
+                    .or_else(|| self.find_confirmation_condition(*id))
+                    .or_else(|| (!shard.is_recovered()).then_some(ShardCondition::SYNCING))?,
             ))
         });
         conditions.collect()

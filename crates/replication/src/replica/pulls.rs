@@ -257,6 +257,7 @@ impl Replica {
         }
         self.pulls.resume(database, output);
         if has_progressed {
+            output.report_repair(shard.id);
             self.changed_logs.add(database);
             database.acknowledge(shard.get_vote(), output);
         }

@@ -249,6 +249,7 @@ impl Replica {
             }
             shard.lost_members.clear();
             shard.write_record(ShardRecord { has_lost_state: false, ..shard.record }, output);
+            output.report_repair(id);
         }
         self.finish_copy(id, output);
     }

@@ -6,7 +6,7 @@ use pagegate_protocol::Request;
 use pagegate_replication::client::OpenMode;
 use pagegate_replication::instrumentation::take_branch_counts;
 use pagegate_simulation::Endpoint::{Host, Node};
-use pagegate_simulation::{LinkMode, SessionState, Simulation, Write};
+use pagegate_simulation::{LinkMode, Profile, SessionState, Simulation, Termination, Write};
 
 use crate::support::*;
 
@@ -90,4 +90,37 @@ fn records_that_are_queued_on_a_slow_link_are_copied_only_once_that_link_stops()
     write_for(&mut simulation, 100);
     assert!(take_branch_counts().contains_key(COPY_BRANCH));
     simulation.check_recovery();
+}
+
+/// An operator replaces the next disk as soon as the status is complete.
+#[test]
+fn a_replica_is_reported_complete_only_after_the_fsync_of_its_copy() {
+    for (seed, is_disk_lost) in (0..16).map(|seed| (seed, seed % 2 == 0)) {
+        let (mut simulation, session) = start_cluster_with(Profile::default(), seed);
+        simulation.set_link_mode(Host(0), Node(C), LinkMode::Drop);
+        simulation.write_durably(session, Write::Small);
+        if is_disk_lost {
+            simulation.replace_disk(C, None);
+            simulation.start_node(C);
+        } else {
+            simulation.set_link_mode(Host(0), Node(C), LinkMode::Deliver);
+            simulation.send_write(session, Write::Small);
+        }
+        // The steps of `wait_until` are longer than an fsync.
+        for is_complete in [false, true] {
+            let is_reached = (0..100_000).any(|_| {
+                simulation.run_for(Duration::from_micros(50));
+                find_condition(&simulation, C).is_none() == is_complete
+            });
+            assert!(is_reached, "seed {seed}, is_complete {is_complete}");
+        }
+        simulation.stop_node(C, Termination::PowerLoss);
+        simulation.start_node(C);
+
+        let get_head = |node| simulation.get_log(node, 0).map(|log| log.get_head());
+        assert_eq!(get_head(C), get_head(A), "seed {seed}");
+        let (_, record) = simulation.get_replica(C).unwrap().iter_shard_records().next().unwrap();
+        assert!(!record.has_lost_state, "seed {seed}");
+        simulation.check_recovery();
+    }
 }

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{Request, SessionId};
 use pagegate_replication::client::OpenMode;
 use pagegate_simulation::Endpoint::{Host, Node};
@@ -59,7 +60,7 @@ pub fn a_copy_is_reported_only_after_its_fsync() {
     simulation.stall_wal(D, Duration::from_secs(60));
     release_frames(&mut simulation, Node(A), Node(D));
     simulation.run_for(Duration::from_millis(100));
-    assert_eq!(find_condition(&simulation, D), None);
+    assert_eq!(find_condition(&simulation, D), Some(ShardCondition::SYNCING));
     simulation.advance_replacements(D);
     simulation.publish_map(&[B]);
     simulation.run_for(SETTLE_TIME);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagegate_protocol::admin::ShardCondition;
 use pagegate_replication::client::{OpenError, OpenMode};
 use pagegate_simulation::Endpoint::{Host, Node};
 use pagegate_simulation::{Envelope, LinkMode, SessionState, Simulation, Termination, Write};
@@ -76,7 +77,7 @@ fn a_manifest_does_not_record_a_recovery_before_its_logs_are_durable() {
         simulation.deliver_frames(frames);
     });
     wait_for_checkpoint(&mut simulation, A);
-    assert_eq!(find_condition(&simulation, A), None);
+    assert_eq!(find_condition(&simulation, A), Some(ShardCondition::SYNCING));
     simulation.stop_node(A, Termination::PowerLoss);
     simulation.start_node(A);
     assert_eq!(simulation.get_log(A, 0).unwrap().get_head().position.index, 0);
