@@ -36,3 +36,12 @@ node gets. A lower limit would abort a learner whose own copy slows its disk.
 
 After a power loss of all five of those machines during a move, with one staying down, 26 of 40 shards were unavailable.
 `pagegate cluster declare-intact` took 0.7 s to make all of them available.
+
+## Complete means fsynced
+
+A test repairs one node, waits until the cluster is ready, kills all three nodes and empties a second disk. In 7 of 600 runs a shard then waited for an operator, because two
+members had lost state. Status replies bypass the WAL, so that a hung disk can be reported, and they called a replica complete once its copies were in memory. The record that ends
+its lost state followed at the next tick, up to 50 ms later. On a slow disk the gap has no bound, and an operator who replaces the next disk in it risks the only durable copy.
+
+A shard now stays incomplete until its recovery has ended, and that record and every copy are fsynced. The unchanged test then passed 1,000 of 1,000 runs. Two simulation scenarios had
+asserted the wrong status on their way to another check, and the simulation's waits advance by 5 ms, which is longer than its fsync.
