@@ -69,8 +69,12 @@ async fn a_host_joins_its_messages_when_the_node_receives_too_many_frames() {
     let authority = TestAuthority::generate();
     let mut server = authority.start_server(NODE_0).await;
     server.acceptor = server.acceptor.with_target_frame_rate(1);
-    let on_event =
-        |event| assert!(!matches!(event, LinkEvent::Frame(frame) if frame != b"reply"[..]));
+    // The queue can join replies too. The frame with the node's interval must not be delivered.
+    let on_event = |event| {
+        if let LinkEvent::Frame(frame) = event {
+            assert_eq!(frame, b"reply".repeat((frame.len() / b"reply".len()).max(1)));
+        }
+    };
     let link =
         Link::spawn(authority.load_connector(Role::Host), server.node.clone(), 1024, on_event);
     let (_, mut reader, writer) = server.accept_connection().await.unwrap();
