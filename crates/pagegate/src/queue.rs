@@ -21,7 +21,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 use crate::pool::{ConnectionPools, ConnectionSource};
-use crate::ticket::{BarrierResolver, Ticket, Verdict};
+use crate::ticket::{BarrierGroup, BarrierResolver, Ticket, Verdict};
 
 /// Each database may queue this many calls, whatever the others do.
 const RESERVED_CALL_COUNT: usize = 64;
@@ -278,6 +278,7 @@ impl CallQueue {
     #[inline]
     fn advance(self: &Arc<Self>, state: &mut State) -> Continuation {
         let mut continuation = Continuation::default();
+        let mut barrier_group: Option<BarrierGroup> = None;
         while let Some(entry) = state.entries.pop_front() {
             match entry {
                 Entry::Barrier(callback) => {
@@ -285,7 +286,7 @@ impl CallQueue {
                 }
                 Entry::Ticket(resolver) => {
                     let ticket = self.resolve_barrier(state);
-                    resolver.set_ticket(ticket.clone());
+                    resolver.set_ticket(ticket.clone(), barrier_group.get_or_insert_default());
                     continuation.barriers.push((Box::new(|_| drop(resolver)), ticket));
                 }
                 Entry::Close(sender) => continuation.closes.push(sender),

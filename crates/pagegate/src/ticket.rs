@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 
@@ -44,20 +45,41 @@ pub struct Ticket {
 /// The ticket that replaces an undetermined one, and a channel that closes after it has been set.
 #[derive(Clone)]
 struct Barrier {
-    replacement: Arc<OnceLock<Ticket>>,
+    replacement: Arc<Replacement>,
     closed: Shared<oneshot::Receiver<()>>,
+}
+
+/// A barrier's ticket, and the flag of its [`BarrierGroup`].
+#[derive(Default)]
+struct Replacement(OnceLock<(Ticket, Arc<AtomicBool>)>);
+
+impl Replacement {
+    fn get(&self) -> Option<&Ticket> {
+        let (ticket, is_visible) = self.0.get()?;
+        is_visible.load(Ordering::Acquire).then_some(ticket)
+    }
+}
+
+/// The barriers behind one call. Dropping it makes all of their tickets visible in one step.
+#[derive(Default)]
+pub(crate) struct BarrierGroup(Arc<AtomicBool>);
+
+impl Drop for BarrierGroup {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Release);
+    }
 }
 
 /// Determines a barrier's ticket. Dropping it wakes that ticket's waiters.
 pub(crate) struct BarrierResolver {
-    replacement: Arc<OnceLock<Ticket>>,
+    replacement: Arc<Replacement>,
     _sender: oneshot::Sender<()>,
 }
 
 impl BarrierResolver {
     /// Wakes nobody, so it can be called under a lock.
-    pub fn set_ticket(&self, ticket: Ticket) {
-        self.replacement.set(ticket).expect("a barrier resolves once");
+    pub fn set_ticket(&self, ticket: Ticket, group: &BarrierGroup) {
+        self.replacement.0.set((ticket, group.0.clone())).expect("a barrier resolves once");
     }
 }
 

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
 
-use crate::ticket::Verdict;
+use crate::ticket::{BarrierGroup, Verdict};
 use crate::{Error, Gated, Generation, OutputGate, PushError, StopReason, Ticket, TicketId};
 use pagegate_host::Progress;
 
@@ -127,7 +127,10 @@ fn determined_barrier_resolves_before_its_waiters_are_woken() {
     let commits = pagegate_host::Ticket::new(create_progress(), 0);
     let (resolver, mut barrier) = Ticket::new_barrier(commits.clone());
     assert!(poll_once(&mut barrier).is_pending());
-    resolver.set_ticket(Ticket::new(commits, Verdict::Prefix));
+    let group = BarrierGroup::default();
+    resolver.set_ticket(Ticket::new(commits, Verdict::Prefix), &group);
+    assert!(poll_once(&mut barrier).is_pending(), "the rest of its group may be undetermined");
+    drop(group);
     assert!(barrier.is_durable());
     assert!(matches!(poll_once(&mut barrier), Poll::Ready(Ok(()))));
 }

@@ -195,7 +195,10 @@ async fn barriers_behind_one_call_are_determined_together() {
     let _call = db.transaction(move |_| Ok::<_, Error>(released.recv()));
     let tickets: Vec<_> = (0..50_000).map(|_| db.ticket()).collect();
     drop(release);
-    tickets[0].clone().await.unwrap();
+    // A waiter is woken only after the last barrier, so polling is stricter than awaiting.
+    while db.get_outcome(tickets[0].id()).is_err() {
+        std::thread::yield_now();
+    }
     assert_eq!(db.get_outcome(tickets.last().unwrap().id()).unwrap(), Outcome::Survived);
 }
 
