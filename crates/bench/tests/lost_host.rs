@@ -85,7 +85,9 @@ fn fails_on_a_lost_host_without_a_host_timeout() {
 #[test]
 fn a_deploy_hands_every_actor_to_the_successor() {
     for procedure in ["prefetch", "drain"] {
-        let flags = format!("--json --duration 3s --deploy 0s --deploy-procedure {procedure}");
+        // A late actor would open with an arrival of the warm-up, which the report omits.
+        let flags =
+            format!("--json --warmup 0s --duration 3s --deploy 0s --deploy-procedure {procedure}");
         let output = Fixture::new(SMALL_WORKLOAD).build_command(&flags).output().unwrap();
         let report = parse_verified_report(&output);
         assert_eq!(report["left_hosts"][0]["successor"], 1);
