@@ -236,7 +236,22 @@ The hook's cost is below the spread between runs. These are microseconds on the 
 | `synchronousTransaction` | 24.0, 17.4, 21.2 | 23.7, 22.1, 20.6; and 24.4 |
 
 **Still open:** a helper that awaits a timer or I/O before its next statement, or wraps an error. The body has committed by then, and the program gets an unhandled rejection. Refusing every synchronous body
-that leaves a promise pending would close this, and would break programs that log asynchronously from a body. No review has followed these fixes, and none of the seven has ended without a finding.
+that leaves a promise pending would close this, and would break programs that log asynchronously from a body.
+
+## An eighth review, of unhandled rejections
+
+An eighth model reviewer wrote new programs from the manual at `d58de27`: 258 fixed cases, comparisons with stock SQLite, and random runs with 180 faults. No write that was reported durable was absent, in
+126,486 calls of Rust, 246,369 of Node.js, 11,325 of the extension and 322 scripts of the shell. It found nothing outside Node.js. There, every finding came from deciding whether the program had handled an error:
+
+| Input | Result before | State |
+|---|---|---|
+| A stop arrives in the turn in which an earlier call's error is caught | The ticket was `not-applied` and `lost` with its rows present, in 30 of 150 rounds | Fixed: it waits for Node.js's report, as a successful ticket does |
+| A function catches a statement's error, outlives the body, and then fails | Nothing reported it, because the package had subscribed to that function's promise | Fixed: it subscribes only to settled promises |
+| Calls of two databases fail with one string or `AbortSignal` in one turn, and one is unhandled | Both tickets failed | Fixed if Node.js names the call's own promise. Otherwise both still fail. |
+| A function awaits a failed call, awaits a timer in `finally`, and is not awaited itself | Later tickets and messages succeeded | Kept, and the manual now defines *handled*. The function had received the error, and during its timer nothing can tell `finally` from `catch`. |
+
+**Still open:** a queue that shares one chain of callbacks among its users, such as `p-queue`, gives a job the origin of the job before it. A rolled-back body's message can then leave, and another's be withheld with a warning.
+Any implicit context has this limit. An explicit `tx.send(gate, message)` would not, and would replace all three hooks.
 
 ## The ported tests
 

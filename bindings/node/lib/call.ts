@@ -145,7 +145,8 @@ export class Call<T> extends LazyPromise<Gated<T>> {
     if (isReportedElsewhere) this.#local.promise.catch(() => undefined);
     // A stop fails every later ticket by itself.
     const isStop = error instanceof StoppedError && (session.stopError ?? session.closingError);
-    if (isOwnError || !isStop)
-      session.unhandledCalls.observeRejection(this.#index, error, () => this.#isSubscribed);
+    if (isStop && !isOwnError) return;
+    const promises = [this.#local.promise, this.#durable?.promise];
+    session.unhandledCalls.observeRejection(this.#index, error, promises, () => this.#isSubscribed);
   }
 }

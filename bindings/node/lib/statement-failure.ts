@@ -1,11 +1,18 @@
 /** Decides whether a body has handled the error of a statement or a savepoint. */
 
+import { inspect } from "node:util";
 import { PagegateError } from "./errors.js";
 import type { Scope } from "./scope.js";
 import type { TrackedPromise } from "./tracked-promise.js";
 
 const UNHANDLED_HINT =
   " (the body did not handle this error: catch it where the statement is awaited, or read its code)";
+
+/** Only `inspect` reveals the state of a promise without counting as its handler. */
+function isPending(promise: Promise<unknown>): boolean {
+  const text = inspect(promise, { depth: 0, customInspect: false, colors: false });
+  return /^[^{]*\{\s*<pending>/.test(text);
+}
 
 export class StatementFailure {
   #isHandled = false;
@@ -39,12 +46,12 @@ export class StatementFailure {
   }
 
   /**
-   * Updates `isHandled` within one microtask. It subscribes to the receivers, so Node.js must
-   * already have reported their unhandled rejections.
+   * Updates `isHandled` within one microtask. It subscribes to the settled receivers, so Node.js must
+   * already have reported their unhandled rejections. A subscription to a pending one would hide its own.
    */
   checkReceivers(): void {
     if (this.isAbandoned) return;
-    for (const receiver of this.promise.receivers.splice(0))
+    for (const receiver of this.promise.receivers.splice(0).filter((it) => !isPending(it)))
       receiver.then(
         () => (this.#isHandled = true),
         () => undefined,

@@ -116,7 +116,9 @@ export class Ticket extends LazyPromise<void> {
         else this.#progress.addWaiter(this.sequence, undefined, handleDurable, handleStop);
       };
       const handleStop = (error: StoppedError) => {
-        reject(this.#progress.describeStop(error, this.sequence, this.#areCallsApplied(false)));
+        this.#progress.unhandledCalls.runWhenDecided(() => {
+          reject(this.#progress.describeStop(error, this.sequence, this.#areCallsApplied(false)));
+        });
       };
       const handleDurable = () => this.#checkEarlierCalls(resolve, reject);
       if (this.#sequence !== undefined) this.#startWait();

@@ -59,10 +59,16 @@ export class UnhandledCalls {
   }
 
   /** `isSubscribed` covers `--unhandled-rejections=warn`, under which no listener is called. */
-  observeRejection(callIndex: number, error: unknown, isSubscribed: () => boolean): void {
+  observeRejection(
+    callIndex: number,
+    error: unknown,
+    promises: unknown[],
+    isSubscribed: () => boolean,
+  ): void {
     this.recordFailure(callIndex, isSubscribed);
     let isUnhandled = false;
     const observer = {
+      ownsPromise: (promise: unknown) => promises.includes(promise),
       hasDeliveredError: (isReason: (error: unknown) => boolean) => isReason(error),
       handleUnhandledRejection: () => (isUnhandled = true),
     };

@@ -6,6 +6,8 @@
 import { getPromiseScope } from "./scope.js";
 
 export interface RejectionObserver {
+  /** Returns whether `promise` is one that a call returned, so that it concerns no other observer. */
+  ownsPromise?(promise: unknown): boolean;
   hasDeliveredError(isReason: (error: unknown) => boolean): boolean;
   handleUnhandledRejection(error: unknown, isReason: (error: unknown) => boolean): void;
 }
@@ -22,6 +24,12 @@ function handleRejection(error: unknown, promise: unknown): void {
     promise === "unhandledRejection" &&
     (error as NodeJS.ErrnoException).code === "ERR_UNHANDLED_REJECTION";
   const isReason = (value: unknown) => value === error || (isReplaced && !hasStack(value));
+  // Several calls can fail with one reason, such as a string or that of an `AbortSignal`.
+  for (const observer of observers) {
+    if (!observer.ownsPromise?.(promise)) continue;
+    observer.handleUnhandledRejection(error, isReason);
+    return;
+  }
   const owner: unknown = promise instanceof Promise && getPromiseScope(promise)?.owner;
   for (const observer of observers)
     if (observer === owner || observer.hasDeliveredError(isReason))

@@ -299,6 +299,43 @@ test("the identifier of a ticket behind a call whose failure nothing handled is 
   assert.equal(stdout, "USAGE true\nsurvived,lost,survived,survived,lost\n");
 });
 
+test("a function that caught a statement's error still reports a later one", async () => {
+  const ending = `
+    let resume;
+    await db.transaction(async (tx) => {
+      await new Promise((reportCaught) => {
+        [1].forEach(async () => {
+          try {
+            await tx.run("SELECT missing");
+          } catch (error) {
+            reportCaught(error.code);
+          }
+          await new Promise((resolve) => (resume = resolve));
+          await tx.run("DELETE FROM saved");
+        });
+      });
+    });
+    resume();`;
+  await assert.rejects(runNode(writeProgram("later-error", ending)), /this tx has ended/);
+});
+
+test("an unhandled call does not fail another database that handled an equal reason", async () => {
+  const ending = `
+    process.on("unhandledRejection", () => undefined);
+    const other = await host.openOrCreate("equal-reason/other");
+    await db.ticket();
+    for (const subscribe of [() => undefined, (call) => call.durable()]) {
+      const request = new Promise((resolve) => setTimeout(resolve, 50));
+      const body = async () => { await request; throw "not enough gold"; };
+      db.transaction(body).catch(() => undefined);
+      subscribe(other.transaction(body));
+      const results = await Promise.allSettled([db.ticket(), other.ticket()]);
+      console.log(results.map(({ status }) => status).join());
+    }`;
+  const { stdout } = await runNode(writeProgram("equal-reason", ending));
+  assert.equal(stdout, "fulfilled,rejected\n".repeat(2));
+});
+
 test("it works in worker threads, and one can be terminated with a commit in flight", async () => {
   const ending = '(await import("node:worker_threads")).parentPort.postMessage(0);';
   const source = `

@@ -101,6 +101,24 @@ test("a message behind a call that a stop refused is not sent", async () => {
   assert.deepEqual(socket.messages, []);
 });
 
+test("a ticket that stops in the turn of a handled failure is not lost", async () => {
+  const [owner, name] = [await cluster.connectHost(), "handled-stop"];
+  const db = await createDatabase(owner, name);
+  await db.ticket();
+  await cluster.injectFault("stall", "10m");
+  await appendRow(db, 1);
+  const ticket = db.batch([["SELECT missing"]]).catch(() => db.ticket());
+  await db.batch([["SELECT 1"]]);
+  // The event loop is blocked, so it sees the acknowledgement only after the stop.
+  cluster.runCommandSynchronously("fault", "clear");
+  while (owner.getStatistics().backlogBytes > 0);
+  cluster.runCommandSynchronously("sql", name);
+  while (!owner.renderMetrics().includes('stops_total{reason="fenced"} 1'));
+  const error = await getStoppedError(ticket);
+  assert.equal(error.outcome, "unknown");
+  assert.equal((await host.open(name)).getOutcome(error), "survived");
+});
+
 test("a stop fails a running body and its later statements", async () => {
   const db = await createDatabase(host, "running");
   let lateStatement!: Promise<unknown>;

@@ -158,10 +158,10 @@ impl Host {
     /// Closes every open database behind its queued calls, and fails the opens in flight. Later calls
     /// fail with `StopReason::Closed`. Databases can be opened again afterwards.
     ///
-    /// Returns the names, in order, of those with a call that was not durable after `deadline`; their
+    /// Returns the names, in order, of those with a call that was not durable after `timeout`; their
     /// flush continues in the background. It also lists those that were dropped earlier and lost one.
-    pub async fn drain(&self, deadline: Duration) -> Vec<DatabaseName> {
-        self.inner.drain(deadline).await
+    pub async fn drain(&self, timeout: Duration) -> Vec<DatabaseName> {
+        self.inner.drain(timeout).await
     }
 
     /// Returns the current resource use. The cost is proportional to the number of open databases.

@@ -32,8 +32,8 @@ pub fn connect_host(config: HostConfig) -> Result<Host, Error> {
 }
 
 /// As [`Host::drain`].
-pub fn drain_host(host: &Host, deadline: Duration) -> Vec<DatabaseName> {
-    block_on(host.drain(deadline))
+pub fn drain_host(host: &Host, timeout: Duration) -> Vec<DatabaseName> {
+    block_on(host.drain(timeout))
 }
 
 /// Returns a value that is equal for all configurations of one cluster.
