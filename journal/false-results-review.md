@@ -253,6 +253,34 @@ An eighth model reviewer wrote new programs from the manual at `d58de27`: 258 fi
 **Still open:** a queue that shares one chain of callbacks among its users, such as `p-queue`, gives a job the origin of the job before it. A rolled-back body's message can then leave, and another's be withheld with a warning.
 Any implicit context has this limit. An explicit `tx.send(gate, message)` would not, and would replace all three hooks.
 
+## A ninth review, of a full backlog
+
+The eighth reviewer had not tested a full backlog or an expired timeout, so a ninth model reviewer was asked to, at `814956a`. **It corrupted a database and got a durable ticket for it.**
+
+| Interface | Input | Result before | State |
+|---|---|---|---|
+| Extension | With `auto_vacuum`: `INSERT`, `SAVEPOINT`, `DELETE`, a `COMMIT` that gets `SQLITE_BUSY`, `ROLLBACK TO`, `COMMIT` | A malformed database, reported as durable | Fixed |
+| Extension | The same refusal, a large write, `ROLLBACK TO` and a query | 4,092 zero bytes in an untouched row | Fixed |
+| Node.js | A ticket is taken after the addon has stopped, and before a caught failure is delivered | Its error resolved as `lost` and its `id` as `survived` | Fixed: it waits behind that failure |
+| Node.js | A fence rejects an unhandled call | `drain` did not list the database | Fixed |
+| Node.js | Two calls in one unawaited `Promise.all` fail | The second database's ticket succeeds | Open, and in the manual, like `Promise.race`. `await` and a combinator subscribe with the same kind of function. |
+| Node.js, Rust | A script commits to a temporary table, and then fails or is refused | That change stays, so a retry can lack a staged row | Open, and in the manual |
+
+The extension refuses a commit at the end of SQLite's phase one, because only then is its size known. With `auto_vacuum` SQLite has by then cut its image, and cannot continue the transaction. We knew that, and detected
+the cut by comparing the header with the file's size. But pages that the same transaction had added and freed never reached the file.
+
+| Option | Why not, or why |
+|---|---|
+| Detect the cut better | A VFS cannot see SQLite's cache, and the wrong read precedes any further call of the file that could fail |
+| Refuse at the exclusive lock, as stock SQLite does | The size is unknown there. The first commit that does not fit would pass and then ignore the busy timeout, in every database. |
+| An error that rolls back | [A retry loop would then drop the write](sqlite-extension.md) |
+| **With `auto_vacuum`, a `COMMIT` waits** | It removes the state and its four cases. A single statement is still refused, because SQLite rolls that back. |
+
+A seeded test now compares such transactions with stock SQLite in all three modes. The reviewer's two generators, limited to databases without `auto_vacuum`, found no difference in 4,800 transactions.
+Its other runs had 820 refusals, 1,604 timed-out calls and 767 moves in Rust and Node.js, with no false result.
+
+The lesson is about briefs: eight reviews went where the earlier findings were, and the worst defect was in the state that none had been asked to reach.
+
 ## The ported tests
 
 Six checks of `host_api` had become less strict. One masked exactly the change counter that it was meant to check, and one took its expectation

@@ -52,8 +52,9 @@ done two things that it does not undo:
 - It has incremented the change counter, once per transaction. `ROLLBACK TO` restores the old counter, and the next COMMIT
   keeps it, so other connections would keep a stale cache. Each file now compares the commit sequence, and falsifies the 16
   version bytes when it differs.
-- With `auto_vacuum` it has shortened the image, after which `pager.c` allows only a commit or a rollback. Further writes
-  make the commit fail.
+- With `auto_vacuum` it has shortened the image, after which `pager.c` allows only a commit or a rollback. The first defence
+  compared the header's page count with the file's size, and failed the next commit after a further write. [It missed pages that only SQLite's cache held](false-results-review.md#a-ninth-review-of-a-full-backlog).
+  Such a `COMMIT` is now never refused.
 
 ## The change counter
 

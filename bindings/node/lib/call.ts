@@ -4,6 +4,7 @@ import { STATUS_FAILED } from "./native.js";
 import type { Waiter } from "./progress.js";
 import type { Session } from "./session.js";
 import { Gated, LazyPromise } from "./ticket.js";
+import { UnhandledCalls } from "./unhandled-calls.js";
 import type { WordBuffer } from "./words.js";
 
 /** A promise and its resolving functions. That of `durable()` becomes the call's waiter. */
@@ -143,10 +144,12 @@ export class Call<T> extends LazyPromise<Gated<T>> {
     this.#durable?.reject(error);
     (this.#local ??= new Deferred()).reject(error);
     if (isReportedElsewhere) this.#local.promise.catch(() => undefined);
-    // A stop fails every later ticket by itself.
     const isStop = error instanceof StoppedError && (session.stopError ?? session.closingError);
-    if (isStop && !isOwnError) return;
+    const calls =
+      isStop && !isOwnError
+        ? (session.stoppedCalls ??= new UnhandledCalls())
+        : session.unhandledCalls;
     const promises = [this.#local.promise, this.#durable?.promise];
-    session.unhandledCalls.observeRejection(this.#index, error, promises, () => this.#isSubscribed);
+    calls.observeRejection(this.#index, error, promises, () => this.#isSubscribed);
   }
 }

@@ -69,11 +69,10 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
         recordUnnoticedLoss();
         this.#warnOfLoss(error);
       } else if (isUnnoticed) {
-        const { unhandledCalls } = session;
-        unhandledCalls.runWhenDecided(() => {
-          if (unhandledCalls.hasUnhandledCall(unhandledCalls.reportedCount, Infinity))
-            recordUnnoticedLoss();
-        });
+        for (const calls of [session.unhandledCalls, session.stoppedCalls])
+          calls?.runWhenDecided(() => {
+            if (calls.hasUnhandledCall(calls.reportedCount, Infinity)) recordUnnoticedLoss();
+          });
       }
       // On its own tick, an exception from a listener does not affect other databases.
       process.nextTick(() => this.emit("stop", error));

@@ -17,6 +17,7 @@ import { type NativeDatabase, type NativeStop, POLL, submit } from "./native.js"
 import { Progress } from "./progress.js";
 import { Queue } from "./queue.js";
 import { addReadySession, canStartBody } from "./scheduler.js";
+import type { UnhandledCalls } from "./unhandled-calls.js";
 import { sharedWords, WordBuffer } from "./words.js";
 
 /** The bound of the library's own queue. */
@@ -48,6 +49,8 @@ export class Session extends Progress {
   readonly stopListeners = new Set<(error: StoppedError) => void>();
   /** Whether a call that had its turn was lost to a stop, or caused one. */
   hasInterruptedCall = false;
+  /** The calls that the stop itself rejected. Only `drain` needs them, since every later ticket fails. */
+  stoppedCalls: UnhandledCalls | undefined;
   /** Whether a call was refused for `closingError`. Earlier calls may still be queued. */
   #hasRefusedCall = false;
   readonly #tasks = new Queue<Task>();

@@ -112,7 +112,8 @@ export class Ticket extends LazyPromise<void> {
   protected getPromise(): Promise<void> {
     return (this.#promise ??= new Promise((resolve, reject) => {
       this.#startWait = () => {
-        if (this.#stopError) handleStop(this.#stopError);
+        // The errors of earlier calls wait in the same list, so they are delivered first.
+        if (this.#stopError && !this.#isApplied) handleStop(this.#stopError);
         else this.#progress.addWaiter(this.sequence, undefined, handleDurable, handleStop);
       };
       const handleStop = (error: StoppedError) => {
@@ -120,7 +121,10 @@ export class Ticket extends LazyPromise<void> {
           reject(this.#progress.describeStop(error, this.sequence, this.#areCallsApplied(false)));
         });
       };
-      const handleDurable = () => this.#checkEarlierCalls(resolve, reject);
+      const handleDurable = () => {
+        if (this.#stopError) handleStop(this.#stopError);
+        else this.#checkEarlierCalls(resolve, reject);
+      };
       if (this.#sequence !== undefined) this.#startWait();
     }));
   }

@@ -266,6 +266,17 @@ test("a drain lists a database that was fenced after an unhandled call", async (
   ]);
 });
 
+test("a drain lists a database whose fence interrupted an unhandled call", async () => {
+  const ending = `
+    await db.ticket();
+    const rejection = new Promise((resolve) => process.on("unhandledRejection", resolve));
+    db.transaction(async () => await rejection);
+    await (await Host.connect()).open(db.name);
+    console.log((await rejection).code, await host.drain(60_000));`;
+  const { stdout } = await runNode(writeProgram("interrupted", ending));
+  assert.equal(stdout, "STOPPED_FENCED [ 'interrupted' ]\n");
+});
+
 test("the identifier of a ticket behind a call whose failure nothing handled is lost", async () => {
   const ending = `
     process.on("unhandledRejection", () => undefined);

@@ -114,9 +114,10 @@ test("a ticket that stops in the turn of a handled failure is not lost", async (
   while (owner.getStatistics().backlogBytes > 0);
   cluster.runCommandSynchronously("sql", name);
   while (!owner.renderMetrics().includes('stops_total{reason="fenced"} 1'));
-  const error = await getStoppedError(ticket);
-  assert.equal(error.outcome, "unknown");
-  assert.equal((await host.open(name)).getOutcome(error), "survived");
+  const errors = await Promise.all([db.ticket(), ticket].map(getStoppedError));
+  const successor = await host.open(name);
+  for (const error of errors)
+    assert.deepEqual([error.outcome, successor.getOutcome(error)], ["unknown", "survived"]);
 });
 
 test("a stop fails a running body and its later statements", async () => {

@@ -17,7 +17,7 @@ use crate::generation::SharedGeneration;
 use crate::registry::{self, ClusterId};
 use crate::target::Target;
 use crate::ticket::{GenerationToken, Ticket};
-use crate::transaction::{WriteTransaction, is_writing_attached_database};
+use crate::transaction::{WriteTransaction, has_running_write, is_writing_attached_database};
 use crate::{api, process};
 
 /// A file control that stores the address of the [`ConnectionFile`] in its argument.
@@ -54,22 +54,8 @@ pub struct Binding {
     /// Set when a failure made SQLite roll back a transaction that the application may believe to
     /// be open. Its next statement must not commit alone, so the connection fails for good.
     failure: Option<SqlError>,
-    refusal: Refusal,
     /// The sequence number of the connection's latest commit.
     pub last_sequence: Option<u64>,
-}
-
-/// What a refused commit has left of the open transaction.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Refusal {
-    None,
-    /// The transaction can continue.
-    Resumable,
-    /// `auto_vacuum` has shortened the image. SQLite can commit that or roll it back, but its
-    /// journal would be wrong for further changes.
-    Truncated,
-    /// There were further changes.
-    WrittenAfterTruncation,
 }
 
 impl ConnectionFile {
@@ -102,7 +88,6 @@ impl ConnectionFile {
             generation,
             write_transaction: None,
             failure: None,
-            refusal: Refusal::None,
             last_sequence: None,
         });
         Ok(())
@@ -228,25 +213,24 @@ impl Binding {
         busy_handler: Option<BusyHandler>,
         connection: *mut sqlite3,
     ) -> Result<c_int, Error> {
-        // A refusal of a returned result would stop the generation, so that commit waits instead.
-        let result = if self.has_returned_result(connection) {
-            self.file.sync_without_refusal(writes_other_database)
-        } else {
-            self.file.sync(writes_other_database, || call_busy_handler(busy_handler))
-        };
-        if matches!(result, Err(Error::Refused))
-            && matches!(self.refusal, Refusal::None | Refusal::Resumable)
-        {
-            let is_truncated = self.is_truncation_pending()?;
-            self.refusal = if is_truncated { Refusal::Truncated } else { Refusal::Resumable };
+        if !self.file.try_admit(writes_other_database)? && self.can_refuse_commit(connection)? {
+            self.file.sync(writes_other_database, || call_busy_handler(busy_handler))?;
         }
-        result.map(|()| SQLITE_OK)
+        Ok(SQLITE_OK)
     }
 
-    /// Returns whether the header's page count is below the size of the file.
-    fn is_truncation_pending(&mut self) -> Result<bool, Error> {
-        let header = self.file.read_header()?;
-        Ok(SqliteHeader(&header).get_database_size() < self.file.peek_size())
+    /// Returns whether `SQLITE_BUSY` is safe now. Any other commit waits for the backlog.
+    fn can_refuse_commit(&mut self, connection: *mut sqlite3) -> Result<bool, Error> {
+        // A refusal of a returned result would stop the generation.
+        if self.has_returned_result(connection) {
+            return Ok(false);
+        }
+        // SQLite rolls back a refused write statement, but a refused COMMIT leaves the transaction
+        // open. With `auto_vacuum` it may have shortened its image by now, which the file cannot
+        // always see. A later write or `ROLLBACK TO` would then corrupt the database.
+        // SAFETY: SQLite calls the file on the thread that holds the connection.
+        let is_statement = unsafe { has_running_write(connection) };
+        Ok(is_statement || !SqliteHeader(&self.file.read_header()?).has_auto_vacuum())
     }
 }
 
@@ -261,9 +245,6 @@ impl MainFile for ConnectionFile {
 
     fn write(&mut self, offset: u64, bytes: &[u8]) -> c_int {
         self.run_operation(ffi::SQLITE_IOERR_WRITE, |binding, _| {
-            if binding.refusal == Refusal::Truncated {
-                binding.refusal = Refusal::WrittenAfterTruncation;
-            }
             binding.file.write(offset, bytes).map(|()| SQLITE_OK)
         })
     }
@@ -291,7 +272,6 @@ impl MainFile for ConnectionFile {
         let Ok(binding) = self.get_usable_binding() else { return };
         // SAFETY: the pointer of a bound file is valid until the file is closed.
         binding.end_write_transaction(binding.has_returned_result(unsafe { *connection }));
-        binding.refusal = Refusal::None;
         binding.file.unlock(level);
     }
 
@@ -306,9 +286,6 @@ impl MainFile for ConnectionFile {
 
     fn commit(&mut self) -> c_int {
         let code = self.run_operation(ffi::SQLITE_IOERR_COMMIT_ATOMIC, |binding, _| {
-            if binding.refusal == Refusal::WrittenAfterTruncation {
-                return Err(Error::Unsupported("a write after a refused COMMIT with auto_vacuum"));
-            }
             // The connection's lock excludes other commits. One without a change has no sequence.
             let previous_sequence = binding.generation.database.get_committed();
             binding.file.commit()?;

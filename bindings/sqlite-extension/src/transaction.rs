@@ -47,6 +47,15 @@ unsafe fn iter_running_writes(connection: *mut sqlite3) -> impl Iterator<Item = 
     }
 }
 
+/// Returns whether a write statement is running. `COMMIT` and `RELEASE` count as read-only.
+///
+/// # Safety
+/// See the module's comment.
+pub unsafe fn has_running_write(connection: *mut sqlite3) -> bool {
+    // SAFETY: the caller's contract.
+    unsafe { iter_running_writes(connection).next().is_some() }
+}
+
 /// Two kinds of statements return rows without columns: that of a blob handle, which has no text,
 /// and `PRAGMA incremental_vacuum`. Later writes of the connection commit only with them.
 unsafe fn can_return_row(statement: *mut sqlite3_stmt) -> bool {

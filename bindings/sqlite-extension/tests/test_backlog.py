@@ -2,10 +2,12 @@
 
 import contextlib
 import http.client
+import itertools
+import random
 import socket
 import sqlite3
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -138,24 +140,79 @@ def test_refused_commit_can_be_continued(
     assert cluster.recover_rows(name, SELECT_ROWS) == [expected]
 
 
-@pytest.mark.parametrize("writes_again", [False, True])
-def test_refused_auto_vacuum_commit_can_only_be_repeated(
-    cluster: Cluster, name: str, writes_again: bool
+def generate_transaction(generator: random.Random) -> tuple[list[str], list[str]]:
+    """Returns the statements before a first COMMIT, and those that follow if it is refused."""
+
+    def generate_writes(min_count: int) -> list[str]:
+        return [
+            generator.choice(
+                [
+                    f"REPLACE INTO item VALUES ({key}, printf('%.{length}c', '{key}'))",
+                    f"DELETE FROM item WHERE k <= {key}",
+                ]
+            )
+            for key in generator.choices(range(4), k=generator.randint(min_count, 3))
+            for length in [generator.choice([10, 9000, 60000])]
+        ]
+
+    before = [*generate_writes(0), "SAVEPOINT s", *generate_writes(1), "PRAGMA incremental_vacuum"]
+    return before, [*generate_writes(0), "ROLLBACK TO s", *generate_writes(0)]
+
+
+@pytest.mark.parametrize("auto_vacuum", ["NONE", "FULL", "INCREMENTAL"])
+def test_transaction_at_a_full_backlog_equals_stock_sqlite(
+    cluster: Cluster, name: str, auto_vacuum: str
 ) -> None:
-    db = open_database(cluster, name, "PRAGMA auto_vacuum = FULL")
+    seed_count = 24
+    query = "SELECT k, v FROM item UNION ALL SELECT 9, * FROM pragma_integrity_check"
+    pairs = []
+    for seed in range(seed_count):
+        setup = (
+            f"PRAGMA auto_vacuum = {auto_vacuum}; PRAGMA secure_delete = {seed % 2};"
+            f"PRAGMA cache_size = {2000 if seed % 3 == 0 else 5};"
+            "CREATE TABLE item (k INTEGER PRIMARY KEY, v);"
+            "INSERT INTO item VALUES (0, printf('%.30000c', 'a')), (2, printf('%.30000c', 'b'))"
+        )
+        stock = sqlite3.connect(":memory:", isolation_level=None, check_same_thread=False)
+        stock.executescript(setup)
+        pairs.append((open_database(cluster, f"{name}/{seed}", setup), stock))
+
+    def run_transaction(seed: int) -> str | None:
+        db, stock = pairs[seed]
+        before, after = generate_transaction(random.Random(seed))
+        for connection, sql in itertools.product(pairs[seed], ["BEGIN", *before]):
+            connection.execute(sql).fetchall()
+        if error_name := get_error_name(db, "COMMIT"):
+            for connection, sql in itertools.product(pairs[seed], after):
+                connection.execute(sql)
+        assert db.execute(query).fetchall() == stock.execute(query).fetchall(), seed
+        return error_name
+
+    with ThreadPoolExecutor(seed_count) as executor:
+        with cluster.inject_fault("stall"):
+            for db, _ in pairs:
+                db.execute(FILL_BACKLOG)
+            results = [executor.submit(run_transaction, seed) for seed in range(seed_count)]
+            wait(results, None if auto_vacuum == "NONE" else 2)
+        error_names = {result.result() for result in results}
+    for seed, (db, stock) in enumerate(pairs):
+        db.execute("PRAGMA busy_timeout = 300000")
+        db.commit()
+        wait_for_durability(db)
+        expected = [f"{key}|{value}" for key, value in stock.execute(query)]
+        assert cluster.recover_rows(f"{name}/{seed}", query) == expected, seed
+    assert error_names == {"SQLITE_BUSY" if auto_vacuum == "NONE" else None}
+
+
+def test_autocommit_with_auto_vacuum_is_refused(cluster: Cluster, name: str) -> None:
+    db = open_database(cluster, name, "PRAGMA auto_vacuum = FULL; PRAGMA secure_delete = OFF")
+    query = "SELECT length(v) || (SELECT * FROM pragma_integrity_check) FROM filler"
     with cluster.inject_fault("stall"):
         db.execute(FILL_BACKLOG)
-        ticket = query_value(db, "SELECT pagegate_ticket()")
-        db.executescript("BEGIN; DELETE FROM filler")
-        assert get_error_name(db, "COMMIT") == "SQLITE_BUSY"
-    query_value(db, "SELECT pagegate_wait(?)", ticket)
-    if writes_again:
-        db.execute("INSERT INTO filler VALUES (zeroblob(50000))")
-    assert get_error_name(db, "COMMIT") == ("SQLITE_IOERR_COMMIT_ATOMIC" if writes_again else None)
-    assert query_value(db, "PRAGMA integrity_check") == "ok"
+        assert get_error_name(db, "DELETE FROM filler") == "SQLITE_BUSY"
+        assert query_value(db, query) == "1100000ok"
     wait_for_durability(db)
-    expected = ["1100000"] if writes_again else []
-    assert cluster.recover_rows(name, "SELECT length(v) FROM filler") == expected
+    assert cluster.recover_rows(name, query) == ["1100000ok"]
 
 
 def test_stop_ends_the_wait_for_backlog(cluster: Cluster, name: str) -> None:

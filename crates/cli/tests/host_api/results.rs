@@ -194,12 +194,16 @@ async fn barriers_behind_one_call_are_determined_together() {
     let (release, released) = std::sync::mpsc::channel::<()>();
     let _call = db.transaction(move |_| Ok::<_, Error>(released.recv()));
     let tickets: Vec<_> = (0..50_000).map(|_| db.ticket()).collect();
+    let waiter = tokio::spawn(tickets[0].clone());
     drop(release);
     // A waiter is woken only after the last barrier, so polling is stricter than awaiting.
+    let deadline = std::time::Instant::now() + crate::support::TIMEOUT;
     while db.get_outcome(tickets[0].id()).is_err() {
+        assert!(std::time::Instant::now() < deadline, "the first barrier stayed undetermined");
         std::thread::yield_now();
     }
     assert_eq!(db.get_outcome(tickets.last().unwrap().id()).unwrap(), Outcome::Survived);
+    waiter.await.unwrap().unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -50,11 +50,6 @@ impl SharedFile {
         self.file.get_size()
     }
 
-    /// As [`Self::get_size`], for a caller other than SQLite.
-    pub fn peek_size(&self) -> u64 {
-        self.file.peek_size()
-    }
-
     /// Returns whether the lock was acquired.
     pub fn lock(&mut self, level: c_int) -> bool {
         if self.lock_level == SQLITE_LOCK_NONE {
@@ -89,13 +84,8 @@ impl SharedFile {
         Ok(())
     }
 
-    /// As [`Self::sync`], but leaves the wait for the backlog to [`Self::commit`].
-    pub fn sync_without_refusal(&mut self, writes_other_database: bool) -> Result<(), Error> {
-        self.try_admit(writes_other_database).map(drop)
-    }
-
-    /// Returns false if the backlog is full.
-    fn try_admit(&mut self, writes_other_database: bool) -> Result<bool, Error> {
+    /// Returns false if the backlog is full. Without [`Self::sync`], [`Self::commit`] then waits.
+    pub fn try_admit(&mut self, writes_other_database: bool) -> Result<bool, Error> {
         if self.file.is_rollback() {
             return Ok(true);
         }
