@@ -281,6 +281,18 @@ Its other runs had 820 refusals, 1,604 timed-out calls and 767 moves in Rust and
 
 The lesson is about briefs: eight reviews went where the earlier findings were, and the worst defect was in the state that none had been asked to reach.
 
+## A tenth review, of the extension's error states
+
+A tenth model reviewer could read the source, and was asked to combine every failure that leaves a connection usable with cursors, savepoints, blobs and backups. At `89cdf29` it found:
+
+| Input | Result before | Fix |
+|---|---|---|
+| A backup into the database is refused for the backlog, the source changes, and Python retries by itself | Of 235 seeds, 7 were corrupt and 34 had wrong rows, all with durable tickets. SQLite follows a source's changes only after an incomplete step. | Only a write statement or a `COMMIT` is refused. Any other commit waits. |
+| `BEGIN EXCLUSIVE` fails beside an open cursor, and a later `RETURNING` write is discarded | A durable ticket. SQLite had kept its RESERVED lock, so that write began without a call of the file. | It gets both locks or neither |
+| Through the C API, a write follows one that got `SQLITE_BUSY` and was not reset | It returned without a commit, and tickets succeeded | It counts as a deferred commit |
+
+Its 416 other seeds, with 1,734 refusals, found nothing. Both corruptions came from returning `SQLITE_BUSY` where stock SQLite never does, so that decision is now a list of what is safe and not of what is unsafe.
+
 ## The ported tests
 
 Six checks of `host_api` had become less strict. One masked exactly the change counter that it was meant to check, and one took its expectation

@@ -17,7 +17,9 @@ use crate::generation::SharedGeneration;
 use crate::registry::{self, ClusterId};
 use crate::target::Target;
 use crate::ticket::{GenerationToken, Ticket};
-use crate::transaction::{WriteTransaction, has_running_write, is_writing_attached_database};
+use crate::transaction::{
+    WriteTransaction, has_running_commit, has_running_write, is_writing_attached_database,
+};
 use crate::{api, process};
 
 /// A file control that stores the address of the [`ConnectionFile`] in its argument.
@@ -166,7 +168,12 @@ impl Binding {
     }
 
     /// `connection` is the file's own, here and below.
-    fn lock(&mut self, level: c_int, connection: *mut sqlite3) -> Result<c_int, Error> {
+    fn lock(
+        &mut self,
+        level: c_int,
+        busy_handler: Option<BusyHandler>,
+        connection: *mut sqlite3,
+    ) -> Result<c_int, Error> {
         self.generation.database.check_running()?;
         if !self.file.lock(level) {
             return Ok(ffi::SQLITE_BUSY);
@@ -174,6 +181,14 @@ impl Binding {
         if level == ffi::SQLITE_LOCK_RESERVED && self.write_transaction.is_none() {
             // SAFETY: SQLite calls the file on the thread that holds the connection.
             let transaction = unsafe { WriteTransaction::begin(connection) };
+            // Both locks are taken or neither. Under an open cursor SQLite would keep the first
+            // after the second has failed, and its next write would then begin without any call.
+            while transaction.is_exclusive && !self.file.lock(ffi::SQLITE_LOCK_EXCLUSIVE) {
+                if !call_busy_handler(busy_handler) {
+                    self.file.unlock(ffi::SQLITE_LOCK_SHARED);
+                    return Ok(ffi::SQLITE_BUSY);
+                }
+            }
             if self.write_transaction.insert(transaction).is_deferred_commit() {
                 self.generation.begin_deferred_commit();
                 if let Err(error) = self.generation.database.check_running() {
@@ -228,9 +243,11 @@ impl Binding {
         // SQLite rolls back a refused write statement, but a refused COMMIT leaves the transaction
         // open. With `auto_vacuum` it may have shortened its image by now, which the file cannot
         // always see. A later write or `ROLLBACK TO` would then corrupt the database.
+        // A backup is neither statement. Its retry would miss the source's later changes.
         // SAFETY: SQLite calls the file on the thread that holds the connection.
-        let is_statement = unsafe { has_running_write(connection) };
-        Ok(is_statement || !SqliteHeader(&self.file.read_header()?).has_auto_vacuum())
+        let (is_write, is_commit) =
+            unsafe { (has_running_write(connection), has_running_commit(connection)) };
+        Ok(is_write || is_commit && !SqliteHeader(&self.file.read_header()?).has_auto_vacuum())
     }
 }
 
@@ -262,8 +279,9 @@ impl MainFile for ConnectionFile {
     }
 
     fn lock(&mut self, level: c_int) -> c_int {
+        let busy_handler = self.busy_handler;
         self.run_operation(ffi::SQLITE_IOERR_LOCK, |binding, connection| {
-            binding.lock(level, connection)
+            binding.lock(level, busy_handler, connection)
         })
     }
 

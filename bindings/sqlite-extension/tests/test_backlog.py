@@ -193,7 +193,7 @@ def test_transaction_at_a_full_backlog_equals_stock_sqlite(
             for db, _ in pairs:
                 db.execute(FILL_BACKLOG)
             results = [executor.submit(run_transaction, seed) for seed in range(seed_count)]
-            wait(results, None if auto_vacuum == "NONE" else 2)
+            done, _ = wait(results, 120 if auto_vacuum == "NONE" else 2)
         error_names = {result.result() for result in results}
     for seed, (db, stock) in enumerate(pairs):
         db.execute("PRAGMA busy_timeout = 300000")
@@ -202,6 +202,27 @@ def test_transaction_at_a_full_backlog_equals_stock_sqlite(
         expected = [f"{key}|{value}" for key, value in stock.execute(query)]
         assert cluster.recover_rows(f"{name}/{seed}", query) == expected, seed
     assert error_names == {"SQLITE_BUSY" if auto_vacuum == "NONE" else None}
+    assert len(done) == (seed_count if auto_vacuum == "NONE" else 0)
+
+
+def test_backup_waits_for_the_backlog(cluster: Cluster, name: str) -> None:
+    """SQLite would commit a refused backup's old pages at the source's new size."""
+    db = open_database(cluster, name)
+    source = sqlite3.connect(":memory:", isolation_level=None, check_same_thread=False)
+    source.execute("CREATE TABLE t AS SELECT 'b' AS v")
+    codes: list[int] = []
+    with ThreadPoolExecutor(1) as executor:
+        with cluster.inject_fault("stall"):
+            db.execute(FILL_BACKLOG)
+            backup = executor.submit(
+                source.backup, db, progress=lambda code, *_: codes.append(code)
+            )
+            with pytest.raises(TimeoutError):
+                backup.result(0.5)
+        backup.result()
+    assert codes == [sqlite3.SQLITE_DONE]
+    wait_for_durability(db)
+    assert cluster.recover_rows(name, SELECT_ROWS) == ["b"]
 
 
 def test_autocommit_with_auto_vacuum_is_refused(cluster: Cluster, name: str) -> None:

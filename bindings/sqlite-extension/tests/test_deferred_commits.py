@@ -1,5 +1,6 @@
 """Autocommit writes that return a result before they commit, and whose errors drivers ignore."""
 
+import ctypes
 import sqlite3
 import time
 from collections.abc import Callable
@@ -192,3 +193,37 @@ def test_better_sqlite3_get_is_never_falsely_durable(cluster: Cluster, name: str
     program = (PACKAGE_DIRECTORY / "tests" / "better_sqlite3_returning.js").read_text()
     output = cluster.run_program(["env", "SQLITE_USE_URI=1", "node", "-", uri], program).stdout
     assert cluster.recover_rows(name, "SELECT id FROM trade") == output.split()
+
+
+def test_failed_begin_exclusive_keeps_no_write_lock(cluster: Cluster, name: str) -> None:
+    db, other = open_database(cluster, name), connect(cluster.build_uri(name), 0)
+    cursor, other_cursor = db.execute("SELECT * FROM t"), other.execute("SELECT * FROM t")
+    db.execute("PRAGMA busy_timeout = 200")
+    start_time = time.monotonic()
+    assert get_error_name(db, "/* lock */ begin exclusive") == "SQLITE_BUSY"
+    assert time.monotonic() - start_time >= 0.2
+    other_cursor.close()
+    violate_foreign_key(db)
+    cursor.close()
+    assert get_error_name(other, TICKET) == STOPPED
+
+
+def test_write_behind_a_statement_that_was_not_reset(cluster: Cluster, name: str) -> None:
+    other = open_database(cluster, name)
+    # Python resets a statement after SQLITE_BUSY, and the C API does not.
+    api, db, statement = ctypes.CDLL("libsqlite3.so.0"), ctypes.c_void_p(), ctypes.c_void_p()
+    read_write_uri_flags = 0x42
+    uri = cluster.build_uri(name).encode()
+    assert api.sqlite3_open_v2(uri, ctypes.byref(db), read_write_uri_flags, None) == 0
+    assert api.sqlite3_prepare_v2(db, b"DELETE FROM t", -1, ctypes.byref(statement), None) == 0
+    other.execute("BEGIN IMMEDIATE")
+    assert api.sqlite3_step(statement) == sqlite3.SQLITE_BUSY
+    other.execute("COMMIT")
+    assert api.sqlite3_exec(db, b"INSERT INTO t (id) VALUES (3)", None, None, None) == 0
+    assert get_error_name(other, TICKET) == "SQLITE_BUSY"
+    api.sqlite3_finalize(statement)
+    assert api.sqlite3_close(db) == 0
+    # Whether SQLite has now committed the insert depends on its version.
+    error_name = get_error_name(other, "SELECT pagegate_wait(pagegate_ticket())")
+    rows = cluster.recover_rows(name, "SELECT id FROM t WHERE id = 3")
+    assert (error_name, rows) in [(STOPPED, []), (None, ["3"])]

@@ -26,7 +26,7 @@ mod staging_tests;
 pub use commit::PendingCommit;
 pub use connection::{
     CallMode, ConnectionSetup, RowCounts, SchemaKey, SqlConnection, Statement, Transaction,
-    initialize_sqlite,
+    find_first_keyword, initialize_sqlite,
 };
 pub use file::{DatabaseFile, Failure, MissPolicy};
 pub use header::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};

@@ -15,6 +15,7 @@ mod sql_connection;
 mod state;
 mod transaction;
 
+pub use keyword::find_first_keyword;
 pub use linked_vfs::initialize_sqlite;
 pub use row_counts::RowCounts;
 pub use schema_key::SchemaKey;
