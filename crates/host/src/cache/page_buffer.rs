@@ -51,11 +51,12 @@ impl PageBuffer {
             free.released.extend(list_pages(map_chunk(Advice::Normal)));
         }
         let address = free.resident.pop().or_else(|| free.released.pop()).expect("it was refilled");
-        if free.resident.len() + free.released.len() < CHUNK_PAGE_COUNT
+        let needs_chunk = free.resident.len() + free.released.len() < CHUNK_PAGE_COUNT
             && free.chunk_count >= SMALL_CHUNK_COUNT
-            && !std::mem::replace(&mut free.is_preparing_chunk, true)
-        {
-            drop(free);
+            && !std::mem::replace(&mut free.is_preparing_chunk, true);
+        drop(free);
+        fault_in_page(address);
+        if needs_chunk {
             // If no thread starts, every later chunk has small pages.
             drop(std::thread::Builder::new().name("pagegate-pages".into()).spawn(prepare_chunk));
         }
@@ -81,13 +82,16 @@ fn list_pages(chunk_address: usize) -> impl Iterator<Item = usize> {
     (0..CHUNK_PAGE_COUNT).rev().map(move |index| chunk_address + index * PAGE_SIZE)
 }
 
+/// Makes the unused page at `address` resident. A fault in user mode locks only its own mapping.
+/// One inside `pread` or `madvise` takes the process's `mmap_lock`; see `journal/cache-growth.md`.
+fn fault_in_page(address: usize) {
+    // SAFETY: both callers own the page, which is mapped.
+    unsafe { std::ptr::with_exposed_provenance_mut::<u8>(address).write_volatile(0) };
+}
+
 fn prepare_chunk() {
     let chunk_address = map_chunk(Advice::LinuxHugepage);
-    // SAFETY: the chunk is mapped, and nothing uses it yet.
-    unsafe {
-        let chunk = std::ptr::with_exposed_provenance_mut(chunk_address);
-        let _ = madvise(chunk, CHUNK_BYTES, Advice::LinuxPopulateWrite);
-    }
+    list_pages(chunk_address).for_each(fault_in_page);
     let mut free = FREE_PAGES.lock();
     free.resident.extend(list_pages(chunk_address));
     free.chunk_count += 1;
