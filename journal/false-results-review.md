@@ -293,6 +293,26 @@ A tenth model reviewer could read the source, and was asked to combine every fai
 
 Its 416 other seeds, with 1,734 refusals, found nothing. Both corruptions came from returning `SQLITE_BUSY` where stock SQLite never does, so that decision is now a list of what is safe and not of what is unsafe.
 
+## An eleventh review, of the library's error states
+
+An eleventh model reviewer had the same brief for the Rust library at `89cdf29`. Its random program found no difference from stock SQLite in 188,523 calls, with 2,966 refusals, 5,272 reruns and 3,012 cancellations. Its fixed cases found these:
+
+| Input | Result before | State |
+|---|---|---|
+| Databases with FTS5's `secure-delete` share a connection, and each deletes a row | Some were durable and failed `integrity_check`. The first delete raises the index's version during the commit, and the connection took that for the next database's. | Fixed: a database with that upgrade pending shares no connection |
+| A script with `PRAGMA foreign_keys = OFF` inside its transaction succeeds, and later fails | The library "restored" the value that SQLite had ignored | Fixed |
+| A repeatable closure sets a flag and then misses a page | The rerun began with the flag, and violated a CHECK | Fixed: a miss restores the flags |
+| A rolled-back `CREATE TABLE` in an empty database | Another ignored its `page_size`, `encoding` and `auto_vacuum` | Fixed: an empty database shares no connection |
+| A repeatable transaction is cancelled while it waits for the backlog | Its changes to a temporary table stay | **Open** |
+| A failed `execute` has renamed a table | That table's temporary trigger no longer fires | **Open** |
+| A failed first script has set the layout | Its replacement's layout is ignored | **Open** |
+
+The open cases and the ninth review's script have one cause: SQLite has committed, the library then discards the main file's pages, and the connection keeps the rest. Staging the `temp` schema as the main one is staged would fix all but the last.
+A build with `SQLITE_DEBUG` also fails an assertion in `writeJournalHdr`, because the library replaces the memory journal.
+
+This reviewer also ran the chaos check with all three interfaces. Five runs of three seeds kept every promise, with 260,094 resolved tickets, and a driver that skips its waits was detected. One further run of the
+third seed had not ended after 280 s on four loaded cores, and was interrupted without its histories. Its last log line declared a node dead, so a stalled repair is not excluded.
+
 ## The ported tests
 
 Six checks of `host_api` had become less strict. One masked exactly the change counter that it was meant to check, and one took its expectation

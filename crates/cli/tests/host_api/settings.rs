@@ -227,3 +227,34 @@ async fn setup_that_reads_its_database_configures_no_other() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_script_does_not_restore_an_assignment_that_sqlite_ignored() {
+    let cluster = TestCluster::start().await;
+    let mut db = cluster.connect_host().await.open_or_create("room").await.unwrap();
+    let sql =
+        "BEGIN; PRAGMA foreign_keys = OFF; CREATE TABLE t (a); PRAGMA foreign_keys = ON; COMMIT";
+    run_durably(&mut db, sql).await;
+    db.execute(|tx| tx.execute_batch(sql)).durable().await.unwrap_err();
+    assert!(query_value::<bool>(&mut db, "PRAGMA foreign_keys").await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rerun_starts_without_the_flags_of_its_abandoned_run() {
+    let cluster = TestCluster::start().await;
+    let mut db = cluster.connect_host().await.open_or_create("room").await.unwrap();
+    run_durably(&mut db, &crate::build_seed_sql(3000)).await;
+    let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
+    let mut db = host.open("room").await.unwrap();
+    let initial_values = std::sync::Mutex::new(Vec::<bool>::new());
+    let call = db.repeatable_transaction(|tx| {
+        let value = tx.query_row("PRAGMA ignore_check_constraints", [], |row| row.get(0))?;
+        initial_values.lock().unwrap().push(value);
+        tx.execute_batch("PRAGMA ignore_check_constraints = ON")?;
+        tx.query_row("SELECT max(payload) FROM item", [], |_| Ok(()))?;
+        tx.execute_batch("PRAGMA ignore_check_constraints = OFF")
+    });
+    call.await.unwrap().durable().await.unwrap().unwrap();
+    let initial_values = initial_values.into_inner().unwrap();
+    assert!(initial_values.len() > 1 && !initial_values.contains(&true), "{initial_values:?}");
+}

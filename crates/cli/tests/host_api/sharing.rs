@@ -68,7 +68,7 @@ async fn databases_share_a_connection_only_if_it_keeps_nothing_that_differs() {
     let set_random_option =
         "INSERT INTO item (item, rank) VALUES ('rank', 'bm25(' || random() || ')')";
     let cases = [
-        (String::new(), true),
+        (String::new(), false),
         (table.to_owned(), true),
         (table.replace("id", "key"), true),
         (format!("PRAGMA page_size = 512; {table}"), true),
@@ -479,4 +479,54 @@ async fn calls_of_either_form_keep_the_parsed_schema_and_its_statements() {
             "{module}: {run_counts:?}"
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn secure_delete_upgrades_the_full_text_index_of_each_database() {
+    const ENABLE: &str = "INSERT INTO search (search, rank) VALUES ('secure-delete', 1)";
+    let cluster = TestCluster::start().await;
+    let (host, mut databases) = (cluster.connect_host().await, Vec::new());
+    for index in 0..6 {
+        let name = format!("room/{index}");
+        let mut db = host.open_or_create(&name).await.unwrap();
+        // Each assignment increments the cookie with which FTS5 validates its cached options.
+        let options = vec![ENABLE; 1 + index % 2].join(";");
+        let sql = format!(
+            "CREATE VIRTUAL TABLE search USING fts5(body); {options};
+             INSERT INTO search VALUES ('hello')"
+        );
+        run_durably(&mut db, &sql).await;
+        db.close().await.unwrap();
+        databases.push(host.open(&name).await.unwrap());
+    }
+    for sql in ["INSERT INTO search VALUES ('world')", "DELETE FROM search WHERE rowid = 1"] {
+        for db in &mut databases {
+            let gated = db.repeatable_transaction(|tx| tx.execute(sql, [])).await.unwrap();
+            gated.durable().await.unwrap().unwrap();
+        }
+    }
+    for db in &mut databases {
+        let sql = "SELECT v || integrity_check FROM search_config, pragma_integrity_check
+                   WHERE k = 'version'";
+        assert_eq!(query_value::<String>(db, sql).await, "5ok");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_in_an_empty_database_does_not_fix_the_layout_of_another() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let idle = host.open_or_create("idle").await.unwrap();
+    let first = host.open_or_create("first").await.unwrap();
+    let mut second = host.open_or_create("second").await.unwrap();
+    for db in [&idle, &first, &second] {
+        crate::submit_sql(db, "SELECT 1").durable().await.unwrap();
+    }
+    crate::submit_sql(&first, "CREATE TABLE t (a); SELECT absent").durable().await.unwrap_err();
+    let sql = "PRAGMA page_size = 8192; PRAGMA encoding = 'UTF-16le'; PRAGMA auto_vacuum = 2;
+               CREATE TABLE t (a)";
+    run_durably(&mut second, sql).await;
+    let sql = "SELECT page_size || encoding || auto_vacuum
+               FROM pragma_page_size, pragma_encoding, pragma_auto_vacuum";
+    assert_eq!(query_value::<String>(&mut second, sql).await, "8192UTF-16le2");
 }

@@ -103,6 +103,9 @@ fn check_pragma(
         } else if state.phase.get() == Phase::Transaction {
             return Err("SQLite ignores PRAGMA foreign_keys inside a transaction; change it with \
                         execute, or in the connection's setup");
+        } else if !state.is_autocommit() {
+            // SQLite ignores it inside a script's transaction, so there is nothing to restore.
+            return Ok(false);
         }
     }
     // SQLite then fails to replace the function, but marks it as case-sensitive. The planner would

@@ -5,7 +5,7 @@ use rusqlite::types::ValueRef;
 use sha2::{Digest, Sha256};
 
 use super::setup::ConnectionSetup;
-use crate::header::{Layout, SqliteHeader};
+use crate::header::{Layout, MAGIC, SqliteHeader};
 
 /// The start of the names of the tables that `ANALYZE` writes.
 pub(super) const STATISTICS_PREFIX: &str = "sqlite_stat";
@@ -38,6 +38,10 @@ impl SchemaKey {
         header: SqliteHeader<'_>,
         setup: Option<ConnectionSetup>,
     ) -> rusqlite::Result<Option<Self>> {
+        // A rolled-back first write fixes the connection's layout, which an empty file has yet to choose.
+        if !header.0.starts_with(MAGIC) {
+            return Ok(None);
+        }
         let (mut hasher, mut full_text_tables) = (Sha256::new(), Vec::new());
         hash_rows(connection, "SELECT * FROM main.sqlite_schema ORDER BY rowid", &mut hasher)?;
         let mut statement = connection.prepare(
@@ -62,7 +66,9 @@ impl SchemaKey {
                 Some("fts5") => {
                     let refresh_sql =
                         format!("SELECT 1 FROM (SELECT 1 LIMIT 0) CROSS JOIN {}", quote(""));
-                    if connection.execute_batch(&refresh_sql).is_err() {
+                    if connection.execute_batch(&refresh_sql).is_err()
+                        || has_pending_upgrade(connection, &quote("_config"))
+                    {
                         return Ok(None);
                     }
                     let config_name = format!("{name}_config");
@@ -78,6 +84,15 @@ impl SchemaKey {
         let (layout, digest) = (header.get_layout(), hasher.finalize().into());
         Ok(Some(Self { layout, digest, setup, full_text_tables }))
     }
+}
+
+/// Returns whether the first secure delete has yet to raise the version in FTS5's `config_table`.
+/// It does so during a commit, unseen by the authorizer, and the connection caches the result.
+fn has_pending_upgrade(connection: &Connection, config_table: &str) -> bool {
+    let sql = format!(
+        "SELECT count(*) = 2 FROM {config_table} WHERE k = 'secure-delete' COLLATE NOCASE AND v OR k = 'version' AND v < 5"
+    );
+    connection.query_row(&sql, [], |row| row.get(0)).unwrap_or(true)
 }
 
 /// Adds the values of the query `sql` to `hasher`, in an encoding that is free of prefixes.

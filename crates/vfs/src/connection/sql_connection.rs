@@ -306,7 +306,7 @@ impl SqlConnection {
             self.state.schema_state.set(SchemaState::Modified);
         }
         let commit = self.check_failure().and_then(|()| self.state.take_commit());
-        commit.map(Ok).inspect_err(|_| self.discard_changes(true))
+        commit.map(Ok).inspect_err(|failure| self.discard_changes(Some(failure)))
     }
 
     fn finish_statements(&mut self) -> rusqlite::Result<()> {
@@ -344,20 +344,21 @@ impl SqlConnection {
         self.end_statements();
         self.state.phase.set(Phase::Library);
         let result = self.check_failure();
-        let has_confirmed_writes = self.state.file.borrow().has_confirmed_writes();
-        self.discard_changes(result.is_err() || has_confirmed_writes);
+        self.discard_changes(result.as_ref().err());
         result
     }
 
     /// The parsed schema is ahead of the file after SQLite has committed what is now discarded. It
     /// also is if a read fails while a virtual table connects.
-    fn discard_changes(&mut self, resets_schema: bool) {
+    fn discard_changes(&mut self, failure: Option<&Failure>) {
+        let resets_schema = failure.is_some() || self.state.file.borrow().has_confirmed_writes();
         // These statements fail only when memory is exhausted, which `unbind` then reports.
         if !self.state.is_autocommit() {
             let _ = self.get_connection().execute_batch("ROLLBACK");
         }
         self.state.file.borrow_mut().discard_staging();
-        if self.mode == CallMode::Autocommit {
+        // After a miss the closure runs again, and must find the flags that its first run found.
+        if self.mode == CallMode::Autocommit || matches!(failure, Some(Failure::AbsentPage(_))) {
             let assignments = self.state.flags.borrow_mut().undo_assignments();
             for (name, value) in assignments {
                 let _ = self.get_connection().pragma_update(None, name, value);
