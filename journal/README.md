@@ -7,6 +7,7 @@ the [manual](../README.md) describes the current product.
 - [Background disk work and the WAL's fsync](background-io.md)
 - [Bad input, damaged disks and full disks](bad-input.md)
 - [Baseline](baseline.md)
+- [The stall while a host's page cache grows](cache-growth.md)
 - [Where a closure runs](call-executor.md)
 - [A node's return](catch-up.md)
 - [Chaos runs and the history checker](chaos.md)

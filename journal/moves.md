@@ -73,3 +73,16 @@ ones, but the background copy is much shorter.
 
 The running rooms gain because pages are no longer decrypted on their flusher thread; see [workload-shapes.md](workload-shapes.md). Their p99 stayed above
 RTT + 5 ms in every run.
+
+## Many opens at once
+
+300 opens at one instant take 308 ms or more at p99, against a goal of 110. Each is charged 512 KiB of hot pages against a host's read window of 32 MiB, so the window alone needs five round trips.
+Three alternating runs of `mass-moves.toml --max-size-mib 5 --actors 600` at `89cdf29`, with the nodes on 8 cores and tmpfs. `*` marks steal above 2%.
+
+| Window | Open p50, ms | p99 |
+|---|---|---|
+| **32 MiB** | 208, 197, 214\* | 407, 368, 373\* |
+| 256 MiB | 224\*, 230, 216\* | 292\*, 274, 297\* |
+
+The larger window shortens the tail, lengthens the median, and is still far from the goal. It was not kept: 32 MiB in each round trip is already 10 Gbit/s, and the window is what bounds
+[the obsolete reads after a stall](page-reads.md). Only a smaller hot set can go further.

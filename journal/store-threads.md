@@ -92,3 +92,5 @@ machine at a load of 20 to 115 on 32 cores, so differences below 20% mean nothin
 - **What remains is memory latency.** The prefetch of logs is 10% of the profile, and two thirds of the decoder's 10% is one load from its table of
   generations. Huge pages and a prefetch for that table were not tried. Encoding the WAL's entry and the acknowledgement takes about 5%.
 - **Not measured by themselves**: removing the dispatch thread, the priorities and the purge. One acknowledgement for each frame was not built.
+
+On 24 otherwise idle cores, `89cdf29` took 1,550,000, 1,515,000 and 1,560,000 appends a second with `--rate 0 --connections 3`, at 1.36 to 1.48 us each. At 600,000/s it needed 1.60, 1.93 and 1.67 us.
