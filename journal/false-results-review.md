@@ -311,7 +311,10 @@ The open cases and the ninth review's script have one cause: SQLite has committe
 A build with `SQLITE_DEBUG` also fails an assertion in `writeJournalHdr`, because the library replaces the memory journal.
 
 This reviewer also ran the chaos check with all three interfaces. Five runs of three seeds kept every promise, with 260,094 resolved tickets, and a driver that skips its waits was detected. One further run of the
-third seed had not ended after 280 s on four loaded cores, and was interrupted without its histories. Its last log line declared a node dead, so a stalled repair is not excluded.
+third seed had not ended after 280 s on four loaded cores, and was interrupted without its histories.
+
+`pagegate-bench chaos --seed 880413 --hosts 6` then violated `Progress`, and no other promise, in four of six runs on overloaded cores. That seed retires all three initial nodes, and in each run one host knew only those.
+In the one history examined, the run had restarted that host with a stale `cluster.toml` that listed no other node, and it never opened a database again. That points to the run's setup and not to a repair. It is not fixed.
 
 ## The ported tests
 
