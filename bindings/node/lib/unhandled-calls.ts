@@ -62,17 +62,16 @@ export class UnhandledCalls {
   observeRejection(
     callIndex: number,
     error: unknown,
-    promises: unknown[],
+    promises: (object | undefined)[],
     isSubscribed: () => boolean,
   ): void {
     this.recordFailure(callIndex, isSubscribed);
     let isUnhandled = false;
     const observer = {
-      ownsPromise: (promise: unknown) => promises.includes(promise),
       hasDeliveredError: (isReason: (error: unknown) => boolean) => isReason(error),
       handleUnhandledRejection: () => (isUnhandled = true),
     };
-    addRejectionObserver(observer);
+    addRejectionObserver(observer, promises);
     this.#deferAction(() => {
       removeRejectionObserver(observer);
       this.#undecidedCalls.delete(callIndex);

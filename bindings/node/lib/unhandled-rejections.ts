@@ -6,13 +6,13 @@
 import { getPromiseScope } from "./scope.js";
 
 export interface RejectionObserver {
-  /** Returns whether `promise` is one that a call returned, so that it concerns no other observer. */
-  ownsPromise?(promise: unknown): boolean;
   hasDeliveredError(isReason: (error: unknown) => boolean): boolean;
   handleUnhandledRejection(error: unknown, isReason: (error: unknown) => boolean): void;
 }
 
 const observers = new Set<RejectionObserver>();
+/** The observer of each promise that a call returned. Its rejection concerns no other observer. */
+const promiseObservers = new WeakMap<object, RejectionObserver>();
 
 function hasStack(value: unknown): boolean {
   return typeof value === "object" && value !== null && Object.hasOwn(value, "stack");
@@ -25,9 +25,9 @@ function handleRejection(error: unknown, promise: unknown): void {
     (error as NodeJS.ErrnoException).code === "ERR_UNHANDLED_REJECTION";
   const isReason = (value: unknown) => value === error || (isReplaced && !hasStack(value));
   // Several calls can fail with one reason, such as a string or that of an `AbortSignal`.
-  for (const observer of observers) {
-    if (!observer.ownsPromise?.(promise)) continue;
-    observer.handleUnhandledRejection(error, isReason);
+  const callObserver = promise instanceof Promise ? promiseObservers.get(promise) : undefined;
+  if (callObserver && observers.has(callObserver)) {
+    callObserver.handleUnhandledRejection(error, isReason);
     return;
   }
   const owner: unknown = promise instanceof Promise && getPromiseScope(promise)?.owner;
@@ -36,7 +36,11 @@ function handleRejection(error: unknown, promise: unknown): void {
       observer.handleUnhandledRejection(error, isReason);
 }
 
-export function addRejectionObserver(observer: RejectionObserver): void {
+export function addRejectionObserver(
+  observer: RejectionObserver,
+  promises: (object | undefined)[] = [],
+): void {
+  for (const promise of promises) if (promise) promiseObservers.set(promise, observer);
   if (observers.size === 0) {
     process.on("uncaughtExceptionMonitor", handleRejection);
     // A first listener would keep Node.js from raising the rejection as an uncaught exception.

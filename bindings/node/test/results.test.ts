@@ -101,6 +101,14 @@ test("a message behind a call that a stop refused is not sent", async () => {
   assert.deepEqual(socket.messages, []);
 });
 
+/** Fences database `name`, and blocks the event loop until the addon of `owner` has stopped it. */
+function fenceWithoutEvent(owner: typeof host, name: string): void {
+  cluster.runCommandSynchronously("sql", name);
+  const deadline = Date.now() + 60_000;
+  while (!owner.renderMetrics().includes('stops_total{reason="fenced"} 1'))
+    assert(Date.now() < deadline, "timed out waiting for the fence");
+}
+
 test("a ticket that stops in the turn of a handled failure is not lost", async () => {
   const [owner, name] = [await cluster.connectHost(), "handled-stop"];
   const db = await createDatabase(owner, name);
@@ -112,8 +120,7 @@ test("a ticket that stops in the turn of a handled failure is not lost", async (
   // The event loop is blocked, so it sees the acknowledgement only after the stop.
   cluster.runCommandSynchronously("fault", "clear");
   while (owner.getStatistics().backlogBytes > 0);
-  cluster.runCommandSynchronously("sql", name);
-  while (!owner.renderMetrics().includes('stops_total{reason="fenced"} 1'));
+  fenceWithoutEvent(owner, name);
   const errors = await Promise.all([db.ticket(), ticket].map(getStoppedError));
   const successor = await host.open(name);
   for (const error of errors)
@@ -140,19 +147,13 @@ test("a body whose first statement precedes the stop event has an outcome", asyn
   for (const isSynchronous of [false, true]) {
     const [owner, name] = [await cluster.connectHost(), `early-stop/${isSynchronous}`];
     const db = await createDatabase(owner, name);
-    const fenceWithoutEvent = () => {
-      cluster.runCommandSynchronously("sql", name);
-      const deadline = Date.now() + 60_000;
-      while (!owner.renderMetrics().includes('stops_total{reason="fenced"} 1'))
-        assert(Date.now() < deadline, "timed out waiting for the fence");
-    };
     const call = isSynchronous
       ? db.transaction(() => {
-          fenceWithoutEvent();
+          fenceWithoutEvent(owner, name);
           db.prepare(INSERT).run(1, 0);
         })
       : db.transaction(async (tx) => {
-          fenceWithoutEvent();
+          fenceWithoutEvent(owner, name);
           await tx.run(INSERT, 1, 0).catch(() => assert.fail("the body's own error"));
         });
     const errors = await Promise.all([getStoppedError(call), getStoppedError(db.ticket())]);
