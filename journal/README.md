@@ -24,6 +24,7 @@ the [manual](../README.md) describes the current product.
 - [The shape of the fenced log](fenced-log.md)
 - [The figures of release 0.1.0](figures-of-0.1.0.md)
 - [The figures of format 2](figures-of-format-2.md)
+- [Rare failures of the tests](flaky-tests.md)
 - [Handing rooms over](handover.md)
 - [Health by progress](health.md)
 - [Bounding the backlog, send queues included](host-backlog.md)
