@@ -4,7 +4,8 @@
 //! is usable; otherwise the previous credential stays. Open connections are never affected.
 //!
 //! The file is read on a thread of its own, one read at a time, because its mount can stall and the
-//! callers' threads carry commits. A caller that has waited 50 ms for a read uses the previous one.
+//! callers' threads carry commits. A caller waits for a read that began after its call. Once a read
+//! has taken a second, callers use the previous credential without waiting, until that read ends.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -21,7 +22,8 @@ use crate::expiry::{format_expiry_warning, parse_expiry};
 use crate::tls::build_client_verifier;
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
-const READ_TIMEOUT: Duration = Duration::from_millis(50);
+/// It is far above the time for which a busy machine delays a thread.
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 type BuildConfig<T> = fn(&Credential) -> Result<T, rustls::Error>;
 
@@ -32,11 +34,26 @@ pub(crate) struct ReloadingConfig<T> {
     role: Option<Role>,
     build_config: BuildConfig<T>,
     state: Mutex<State<T>>,
-    /// The start of the read in progress.
-    read_start: Mutex<Option<Instant>>,
+    read_timeout: Duration,
+    reads: Mutex<Reads>,
     /// Both are signalled when a read ends, one for threads and one for tasks.
     read_ended: Condvar,
     read_ended_async: Notify,
+}
+
+#[derive(Default)]
+struct Reads {
+    /// The start of the read in progress.
+    start: Option<Instant>,
+    ended_count: u64,
+    /// The `ended_count` that the latest caller waits for.
+    requested_count: u64,
+}
+
+/// A change that a read has made to the state. It is logged without a lock, because logging can block.
+enum ReloadEvent {
+    Renewed(SystemTime),
+    Unusable(String),
 }
 
 struct State<T> {
@@ -58,9 +75,17 @@ impl<T: Send + Sync + 'static> ReloadingConfig<T> {
         let Credential { path, ca, certificate, .. } = credential;
         let state = State::new(credential, build_config).map_err(|e| build_load_error(path, e))?;
         let (path, ca, role) = (path.clone(), ca.clone(), parse_role(certificate));
-        let (read_start, read_ended, read_ended_async) = Default::default();
-        let state = Mutex::new(state);
-        Ok(Self { path, ca, role, build_config, state, read_start, read_ended, read_ended_async })
+        Ok(Self {
+            path,
+            ca,
+            role,
+            build_config,
+            state: Mutex::new(state),
+            read_timeout: READ_TIMEOUT,
+            reads: Mutex::default(),
+            read_ended: Condvar::new(),
+            read_ended_async: Notify::new(),
+        })
     }
 
     pub async fn load_config(self: &Arc<Self>) -> Arc<T> {
@@ -69,8 +94,9 @@ impl<T: Send + Sync + 'static> ReloadingConfig<T> {
     }
 
     pub fn get_expiry(self: &Arc<Self>) -> SystemTime {
-        let deadline = self.start_read();
-        self.read_ended.wait_while_until(&mut self.read_start.lock(), |it| it.is_some(), deadline);
+        let (count, deadline) = self.request_read();
+        let is_pending = |reads: &mut Reads| reads.ended_count < count;
+        self.read_ended.wait_while_until(&mut self.reads.lock(), is_pending, deadline);
         self.state.lock().expiry
     }
 
@@ -87,51 +113,82 @@ impl<T: Send + Sync + 'static> ReloadingConfig<T> {
     }
 
     async fn refresh_state(self: &Arc<Self>) {
-        let read_ended = self.read_ended_async.notified();
-        let _ = tokio::time::timeout_at(self.start_read().into(), read_ended).await;
-    }
-
-    /// Starts a read of the file, unless one is in progress. Returns how long to wait for it.
-    fn start_read(self: &Arc<Self>) -> Instant {
-        let mut read_start = self.read_start.lock();
-        let start = read_start.unwrap_or_else(Instant::now);
-        if read_start.is_none() {
-            let config = self.clone();
-            // A task of the blocking pool would keep its runtime from shutting down in a stall.
-            let thread =
-                std::thread::Builder::new().name("pagegate-reload".into()).spawn(move || {
-                    config.adopt_contents(std::fs::read(&config.path));
-                    *config.read_start.lock() = None;
-                    config.read_ended.notify_all();
-                    config.read_ended_async.notify_waiters();
-                });
-            *read_start = thread.is_ok().then_some(start);
+        let (count, deadline) = self.request_read();
+        loop {
+            let read_ended = self.read_ended_async.notified();
+            if self.reads.lock().ended_count >= count
+                || tokio::time::timeout_at(deadline.into(), read_ended).await.is_err()
+            {
+                return;
+            }
         }
-        start + READ_TIMEOUT
     }
 
-    fn adopt_contents(&self, contents: std::io::Result<Vec<u8>>) {
-        let mut state = self.state.lock();
-        let contents = contents.map_err(|error| error.to_string());
-        let error = contents.and_then(|contents| self.replace_state(&mut state, contents)).err();
-        if let Some(error) = error.as_ref().filter(|_| error != state.reload_error) {
-            let path = &self.path;
-            tracing::warn!(
+    /// Requests a read that begins after this call. Returns the `ended_count` at its end, and the
+    /// deadline of the wait for it.
+    fn request_read(self: &Arc<Self>) -> (u64, Instant) {
+        let mut reads = self.reads.lock();
+        reads.requested_count = reads.ended_count + 1 + u64::from(reads.start.is_some());
+        if reads.start.is_none() {
+            self.start_read(&mut reads);
+        }
+        let deadline = reads.start.map_or_else(Instant::now, |start| start + self.read_timeout);
+        (reads.requested_count, deadline)
+    }
+
+    fn start_read(self: &Arc<Self>, reads: &mut Reads) {
+        let config = self.clone();
+        // A task of the blocking pool would keep its runtime from shutting down in a stall.
+        let builder = std::thread::Builder::new().name("pagegate-reload".into());
+        reads.start = builder.spawn(move || config.run_read()).is_ok().then(Instant::now);
+    }
+
+    fn run_read(self: &Arc<Self>) {
+        let event = self.adopt_contents(std::fs::read(&self.path));
+        let mut reads = self.reads.lock();
+        (reads.start, reads.ended_count) = (None, reads.ended_count + 1);
+        if reads.ended_count < reads.requested_count {
+            self.start_read(&mut reads);
+        }
+        drop(reads);
+        self.read_ended.notify_all();
+        self.read_ended_async.notify_waiters();
+        let path = &self.path;
+        match event {
+            Some(ReloadEvent::Renewed(expiry)) => {
+                let expiry = humantime::format_rfc3339_seconds(expiry);
+                tracing::info!(?path, %expiry, "loaded a renewed credential");
+            }
+            Some(ReloadEvent::Unusable(error)) => tracing::warn!(
                 ?path,
                 error,
                 "the credential file is unusable; keeping the previous one"
-            );
+            ),
+            None => {}
         }
-        state.reload_error = error;
     }
 
-    fn replace_state(&self, state: &mut State<T>, contents: Vec<u8>) -> Result<(), String> {
+    fn adopt_contents(&self, contents: std::io::Result<Vec<u8>>) -> Option<ReloadEvent> {
+        let mut state = self.state.lock();
+        let contents = contents.map_err(|error| error.to_string());
+        let result = contents.and_then(|contents| self.replace_state(&mut state, contents));
+        let previous_error = std::mem::replace(&mut state.reload_error, result.clone().err());
+        match result {
+            Ok(is_renewed) => is_renewed.then_some(ReloadEvent::Renewed(state.expiry)),
+            Err(error) if Some(&error) == previous_error.as_ref() => None,
+            Err(error) => Some(ReloadEvent::Unusable(error)),
+        }
+    }
+
+    /// Returns whether the certificate has changed.
+    fn replace_state(&self, state: &mut State<T>, contents: Vec<u8>) -> Result<bool, String> {
         if contents == state.adopted_contents && !contents.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         let certificate = CertificateDer::from_pem_slice(&contents)
             .map_err(|error| format!("no PEM certificate: {error}"))?;
-        if certificate != state.certificate {
+        let is_renewed = certificate != state.certificate;
+        if is_renewed {
             let key = PrivateKeyDer::from_pem_slice(&contents)
                 .map_err(|error| format!("no PEM private key: {error}"))?;
             let (path, ca) = (self.path.clone(), self.ca.clone());
@@ -145,11 +202,9 @@ impl<T: Send + Sync + 'static> ReloadingConfig<T> {
                 .and_then(|it| it.verify_client_cert(&credential.certificate, &[], UnixTime::now()))
                 .map_err(|error| format!("the cluster would reject the certificate: {error}"))?;
             *state = replacement;
-            let expiry = humantime::format_rfc3339_seconds(state.expiry);
-            tracing::info!(path = ?self.path, %expiry, "loaded a renewed credential");
         }
         state.adopted_contents = contents;
-        Ok(())
+        Ok(is_renewed)
     }
 }
 
@@ -167,5 +222,45 @@ impl<T> State<T> {
             adopted_contents: Vec::new(),
             reload_error: None,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use rustix::fs::{CWD, Mode, mkfifoat};
+
+    use super::*;
+    use crate::credentials::Authority;
+
+    #[test]
+    fn expiry_after_a_renewal_does_not_come_from_an_earlier_read() {
+        let directory = tempfile::tempdir().unwrap();
+        let [ca_path, path] = ["ca.pem", "host.pem"].map(|name| directory.path().join(name));
+        let authority = Authority::generate().unwrap();
+        authority.write_certificate(&ca_path).unwrap();
+        authority.write_credential(Role::Host, &path).unwrap();
+        let credential = Credential::load(&ca_path, &path, Role::Host).unwrap();
+        let config = ReloadingConfig::new(&credential, |_| Ok(())).unwrap();
+        let config = Arc::new(ReloadingConfig { read_timeout: WARNING_INTERVAL, ..config });
+        let (old_expiry, old_contents) = (config.get_expiry(), std::fs::read(&path).unwrap());
+
+        std::fs::remove_file(&path).unwrap();
+        mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
+        let (earlier_count, _) = config.request_read();
+        let mut earlier_read = std::fs::File::options().write(true).open(&path).unwrap();
+        std::fs::remove_file(&path).unwrap();
+        let renewal = authority.issue_credential(Role::Host, WARNING_INTERVAL).unwrap();
+        std::fs::write(&path, renewal).unwrap();
+        std::thread::scope(|scope| {
+            let expiry = scope.spawn(|| config.get_expiry());
+            while config.reads.lock().requested_count == earlier_count && !expiry.is_finished() {
+                std::thread::yield_now();
+            }
+            earlier_read.write_all(&old_contents).unwrap();
+            drop(earlier_read);
+            assert!(expiry.join().unwrap() < old_expiry);
+        });
     }
 }
