@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use pagegate_protocol::{DatabaseName, PAGE_SIZE, Page, compute_checksum};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::error::Error;
 
@@ -39,6 +40,7 @@ pub struct LocalFiles {
     pub directory: PathBuf,
     files: Vec<File>,
     extent_limit: u32,
+    hash_seed: u64,
     state: Mutex<Allocation>,
     last_write_failure: Mutex<Option<Instant>>,
 }
@@ -66,7 +68,11 @@ type Extents = Vec<Option<Extent>>;
 
 struct Extent {
     id: u32,
+    /// The checksums that the store has for the pages.
     checksums: [u32; EXTENT_PAGE_COUNT],
+    /// What verifies a read. A checksum cannot: all versions of a page have the same one if they
+    /// differ only in a value that ends with its own CRC-32C.
+    hashes: [u32; EXTENT_PAGE_COUNT],
 }
 
 impl Allocation {
@@ -105,7 +111,8 @@ impl LocalFiles {
         let extent_limit =
             (limit_bytes.min(free_bytes / 2) / EXTENT_BYTES).try_into().unwrap_or(u32::MAX);
         let (state, last_write_failure) = Default::default();
-        Ok(Arc::new(Self { directory, files, extent_limit, state, last_write_failure }))
+        let hash_seed = getrandom::u64().expect("getrandom failed");
+        Ok(Arc::new(Self { directory, files, extent_limit, hash_seed, state, last_write_failure }))
     }
 
     pub fn get_used_bytes(&self) -> usize {
@@ -130,7 +137,11 @@ impl LocalFiles {
             }
             state.evict_oldest_retained()?;
         };
-        Some(Extent { id, checksums: [ABSENT; EXTENT_PAGE_COUNT] })
+        Some(Extent { id, checksums: [ABSENT; EXTENT_PAGE_COUNT], hashes: [0; EXTENT_PAGE_COUNT] })
+    }
+
+    fn compute_hash(&self, page: &Page) -> u32 {
+        xxh3_64_with_seed(page, self.hash_seed) as u32
     }
 
     fn is_failing(&self) -> bool {
@@ -199,7 +210,7 @@ impl LocalPages {
         let (file, offset) = self.files.locate_page(extent, slot);
         extent.checksums[slot] != ABSENT
             && file.read_exact_at(page, offset).is_ok()
-            && compute_stored_checksum(page) == extent.checksums[slot]
+            && self.files.compute_hash(page) == extent.hashes[slot]
     }
 
     /// Allocates the extent of `page_index` if needed. Returns false if the files are full, or if a
@@ -237,8 +248,9 @@ impl LocalPages {
                 self.files.record_write_failure(&error);
                 return false;
             }
-            for (checksum, page) in extent.checksums[slot..].iter_mut().zip(run) {
-                *checksum = compute_stored_checksum(page);
+            for (slot, page) in (slot..).zip(run) {
+                extent.checksums[slot] = compute_stored_checksum(page);
+                extent.hashes[slot] = self.files.compute_hash(page);
             }
             (page_index, pages) = (page_index + run.len() as u32, remainder);
         }
@@ -318,6 +330,23 @@ fn compute_stored_checksum(page: &Page) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn lost_write_is_detected_between_versions_with_equal_checksums() {
+        let files = LocalFiles::create(Some(&std::env::temp_dir()), 1 << 20).unwrap();
+        let [old_page, new_page] = [1, 2].map(|value| {
+            let mut page = [0; PAGE_SIZE];
+            page[100] = value;
+            let checksum = compute_checksum(&page[100..200]);
+            page[200..204].copy_from_slice(&checksum.to_le_bytes());
+            page
+        });
+        assert_eq!(compute_checksum(&old_page), compute_checksum(&new_page));
+        let (mut pages, mut page) = (LocalPages::new(files.clone()), [0; PAGE_SIZE]);
+        assert!(pages.write(0, &[new_page]) && pages.read(0, &mut page) && page == new_page);
+        files.files[0].write_all_at(&old_page, 0).unwrap();
+        assert!(!pages.read(0, &mut page));
+    }
 
     #[test]
     fn no_space_is_promised_for_a_period_after_a_failed_write() {

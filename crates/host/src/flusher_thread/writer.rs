@@ -25,7 +25,7 @@ impl FlusherThread {
         request: OpenRequest,
         account: Arc<Account>,
     ) -> Result<(Writer, Box<Opened>), Error> {
-        let session = SessionId::from_nonce(rand::random());
+        let session = generate_session_id();
         let guard = SessionGuard { flusher: self.clone(), session };
         let (responder, response) = oneshot::channel();
         let request = Box::new(request);
@@ -33,6 +33,12 @@ impl FlusherThread {
         let (opened, progress) = response.await.map_err(|_| StopReason::FlusherFailed)??;
         Ok((Writer { guard, progress, account }, opened))
     }
+}
+
+/// Two opens with one identifier could share a generation. A generator in the process's memory would
+/// repeat its values in each forked child, so every identifier comes from the operating system.
+fn generate_session_id() -> SessionId {
+    SessionId::from_nonce(getrandom::u64().expect("getrandom failed"))
 }
 
 /// Returns a request without a scheduler epoch or cached pages.
@@ -125,5 +131,30 @@ impl Writer {
         let (session, (responder, response)) = (self.guard.session, oneshot::channel());
         self.guard.flusher.submit(Command::Close { session, responder: Some(responder) });
         response.await.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use super::*;
+
+    #[test]
+    fn forked_child_draws_other_session_ids_than_its_parent() {
+        generate_session_id();
+        let (mut reader, mut writer) = std::io::pipe().unwrap();
+        // SAFETY: the child takes no lock, and exits.
+        let pid = unsafe { libc::fork() };
+        let nonce = generate_session_id().to_nonce(0).to_le_bytes();
+        if pid == 0 {
+            // SAFETY: it has no preconditions.
+            unsafe { libc::_exit(i32::from(writer.write_all(&nonce).is_err())) };
+        }
+        let (mut child_nonce, mut status) = (nonce, -1);
+        // SAFETY: `pid` is a child of this process, and `status` is writable.
+        assert_eq!((unsafe { libc::waitpid(pid, &raw mut status, 0) }, status), (pid, 0));
+        reader.read_exact(&mut child_nonce).unwrap();
+        assert_ne!(child_nonce, nonce);
     }
 }
