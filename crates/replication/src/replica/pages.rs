@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use pagegate_protocol::{DatabaseId, Rank};
+use pagegate_protocol::{DatabaseId, Head, Rank};
 
 use super::{Log, PageCondition, Replica};
 
@@ -32,6 +32,19 @@ impl Replica {
             pages.copy_number == copy_number && pages.condition == PageCondition::Damaged
         });
         damaged.map(|pages| pages.condition = PageCondition::Intact).is_some()
+    }
+
+    /// Reports that every page of the copy `copy_number` builds, at the base and at `head`. Returns
+    /// whether that ends a mismatch. Unconfirmed pages stay mismatched, since a peer contradicted them.
+    pub fn retract_mismatch(&mut self, id: DatabaseId, copy_number: u64, head: Head) -> bool {
+        let log = self.databases.get_mut(&id).map(|database| &mut database.log);
+        let mismatched = log.filter(|log| {
+            log.get_head() == head
+                && log.pages.copy_number == copy_number
+                && log.pages.condition == PageCondition::Mismatched
+                && !log.pages.is_unconfirmed
+        });
+        mismatched.map(|log| log.pages.condition = PageCondition::Intact).is_some()
     }
 
     /// Iterates over the logs that have changed since they were captured.
