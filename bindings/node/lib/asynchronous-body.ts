@@ -13,7 +13,7 @@
 
 import { setImmediate } from "node:timers";
 import { Body } from "./body.js";
-import { PagegateError, type StoppedError, UsageError } from "./errors.js";
+import { createTerminationError, PagegateError, UsageError } from "./errors.js";
 import { RUN_STATEMENT, STATUS_OK } from "./native.js";
 import {
   BEGIN_SAVEPOINT,
@@ -64,6 +64,8 @@ export class AsynchronousBody extends Body {
   /** Whether Node.js may have yet to report a delivered failure as unhandled. */
   #hasUnreportedFailure = false;
   #statementCount = 0;
+  /** Whether `runOperation` is on the stack, or was interrupted, so that a response may have no owner. */
+  #isSubmitting = false;
   #isRoundRequested = false;
   /** Runs while the function awaits something other than a statement. */
   #timer: NodeJS.Timeout | undefined;
@@ -107,15 +109,17 @@ export class AsynchronousBody extends Body {
 
   #requestRound(): void {
     if (this.#isRoundRequested) return;
-    this.#isRoundRequested = true;
     addChangedBody(this);
+    this.#isRoundRequested = true;
   }
 
   handleRound(): void {
     this.#isRoundRequested = false;
     if (this.state !== "open") return;
     const statement = this.#pendingStatements?.first;
-    if (statement) {
+    if (this.#isSubmitting) {
+      this.abandon();
+    } else if (statement) {
       if (statement.error === undefined) {
         this.#waitingPromiseCount ??= this.promiseCount;
         return;
@@ -192,13 +196,11 @@ export class AsynchronousBody extends Body {
     this.endTransaction();
   }
 
-  override handleStop(error: StoppedError): boolean {
-    if (!super.handleStop(error)) return false;
+  protected override handleAbort(error: Error): void {
     this.#abortError = error;
     this.#stopObserving();
     for (let statement; (statement = this.#pendingStatements?.shift());)
       statement.promise.rejectSilently(error);
-    return true;
   }
 
   /** Throws unless a call through the `tx` of `scope` would belong to the innermost savepoint. */
@@ -243,15 +245,23 @@ export class AsynchronousBody extends Body {
 
   /** The caller has checked the scope. Throws if a parameter is invalid. */
   runOperation(operation: Operation, parameters?: unknown[]): Promise<unknown> {
+    if (this.#isSubmitting) throw createTerminationError();
     writeSharedRequest(operation, parameters);
+    this.#requestRound();
+    this.#isSubmitting = true;
+    const promise = this.#submitStatement(operation);
+    this.#isSubmitting = false;
+    return promise;
+  }
+
+  #submitStatement(operation: Operation): Promise<unknown> {
     const isQueued = this.#pendingStatements?.first !== undefined;
     const yields =
       !isQueued && ++this.#statementCount % TIME_CHECK_INTERVAL === 0 && isTimeSliceOver();
     if (yields) setImmediate(() => this.#startQueuedStatements());
     if (isQueued || yields)
       return this.#addPendingStatement(operation, sharedWords.copyWords(), undefined);
-    this.#requestRound();
-    const response = this.session.submitOperation(RUN_STATEMENT, this);
+    const response = this.session.submitOperation(RUN_STATEMENT);
     const error = response && this.#readStatus(response);
     if (response && !error) return resolveWithoutScope(operation.readResult(response));
     return this.#addPendingStatement(operation, undefined, error);
@@ -288,7 +298,7 @@ export class AsynchronousBody extends Body {
     for (let statement; (statement = this.#pendingStatements?.first)?.request;) {
       sharedWords.clear().writeWords(statement.request);
       statement.request = undefined;
-      const response = this.session.submitOperation(RUN_STATEMENT, this);
+      const response = this.session.submitOperation(RUN_STATEMENT);
       if (response) this.#completeFirstStatement(response);
     }
     this.#requestRound();

@@ -84,8 +84,13 @@ export class Batch implements Task, StepHandler {
     if (this.#request) sharedWords.clear().writeWords(this.#request);
     this.#request = undefined;
     const flags = this.isRequired ? IS_REQUIRED : 0;
-    const response = session.submitOperation(this.nativeOperation | flags, this);
-    if (response) this.handleResponse(response);
+    session.submitBatch(this.nativeOperation | flags, this);
+  }
+
+  recoverStart(): void {
+    const { call, session } = this;
+    call.catch(() => undefined);
+    if (!session.recoverBatch(this)) call.failInterrupted();
   }
 
   /** A successful response is an event, whose memory is never reused. */

@@ -9,14 +9,22 @@ import { AsyncResource } from "node:async_hooks";
 import { performance } from "node:perf_hooks";
 import { Call, readError } from "./call.js";
 import { trackCallbackOrigins } from "./callback-origin.js";
-import { PagegateError, type StoppedError, UsageError } from "./errors.js";
-import { BEGIN, COMMIT, IS_REQUIRED, NEEDS_LOCAL, ROLL_BACK, STATUS_OK } from "./native.js";
+import { createTerminationError, type StoppedError, UsageError } from "./errors.js";
+import {
+  ABANDON,
+  BEGIN,
+  COMMIT,
+  IS_REQUIRED,
+  NEEDS_LOCAL,
+  ROLL_BACK,
+  STATUS_OK,
+} from "./native.js";
 import { isSchedulerOnStack, recordBodyStart, writeNextDatabaseIds } from "./scheduler.js";
 import { invokeOwner, Scope, type ScopeOwner } from "./scope.js";
-import type { ActiveBody, Session, StepHandler, Task } from "./session.js";
+import type { ActiveBody, Session, Task } from "./session.js";
 import { sharedWords, type WordBuffer } from "./words.js";
 
-export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler {
+export abstract class Body implements Task, ActiveBody, ScopeOwner {
   readonly call: Call<unknown>;
   readonly scope: Scope = new Scope(this);
   protected state: "queued" | "beginning" | "open" | "ending" | "ended" = "queued";
@@ -101,7 +109,7 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
   }
 
   #submitOperation(operation: number): void {
-    const response = this.session.submitOperation(operation, this);
+    const response = this.session.submitOperation(operation);
     if (response) this.handleResponse(response);
     else if (this.state === "beginning") this.handleQueued();
   }
@@ -132,8 +140,8 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
         for (const { scope, apply } of this.#effects) if (!scope.isRolledBack) apply();
       call.complete(sequence, this.result);
     }
-    this.#effects = this.result = undefined;
     session.endBody();
+    this.#effects = this.result = undefined;
   }
 
   #invokeFunction(): void {
@@ -168,16 +176,36 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner, StepHandler 
     // The caller has received the termination's error, and usually not this call.
     this.call.catch(() => undefined);
     this.hasSettled = true;
-    this.recordFailure(new PagegateError("INTERRUPTED", "the body was terminated and rolled back"));
+    this.recordFailure(createTerminationError());
     this.handleReturn();
   }
 
-  /** A call that is ending may have committed, so only its response can tell its outcome. */
-  handleStop(error: StoppedError): boolean {
-    if (this.state === "ending") return false;
+  recoverStart(): void {
+    this.call.catch(() => undefined);
+    if (this.session.activeBody !== this) this.call.failInterrupted();
+    else if (this.state === "ending" || this.state === "ended") this.endTransaction();
+    else this.abandon();
+  }
+
+  /** Rolls back a body that is not ending, whatever the addon has received of it. */
+  protected abandon(): void {
+    sharedWords.clear();
+    this.session.submitOperation(ABANDON);
     this.state = "ended";
+    this.handleAbort?.(createTerminationError());
+    this.call.failInterrupted();
+    this.session.endBody();
+  }
+
+  /** A call that is ending may have committed, so only its response can tell its outcome. */
+  handleStop(error: StoppedError): void {
+    if (this.state === "ending") return;
+    this.state = "ended";
+    this.handleAbort?.(error);
     this.call.fail(error);
     this.session.endBody();
-    return true;
   }
+
+  /** The transaction has ended with `error` although the function may be running. */
+  protected handleAbort?(error: Error): void;
 }

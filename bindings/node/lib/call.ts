@@ -1,5 +1,5 @@
 import { EncodedResult } from "./encoded-result.js";
-import { createError, StoppedError } from "./errors.js";
+import { createError, createTerminationError, StoppedError } from "./errors.js";
 import { STATUS_FAILED } from "./native.js";
 import type { Waiter } from "./progress.js";
 import type { Session } from "./session.js";
@@ -115,6 +115,14 @@ export class Call<T> extends LazyPromise<Gated<T>> {
     const isStop = error instanceof StoppedError;
     session.hasInterruptedCall ||= isStop || this.#isRequired;
     this.reject(isStop ? session.describeStop(error, session.committed, false) : error);
+  }
+
+  /** @internal The call was interrupted inside the package, and the addon may not know of it. */
+  failInterrupted(): void {
+    if (this.hasEnded) return;
+    const error = createTerminationError();
+    if (this.#isRequired) this.#session.stopForRefusal(error);
+    this.fail(error);
   }
 
   /** @internal An error can reveal a commit that is not durable, so it is gated like a value. */

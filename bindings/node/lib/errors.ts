@@ -6,6 +6,7 @@ export type StopCode =
   | "STOPPED_CONTRADICTION"
   | "STOPPED_INTERNAL_FAILURE"
   | "STOPPED_REQUIRED_CALL"
+  | "STOPPED_CONNECTION_STATE"
   | "STOPPED_CLOSED";
 
 export type ErrorCode =
@@ -76,6 +77,7 @@ export class UsageError extends PagegateError<"USAGE"> {
 
 /** Converts an error of the addon to its class. */
 export function translateError(error: unknown): Error {
+  if (error instanceof PagegateError) return error;
   const { code, message } = error as { code: unknown; message: string };
   return typeof code === "string" ? createError(code, message) : (error as Error);
 }
@@ -89,12 +91,23 @@ export function createError(code: string, message: string): PagegateError {
   return new PagegateError(code as ErrorCode, message);
 }
 
+/** A result of the addon is never `undefined`, so its absence cannot pass for success. */
+export function checkNativeResult<T>(result: T | undefined): T {
+  if (result !== undefined) return result;
+  throw new PagegateError("INTERRUPTED", "the addon returned no result; the thread is ending");
+}
+
 export async function awaitNative<T>(call: () => Promise<T>): Promise<T> {
   try {
-    return await call();
+    return await checkNativeResult(call());
   } catch (error) {
     throw translateError(error);
   }
+}
+
+/** The error of a call that a `vm` timeout or a stack overflow has interrupted. */
+export function createTerminationError(): PagegateError {
+  return new PagegateError("INTERRUPTED", "the call was terminated and rolled back");
 }
 
 /** The longest delay of `setTimeout`. */

@@ -4,12 +4,14 @@ import { Database } from "./database.js";
 import {
   awaitNative,
   checkInteger,
+  checkNativeResult,
   checkOptions,
   MAX_TIMEOUT_MS,
   StoppedError,
+  translateError,
   UsageError,
 } from "./errors.js";
-import { allocateDatabaseId, dispatchEvents, releaseDatabaseId } from "./event-loop.js";
+import { dispatchEvents } from "./event-loop.js";
 import { connect, type NativeHost } from "./native.js";
 import { Prefetch } from "./prefetch.js";
 import { getCurrentScope } from "./scope.js";
@@ -104,15 +106,14 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
     const drainCount = this.#finishedDrainCount;
     if (this.#databases.has(name)) await this.#waitForCloses(name);
     if (this.#startedDrainCount !== drainCount) throw createDrainError();
-    const id = allocateDatabaseId();
-    let native;
+    let id, native;
     try {
-      native = await awaitNative(() => this.#native.open(id, name, create, epoch, pragmas));
+      native = await awaitNative(() => this.#native.open(name, create, epoch, pragmas));
+      id = checkNativeResult(native.getId());
       if (this.#startedDrainCount !== drainCount) throw createDrainError();
     } catch (error) {
       native?.release();
-      releaseDatabaseId(id);
-      throw error;
+      throw translateError(error);
     }
     this.#closePrefetches(name);
     const session = new Session(id, name, native, this.#durabilityTimeoutMs);

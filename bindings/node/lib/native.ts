@@ -1,4 +1,7 @@
-/** The exports of the addon in `native/`. Its errors have a `code`; see `translateError`. */
+/**
+ * The exports of the addon in `native/`. Its errors have a `code`; see `translateError`.
+ * In a worker that is being terminated, a function that fails returns `undefined` instead of throwing.
+ */
 
 import { createRequire } from "node:module";
 import type { StopCode } from "./errors.js";
@@ -12,6 +15,7 @@ export const ROLL_BACK = 3;
 export const RUN_BATCH = 4;
 export const RUN_AUTOCOMMIT = 5;
 export const POLL = 6;
+export const ABANDON = 7;
 export const IS_REQUIRED = 8;
 export const NEEDS_LOCAL = 16;
 
@@ -40,7 +44,9 @@ export interface NativeDatabase {
   getStop(): NativeStop | null;
   release(): void;
   stopAfterCalls(): void;
-  checkRunning(): void;
+  getId(): number;
+  getBatchCount(): number;
+  checkRunning(): true | undefined;
   getGeneration(): string;
   getTimeline(): string;
   getFlushed(): number;
@@ -56,7 +62,6 @@ export interface NativePrefetch {
 
 export interface NativeHost {
   open(
-    databaseId: number,
     name: string,
     create: boolean,
     epoch: bigint | undefined,
@@ -81,7 +86,7 @@ interface Addon {
     operation: number,
     memory: ArrayBuffer,
     wordCount: number,
-  ) => boolean | ArrayBuffer;
+  ) => boolean | ArrayBuffer | undefined;
   invokeBody: (callFunction: () => void) => void;
   isInsideBody: () => boolean;
   getPlacementKey: (name: string) => number;

@@ -38,6 +38,8 @@ interface Message {
   readonly endCallIndex: number;
   /** The body of another database whose callback sent it. It also waits for that body's commit. */
   foreignOrigin: Scope | undefined;
+  /** A body whose commit was interrupted queues its messages again. */
+  isReleased: boolean;
 }
 
 /**
@@ -117,6 +119,7 @@ export class OutputGate {
       ignoredCallCount,
       endCallIndex,
       foreignOrigin: undefined,
+      isReleased: false,
     };
     if (scope && scope.owner.session !== this.#session && scope.owner.isRunning)
       throw new UsageError("a body cannot use the gate of another database");
@@ -201,6 +204,8 @@ export class OutputGate {
       this.#abort(CLOSE_CODE_STOPPED, "an earlier call failed");
     if (this.#isClosed) return;
     this.#removeMessage(message);
+    if (message.isReleased) return;
+    message.isReleased = true;
     try {
       message.release();
     } catch {

@@ -7,6 +7,9 @@
  *
  * Rounds and microtasks do not return to the event loop. So after a time slice no body starts until
  * the loop has had a turn, in which it delivers the acknowledgements of other databases.
+ *
+ * A `vm` timeout or a stack overflow can end a function at any call. So a flag that says that a
+ * callback has been requested is set after the request, and each callback tolerates a repetition.
  */
 
 import { performance } from "node:perf_hooks";
@@ -19,6 +22,11 @@ import type { WordBuffer } from "./words.js";
 export interface RoundListener {
   /** Must not throw. */
   handleRound(): void;
+}
+
+export interface StartListener {
+  /** Called, with no other code on the stack, if a start of a task may have been interrupted. */
+  recoverStart(): void;
 }
 
 const TIME_SLICE_MS = 1;
@@ -34,6 +42,8 @@ const changedBodies = new Queue<RoundListener>();
 const readySessions: RoundListener[] = [];
 const readyIds: number[] = [];
 let readyIndex = 0;
+/** The databases that are starting a task on the stack of its caller, or were interrupted there. */
+const startingSessions: StartListener[] = [];
 let isRoundRequested = false;
 let hasStartedBody = false;
 /** Whether only the scheduler, and no code of the application, is on the stack. */
@@ -50,14 +60,30 @@ function requestTick(): void {
 
 function requestRound(): void {
   if (isRoundRequested) return;
-  isRoundRequested = true;
   void resolvedPromise.then(requestTick);
+  isRoundRequested = true;
+}
+
+/** Unless `recordStartEnd` follows, the next round calls `session.recoverStart`. */
+export function recordStart(session: StartListener): void {
+  requestRound();
+  startingSessions.push(session);
+}
+
+export function recordStartEnd(session: StartListener): void {
+  if (startingSessions.at(-1) === session) startingSessions.pop();
+}
+
+/** The caller is at the bottom of the stack. */
+export function recoverInterruptedStarts(): void {
+  isBodyOnStack();
+  for (let session; (session = startingSessions.pop());) session.recoverStart();
 }
 
 function runRound(): void {
   isRoundRequested = hasStartedBody = false;
   clearCallbackOrigin();
-  isBodyOnStack();
+  recoverInterruptedStarts();
   for (let count = changedBodies.length; count > 0; count--) changedBodies.shift()?.handleRound();
   startReadySessions();
 }
@@ -94,8 +120,8 @@ function endTimeSlice(): void {
 /** Begins a time slice if none has begun. */
 export function isTimeSliceOver(): boolean {
   if (timeSliceEndMs !== undefined) return performance.now() > timeSliceEndMs;
-  timeSliceEndMs = performance.now() + TIME_SLICE_MS;
   setImmediate(endTimeSlice);
+  timeSliceEndMs = performance.now() + TIME_SLICE_MS;
   return false;
 }
 
@@ -115,19 +141,19 @@ export function recordBodyStart(isSynchronous: boolean): void {
   if (!isSynchronous) {
     hasStartedBody = true;
   } else if (!isInSynchronousSequence) {
-    isInSynchronousSequence = true;
     void resolvedPromise.then(endSynchronousSequence);
+    isInSynchronousSequence = true;
   }
   requestRound();
 }
 
 export function addChangedBody(body: RoundListener): void {
-  changedBodies.push(body);
   requestRound();
+  changedBodies.push(body);
 }
 
 export function addReadySession(session: RoundListener, databaseId: number): void {
-  readySessions.push(session);
-  readyIds.push(databaseId);
   requestRound();
+  readyIds[readySessions.length] = databaseId;
+  readySessions.push(session);
 }

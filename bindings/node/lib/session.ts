@@ -5,18 +5,20 @@
  * 1. Tasks start in the order of `enqueueTask`. A body or a barrier starts only once every earlier
  *    call has ended. A batch needs only every earlier task to have started and no body to be
  *    running, because the library's queue keeps batches in order.
- * 2. `#steps` holds the operations that have not responded: one of a body, or any number of batches.
- *    Their responses are handled in that order.
+ * 2. A batch is in `#batches` before the addon receives its index, and its response names that index.
+ *    Responses are handled in the order of the indexes. Any other response is the active body's.
  * 3. After a stop, the addon's database is released only once every step that may have committed
  *    has responded, so each call learns whether it was applied.
+ * 4. A `vm` timeout or a stack overflow can interrupt a task that starts on its caller's stack. It then
+ *    remains in `#startingTask`, and no other starts until `recoverStart` has completed or failed it.
  */
 
-import { type PagegateError, RetryableError, StoppedError } from "./errors.js";
-import { addListener, releaseDatabaseId, updateBusyCount } from "./event-loop.js";
+import { checkNativeResult, type PagegateError, RetryableError, StoppedError } from "./errors.js";
+import { addListener, removeListener, setBusy } from "./event-loop.js";
 import { type NativeDatabase, type NativeStop, POLL, submit } from "./native.js";
 import { Progress } from "./progress.js";
 import { Queue } from "./queue.js";
-import { addReadySession, canStartBody } from "./scheduler.js";
+import { addReadySession, canStartBody, recordStart, recordStartEnd } from "./scheduler.js";
 import type { UnhandledCalls } from "./unhandled-calls.js";
 import { sharedWords, WordBuffer } from "./words.js";
 
@@ -29,6 +31,8 @@ export interface Task {
   handleQueued?(): void;
   /** Must not throw. A body holds the session until it calls `endBody`. */
   start(): void;
+  /** Called if `start` did not return. The task's caller has not received its call. */
+  recoverStart?(): void;
 }
 
 export interface StepHandler {
@@ -36,9 +40,8 @@ export interface StepHandler {
   handleResponse(response: WordBuffer): void;
 }
 
-export interface ActiveBody {
-  /** Returns whether its step, if it has one, can be dropped. */
-  handleStop(error: StoppedError): boolean;
+export interface ActiveBody extends StepHandler {
+  handleStop(error: StoppedError): void;
 }
 
 export class Session extends Progress {
@@ -54,7 +57,9 @@ export class Session extends Progress {
   /** Whether a call was refused for `closingError`. Earlier calls may still be queued. */
   #hasRefusedCall = false;
   readonly #tasks = new Queue<Task>();
-  readonly #steps = new Queue<StepHandler>();
+  /** The batches that have not responded, by index. */
+  readonly #batches = new Map<number, StepHandler>();
+  #startingTask: Task | undefined;
   #endedBatchCount = 0;
   /** The responses that overtook that of an earlier batch, by the index of their batch. */
   #earlyResponses: Map<number, WordBuffer> | undefined;
@@ -82,13 +87,13 @@ export class Session extends Progress {
   }
 
   get #isIdle(): boolean {
-    return this.#steps.length === 0 && !this.#activeBody;
+    return this.#batches.size === 0 && !this.#activeBody && !this.#startingTask;
   }
 
   /** Returns the error that a new call would fail with. It may precede the `stop` event. */
   getStopError(): StoppedError | undefined {
     try {
-      if (!this.stopError) this.native.checkRunning();
+      if (!this.stopError) checkNativeResult(this.native.checkRunning());
       return this.stopError;
     } catch (error) {
       const { code, message } = error as NativeStop;
@@ -104,7 +109,7 @@ export class Session extends Progress {
       return this.describeStop(stopError, this.committed, false);
     }
     const limit = MAX_QUEUED_CALL_COUNT;
-    if (this.#tasks.length - this.#queuedBarrierCount + this.#steps.length < limit)
+    if (this.#tasks.length - this.#queuedBarrierCount + this.#batches.size < limit)
       return undefined;
     const message = `the database has ${limit} queued calls, the limit; nothing was applied`;
     return new RetryableError("REFUSED", message);
@@ -124,8 +129,12 @@ export class Session extends Progress {
 
   enqueueTask(task: Task): void {
     const isFirst = this.#tasks.length === 0;
+    recordStart(this);
     if (isFirst && this.#isTurnOf(task) && this.#isSchedulable(task)) {
+      this.#startingTask = task;
       task.start();
+      this.#startingTask = undefined;
+      if (this.#tasks.length > 0) this.#requestRound();
     } else {
       task.handleQueued?.();
       this.#tasks.push(task);
@@ -133,6 +142,14 @@ export class Session extends Progress {
       if (isFirst && this.#isTurnOf(task)) this.#requestRound();
     }
     this.#updateBusy();
+    recordStartEnd(this);
+  }
+
+  recoverStart(): void {
+    const task = this.#startingTask;
+    this.#startingTask = undefined;
+    task?.recoverStart?.();
+    this.#continueTasks();
   }
 
   /**
@@ -146,7 +163,7 @@ export class Session extends Progress {
   }
 
   #isTurnOf({ kind }: Task): boolean {
-    return kind === "batch" ? !this.#activeBody : this.#isIdle;
+    return kind === "batch" ? !this.#activeBody && !this.#startingTask : this.#isIdle;
   }
 
   #isSchedulable({ kind }: Task): boolean {
@@ -156,8 +173,8 @@ export class Session extends Progress {
 
   #requestRound(): void {
     if (this.#isReady) return;
-    this.#isReady = true;
     addReadySession(this, this.id);
+    this.#isReady = true;
   }
 
   handleRound(): void {
@@ -192,19 +209,36 @@ export class Session extends Progress {
 
   /**
    * Runs `operation` with the request in `sharedWords`. Returns its response, or `undefined` if
-   * that will arrive at `handler` instead.
+   * that will arrive at the active body instead.
    */
-  submitOperation(operation: number, handler: StepHandler): WordBuffer | undefined {
-    const response = this.#callAddon(operation);
-    if (!response) this.#steps.push(handler);
-    return response;
-  }
-
-  #callAddon(operation: number): WordBuffer | undefined {
+  submitOperation(operation: number): WordBuffer | undefined {
     const result = submit(this.id, operation, sharedWords.memory, sharedWords.index);
     sharedWords.index = 0;
-    if (typeof result !== "boolean") return new WordBuffer(result);
+    if (typeof result !== "boolean") return new WordBuffer(checkNativeResult(result));
     return result ? sharedWords : undefined;
+  }
+
+  get #nextBatchIndex(): number {
+    return this.#endedBatchCount + this.#batches.size;
+  }
+
+  /** As `submitOperation`, for a batch. Its response always arrives at `batch`. */
+  submitBatch(operation: number, batch: StepHandler): void {
+    const index = this.#nextBatchIndex;
+    sharedWords.writeNumber(index);
+    this.#batches.set(index, batch);
+    const refusal = this.submitOperation(operation);
+    if (!refusal) return;
+    this.#batches.delete(index);
+    batch.handleResponse(refusal);
+  }
+
+  /** Returns whether the addon has received `batch`, whose start was interrupted. If not, forgets it. */
+  recoverBatch(batch: StepHandler): boolean {
+    if (this.#isReleased) return false;
+    const count = this.native.getBatchCount();
+    this.#batches.delete(count);
+    return this.#batches.get(count - 1) === batch;
   }
 
   recordCommitted(sequence: number): void {
@@ -214,9 +248,7 @@ export class Session extends Progress {
   #updateBusy(): void {
     const hasWork = this.#tasks.length > 0 || !this.#isIdle;
     const isBusy = hasWork || (this.flushed < this.committed && !this.stopError);
-    if (isBusy === this.isBusy) return;
-    this.isBusy = isBusy;
-    updateBusyCount(isBusy ? 1 : -1);
+    if (isBusy !== this.isBusy) setBusy(this, isBusy);
   }
 
   handleFlushed(flushed: number): void {
@@ -233,17 +265,19 @@ export class Session extends Progress {
       return;
     }
     for (let response: WordBuffer | undefined = events; response;) {
-      this.#steps.shift()?.handleResponse(response);
-      this.#earlyResponses?.delete(this.#endedBatchCount);
-      this.#endedBatchCount++;
+      const index = this.#endedBatchCount++;
+      const batch = this.#batches.get(index);
+      this.#batches.delete(index);
+      this.#earlyResponses?.delete(index);
+      batch?.handleResponse(response);
       response = this.#earlyResponses?.get(this.#endedBatchCount);
     }
     this.#continueTasks();
   }
 
   pollStep(): void {
-    const response = this.#activeBody && this.#steps.first && this.#callAddon(POLL);
-    if (response) this.#steps.shift()?.handleResponse(response);
+    const response = this.#activeBody && this.submitOperation(POLL);
+    if (response) this.#activeBody?.handleResponse(response);
     this.#continueTasks();
   }
 
@@ -258,7 +292,7 @@ export class Session extends Progress {
     const error = new StoppedError(stop.code, stop.message);
     this.handleFlushed(stop.flushed);
     this.stop(error);
-    if (this.#activeBody?.handleStop(error)) this.#steps.shift();
+    this.#activeBody?.handleStop(error);
     this.pollStep();
   }
 
@@ -266,7 +300,7 @@ export class Session extends Progress {
     if (this.#isReleased) return;
     this.#isReleased = true;
     this.native.release();
-    releaseDatabaseId(this.id);
+    removeListener(this);
     for (const listener of this.stopListeners) listener(error);
     this.stopListeners.clear();
   }

@@ -88,12 +88,12 @@ export class UnhandledCalls {
   }
 
   #deferAction(action: () => void): void {
-    this.#deferredActionCount++;
     setImmediate(() => {
       clearCallbackOrigin();
       this.#deferredActionCount--;
       action();
     });
+    this.#deferredActionCount++;
   }
 
   /** Returns the error of a ticket or a close that began when `reportedCount` was `initialCount`. */

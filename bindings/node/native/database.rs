@@ -1,6 +1,7 @@
 //! The JavaScript object that owns a database, and its methods that are not on the hot path.
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use napi::bindgen_prelude::PromiseRaw;
@@ -8,16 +9,44 @@ use napi::{Env, Result};
 use napi_derive::napi;
 use pagegate::{Database, Error, Outcome, StopReason, TicketId, Timeline, binding};
 
-use crate::error::{CodedResult, Failure, convert_error, spawn_promise};
+use crate::error::{CodedError, CodedResult, Failure, convert_error, spawn_promise};
 use crate::notifier::Notifier;
 use crate::runner::Runner;
 use crate::words::Word;
 
-/// The bits of a database's identifier that are its index in `RUNNERS`. See `lib/event-loop.ts`.
+/// The bits of a database's identifier that are its slot's index. The others count the slot's uses,
+/// so a late event of a released database is not taken for one of the slot's next database.
 const SLOT_MASK: u32 = (1 << 20) - 1;
+const ID_MASK: u32 = (1 << 30) - 1;
 
+// A thread can have several instances of the package's JavaScript, so only this module allocates identifiers.
 thread_local! {
     static RUNNERS: RefCell<Vec<Option<Runner>>> = RefCell::default();
+    /// The next identifier of each free slot.
+    static FREE_IDS: RefCell<VecDeque<u32>> = RefCell::default();
+}
+
+/// Returns the identifier of the new runner, or `None` if every slot is in use.
+fn insert_runner(database: Database, notifier: Arc<Notifier>) -> Option<u32> {
+    RUNNERS.with_borrow_mut(|runners| {
+        let database_id = FREE_IDS.with_borrow_mut(VecDeque::pop_front).or_else(|| {
+            let index = runners.len() as u32;
+            (index <= SLOT_MASK).then(|| runners.push(None)).map(|()| index)
+        })?;
+        let slot = &mut runners[(database_id & SLOT_MASK) as usize];
+        assert!(slot.is_none(), "the slot of database_id {database_id} is in use");
+        *slot = Some(Runner::new(database, database_id, notifier));
+        Some(database_id)
+    })
+}
+
+/// Also returns `None` while the thread's variables are being destroyed.
+fn remove_runner(database_id: u32) -> Option<Runner> {
+    let runner =
+        RUNNERS.try_with(|it| find_slot(&mut it.borrow_mut(), database_id)?.take()).ok()??;
+    let next_id = (database_id + SLOT_MASK + 1) & ID_MASK;
+    let _ = FREE_IDS.try_with(|free_ids| free_ids.borrow_mut().push_back(next_id));
+    Some(runner)
 }
 
 /// Returns `None` once the database has been released. `action` calls no JavaScript.
@@ -54,28 +83,26 @@ pub struct Stop {
 
 #[napi]
 pub struct NativeDatabase {
-    database_id: u32,
+    /// `None` once it has been released.
+    database_id: Cell<Option<u32>>,
     /// Any identifier of this generation.
     ticket_id: TicketId,
     timeline: Timeline,
-    is_released: Cell<bool>,
 }
 
 impl NativeDatabase {
-    pub fn new(database: Database, database_id: u32, notifier: Arc<Notifier>) -> Self {
-        let (ticket_id, index) = (database.ticket().id(), (database_id & SLOT_MASK) as usize);
-        let timeline = database.get_timeline();
-        RUNNERS.with_borrow_mut(|runners| {
-            runners.resize_with(runners.len().max(index + 1), || None);
-            runners[index] = Some(Runner::new(database, database_id, notifier));
-        });
-        Self { database_id, ticket_id, timeline, is_released: Cell::new(false) }
+    pub fn new(database: Database, notifier: Arc<Notifier>) -> Self {
+        let (ticket_id, timeline) = (database.ticket().id(), database.get_timeline());
+        Self { database_id: Cell::new(insert_runner(database, notifier)), ticket_id, timeline }
+    }
+
+    fn read_runner<T>(&self, read: impl FnOnce(&mut Runner) -> T) -> CodedResult<T> {
+        let value = self.database_id.get().and_then(|id| with_runner(id, read));
+        value.ok_or_else(|| convert_error(StopReason::Closed.into()))
     }
 
     fn read_database<T>(&self, read: impl FnOnce(&Database) -> T) -> CodedResult<T> {
-        let read = || with_runner(self.database_id, |runner| read(&runner.database));
-        let value = (!self.is_released.get()).then(read).flatten();
-        value.ok_or_else(|| convert_error(StopReason::Closed.into()))
+        self.read_runner(|runner| read(&runner.database))
     }
 
     fn spawn_operation<
@@ -110,12 +137,21 @@ impl NativeDatabase {
     /// Frees the database and its connection.
     #[napi(catch_unwind)]
     pub fn release(&self) {
-        if !self.is_released.replace(true) {
-            let take_runner = |runners: &RefCell<Vec<_>>| {
-                find_slot(&mut runners.borrow_mut(), self.database_id)?.take()
-            };
-            drop(RUNNERS.try_with(take_runner));
-        }
+        drop(self.database_id.take().and_then(remove_runner));
+    }
+
+    /// Returns the key of the database's operations and events.
+    #[napi]
+    pub fn get_id(&self) -> Result<u32, &'static str> {
+        let message =
+            || format!("one thread cannot have more than {} open databases", SLOT_MASK + 1);
+        self.database_id.get().ok_or_else(|| CodedError::new("USAGE", message()))
+    }
+
+    /// Returns the index that the next batch must have.
+    #[napi]
+    pub fn get_batch_count(&self) -> Result<f64, &'static str> {
+        self.read_runner(|runner| runner.batch_count as f64)
     }
 
     /// Stops the generation, after a flush, because a required call was refused.
@@ -124,11 +160,11 @@ impl NativeDatabase {
         let _ = self.read_database(binding::stop_after_calls);
     }
 
-    /// Throws if the generation has stopped or is being closed.
+    /// Returns true, or throws if the generation has stopped or is being closed.
     #[napi]
-    pub fn check_running(&self) -> Result<(), &'static str> {
+    pub fn check_running(&self) -> Result<bool, &'static str> {
         let reason = self.read_database(Database::get_stop_reason)?;
-        reason.map_or(Ok(()), |reason| Err(convert_error(reason.into())))
+        reason.map_or(Ok(true), |reason| Err(convert_error(reason.into())))
     }
 
     #[napi]

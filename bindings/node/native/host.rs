@@ -127,7 +127,6 @@ impl NativeHost {
     pub fn open<'env>(
         &self,
         env: &'env Env,
-        database_id: u32,
         name: String,
         create: bool,
         epoch: Option<BigInt>,
@@ -142,9 +141,7 @@ impl NativeHost {
                 None => host.open_with(&name, options).await,
             }
         };
-        spawn_promise(env, future, move |database| {
-            NativeDatabase::new(database, database_id, notifier)
-        })
+        spawn_promise(env, future, move |database| NativeDatabase::new(database, notifier))
     }
 
     #[napi]

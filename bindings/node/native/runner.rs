@@ -6,6 +6,10 @@
 //! Invariants, which `lib/session.ts` keeps and this module checks:
 //! 1. Between `BEGIN` and `COMMIT` or `ROLL_BACK`, a body holds the lease. It is in `body` or in `step`.
 //! 2. A statement runs on this thread only if the lease has pinned every page.
+//! 3. Batches arrive in the order of the indexes that JavaScript has given them.
+//!
+//! V8 can terminate JavaScript before it has read a response. It then repeats `COMMIT` or
+//! `ROLL_BACK`, which gives the same response again, or sends `ABANDON` in place of any other.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -31,6 +35,7 @@ const ROLL_BACK: u32 = 3;
 const RUN_BATCH: u32 = 4;
 const RUN_AUTOCOMMIT: u32 = 5;
 const POLL: u32 = 6;
+const ABANDON: u32 = 7;
 const IS_REQUIRED: u32 = 8;
 const NEEDS_LOCAL: u32 = 16;
 pub const OPERATION_MASK: u32 = 7;
@@ -78,7 +83,11 @@ pub struct Runner {
     step: Option<Pin<Box<dyn Future<Output = StepOutput>>>>,
     waker: Waker,
     notifier: Arc<Notifier>,
-    batch_count: u64,
+    /// Set once the last body's `COMMIT` or `ROLL_BACK` has arrived.
+    is_ending: bool,
+    /// The response to that operation, once it has one.
+    end_response: Writer,
+    pub batch_count: u64,
     pub database_id: u32,
     pub database: Database,
     pub working_set: WorkingSet,
@@ -94,6 +103,8 @@ impl Runner {
             step: None,
             waker,
             notifier,
+            is_ending: false,
+            end_response: Writer::default(),
             batch_count: 0,
             database_id,
             database,
@@ -105,7 +116,14 @@ impl Runner {
     pub fn run_operation(&mut self, operation: u32, request: &[Word], response: &mut Writer) {
         response.0.clear();
         let is_required = operation & IS_REQUIRED != 0;
-        let result = match operation & OPERATION_MASK {
+        let kind = operation & OPERATION_MASK;
+        let is_end = matches!(kind, COMMIT | ROLL_BACK);
+        let is_repeated = is_end && std::mem::replace(&mut self.is_ending, true);
+        if is_repeated && !self.end_response.0.is_empty() {
+            return response.0.clone_from(&self.end_response.0);
+        }
+        let result = match kind {
+            _ if is_repeated => self.poll_step(response),
             BEGIN => self.begin_body(is_required, operation & NEEDS_LOCAL != 0, request, response),
             RUN_STATEMENT => self.run_statement(request, response),
             COMMIT => self.commit_body(response),
@@ -114,14 +132,21 @@ impl Runner {
             RUN_BATCH => self.submit_batch(BatchKind::Transaction, request),
             RUN_AUTOCOMMIT => self.submit_batch(BatchKind::Autocommit, request),
             POLL => self.poll_step(response),
+            ABANDON => {
+                self.abandon_body();
+                Ok(())
+            }
             _ => Err(build_malformed_failure()),
         };
         result.unwrap_or_else(|failure| write_failure(response, failure));
+        if is_end {
+            self.end_response.0.clone_from(&response.0);
+        }
     }
 
-    /// Rolls back a body whose operation has panicked.
+    /// Rolls back a body whose operation has panicked or was interrupted. One that is ending may commit.
     pub fn abandon_body(&mut self) {
-        self.body = None;
+        (self.body, self.step) = (None, None);
     }
 
     fn take_body(&mut self) -> Result<BodyLease, Failure> {
@@ -156,6 +181,8 @@ impl Runner {
         response: &mut Writer,
     ) -> Result<(), Failure> {
         assert!(self.body.is_none() && self.step.is_none(), "a body began during another call");
+        self.is_ending = false;
+        self.end_response.0.clear();
         let queue_duration = Duration::from_micros(Reader(request).read_integer()?.max(0) as u64);
         let prepare_lease = move |mut lease: Lease| {
             lease.add_queue_duration(queue_duration);
@@ -223,7 +250,12 @@ impl Runner {
         Ok(())
     }
 
+    /// `request` ends with the batch's index.
     fn submit_batch(&mut self, kind: BatchKind, request: &[Word]) -> Result<(), Failure> {
+        let (index, request) = request.split_last().ok_or_else(build_malformed_failure)?;
+        if f64::from_bits(*index) != self.batch_count as f64 {
+            return Err(build_malformed_failure());
+        }
         let destination = (self.notifier.clone(), self.database_id, self.batch_count);
         Batch::submit(&self.database, kind, request, destination);
         self.batch_count += 1;

@@ -372,6 +372,28 @@ test("a worker can load the addon after the only other one has ended", async () 
   await checkStoredRow("second");
 });
 
+test("two instances of the package that share the addon keep their databases apart", async () => {
+  await runProgram("cp", ["-al", "node_modules/pagegate", "node_modules/linked"], { cwd });
+  const ending = `
+    const other = await (await (await import("linked")).Host.connect()).openOrCreate("instances/other");
+    await other.executeScript("CREATE TABLE saved AS SELECT 1 AS n").durable();
+    const calls = [db, other].map((it) => it.transaction((tx) => tx.get("SELECT n FROM saved")));
+    for (const call of calls) console.log((await call).getValueWithoutDurability().n);`;
+  assert.equal((await runNode(writeProgram("instances", ending))).stdout, "42\n1\n");
+});
+
+test("a method of the addon that returns nothing, as in a terminated worker, has failed", async () => {
+  const statements = `
+    const { createRequire } = await import("node:module");
+    const addonName = "pagegate." + process.platform + "-" + process.arch + ".node";
+    const { NativeDatabase } = createRequire(import.meta.url)("./node_modules/pagegate/dist/" + addonName);
+    for (const name of ["confirmOwnership", "checkRunning", "close"]) NativeDatabase.prototype[name] = () => undefined;
+    await recordResult(db.confirmOwnership());
+    await recordResult(db.ticket());
+    await recordResult(db.close());`;
+  assert.deepEqual(await collectResults("no-result", statements), Array(3).fill("INTERRUPTED"));
+});
+
 test("an unreachable host ends its threads once its databases are closed", async () => {
   const source = `
     import { readdirSync, readFileSync } from "node:fs";
