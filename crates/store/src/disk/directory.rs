@@ -73,6 +73,15 @@ impl Directory {
         self.run(Operation::List, ".", || self.reserve.refill(&*self.disk, reserve_bytes))
     }
 
+    /// See [`Disk::generate_secret`].
+    pub(crate) fn generate_secret(&self, seed: u64) -> Result<u64, StorageError> {
+        self.disk.generate_secret(seed).map_err(|error| {
+            StorageError::Fatal(format!(
+                "cannot get random bytes from the operating system: {error}"
+            ))
+        })
+    }
+
     fn run<T>(
         &self,
         operation: Operation,

@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use rand::TryRng;
+use rand::rngs::SysRng;
 use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, StatxFlags};
 use rustix::io::Errno;
 
@@ -132,6 +134,10 @@ impl Disk for DirectoryDisk {
         // A file system without an inode table, such as Btrfs, reports a total of 0.
         let inode_count = if statistics.f_files == 0 { u64::MAX } else { statistics.f_favail };
         Ok(FreeSpace { bytes: statistics.f_bavail * statistics.f_frsize, inode_count })
+    }
+
+    fn generate_secret(&self, _seed: u64) -> io::Result<u64> {
+        SysRng.try_next_u64().map_err(io::Error::other)
     }
 
     fn format_path(&self, name: &str) -> String {

@@ -48,6 +48,12 @@ pub trait Disk: Send + Sync {
     fn sync_directory(&self) -> io::Result<()>;
     fn get_free_space(&self) -> io::Result<FreeSpace>;
 
+    /// Returns random bits that nothing outside the data directory reveals. A simulated disk derives
+    /// them from `seed`, so that its runs repeat.
+    fn generate_secret(&self, seed: u64) -> io::Result<u64> {
+        Ok(!seed)
+    }
+
     /// Returns the path of `name` for messages.
     fn format_path(&self, name: &str) -> String {
         name.to_owned()

@@ -18,6 +18,18 @@ pub(crate) const HEADER_BYTES: usize = 40;
 /// The memory that a record takes beside its patches, until a checkpoint.
 const ENTRY_MEMORY_BYTES: usize = 32;
 
+/// The high 16 bits of each secret `start_nonce`. An extent without them has its writer's process
+/// nonce, which the status shows, so a stored blob may contain headers with it.
+const SECRET_NONCE_TAG: u64 = 0xc7a1;
+
+pub(super) fn build_start_nonce(secret: u64) -> u64 {
+    SECRET_NONCE_TAG << 48 | secret & (u64::MAX >> 16)
+}
+
+pub(super) fn is_secret_nonce(start_nonce: u64) -> bool {
+    start_nonce >> 48 == SECRET_NONCE_TAG
+}
+
 /// Returns what a frame of `length` bytes counts towards `checkpoint_wal_bytes`: its size on disk
 /// or in memory, whichever is larger. Memory and replay time thus stay bounded for small entries.
 pub(crate) fn compute_frame_charge(length: usize, entry_count: u32) -> u64 {
@@ -37,7 +49,7 @@ pub(super) struct Cursor {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct FrameHeader {
-    /// Random for each start of the process, so users' data cannot pass for a header either.
+    /// Random for each start of the process, and secret, so users' data cannot pass for a header.
     pub start_nonce: u64,
     /// The WAL below this LSN was synced when the frame was written.
     pub first_lsn: u64,

@@ -16,6 +16,8 @@
 //!    copies of the root have dropped its extents.
 //! 4. A bad frame is a torn tail if it is in the open extent, can be read, and neither a later
 //!    frame, the root nor the anchor states that it was synced. Any other is damage.
+//! 5. Bodies hold users' data. A frame without an intact predecessor is therefore applied only if
+//!    its extent's nonce is secret.
 
 mod entry;
 mod frame;

@@ -5,7 +5,9 @@ use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
 use pagegate_replication::replica::Change;
 
 use super::entry::decode_changes;
-use super::frame::{Cursor, FrameHeader, HEADER_BYTES, compute_frame_charge};
+use super::frame::{
+    Cursor, FrameHeader, HEADER_BYTES, build_start_nonce, compute_frame_charge, is_secret_nonce,
+};
 use super::root::{Extent, RootFiles, WalRoot};
 use super::{MAX_COUNTER, WalAnchor, WalWriter, format_segment_name};
 use crate::{BLOCK_BYTES, DataFile, Directory, StorageError, StorageOptions};
@@ -74,16 +76,17 @@ pub fn replay_wal(
 }
 
 impl Replay {
-    /// Closes the WAL after the frames that were replayed, and continues it. `start_nonce` must be
-    /// random at each start.
+    /// Closes the WAL after the frames that were replayed, and continues it. `seed` must differ at
+    /// each start, and need not be secret.
     pub fn open_writer(
         self,
         options: &StorageOptions,
-        start_nonce: u64,
+        seed: u64,
     ) -> Result<WalWriter, StorageError> {
         let Self { directory, root_files, mut root, tail, has_damage, next_lsn, .. } = self;
         root.resumed_lsn = next_lsn;
         let tail = tail.filter(|(_, end, _)| !has_damage && end.lsn == next_lsn);
+        let start_nonce = build_start_nonce(directory.generate_secret(seed)?);
         WalWriter::open(directory, options, start_nonce, (root_files, root), tail)
     }
 
@@ -119,7 +122,13 @@ impl Replay {
                 Err(StorageError::Damaged(reason)) => Some(reason),
                 Err(error) => return Err(error),
             };
-            let later = reader.find_later_frame(run.end)?;
+            let mut later = reader.find_later_frame(run.end)?;
+            // Only its predecessor's checksum tells a frame with a public nonce from a stored blob.
+            // One without a predecessor may show that a synced frame is lost, but is never applied.
+            if later.take_if(|_| !is_secret_nonce(extent.start_nonce)).is_some() {
+                let offset = run.end.offset;
+                self.report_damage(&format!("{name} may lack a synced frame at {offset}"));
+            }
             let synced_lsn = later.map_or(extent.end.lsn, |later| later.lsn);
             let is_covered = later.is_some() && synced_lsn <= self.root.trimmed_lsn;
             match damage {
@@ -252,9 +261,12 @@ impl SegmentReader {
 
     /// Returns the start of the first frame that was written after the one that follows `cursor`.
     fn find_later_frame(&mut self, cursor: Cursor) -> Result<Option<Cursor>, StorageError> {
+        // Each entry takes at least one byte, so a header with a higher LSN is no frame of this extent.
+        let later_lsns =
+            cursor.lsn + 1..=cursor.lsn + self.end_offset.saturating_sub(cursor.offset);
         for offset in (cursor.offset..self.end_offset).step_by(BLOCK_BYTES) {
             match self.read_header(offset) {
-                Ok(Some(header)) if header.first_lsn > cursor.lsn => {
+                Ok(Some(header)) if later_lsns.contains(&header.first_lsn) => {
                     return Ok(Some(header.get_start(offset)));
                 }
                 Ok(_) | Err(StorageError::Damaged(_)) => {}

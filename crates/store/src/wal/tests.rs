@@ -196,6 +196,68 @@ fn a_frame_with_a_valid_checksum_that_does_not_decode_is_damage() {
     assert_eq!(model.restart_with(|_| ()), (true, Vec::new()));
 }
 
+/// Returns a valid frame with one change, whose writer would have had `start_nonce`.
+fn forge_frame(start_nonce: u64, first_lsn: u64) -> Vec<u8> {
+    let mut body = Vec::new();
+    encode_change(&build_change(99, 10), &mut body);
+    let header = frame::FrameHeader {
+        start_nonce,
+        first_lsn,
+        body_length: body.len() as u64,
+        entry_count: 1,
+        previous_checksum: 0,
+        body_checksum: compute_checksum(&body),
+    };
+    let mut frame = [&header.encode()[..], &body].concat();
+    frame.resize(BLOCK_BYTES, 0);
+    frame
+}
+
+/// Appends `frame` to `wal-0`, where a recycled segment has the bodies of its old frames.
+fn append_stale_block(frame: Vec<u8>) -> impl FnOnce(&mut Files) {
+    |files| files.get_mut("wal-0").unwrap().extend(frame)
+}
+
+#[test]
+fn a_blob_with_the_process_nonce_is_no_frame() {
+    let result = Model::with_frames(2).restart_with(append_stale_block(forge_frame(1, 3)));
+    assert_eq!(result, (false, Vec::new()));
+}
+
+#[test]
+fn the_start_nonce_on_a_real_disk_does_not_follow_from_the_process_nonce() {
+    let read_start_nonce = || {
+        let path = tempfile::tempdir().unwrap();
+        let directory = Directory::new(Arc::new(crate::DirectoryDisk::lock(path.path()).unwrap()));
+        let replay = replay_wal(&directory, create_wal(&directory, 7).unwrap(), |_, _| ()).unwrap();
+        open_writer(replay, 1).append_frame(0, 1, &mut vec![0; HEADER_BYTES + 1]).unwrap();
+        directory.read_file("wal-0").unwrap()[..8].to_vec()
+    };
+    assert_ne!(read_start_nonce(), read_start_nonce());
+}
+
+#[test]
+fn a_wal_with_a_public_nonce_replays_only_its_chain_of_frames() {
+    const PUBLIC_NONCE: u64 = 0x1234_5678_9abc_def0;
+    let build_model = || {
+        let mut model = Model::new();
+        let directory = open_directory(&model.disk);
+        let (files, root) = RootFiles::read(&directory, 7).unwrap();
+        let (options, root) = (StorageOptions::default(), (files, root.unwrap()));
+        model.writer = WalWriter::open(directory, &options, PUBLIC_NONCE, root, None).unwrap();
+        (0..3).for_each(|_| model.append_frame(&[100]));
+        model
+    };
+    build_model().assert_clean_restart();
+    let restart_with_blob = |first_lsn| {
+        build_model().restart_with(append_stale_block(forge_frame(PUBLIC_NONCE, first_lsn)))
+    };
+    assert_eq!(restart_with_blob(1 << 40), (false, Vec::new()));
+    // It could be a frame whose predecessor's write was lost.
+    assert_eq!(restart_with_blob(4), (true, Vec::new()));
+    assert_eq!(build_model().restart_with(flip_bit("wal-0", BLOCK_BYTES)), (true, vec![1, 2]));
+}
+
 #[test]
 fn a_header_holds_a_body_length_above_4_gib() {
     let header = frame::FrameHeader {
