@@ -273,7 +273,12 @@ fn build_merges(
                 } else {
                     other_segment
                 };
-            MergeGroup { inputs, level, segment }
+            MergeGroup {
+                has_every_layer: inputs.len() == entry.layers.len(),
+                inputs,
+                level,
+                segment,
+            }
         };
         let groups = ranges.into_iter().map(build_group).collect();
         let (copy_number, page_count) = (entry.copy_number, count_pages(entry.base.file_size));

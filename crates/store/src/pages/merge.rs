@@ -12,6 +12,8 @@ use crate::{Directory, StorageError};
 pub(crate) struct MergeGroup {
     pub inputs: Vec<Layer>,
     pub level: u8,
+    /// Whether `inputs` are all layers of the database.
+    pub has_every_layer: bool,
     pub segment: FileId,
 }
 
@@ -19,7 +21,8 @@ pub(crate) struct MergeGroup {
 pub(crate) struct Merge {
     pub database: DatabaseId,
     pub copy_number: u64,
-    /// Later pages are dropped. A file that grows over them again resets them.
+    /// Later pages are dropped. A file that grows over them again resets them. Beneath that reset,
+    /// the patches that other layers keep of such a page may have a gap.
     pub page_count: u32,
     pub groups: Vec<MergeGroup>,
 }
@@ -38,7 +41,9 @@ impl Merge {
             let stack = Stack::read(source, self.database, &group.inputs)?;
             let mut writer = LayerWriter::new(output.get_file(group.segment), self.database);
             stack.copy_pages(source, self.page_count, &mut writer)?;
-            match writer.mismatched_page {
+            // A layer above the group may reset the page, which makes a gap in its patches harmless.
+            // The writer keeps such patches apart, and reads and the scrub verify the live page.
+            match writer.mismatched_page.filter(|_| group.has_every_layer) {
                 Some(page_index) => Err(PageError::Mismatch(page_index)),
                 None => Ok(writer.finish(group.level)?),
             }

@@ -82,8 +82,21 @@ impl Model {
 
     fn build_merge(&self, range: std::ops::Range<usize>, segment: FileId) -> Merge {
         let inputs = self.entry.layers[range].to_vec();
-        let groups = vec![MergeGroup { level: inputs[0].level, inputs, segment }];
+        let has_every_layer = inputs.len() == self.entry.layers.len();
+        let groups = vec![MergeGroup { level: inputs[0].level, has_every_layer, inputs, segment }];
         Merge { database: self.id, copy_number: 0, page_count: self.pages.len() as u32, groups }
+    }
+
+    fn merge_layers(
+        &mut self,
+        directory: &Directory,
+        range: std::ops::Range<usize>,
+        segment: FileId,
+    ) -> Result<(), PageError> {
+        let merges = [self.build_merge(range.clone(), segment)];
+        let outputs = run_merges(directory, &merges).unwrap().0.remove(0)?;
+        self.entry.replace_layers(range, outputs[0]);
+        Ok(())
     }
 
     fn read_view<T>(
@@ -101,23 +114,30 @@ impl Model {
 
 #[test]
 fn any_folds_and_merges_give_the_same_pages_and_changes() {
-    for seed in 0..8 {
+    // Some files have several windows of pages.
+    check_folds_and_merges(8, 12, 1200);
+}
+
+#[test]
+fn any_folds_and_merges_keep_a_file_that_shrinks_and_grows() {
+    check_folds_and_merges(100, 60, 12);
+}
+
+fn check_folds_and_merges(seed_count: u64, step_count: u64, page_limit: usize) {
+    for seed in 0..seed_count {
         let (directory, random) =
             (Directory::new(Arc::new(MemoryDisk::default())), &mut StdRng::seed_from_u64(seed));
         let (mut model, mut versions) = (Model::new(1), vec![(0, Vec::new())]);
-        for step in 0..12 {
-            // Some files have several windows of pages.
+        for step in 0..step_count {
             let page_count =
-                if step % 3 == 0 { random.random_range(1..1200) } else { model.pages.len() };
+                if step % 3 == 0 { random.random_range(1..page_limit) } else { model.pages.len() };
             let lists = (0..3).map(|_| model.change_pages(page_count, 40, random)).collect();
             assert_eq!(model.fold_lists(&directory, lists), None);
             versions.push((model.log_index, model.pages.clone()));
             if random.random() {
                 let start = random.random_range(0..model.entry.layers.len());
                 let range = start..random.random_range(start + 1..=model.entry.layers.len());
-                let merges = [model.build_merge(range.clone(), to_segment(1000 + step))];
-                let outputs = run_merges(&directory, &merges).unwrap().0.remove(0).unwrap();
-                model.entry.replace_layers(range, outputs[0]);
+                model.merge_layers(&directory, range, to_segment(1000 + step)).unwrap();
             }
             assert!(model.entry.is_well_formed());
             verify_layers(&mut Source::new(&directory), model.id, &model.entry).unwrap();
@@ -197,6 +217,25 @@ fn patches_that_do_not_fit_each_other_are_both_kept() {
         model.read_view(&directory, |view| view.read_pages(&PageSelection::Listed(vec![index])))
     };
     assert!(matches!((read_page(0), read_page(1)), (Ok(_), Err(PageError::Mismatch(1)))));
+}
+
+#[test]
+fn a_patch_that_does_not_fit_a_live_page_is_found_after_any_merge() {
+    let (directory, random) =
+        (Directory::new(Arc::new(MemoryDisk::default())), &mut StdRng::seed_from_u64(0));
+    let mut model = Model::new(1);
+    for page_count in [2, 3] {
+        let lists = vec![model.change_pages(page_count, 0, random)];
+        model.fold_lists(&directory, lists);
+    }
+    model.pages[2][3000] ^= 1;
+    let lists = vec![model.change_pages(3, 20, random)];
+    assert_eq!(model.fold_lists(&directory, lists), None);
+    model.merge_layers(&directory, 1..3, to_segment(100)).unwrap();
+    let result = verify_layers(&mut Source::new(&directory), model.id, &model.entry);
+    assert!(matches!(result, Err(PageError::Mismatch(2))), "{result:?}");
+    let result = model.merge_layers(&directory, 0..2, to_segment(101));
+    assert!(matches!(result, Err(PageError::Mismatch(2))), "{result:?}");
 }
 
 #[test]
