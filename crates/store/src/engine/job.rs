@@ -312,7 +312,11 @@ fn scrub_entries(
     source.preload(entries.iter().flat_map(|scrubbed| scrubbed.entry.iter_extents()));
     let scrub = |scrubbed: ScrubbedEntry| {
         let (database, entry) = (scrubbed.database, &scrubbed.entry);
-        let layers = pass_on_fatal(pages::verify_layers(&mut source, database, entry))?;
+        let views = scrubbed.mismatch_check.as_ref().map_or(&[][..], |check| &check.views);
+        let layers = pass_on_fatal(
+            pages::verify_layers(&mut source, database, entry)
+                .and_then(|()| pages::verify_views(&mut source, &entry.layers, views)),
+        )?;
         let mut tails = entry.tail.iter();
         match tails.try_for_each(|tail| pages::read_tail(&mut source, database, tail).map(drop)) {
             Err(error @ StorageError::Fatal(_)) => Err(error),

@@ -92,7 +92,7 @@ impl Engine {
             inventory,
             committer,
             compactor,
-            scrubber: Scrubber::default(),
+            scrubber: Scrubber::new(replica),
             is_removing: false,
             reads: VecDeque::new(),
             next_commit: Duration::ZERO,
@@ -160,9 +160,7 @@ impl Engine {
             return Some(job);
         }
         // The scrub comes first, so that a caller can check the stored entries without changing any.
-        let scrubbed = self.scrubber.take_entries(replica, &self.inventory, &self.options, now);
-        let scrub_pace = DiskPace::new(self.options.scrub_bytes_per_s, Duration::from_secs(1));
-        let reading_task = (scrubbed.map(|entries| (Task::Scrub(entries), Some(scrub_pace))))
+        let reading_task = (self.take_scrub(replica, now))
             .or_else(|| Some((self.take_digest(replica, now)?, None)))
             .or_else(|| self.take_merges(replica, outbox, free_disk_bytes, now));
         if let Some((task, pace)) = reading_task {
@@ -174,6 +172,18 @@ impl Engine {
                 Some((self.take_commit(outbox, now)?, self.select_pace(outbox, COMMIT_BYTES_PER_S)))
             })?;
         Some(Job { task, _guard: None, pace: Some(pace) })
+    }
+
+    fn take_scrub(&mut self, replica: &Replica, now: Duration) -> Option<(Task, Option<DiskPace>)> {
+        let Self { scrubber, inventory, options, .. } = self;
+        let (entries, bytes_per_s) = match scrubber.take_mismatch_check(replica, inventory, now) {
+            Some(entries) => (entries, options.repair_bytes_per_s.get()),
+            None => (
+                scrubber.take_entries(replica, inventory, options, now)?,
+                options.scrub_bytes_per_s,
+            ),
+        };
+        Some((Task::Scrub(entries), Some(DiskPace::new(bytes_per_s, Duration::from_secs(1)))))
     }
 
     /// Returns the pace of `bytes_per_s`, unless the disk or the WAL needs the space soon.
@@ -338,7 +348,7 @@ impl Engine {
             Outcome::Remove => self.is_removing = false,
             Outcome::Scrub(results) => {
                 self.scrubber.is_running = false;
-                results.into_iter().for_each(|result| self.complete_scrub(result, replica));
+                results.into_iter().for_each(|result| self.complete_scrub(result, replica, now));
             }
         }
     }
@@ -376,7 +386,7 @@ impl Engine {
         }
     }
 
-    fn complete_scrub(&mut self, result: ScrubResult, replica: &mut Replica) {
+    fn complete_scrub(&mut self, result: ScrubResult, replica: &mut Replica, now: Duration) {
         let ScrubResult { scrubbed, layers, tail } = result;
         let (id, copy_number) = (scrubbed.database, scrubbed.entry.copy_number);
         let current = self.inventory.get_entry(id);
@@ -398,6 +408,16 @@ impl Engine {
             count_branch("scrub: damage was transient");
             tracing::warn!(database = %id, "pages that could not be read are intact again");
             self.checkpointer.request_capture(id, true);
+        }
+        if let Some(check) = scrubbed.mismatch_check {
+            if layers.is_ok() && is_current && replica.retract_mismatch(id, copy_number, check.head)
+            {
+                tracing::warn!(database = %id, "mismatched pages pass every check; using them again");
+                self.checkpointer.request_capture(id, true);
+            } else if matches!(layers, Ok(()) | Err(PageError::Storage(StorageError::Retryable(_))))
+            {
+                self.scrubber.repeat_mismatch_check(id, now);
+            }
         }
         self.handle_read(id, copy_number, layers, replica);
     }

@@ -239,3 +239,21 @@ pub(crate) fn verify_layers(
         if page_index < page_count { build_page(page_index, patches).map(drop) } else { Ok(()) }
     })
 }
+
+/// Builds every page of each of `views`, which have `layers` beneath their patches.
+pub(crate) fn verify_views(
+    source: &mut Source<'_>,
+    layers: &[Layer],
+    views: &[PageView],
+) -> Result<(), PageError> {
+    views.iter().try_for_each(|view| {
+        let stack = Stack::read(source, view.database, layers)?;
+        let pages: Vec<_> = (0..count_pages(view.file_size)).collect();
+        stack.with_recent(&view.patch_groups, |_| true).visit_pages(
+            source,
+            &pages,
+            0,
+            |page_index, patches| build_page(page_index, patches).map(drop),
+        )
+    })
+}

@@ -161,6 +161,36 @@ fn a_patch_that_does_not_fit_its_page_stops_acknowledgements_across_a_restart() 
     assert_eq!(cluster.call_node(0, build_append(&name, batch, 0)), []);
 }
 
+/// Returns the replies of each node to an empty batch on its head.
+fn append_empty_batch(cluster: &mut Cluster, name: &DatabaseName) -> [Vec<Reply>; 3] {
+    let (head, file_size) = (cluster.get_head(0, name), u64::from(PAGE_COUNT) * PAGE_SIZE as u64);
+    let (kind, patches) = (RecordKind::Batch, Default::default());
+    let batch = Record::seal(head.generation, head.position, kind, 99, file_size, patches);
+    [0, 1, 2].map(|index| cluster.call_node(index, build_append(name, batch.clone(), 0)))
+}
+
+#[test]
+fn a_mismatch_in_a_record_outlasts_a_scrub_of_the_intact_layers() {
+    let (mut cluster, name) = start_cluster_with_mismatch();
+    cluster.advance_time(Duration::from_secs(600), 3);
+    assert_eq!(append_empty_batch(&mut cluster, &name), [[], [], []]);
+}
+
+#[test]
+fn a_stored_mismatch_ends_at_a_start_if_every_page_builds() {
+    let (mut cluster, name) = start_cluster_with_mismatch();
+    let mut reset = Vec::new();
+    patch::encode_difference(2, None, &[9; PAGE_SIZE], &mut reset);
+    cluster.append_record(&name, RecordKind::Batch, reset);
+    cluster.run_checkpoints();
+    assert_eq!(append_empty_batch(&mut cluster, &name), [[], [], []]);
+    let mut cluster = Cluster::start(cluster.copy_directories(), 2).unwrap();
+    for replies in append_empty_batch(&mut cluster, &name) {
+        assert!(matches!(replies[..], [Reply::Ack { .. }]), "{replies:?}");
+    }
+    (0..3).for_each(|index| assert_eq!(cluster.get_status(index).incomplete_shards, []));
+}
+
 #[test]
 fn a_page_survives_a_patch_that_does_not_fit_it() {
     let (mut cluster, name) = start_cluster_with_mismatch();
