@@ -7,7 +7,12 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use tempfile::NamedTempFile;
+use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
+use rustix::io::Errno;
+use tempfile::{NamedTempFile, TempPath};
+
+const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
+const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
 
 /// Makes the creations, renames and removals in the directory at `path` durable.
 pub fn sync_directory(path: &Path) -> io::Result<()> {
@@ -36,7 +41,7 @@ pub fn create_directory(path: &Path) -> io::Result<()> {
 /// Who may read a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
-    /// The mode of the file that it replaces, and otherwise 0644 less the umask.
+    /// The mode and the ACL of the file that it replaces, and otherwise 0644 less the umask.
     Inherited,
     /// Mode 0600.
     Private,
@@ -63,6 +68,7 @@ impl Replacement {
             let has_same_group = fchown(&file, None, Some(previous.gid())).is_ok();
             let _ = fchown(&file, Some(previous.uid()), None);
             if access == Access::Inherited {
+                copy_acl(&target, file.as_file())?;
                 let mode = previous.mode() & if has_same_group { 0o777 } else { 0o707 };
                 file.as_file().set_permissions(Permissions::from_mode(mode))?;
             }
@@ -82,9 +88,45 @@ impl Replacement {
 
     /// Replaces the target atomically and durably.
     pub fn commit(self) -> io::Result<()> {
+        self.sync()?.commit()
+    }
+
+    /// Makes the contents of the temporary file durable, and closes it.
+    pub fn sync(self) -> io::Result<SyncedReplacement> {
         self.get_file().sync_all()?;
-        self.file.persist(&self.target)?;
+        Ok(SyncedReplacement { path: self.file.into_temp_path(), target: self.target })
+    }
+}
+
+/// A [`Replacement`] that lacks only its rename. It holds no descriptor.
+pub struct SyncedReplacement {
+    path: TempPath,
+    target: PathBuf,
+}
+
+impl SyncedReplacement {
+    /// Replaces the target atomically and durably.
+    pub fn commit(self) -> io::Result<()> {
+        self.path.persist(&self.target)?;
         sync_directory(get_directory(&self.target))
+    }
+}
+
+/// Gives `file` the ACL of the file at `source_path`, or none. With an ACL, the group's bits of a mode
+/// are its mask, so the mode alone would give that access to the file's group or to the users of the
+/// directory's default ACL.
+fn copy_acl(source_path: &Path, file: &File) -> io::Result<()> {
+    let mut acl = vec![0; MAX_ATTRIBUTE_BYTES];
+    let result = match getxattr(source_path, ACL_ATTRIBUTE, &mut acl[..]) {
+        Ok(length) => {
+            return Ok(fsetxattr(file, ACL_ATTRIBUTE, &acl[..length], XattrFlags::empty())?);
+        }
+        Err(Errno::NODATA) => fremovexattr(file, ACL_ATTRIBUTE),
+        Err(error) => Err(error),
+    };
+    match result {
+        Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
+        result => Ok(result?),
     }
 }
 

@@ -38,3 +38,30 @@ fn replacement_follows_a_link_and_never_widens_the_mode() {
         assert_eq!(target.metadata().unwrap().permissions().mode() & 0o777, expected_mode);
     }
 }
+
+#[test]
+fn replacement_has_exactly_the_acl_of_its_target() {
+    use rustix::fs::{XattrFlags, getxattr, setxattr};
+    const ACCESS_ACL: &str = "system.posix_acl_access";
+    // The tag, permissions and id of the owner, a named user, the group, the mask and all others.
+    let entries: [(u16, u16, u32); 5] =
+        [(1, 6, u32::MAX), (2, 4, 1234), (4, 0, u32::MAX), (16, 4, u32::MAX), (32, 0, u32::MAX)];
+    let mut acl = 2u32.to_le_bytes().to_vec();
+    for (tag, permissions, id) in entries {
+        acl.extend(
+            [&tag.to_le_bytes()[..], &permissions.to_le_bytes(), &id.to_le_bytes()].concat(),
+        );
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let paths = ["with-acl", "without-acl"].map(|name| directory.path().join(name));
+    paths.iter().for_each(|path| fs::write(path, "old").unwrap());
+    setxattr(&paths[0], ACCESS_ACL, &acl, XattrFlags::empty()).unwrap();
+    let replace_and_read_acl = |path: &Path| {
+        start_replacement(path, Access::Inherited, "new").commit().unwrap();
+        let mut buffer = [0; 100];
+        getxattr(path, ACCESS_ACL, &mut buffer[..]).ok().map(|length| buffer[..length].to_vec())
+    };
+    assert_eq!(replace_and_read_acl(&paths[0]).as_ref(), Some(&acl));
+    setxattr(directory.path(), "system.posix_acl_default", &acl, XattrFlags::empty()).unwrap();
+    assert_eq!(replace_and_read_acl(&paths[1]), None);
+}

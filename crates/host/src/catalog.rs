@@ -62,7 +62,11 @@ pub(crate) async fn query_status(
     })
 }
 
-pub(crate) async fn list_databases(store: &Arc<StoreClient>) -> Result<Vec<DatabaseInfo>, Error> {
+/// Continues without a shard if `handle_error` accepts its error.
+pub(crate) async fn list_databases(
+    store: &Arc<StoreClient>,
+    mut handle_error: impl FnMut(Error) -> Result<(), Error>,
+) -> Result<Vec<DatabaseInfo>, Error> {
     let mut shards = store.cluster.get_map().iter_shards();
     let mut listings = JoinSet::new();
     let mut databases = Vec::new();
@@ -71,7 +75,10 @@ pub(crate) async fn list_databases(store: &Arc<StoreClient>) -> Result<Vec<Datab
             listings.spawn_on(list_shard(store.clone(), shard), &store.runtime.handle);
         }
         let Some(listing) = listings.join_next().await else { break };
-        databases.extend(join_task(std::future::ready(listing)).await?);
+        match join_task(std::future::ready(listing)).await {
+            Ok(listing) => databases.extend(listing),
+            Err(error) => handle_error(error)?,
+        }
     }
     databases.sort_by(|left, right| left.name.cmp(&right.name));
     Ok(databases)

@@ -145,7 +145,20 @@ impl Host {
     }
 
     pub async fn list(&self) -> Result<Vec<DatabaseInfo>, Error> {
-        catalog::list_databases(self.get_store()?).await
+        catalog::list_databases(self.get_store()?, Err).await
+    }
+
+    /// Returns the databases of the shards that answer, and the error of each other shard.
+    pub async fn list_available(&self) -> Result<(Vec<DatabaseInfo>, Vec<Error>), Error> {
+        let mut errors = Vec::new();
+        let record_error = |error| match error {
+            Error::Unavailable(_) => {
+                errors.push(error);
+                Ok(())
+            }
+            _ => Err(error),
+        };
+        Ok((catalog::list_databases(self.get_store()?, record_error).await?, errors))
     }
 
     pub async fn get_database_status(&self, name: DatabaseName) -> Result<DatabaseStatus, Error> {

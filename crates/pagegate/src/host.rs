@@ -138,11 +138,13 @@ impl Host {
 
     /// Writes database `name` to the SQLite file at `path`, and replaces an existing file
     /// atomically. The copy is a prefix of the durable commits that includes every ticket resolved
-    /// before the call. The owner is not fenced.
+    /// before the call. The owner is not fenced. It waits up to 5 s for every program, this one
+    /// included, to close the target.
     ///
     /// # Errors
-    /// The file is unchanged after [`Error::NotFound`], [`Error::Unavailable`], [`Error::Io`], and
-    /// [`Error::InvalidFile`] for a target with a `-wal` or `-journal` file beside it.
+    /// The file is unchanged after [`Error::NotFound`], [`Error::Unavailable`], and
+    /// [`Error::InvalidFile`] for a target that stays open or has a `-wal` or `-journal` file beside
+    /// it. After [`Error::Io`] it is the previous file or the new one.
     pub async fn export(&self, name: &str, path: impl AsRef<Path>) -> Result<(), Error> {
         files::export_database(&self.inner, name.parse()?, path.as_ref().to_owned()).await
     }

@@ -8,12 +8,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
+use pagegate::binding::{estimate_import_size, list_available_databases};
 use pagegate::{Error, Host};
-use pagegate_protocol::DatabaseName;
+use pagegate_protocol::{DatabaseName, MAX_FILE_SIZE};
 
-use super::connect_host;
-use super::file_names::{decode_file_name, encode_file_name, is_name_file, write_name_file};
+use super::file_names::{choose_paths, decode_file_name, is_name_file, write_name_file};
 use super::output::{format_error, print_diagnostic, print_line};
+use super::{connect_host, connect_host_with};
+use crate::process::listen_for_shutdown;
 
 const CONCURRENT_TRANSFER_COUNT: usize = 8;
 const DATABASE_EXTENSIONS: [&str; 3] = [".db", ".sqlite", ".sqlite3"];
@@ -33,12 +35,36 @@ enum Transfer {
 }
 
 pub async fn import_file(config_path: &Path, path: &Path, name: &DatabaseName) -> Result<()> {
-    import_database(&connect_host(config_path).await?, name, path).await
+    import_database(&connect_importer(config_path, [path]).await?, name, path).await
 }
 
 pub async fn export_file(config_path: &Path, name: &DatabaseName, path: &Path) -> Result<()> {
     ensure!(!path.is_dir(), "{path:?} is a directory; give a file name, or use --recursive");
-    export_database(&connect_host(config_path).await?, name, path).await
+    cancel_at_signal(export_database(&connect_host(config_path).await?, name, path)).await
+}
+
+/// Connects a host whose backlog can hold the largest file of `paths`, so that every export can be
+/// restored with the configuration that wrote its database.
+async fn connect_importer<'a>(
+    config_path: &Path,
+    paths: impl IntoIterator<Item = &'a Path>,
+) -> Result<Host> {
+    let max_size = paths.into_iter().map(estimate_import_size).max().unwrap_or(0);
+    // A commit may fill seven eighths of the backlog, and is slightly larger than its pages.
+    let required_mib = (max_size.min(MAX_FILE_SIZE) * 5 / 4).div_ceil(1 << 20) as usize;
+    connect_host_with(config_path, |config| {
+        config.host_backlog_mib = config.host_backlog_mib.max(required_mib);
+    })
+    .await
+}
+
+/// Drops `export` at SIGINT or SIGTERM, which removes its temporary files.
+async fn cancel_at_signal(export: impl Future<Output = Result<()>>) -> Result<()> {
+    let signal = listen_for_shutdown()?;
+    tokio::select! {
+        result = export => result,
+        () = signal => bail!("the export was interrupted by a signal"),
+    }
 }
 
 /// Imports each file below `directory` as `prefix/` plus its relative path, without its extension.
@@ -46,7 +72,7 @@ pub async fn import_directory(config_path: &Path, directory: &Path, prefix: &str
     let (mut transfers, mut refusals) = (Transfers::new(), Vec::new());
     collect_files(directory, &normalize_prefix(prefix), &mut transfers, &mut refusals)?;
     ensure!(transfers.len() + refusals.len() > 0, "directory {directory:?} has no files");
-    let host = connect_host(config_path).await?;
+    let host = connect_importer(config_path, transfers.values().map(PathBuf::as_path)).await?;
     let host = &host;
     run_transfers("imported", &transfers, refusals, |name, path| async move {
         import_database(host, name, path).await.map(|()| Transfer::Completed)
@@ -59,19 +85,25 @@ pub async fn import_directory(config_path: &Path, directory: &Path, prefix: &str
 pub async fn export_directory(config_path: &Path, prefix: &str, directory: &Path) -> Result<()> {
     let host = connect_host(config_path).await?;
     let prefix = normalize_prefix(prefix);
-    let mut transfers = Transfers::new();
-    for database in host.list().await? {
-        if let Some(relative_name) = database.name.as_str().strip_prefix(&prefix) {
-            let path = directory.join(encode_file_name(relative_name)?);
-            transfers.insert(database.name, path);
-        }
+    let (databases, shard_errors) = list_available_databases(&host).await?;
+    let mut names: Vec<_> = databases.into_iter().map(|database| database.name).collect();
+    names.retain(|name| name.as_str().starts_with(&prefix));
+    if names.is_empty() {
+        let error = shard_errors.into_iter().next().map(anyhow::Error::from);
+        return Err(error.unwrap_or_else(|| anyhow!("no database name starts with {prefix:?}")));
     }
-    ensure!(!transfers.is_empty(), "no database name starts with {prefix:?}");
     pagegate_fs::create_directory(directory)
         .with_context(|| format!("cannot create {directory:?}"))?;
-    check_no_other_database(directory, &transfers.values().map(PathBuf::as_path).collect())?;
+    let relative_names: Vec<_> = names.iter().map(|name| &name.as_str()[prefix.len()..]).collect();
+    let paths = choose_paths(directory, &relative_names)
+        .with_context(|| format!("cannot create files in {directory:?}"))?;
+    let transfers: Transfers = names.into_iter().zip(paths).collect();
+    // Any other file may belong to an unavailable shard. That export fails in the end.
+    if shard_errors.is_empty() {
+        check_no_other_database(directory, &transfers.values().map(PathBuf::as_path).collect())?;
+    }
     let (host, prefix_length) = (&host, prefix.len());
-    run_transfers("exported", &transfers, Vec::new(), |name, path| async move {
+    let export = run_transfers("exported", &transfers, Vec::new(), |name, path| async move {
         write_name_file(path, &name.as_str()[prefix_length..])?;
         match export_database(host, name, path).await {
             Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound(_))) => {
@@ -84,8 +116,16 @@ pub async fn export_directory(config_path: &Path, prefix: &str, directory: &Path
             }
             result => result.map(|()| Transfer::Completed),
         }
-    })
-    .await
+    });
+    let result = cancel_at_signal(export).await;
+    if !shard_errors.is_empty() {
+        let shard_count = shard_errors.len();
+        for error in shard_errors.into_iter().map(Into::into).chain(result.err()) {
+            print_diagnostic(format_args!("error: {}", format_error(&error)));
+        }
+        bail!("the export lacks every database of {shard_count} unavailable shards");
+    }
+    result
 }
 
 /// Fails at the first database file below `directory` that [`collect_files`] would find and that is

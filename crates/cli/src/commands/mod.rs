@@ -157,8 +157,16 @@ fn build_fault(command: FaultCommand) -> Fault {
 
 /// Connects a host without local page files, which needs no writable directory.
 async fn connect_host(config_path: &Path) -> Result<Host> {
+    connect_host_with(config_path, |_| {}).await
+}
+
+async fn connect_host_with(
+    config_path: &Path,
+    configure: impl FnOnce(&mut HostConfig),
+) -> Result<Host> {
     let mut config = load_host_config(config_path)?;
     config.local_file_limit_mib = 0;
+    configure(&mut config);
     Ok(Host::connect(config).await?)
 }
 

@@ -1,11 +1,14 @@
 //! Damaged sources of an import, and targets of an export that are in use.
 
+use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::fs;
 use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use pagegate::rusqlite::Connection;
+use rustix::process::Signal;
 
 use crate::support::command::format_path;
 use crate::support::{TestCluster, wait_until};
@@ -14,6 +17,14 @@ const PAGE_SIZE: usize = 4096;
 
 async fn export_room(cluster: &TestCluster, path: &Path) {
     cluster.build_command(&["export", "room", format_path(path)]).expect_success().await;
+}
+
+/// Returns a copy of the cluster's configuration with `settings` in its `[host]` table.
+fn write_host_config(cluster: &TestCluster, settings: &str) -> PathBuf {
+    let path = cluster.get_config_path().with_file_name("host.toml");
+    let config = fs::read_to_string(cluster.get_config_path()).unwrap();
+    fs::write(&path, format!("{config}\n[host]\n{settings}")).unwrap();
+    path
 }
 
 fn query_value(connection: &Connection) -> i64 {
@@ -56,26 +67,43 @@ async fn import_refuses_zeroed_pages_with_any_schema() {
 }
 
 #[tokio::test]
-async fn idle_reader_sees_each_new_export() {
+async fn export_refuses_a_target_that_a_reader_or_a_copy_has_open() {
+    let cluster = TestCluster::start().await;
+    let paths = ["idle.db", "copied.db", "linked.db"].map(|name| cluster.get_scratch_path(name));
+    let link_path = cluster.get_scratch_path("snapshot.db");
+    cluster.run_sql("room", "CREATE TABLE t AS SELECT 1 AS x").await;
+    for path in &paths {
+        export_room(&cluster, path).await;
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    let previous_bytes = fs::read(&paths[0]).unwrap();
+    fs::hard_link(&paths[2], &link_path).unwrap();
+    let readers = [&paths[0], &paths[2]].map(|path| Connection::open(path).unwrap());
+    assert_eq!(readers.each_ref().map(query_value), [1, 1]);
+    let (mut copied_file, mut copy) = (fs::File::open(&paths[1]).unwrap(), vec![0; PAGE_SIZE]);
+    copied_file.read_exact(&mut copy).unwrap();
+
+    cluster.run_sql("room", "UPDATE t SET x = 2").await;
+    let exports = paths.iter().map(|path| {
+        cluster.build_command(&["export", "room", format_path(path)]).expect_failure("has it open")
+    });
+    futures_util::future::join_all(exports).await;
+    copied_file.read_to_end(&mut copy).unwrap();
+    assert!(copy == previous_bytes && paths.iter().all(|path| fs::read(path).unwrap() == copy));
+
+    drop((readers, copied_file));
+    for path in &paths {
+        export_room(&cluster, path).await;
+        assert_eq!(query_value(&Connection::open(path).unwrap()), 2);
+    }
+    assert_eq!(query_value(&Connection::open(link_path).unwrap()), 1);
+}
+
+#[tokio::test]
+async fn idle_reader_sees_each_export_that_is_copied_over_its_file() {
     let cluster = TestCluster::start().await;
     let [path, copy_path] = ["room.db", "copy.db"].map(|name| cluster.get_scratch_path(name));
     cluster.run_sql("room", "CREATE TABLE t AS SELECT 0 AS x").await;
-    export_room(&cluster, &path).await;
-    let reader = Connection::open(&path).unwrap();
-    for value in 1..4 {
-        assert_eq!(query_value(&reader), value - 1);
-        cluster.run_sql("room", &format!("UPDATE t SET x = {value}")).await;
-        export_room(&cluster, &path).await;
-    }
-    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
-
-    reader.execute_batch("BEGIN").unwrap();
-    assert_eq!(query_value(&reader), 3);
-    let export = cluster.build_command(&["export", "room", format_path(&path)]);
-    export.expect_failure("has a transaction open").await;
-    drop(reader);
-
-    // A program such as `cp` overwrites the reader's file without SQLite's locks.
     let reader = Connection::open(&copy_path).unwrap();
     for value in 4..7 {
         cluster.run_sql("room", &format!("UPDATE t SET x = {value}")).await;
@@ -86,22 +114,57 @@ async fn idle_reader_sees_each_new_export() {
 }
 
 #[tokio::test]
-async fn export_replaces_an_open_file_that_it_must_not_overwrite() {
+async fn terminated_export_leaves_only_its_previous_target() {
     let cluster = TestCluster::start().await;
-    let [path, link_path] = ["room.db", "link.db"].map(|name| cluster.get_scratch_path(name));
+    let directory = cluster.get_scratch_path("copy");
     cluster.run_sql("room", "CREATE TABLE t AS SELECT 1 AS x").await;
-    let previous_text = "not a database".repeat(100);
-    fs::write(&path, &previous_text).unwrap();
-    let (mut file, mut text) = (fs::File::open(&path).unwrap(), String::new());
-    export_room(&cluster, &path).await;
-    file.read_to_string(&mut text).unwrap();
-    assert_eq!(text, previous_text);
+    let export = || cluster.build_command(&["export", "-r", "", format_path(&directory)]);
+    export().expect_success().await;
+    let reader = Connection::open(directory.join("room.db")).unwrap();
+    let command = export().spawn();
+    let count_files = || {
+        fs::read_dir(&directory).unwrap().filter(|it| it.as_ref().unwrap().path().is_file()).count()
+    };
+    wait_until("the transfer has begun", async || count_files() > 1).await;
+    command.send_signal(Signal::TERM);
+    command.wait_for_exit().await.assert_failure("interrupted");
+    assert_eq!((count_files(), query_value(&reader)), (1, 1));
+    drop(reader);
+    export().expect_success().await;
+}
 
-    fs::hard_link(&path, &link_path).unwrap();
-    let snapshot = Connection::open(&link_path).unwrap();
-    cluster.run_sql("room", "UPDATE t SET x = 2").await;
+#[tokio::test]
+async fn directory_export_writes_the_databases_of_the_available_shards_and_fails() {
+    let mut cluster = TestCluster::start_with(|options| options.node_count = 4).await;
+    let (host, directory) = (cluster.connect_host().await, cluster.get_scratch_path("copy"));
+    let mut expected_names = BTreeSet::new();
+    for name in (0..24).map(|index| format!("room-{index}")) {
+        host.open_or_create(&name).await.unwrap().close().await.unwrap();
+        let nodes = host.get_database_status(&name).await.unwrap().nodes;
+        if !(nodes.contains(&0) && nodes.contains(&3)) {
+            expected_names.insert(OsString::from(format!("{name}.db")));
+        }
+    }
+    assert!((1..24).contains(&expected_names.len()));
+    cluster.kill_node(0).unwrap();
+    cluster.kill_node(3).unwrap();
+    let config_path = write_host_config(&cluster, "open_timeout = '5s'");
+    let export = cluster.build_command(&["export", "-r", "", format_path(&directory)]);
+    export.with_cluster(&config_path).expect_failure("unavailable shards").await;
+    let file_names = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(file_names.collect::<BTreeSet<_>>(), expected_names);
+}
+
+#[tokio::test]
+async fn backup_above_the_host_backlog_is_restored() {
+    let cluster = TestCluster::start().await;
+    let path = cluster.get_scratch_path("room.db");
+    cluster.run_sql("room", "CREATE TABLE t AS SELECT 7 AS x, randomblob(6000000) AS y").await;
     export_room(&cluster, &path).await;
-    assert_eq!([&snapshot, &Connection::open(&path).unwrap()].map(query_value), [1, 2]);
+    let config_path = write_host_config(&cluster, "host_backlog_mib = 4");
+    let import = cluster.build_command(&["import", format_path(&path), "restored"]);
+    import.with_cluster(&config_path).expect_success().await;
+    assert_eq!(cluster.run_sql("restored", "SELECT x, length(y) FROM t").await, "7|6000000\n");
 }
 
 #[tokio::test]
@@ -137,11 +200,9 @@ async fn directory_export_skips_a_database_that_is_deleted_meanwhile() {
 async fn commands_without_sql_need_no_cache_directory() {
     let cluster = TestCluster::start().await;
     cluster.run_sql("room", "CREATE TABLE t(x);").await;
-    let config_path = cluster.get_config_path().with_file_name("read-only.toml");
-    let config = fs::read_to_string(cluster.get_config_path()).unwrap();
-    let unusable_directory = config_path.join("cache");
-    fs::write(&config_path, format!("{config}\n[host]\ncache_directory = {unusable_directory:?}"))
-        .unwrap();
+    let unusable_directory = cluster.get_config_path().join("cache");
+    let config_path =
+        write_host_config(&cluster, &format!("cache_directory = {unusable_directory:?}"));
     let path = cluster.get_scratch_path("room.db");
     for arguments in [
         &["list"][..],

@@ -296,11 +296,44 @@ async fn import_keeps_the_locks_of_a_connection_in_this_process() {
     assert!(is_locked());
     host.import(&path, "first").await.unwrap();
     assert!(is_locked());
-
+    let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let targets = descriptors.filter_map(|entry| fs::read_link(entry.path()).ok());
+    assert_eq!(targets.filter(|target| *target == path).count(), 1, "only that of `source`");
     drop(source);
-    host.import(&path, "second").await.unwrap();
-    let mut descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
-    assert!(!descriptors.any(|entry| fs::read_link(entry.path()).is_ok_and(|it| it == path)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_refuses_a_target_that_this_process_has_open_and_keeps_its_lock() {
+    let cluster = TestCluster::start().await;
+    let (host, path) = (cluster.connect_host().await, cluster.get_scratch_path("target.db"));
+    let mut db = host.open_or_create("room").await.unwrap();
+    run_durably(&mut db, &build_seed_sql(1)).await;
+    let reader = create_source(&path, "PRAGMA page_size = 4096");
+    let expected = read_items(&reader).unwrap();
+    reader.execute_batch("BEGIN EXCLUSIVE").unwrap();
+    let result = host.export("room", &path).await;
+    assert!(matches!(result, Err(Error::InvalidFile { .. })), "{result:?}");
+    let shell = std::process::Command::new("sqlite3").arg(&path).arg("DELETE FROM item").output();
+    assert!(String::from_utf8(shell.unwrap().stderr).unwrap().contains("locked"));
+    assert!(read_items(&reader).unwrap() == expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_removes_the_scratch_copies_of_dead_processes_only() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let directories = ["dead", "running"].map(|name| {
+        let directory = cluster.get_scratch_path(format!("pagegate-import-{name}"));
+        fs::create_dir(&directory).unwrap();
+        fs::write(directory.join("import.db"), "pages").unwrap();
+        directory
+    });
+    let lock = fs::File::open(&directories[1]).unwrap();
+    lock.lock().unwrap();
+    let path = cluster.get_scratch_path("source.db");
+    let _source = create_source(&path, "PRAGMA journal_mode = WAL");
+    host.import(&path, "room").await.unwrap();
+    assert_eq!(directories.map(|directory| directory.exists()), [false, true]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

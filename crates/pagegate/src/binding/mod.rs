@@ -22,6 +22,7 @@ use rusqlite::ffi;
 pub use shared::*;
 pub use shared_file::SharedFile;
 
+pub use crate::files::estimate_import_size;
 pub use crate::lease::{Commit, Lease, LeaseRequest};
 use crate::{Database, Error, StopReason, Transaction};
 
@@ -59,6 +60,13 @@ pub fn prefetch_pages(database: &Database) {
 /// Reports each event of a slow call to `observer` too. Only a host's first observer is kept.
 pub fn observe_slow_calls(host: &crate::Host, observer: SlowCallObserver) {
     host.inner.set_slow_call_observer(observer);
+}
+
+/// As [`crate::Host::list`], for the shards that answer. It also returns the error of each other one.
+pub async fn list_available_databases(
+    host: &crate::Host,
+) -> Result<(Vec<crate::DatabaseInfo>, Vec<Error>), Error> {
+    host.inner.list_available().await
 }
 
 /// Takes the next place in the database's queue.

@@ -1,33 +1,43 @@
 //! Checks the structure of a database image before an import publishes it.
 //!
 //! SQLite's pages have no checksums. The check finds damage to the b-trees, the overflow chains and
-//! the freelist, and cannot find a change to the bytes of a stored value.
+//! the freelist, and cannot find a change to the bytes of a stored value. It does not judge values:
+//! whether a row fits a constraint or a full-text index depends on the application's functions and
+//! on its version of SQLite, and an intact backup must never be refused.
 
-use rusqlite::{Connection, ErrorCode, OptionalExtension, ffi};
+use pagegate_vfs::SqliteHeader;
+use rusqlite::{Connection, ErrorCode, ffi};
 
-/// Returns a description of the first damage in `image`, a database in rollback-journal mode.
-pub(super) fn find_damage(image: &[u8]) -> rusqlite::Result<Option<String>> {
-    if image.is_empty() {
-        return Ok(None);
-    }
+/// How the reports of `quick_check` about the structure begin. They precede those about values.
+const STRUCTURE_REPORT_PREFIXES: [&str; 2] = ["*** in database", "wrong # of entries in index"];
+
+/// The first bytes of the interior and the leaf pages of an index or a `WITHOUT ROWID` table.
+const INDEX_PAGE_TYPES: [u8; 2] = [2, 10];
+
+/// Returns a description of the first damage in `image`, a database in rollback-journal mode. It
+/// leaves `image` unchanged.
+pub(super) fn find_damage(image: &mut [u8]) -> rusqlite::Result<Option<String>> {
+    let Some(header) = image.first_chunk().map(SqliteHeader) else { return Ok(None) };
+    let page_types: Vec<u8> = image.iter().step_by(header.get_page_size()).copied().collect();
     let connection = Connection::open_in_memory()?;
-    // SAFETY: `image` outlives the connection, and SQLite neither writes nor frees a read-only buffer.
+    // SAFETY: `image` outlives the connection, and without flags SQLite neither resizes nor frees it.
     let code = unsafe {
-        let (bytes, length) = (image.as_ptr().cast_mut(), image.len() as i64);
-        let flags = ffi::SQLITE_DESERIALIZE_READONLY;
-        ffi::sqlite3_deserialize(
-            connection.handle(),
-            c"main".as_ptr(),
-            bytes,
-            length,
-            length,
-            flags,
-        )
+        ffi::sqlite3_drop_modules(connection.handle(), std::ptr::null_mut());
+        let (bytes, length) = (image.as_mut_ptr(), image.len() as i64);
+        ffi::sqlite3_deserialize(connection.handle(), c"main".as_ptr(), bytes, length, length, 0)
     };
     if code != ffi::SQLITE_OK {
         return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None));
     }
-    match run_checks(&connection) {
+    let result = match check_with_schema(&connection) {
+        // The schema uses a collation or a function that only its application defines, or that it
+        // defines otherwise than SQLite. Then it may not even parse.
+        Err(error) if !is_corruption(&error) || error.to_string().contains(" function") => {
+            check_without_schema(&connection, &page_types)
+        }
+        result => result,
+    };
+    match result {
         Err(error) if is_corruption(&error) => Ok(Some(error.to_string())),
         result => result,
     }
@@ -37,21 +47,102 @@ pub(super) fn is_corruption(error: &rusqlite::Error) -> bool {
     error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt)
 }
 
-fn run_checks(connection: &Connection) -> rusqlite::Result<Option<String>> {
+fn check_with_schema(connection: &Connection) -> rusqlite::Result<Option<String>> {
     // With a memory map, SQLite reads the pages in place.
+    connection
+        .execute_batch("PRAGMA ignore_check_constraints = ON; PRAGMA mmap_size = 2147418112")?;
+    run_quick_check(connection)
+}
+
+/// Declares each b-tree as a table of one column, and checks those. The transaction never commits or
+/// spills, so it changes only SQLite's cache.
+fn check_without_schema(
+    connection: &Connection,
+    page_types: &[u8],
+) -> rusqlite::Result<Option<String>> {
     connection.execute_batch(
-        "PRAGMA ignore_check_constraints = ON; PRAGMA mmap_size = 2147418112;
-         SELECT count(*) FROM sqlite_schema",
+        "PRAGMA writable_schema = ON; PRAGMA cache_spill = OFF; BEGIN;
+         DELETE FROM sqlite_schema WHERE NOT ifnull(rootpage, 0)",
     )?;
-    match connection.query_row("PRAGMA quick_check(1)", [], |row| row.get::<_, String>(0)) {
-        Ok(report) => Ok((report != "ok").then(|| report.replace('\n', " "))),
-        // The schema uses a collation, a function or a tokenizer that only its application defines.
-        // `dbstat` visits the same pages without them.
-        Err(error) if !is_corruption(&error) => {
-            let sql = "SELECT format('page %d of %s is malformed', pageno, name) FROM dbstat
-                       WHERE pagetype = 'corrupted'";
-            connection.query_row(sql, [], |row| row.get(0)).optional()
+    let mut statement = connection.prepare("SELECT rowid, rootpage FROM sqlite_schema")?;
+    let rows = statement.query_map([], |row| row.try_into())?;
+    for (row_id, root_page) in rows.collect::<Result<Vec<(i64, u32)>, _>>()? {
+        let page_type = page_types.get(root_page as usize - 1);
+        let is_index = page_type.is_some_and(|it| INDEX_PAGE_TYPES.contains(it));
+        let columns = if is_index { "(value PRIMARY KEY) WITHOUT ROWID" } else { "(value)" };
+        connection.execute(
+            "UPDATE sqlite_schema SET type = 'table', name = ?2, tbl_name = ?2, sql = ?3
+             WHERE rowid = ?1",
+            (row_id, format!("t{row_id}"), format!("CREATE TABLE \"t{row_id}\" {columns}")),
+        )?;
+    }
+    connection.execute_batch("PRAGMA writable_schema = RESET")?;
+    run_quick_check(connection)
+}
+
+fn run_quick_check(connection: &Connection) -> rusqlite::Result<Option<String>> {
+    let report: String = connection.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
+    let is_damage = STRUCTURE_REPORT_PREFIXES.iter().any(|prefix| report.starts_with(prefix));
+    Ok(is_damage.then(|| report.replace('\n', " ")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAGE_SIZE: usize = 4096;
+    const FILL_TABLE: &str = "
+        WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200)
+        INSERT INTO t (x) SELECT format('%.*c', 300, 'x') || i FROM n";
+
+    fn build_image(sql: &str) -> Vec<u8> {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("source.db");
+        let connection = Connection::open(&path).unwrap();
+        connection.pragma_update(None, "synchronous", "OFF").unwrap();
+        connection.execute_batch(sql).unwrap();
+        std::fs::read(path).unwrap()
+    }
+
+    fn redefine_object(name: &str, definition: &str) -> String {
+        format!(
+            "PRAGMA writable_schema = ON;
+             UPDATE sqlite_schema SET sql = '{definition}' WHERE name = '{name}'"
+        )
+    }
+
+    #[test]
+    fn intact_file_is_accepted_and_any_overwritten_leaf_is_found_with_each_schema() {
+        let index = "CREATE INDEX i ON t (length(x) DESC, x DESC)";
+        let with_index = |definition| format!("{index}; {}", redefine_object("i", definition));
+        for sql in [
+            "CREATE VIRTUAL TABLE s USING fts4(content='t', x);
+             INSERT INTO s (docid, x) SELECT rowid, x FROM t LIMIT 1"
+                .to_owned(),
+            redefine_object("t", "CREATE TABLE t (x, y NOT NULL)"),
+            redefine_object("t", "CREATE TABLE t (x, y, z INTEGER AS (floor(application(x))))"),
+            redefine_object("t", "CREATE TABLE t (x, y, z NOT NULL AS (json(x)))"),
+            with_index("CREATE INDEX i ON t (length(x), x COLLATE application)"),
+            with_index("CREATE INDEX i ON t (length(x, 1), x)"),
+            with_index("CREATE INDEX i ON t (random(), x)"),
+            with_index("CREATE INDEX i ON t (sum(x), x)"),
+        ] {
+            let intact = build_image(&format!("CREATE TABLE t (x, y); {FILL_TABLE}; {sql}"));
+            let mut image = intact.clone();
+            assert_eq!(find_damage(&mut image), Ok(None), "{sql}");
+            assert!(image == intact, "{sql}");
+            for page_index in 3..15 {
+                let (mut image, start) = (intact.clone(), page_index * PAGE_SIZE);
+                image.copy_within(start - PAGE_SIZE..start, start);
+                assert!(find_damage(&mut image).unwrap().is_some(), "page {page_index}: {sql}");
+            }
         }
-        Err(error) => Err(error),
+    }
+
+    #[test]
+    fn damaged_schema_text_is_found() {
+        let definition = redefine_object("t", "CREATE TABLE t (x");
+        let mut image = build_image(&format!("CREATE TABLE t (x); {definition}"));
+        assert!(find_damage(&mut image).unwrap().unwrap().contains("malformed database schema"));
     }
 }

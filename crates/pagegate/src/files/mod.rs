@@ -1,8 +1,9 @@
 //! Import and export of ordinary SQLite files.
 
+mod descriptor_table;
+mod file_lease;
 mod integrity;
 mod source;
-mod source_file;
 mod target;
 
 use std::path::{Path, PathBuf};
@@ -19,11 +20,16 @@ pub(crate) async fn import_database(
     path: PathBuf,
     name: DatabaseName,
 ) -> Result<(), Error> {
-    let get_length =
-        |suffix| append_suffix(&path, suffix).metadata().map_or(0, |status| status.len());
-    let estimated_size = RECOVERY_SUFFIXES.into_iter().chain([""]).map(get_length).sum();
+    let estimated_size = estimate_import_size(&path);
     let directory = host.get_cache_directory().to_owned();
     host.import(name, estimated_size, move || source::read_database(&path, &directory)).await
+}
+
+/// Returns the bytes of the SQLite file at `path` and of its logs.
+pub fn estimate_import_size(path: &Path) -> u64 {
+    let get_length =
+        |suffix| append_suffix(path, suffix).metadata().map_or(0, |status| status.len());
+    RECOVERY_SUFFIXES.into_iter().chain([""]).map(get_length).sum()
 }
 
 /// The target does not change after the future has been dropped.

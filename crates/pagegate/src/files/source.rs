@@ -10,13 +10,14 @@ use std::time::{Duration, SystemTime};
 use pagegate_protocol::MAX_FILE_SIZE;
 use rusqlite::{Connection, OpenFlags};
 
+use super::descriptor_table::run_with_private_descriptors;
 use super::integrity::{find_damage, is_corruption};
-use super::source_file::SourceFile;
 use super::{RECOVERY_SUFFIXES, append_suffix};
 use crate::Error;
 use pagegate_vfs::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};
 
 const MIN_PAGE_SIZE: usize = 512;
+const SCRATCH_PREFIX: &str = "pagegate-import-";
 
 /// Two writes within this time may leave the same modification time.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(20);
@@ -47,7 +48,7 @@ pub(super) fn read_database(path: &Path, scratch_directory: &Path) -> Result<Vec
     }
     let mut image = result?;
     normalize_image(&mut image).map_err(|reason| Error::from_file_reason(path, reason))?;
-    match find_damage(&image).map_err(|error| Error::from_file_reason(path, error))? {
+    match find_damage(&mut image).map_err(|error| Error::from_file_reason(path, error))? {
         Some(damage) => Err(describe_damage(path, damage)),
         None => Ok(image),
     }
@@ -77,13 +78,14 @@ fn read_versions(path: &Path) -> Result<[Version; 3], Error> {
 
 fn read_file(path: &Path) -> Result<Vec<u8>, Error> {
     let describe = Error::wrap_io("read", path);
-    let file = SourceFile::open(path).map_err(&describe)?;
     let length = path.metadata().map_err(&describe)?.len();
     if length > MAX_FILE_SIZE {
         return Err(Error::FileTooLarge);
     }
     let mut image = Vec::with_capacity(length as usize);
-    file.take(length).read_to_end(&mut image).map_err(&describe)?;
+    let read_image = || fs::File::open(path)?.take(length).read_to_end(&mut image);
+    // SAFETY: it closes the only descriptor that it uses.
+    unsafe { run_with_private_descriptors(read_image) }.flatten().map_err(&describe)?;
     Ok(image)
 }
 
@@ -91,22 +93,27 @@ fn recover_copy(path: &Path, scratch_directory: &Path) -> Result<Vec<u8>, Error>
     // A temporary directory is world-readable by default, whatever the mode of the source.
     let create_directory = || {
         fs::create_dir_all(scratch_directory)?;
+        remove_abandoned_copies(scratch_directory)?;
         let mut builder = tempfile::Builder::new();
-        builder.prefix("pagegate-import-").permissions(fs::Permissions::from_mode(0o700));
-        builder.tempdir_in(scratch_directory)
+        builder.prefix(SCRATCH_PREFIX).permissions(fs::Permissions::from_mode(0o700));
+        let directory = builder.tempdir_in(scratch_directory)?;
+        let lock = fs::File::open(directory.path())?;
+        lock.lock().map(|()| (lock, directory))
     };
-    let directory =
+    let (_lock, directory) =
         create_directory().map_err(Error::wrap_io("create a directory in", scratch_directory))?;
     let copy_path = directory.path().join("import.db");
     for suffix in RECOVERY_SUFFIXES.into_iter().chain([""]) {
         let source_path = append_suffix(path, suffix);
         // `fs::copy` would also copy read-only permissions.
         let copy_file = || {
-            let mut source = SourceFile::open(&source_path)?;
+            let mut source = fs::File::open(&source_path)?;
             std::io::copy(&mut source, &mut fs::File::create(append_suffix(&copy_path, suffix))?)
         };
         if source_path.exists() {
-            copy_file().map_err(Error::wrap_io("copy", &source_path))?;
+            // SAFETY: it closes the only descriptors that it uses.
+            let result = unsafe { run_with_private_descriptors(copy_file) };
+            result.flatten().map_err(Error::wrap_io("copy", &source_path))?;
         }
     }
     let recover_in_place = || {
@@ -118,6 +125,27 @@ fn recover_copy(path: &Path, scratch_directory: &Path) -> Result<Vec<u8>, Error>
         Err(error) if is_corruption(&error) => Err(describe_damage(path, error)),
         Err(error) => Err(Error::from_file_reason(path, error)),
     }
+}
+
+/// Removes the copies of imports whose process has died. A running import locks its directory before
+/// it creates a file there.
+fn remove_abandoned_copies(scratch_directory: &Path) -> std::io::Result<()> {
+    for entry in fs::read_dir(scratch_directory)? {
+        let entry = entry?;
+        let remove_copy = |path: &Path| -> std::io::Result<()> {
+            if entry.file_type()?.is_dir() && fs::read_dir(path)?.next().is_some() {
+                let directory = fs::File::open(path)?;
+                directory.try_lock()?;
+                fs::remove_dir_all(path)?;
+            }
+            Ok(())
+        };
+        if entry.file_name().as_encoded_bytes().starts_with(SCRATCH_PREFIX.as_bytes()) {
+            // It fails for the directory of a running import, or of another user.
+            let _ = remove_copy(&entry.path());
+        }
+    }
+    Ok(())
 }
 
 /// Checks the header and the length of `image`, and switches it to rollback-journal mode.

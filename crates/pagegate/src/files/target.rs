@@ -1,30 +1,31 @@
 //! Writes a database to an SQLite file, and replaces an existing one atomically.
 //!
-//! The new file is renamed over the target. A connection that has the target open would keep
-//! reading the unlinked file, so such a target is instead overwritten in one SQLite transaction.
+//! The new file is renamed over the target, and only while no program has the target open. After a
+//! rename, a SQLite connection would read the old file for ever, and could apply its log to the new
+//! one. An overwrite would tear the copy of a program such as `tar`. The two look alike to the kernel.
 
-use std::fs;
-use std::io::{BufWriter, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use pagegate_fs::{Access, Replacement};
+use pagegate_fs::{Access, Replacement, SyncedReplacement};
 use pagegate_protocol::Page;
 use parking_lot::Mutex;
-use rusqlite::backup::{Backup, StepResult};
-use rusqlite::{Connection, ErrorCode, OpenFlags};
 
-use super::source_file::SourceFile;
+use super::descriptor_table::run_with_private_descriptors;
+use super::file_lease::{FileUse, release_lease, request_lease};
 use super::{RECOVERY_SUFFIXES, append_suffix};
 use crate::Error;
 use pagegate_vfs::SqliteHeader;
 
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
 
-/// How long an export waits for the transactions of the connections that have its target open.
+/// How long an export waits for other programs to close its target.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The offsets of the change counter and of the copy that validates the header's page count.
 const COUNTER_OFFSETS: [u64; 2] = [24, 92];
@@ -32,26 +33,40 @@ const COUNTER_OFFSETS: [u64; 2] = [24, 92];
 /// Permission to change the target. The caller's future holds the [`CancellationGuard`].
 #[derive(Clone, Default)]
 pub(super) struct WritePermit {
-    is_cancelled: Arc<Mutex<bool>>,
+    state: Arc<Mutex<PermitState>>,
 }
 
-/// Revokes a [`WritePermit`]. Once its drop has returned, the target does not change.
+#[derive(Default)]
+struct PermitState {
+    is_cancelled: bool,
+    temporary_path: Option<PathBuf>,
+}
+
+/// Revokes a [`WritePermit`]. Once its drop has returned, the target does not change and no
+/// temporary file remains, so the process may exit.
 pub(super) struct CancellationGuard(pub WritePermit);
 
 impl Drop for CancellationGuard {
     fn drop(&mut self) {
-        *self.0.is_cancelled.lock() = true;
+        let mut state = self.0.state.lock();
+        state.is_cancelled = true;
+        drop(state.temporary_path.take().map(fs::remove_file));
     }
 }
 
 impl WritePermit {
-    /// Runs `commit` unless the export was cancelled. A cancellation waits for it to return.
-    fn run_commit<T>(&self, path: &Path, commit: impl FnOnce() -> T) -> Result<T, Error> {
-        let is_cancelled = self.is_cancelled.lock();
-        if *is_cancelled {
+    /// Runs `change` unless the export was cancelled. A cancellation waits for it to return, and
+    /// removes the file whose path it has stored in its argument.
+    fn run_change<T>(
+        &self,
+        path: &Path,
+        change: impl FnOnce(&mut Option<PathBuf>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let mut state = self.state.lock();
+        if state.is_cancelled {
             return Err(Error::from_file_reason(path, "the export was cancelled"));
         }
-        Ok(commit())
+        change(&mut state.temporary_path)
     }
 }
 
@@ -68,7 +83,11 @@ pub(super) fn write_database(
 ) -> Result<(), Error> {
     let describe = Error::wrap_io("write", path);
     let access = if path.exists() { Access::Inherited } else { Access::Private };
-    let replacement = Replacement::create(path, access).map_err(&describe)?;
+    let replacement = permit.run_change(path, |temporary_path| {
+        let replacement = Replacement::create(path, access).map_err(&describe)?;
+        *temporary_path = Some(replacement.get_path().to_owned());
+        Ok(replacement)
+    })?;
     let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, replacement.get_file());
     let mut has_valid_size = None;
     for page in pages {
@@ -84,59 +103,82 @@ pub(super) fn write_database(
         file.write_all_at(&counter.to_be_bytes(), offset).map_err(&describe)?;
     }
     file.set_len(file_size).map_err(&describe)?;
-    check_target(path)?;
-    if is_in_use(path) && overwrite_database(replacement.get_path(), path, permit)? {
-        return Ok(());
-    }
-    // This keeps the long fsync outside of the permit's lock.
-    file.sync_all().map_err(&describe)?;
-    permit.run_commit(path, || replacement.commit())?.map_err(&describe)
+    let owner = file.metadata().map_err(&describe)?.uid();
+    let replacement = replacement.sync().map_err(&describe)?;
+    // SAFETY: `replacement` has no descriptor, and `replace_target` closes each one that it opens.
+    unsafe { run_with_private_descriptors(|| replace_target(replacement, owner, path, permit)) }
+        .map_err(&describe)?
 }
 
-/// Returns whether a process may have the file at `path` open. A file with a second hard link
-/// belongs to a snapshot that must keep its contents, and never counts as open.
-fn is_in_use(path: &Path) -> bool {
-    path.metadata().is_ok_and(|status| status.nlink() == 1)
-        && SourceFile::open(path).is_ok_and(|file| file.may_be_open_elsewhere())
-}
-
-/// Copies the database at `source_path` into that at `path`, under SQLite's locks and journal.
-/// Returns false, and changes nothing, if `path` is not a writable and intact database.
-fn overwrite_database(
-    source_path: &Path,
+/// Commits `replacement`, whose file belongs to the user `owner`, once `path` is open nowhere.
+fn replace_target(
+    replacement: SyncedReplacement,
+    owner: u32,
     path: &Path,
     permit: &WritePermit,
-) -> Result<bool, Error> {
-    let open_connections = || {
-        let source = Connection::open_with_flags(source_path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-        // A relative path could start with `file:`, which SQLite would parse as a URI.
-        let path = Path::new(".").join(path);
-        let target = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
-        target.busy_timeout(BUSY_TIMEOUT)?;
-        // This keeps the lock, so that the copy does not wait while it holds the permit.
-        target.execute_batch(
-            "PRAGMA synchronous = EXTRA; PRAGMA journal_mode = DELETE;
-             PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; ROLLBACK;
-             PRAGMA locking_mode = NORMAL",
-        )?;
-        Ok::<_, rusqlite::Error>((source, target))
+) -> Result<(), Error> {
+    let describe = Error::wrap_io("write", path);
+    let leased_file = poll_until_timeout(|| lease_target(path, owner)).map_err(&describe)?;
+    let Some(leased_file) = leased_file else {
+        let reason = format!(
+            "a program has it open, or has a transaction open on it, and did not close it within \
+             {BUSY_TIMEOUT:?}; close it there, or export to another path"
+        );
+        return Err(Error::from_file_reason(path, reason));
     };
-    let result = match open_connections() {
-        Ok((source, mut target)) => {
-            permit.run_commit(path, || Backup::new(&source, &mut target)?.step(-1))?
+    check_target(path)?;
+    permit.run_change(path, |temporary_path| {
+        *temporary_path = None;
+        replacement.commit().map_err(&describe)
+    })?;
+    let Some(file) = leased_file else { return Ok(()) };
+    if release_lease(&file).map_err(&describe)? {
+        // That open had found the previous file before the rename, and now completes.
+        std::thread::sleep(POLL_INTERVAL);
+        let check_closed = || Ok((request_lease(&file)? != FileUse::Open).then_some(()));
+        if poll_until_timeout(check_closed).map_err(&describe)?.is_none() {
+            let reason = "it was replaced, but a program opened it at that moment and still reads \
+                          the previous file";
+            return Err(describe(io::Error::other(reason)));
         }
-        Err(error) => Err(error),
+    }
+    Ok(())
+}
+
+/// Returns `None` while a program has the file at `path` open. Otherwise returns a descriptor that
+/// holds a lease on it, if it exists and its file system has leases.
+fn lease_target(path: &Path, owner: u32) -> io::Result<Option<Option<File>>> {
+    let file = match File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Some(None)),
+        // Another export has the lease.
+        Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
+        result => result?,
     };
-    let locked =
-        || Error::from_file_reason(path, "another connection has a transaction open on it");
-    match result.map_err(|error| (error.sqlite_error_code(), error)) {
-        Ok(StepResult::Done) => Ok(true),
-        Ok(_) | Err((Some(ErrorCode::DatabaseBusy), _)) => Err(locked()),
-        Err((
-            Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt | ErrorCode::ReadOnly),
-            _,
-        )) => Ok(false),
-        Err((_, error)) => Err(Error::from_file_reason(path, error)),
+    let status = file.metadata()?;
+    match request_lease(&file)? {
+        FileUse::Leased => {
+            let is_current = path.metadata().is_ok_and(|it| it.ino() == status.ino());
+            Ok(is_current.then_some(Some(file)))
+        }
+        FileUse::Open => Ok(None),
+        // A volume that gives all files one owner has no leases for any other user.
+        FileUse::UnlockedOfOtherUser if status.uid() != owner => Err(io::Error::other(format!(
+            "it belongs to user {}, so whether a program has it open is unknown; remove it, or \
+             export as that user",
+            status.uid()
+        ))),
+        FileUse::Unlocked | FileUse::UnlockedOfOtherUser => Ok(Some(None)),
+    }
+}
+
+fn poll_until_timeout<T>(mut poll: impl FnMut() -> io::Result<Option<T>>) -> io::Result<Option<T>> {
+    let deadline = Instant::now() + BUSY_TIMEOUT;
+    loop {
+        let result = poll()?;
+        if result.is_some() || Instant::now() >= deadline {
+            return Ok(result);
+        }
+        std::thread::sleep(POLL_INTERVAL);
     }
 }
 
@@ -148,7 +190,10 @@ pub(super) fn check_target(path: &Path) -> Result<(), Error> {
     }
     for log_path in RECOVERY_SUFFIXES.map(|suffix| append_suffix(&real_path, suffix)) {
         if log_path.exists() {
-            let reason = format!("{log_path:?} exists, and SQLite would apply it to the new file");
+            let reason = format!(
+                "{log_path:?} exists, and SQLite would apply it to the new file; close the program \
+                 that has the target open, or read the target once with SQLite to recover it"
+            );
             return Err(Error::from_file_reason(path, reason));
         }
     }
@@ -170,10 +215,10 @@ mod tests {
         let guard = CancellationGuard(permit.clone());
         let pages = std::iter::once_with(|| {
             drop(guard);
+            assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
             Ok([1; PAGE_SIZE])
         });
         write_database(&path, pages, PAGE_SIZE as u64, 1, &permit).unwrap_err();
         assert_eq!(fs::read(&path).unwrap(), b"previous");
-        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
     }
 }

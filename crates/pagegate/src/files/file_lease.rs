@@ -1,0 +1,68 @@
+//! Asks the kernel whether any other descriptor, of any process, refers to a file.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+
+/// The types of NFS, CIFS and SMB2. They also refuse a lease whenever their server grants none.
+const NETWORK_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+
+/// The bytes on which SQLite takes its locks.
+const SQLITE_LOCK_START: libc::off_t = 1 << 30;
+const SQLITE_LOCK_LENGTH: libc::off_t = 512;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FileUse {
+    /// No other descriptor refers to the file. Each later open waits until `file` is closed.
+    Leased,
+    Open,
+    /// No SQLite connection has a transaction on it. The file system cannot tell more.
+    Unlocked,
+    /// The same, because only the file's owner may take a lease.
+    UnlockedOfOtherUser,
+}
+
+/// Tries to take a write lease on `file`, which Linux grants only to its sole descriptor.
+pub(super) fn request_lease(file: &File) -> io::Result<FileUse> {
+    const F_SETSIG: libc::c_int = 10;
+    // An open during the lease sends a signal, so SIGURG, which is ignored by default, replaces SIGIO.
+    control_file(file, F_SETSIG, libc::SIGURG)?;
+    let Err(error) = control_file(file, libc::F_SETLEASE, libc::F_WRLCK) else {
+        return Ok(FileUse::Leased);
+    };
+    let is_remote = NETWORK_FILE_SYSTEMS.contains(&(rustix::fs::fstatfs(file)?.f_type as u32));
+    Ok(match error.raw_os_error() {
+        Some(libc::EAGAIN) if !is_remote => FileUse::Open,
+        _ if has_sqlite_lock(file)? => FileUse::Open,
+        Some(libc::EACCES) => FileUse::UnlockedOfOtherUser,
+        _ => FileUse::Unlocked,
+    })
+}
+
+/// Ends the lease on `file`. Returns whether a program began to open the file during it.
+pub(super) fn release_lease(file: &File) -> io::Result<bool> {
+    let is_broken = control_file(file, libc::F_GETLEASE, 0)? != libc::F_WRLCK;
+    // It fails if the kernel has already ended a broken lease.
+    let _ = control_file(file, libc::F_SETLEASE, libc::F_UNLCK);
+    Ok(is_broken)
+}
+
+fn has_sqlite_lock(file: &File) -> io::Result<bool> {
+    // SAFETY: `flock` consists of integers.
+    let mut lock: libc::flock = unsafe { std::mem::zeroed() };
+    (lock.l_type, lock.l_start, lock.l_len) =
+        (libc::F_WRLCK as _, SQLITE_LOCK_START, SQLITE_LOCK_LENGTH);
+    // SAFETY: the descriptor is open, and the command takes a pointer to a `flock`.
+    match unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_GETLK, &raw mut lock) } {
+        -1 => Err(io::Error::last_os_error()),
+        _ => Ok(libc::c_int::from(lock.l_type) != libc::F_UNLCK),
+    }
+}
+
+fn control_file(file: &File, command: libc::c_int, value: libc::c_int) -> io::Result<libc::c_int> {
+    // SAFETY: the descriptor is open, and this module passes only commands that take an integer.
+    match unsafe { libc::fcntl(file.as_raw_fd(), command, value) } {
+        -1 => Err(io::Error::last_os_error()),
+        result => Ok(result),
+    }
+}
