@@ -58,6 +58,19 @@ async fn unfinished_write_transaction_is_an_error_and_prints_nothing() {
 }
 
 #[tokio::test]
+async fn failed_release_prints_no_row_and_names_its_cause() {
+    let cluster = TestCluster::start().await;
+    let input = format!(
+        "CREATE TABLE t(x); ATTACH {:?} AS audit;
+        SAVEPOINT s; INSERT INTO t VALUES (1) RETURNING x; CREATE TABLE audit.u(x); RELEASE s;",
+        cluster.get_scratch_path("audit.db")
+    );
+    let command = cluster.build_command(&["sql", "room", "--create"]).with_input(&input);
+    assert_eq!(command.expect_failure("two databases").await, "");
+    assert_eq!(cluster.run_sql("room", "SELECT count(*) FROM t").await, "0\n");
+}
+
+#[tokio::test]
 async fn rows_wait_for_durability_but_statements_do_not() {
     let cluster = TestCluster::start().await;
     let mut shell = start_shell(&cluster).await;

@@ -117,12 +117,14 @@ impl Executor {
             self.is_in_write_transaction = is_in_write_transaction(transaction);
             result
         });
-        if lease.is_in_transaction() {
+        // After a failed RELEASE, SQLite has rolled back and still has the savepoint.
+        let is_rolled_back = was_writing && result.is_err() && !self.is_in_write_transaction;
+        if lease.is_in_transaction() && !is_rolled_back {
             self.lease = Some(lease);
         } else {
             // A failed statement commits too, because SQLite keeps the earlier changes of OR FAIL.
             let commit = self.commit_call(lease);
-            if commit.is_err() || was_writing && result.is_err() {
+            if commit.is_err() || is_rolled_back {
                 self.held_rows.clear();
             }
             // The library's error is the cause of an I/O error of SQLite's.
