@@ -25,7 +25,8 @@ const LOG_INDEX: usize = 167;
 pub type Routines = *mut *const c_void;
 
 type EntryPoint = unsafe extern "C" fn(*mut sqlite3, *mut *mut c_char, Routines) -> c_int;
-type ScalarFunction = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
+pub type ScalarFunction =
+    unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
 
 static ROUTINES: AtomicPtr<*const c_void> = AtomicPtr::new(null_mut());
 
@@ -114,6 +115,7 @@ macro_rules! declare_routines {
 }
 
 declare_routines! {
+    16: fn close(connection: *mut sqlite3) -> c_int;
     22: fn column_count(statement: *mut sqlite3_stmt) -> c_int;
     48: fn data_count(statement: *mut sqlite3_stmt) -> c_int;
     55: fn exec(connection: *mut sqlite3, sql: *const c_char, callback: *const c_void,
@@ -130,6 +132,8 @@ declare_routines! {
     113: fn value_type(value: *mut sqlite3_value) -> c_int;
     127: fn file_control(connection: *mut sqlite3, schema: *const c_char, operation: c_int,
         argument: *mut c_void) -> c_int;
+    135: fn open_v2(path: *const c_char, connection: *mut *mut sqlite3, flags: c_int,
+        vfs: *const c_char) -> c_int;
     141: fn vfs_find(name: *const c_char) -> *mut sqlite3_vfs;
     142: fn vfs_register(vfs: *mut sqlite3_vfs, is_default: c_int) -> c_int;
     146: fn result_error_code(context: *mut sqlite3_context, code: c_int);

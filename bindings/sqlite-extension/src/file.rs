@@ -4,13 +4,16 @@
 //! The locking mode is always NORMAL: each transaction then begins with a lock, which checks that
 //! the generation is running, and ends with an unlock, which drops whatever it did not commit.
 
+use std::cell::Cell;
 use std::ffi::{c_int, c_void};
-use std::ptr::{null, null_mut};
+use std::ops::Range;
+use std::ptr::{NonNull, null, null_mut};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use pagegate::Error;
 use pagegate::binding::{MainFile, SharedFile, SqliteHeader, finish_read};
-use pagegate::rusqlite::ffi::{self, SQLITE_OK, sqlite3};
+use pagegate::rusqlite::ffi::{self, SQLITE_OK, sqlite3, sqlite3_file};
 
 use crate::error::SqlError;
 use crate::generation::SharedGeneration;
@@ -18,12 +21,20 @@ use crate::registry::{self, ClusterId};
 use crate::target::Target;
 use crate::ticket::{GenerationToken, Ticket};
 use crate::transaction::{
-    WriteTransaction, has_running_commit, has_running_write, is_writing_attached_database,
+    WriteTransaction, find_journal, has_running_keyword, has_running_write,
+    has_several_running_statements, is_page_error_reported, is_serializing,
+    is_writing_attached_database, needs_exclusive_lock,
 };
 use crate::{api, process};
 
 /// A file control that stores the address of the [`ConnectionFile`] in its argument.
 const FCNTL_GET_FILE: c_int = i32::from_be_bytes(*b"pggt");
+
+/// The schema cookie in the database header.
+const SCHEMA_COOKIE_RANGE: Range<usize> = 40..44;
+
+/// The smallest page size. Only the first page has bytes before this offset.
+const MIN_PAGE_SIZE: u64 = 512;
 
 /// The argument of `SQLITE_FCNTL_BUSYHANDLER`. The function waits, and returns 0 to give up.
 #[derive(Clone, Copy)]
@@ -42,6 +53,9 @@ pub struct ConnectionFile {
     /// The argument of `SQLITE_FCNTL_PDB`. It is set before the file is bound.
     connection: *const *mut sqlite3,
     busy_handler: Option<BusyHandler>,
+    /// From the binding until the open returns, SQLite sees a file with only this header. As on a
+    /// local file, the open thus takes no lock. The first real lock invalidates SQLite's cache.
+    initial_header: Option<[u8; SqliteHeader::SIZE]>,
 }
 
 // SAFETY: the pointers belong to the connection, and are used only by the thread that holds it.
@@ -53,16 +67,23 @@ pub struct Binding {
     file: SharedFile,
     /// From the RESERVED lock until the commit or the rollback.
     write_transaction: Option<WriteTransaction>,
+    /// Whether the generation counts `write_transaction` as an open deferred commit.
+    is_deferred_commit: bool,
     /// Set when a failure made SQLite roll back a transaction that the application may believe to
-    /// be open. Its next statement must not commit alone, so the connection fails for good.
+    /// be open, or when SQLite may ignore it. The connection then fails for good.
     failure: Option<SqlError>,
+    /// Whether the connection has compiled the pragma that `sqlite3_serialize` runs.
+    has_compiled_page_count: Cell<bool>,
+    /// The file from [`MIN_PAGE_SIZE`] on, during `sqlite3_serialize`. Before SQLite 3.55 that returns
+    /// zeros for a page that it cannot read, but it does fail if its lock fails.
+    serialized_bytes: Option<Vec<u8>>,
     /// The sequence number of the connection's latest commit.
     pub last_sequence: Option<u64>,
 }
 
 impl ConnectionFile {
     pub fn new(target: Result<Target, SqlError>) -> Self {
-        Self { target, binding: None, connection: null(), busy_handler: None }
+        Self { target, binding: None, connection: null(), busy_handler: None, initial_header: None }
     }
 
     /// Returns the file of the main database of `connection`, if it is remote.
@@ -78,21 +99,31 @@ impl ConnectionFile {
         }
     }
 
-    /// Connects the file to the process's generation of its database.
-    pub fn bind(&mut self) -> Result<(), SqlError> {
+    /// Connects the file to the process's generation of its database, and returns its header.
+    pub fn bind(&mut self) -> Result<[u8; SqliteHeader::SIZE], SqlError> {
         process::check_not_forked()?;
         let target = self.target.as_ref().map_err(SqlError::clone)?;
-        let (cluster_id, generation) = registry::open_generation(target)
-            .map_err(|error| SqlError::from_error(&error, &target.name, ffi::SQLITE_CANTOPEN))?;
+        let convert = |error| SqlError::from_error(&error, &target.name, ffi::SQLITE_CANTOPEN);
+        let (cluster_id, generation) = registry::open_generation(target).map_err(convert)?;
+        let mut file = generation.database.open_file();
+        let header = file.read_header().map_err(convert)?;
+        self.initial_header = Some(header);
         self.binding = Some(Binding {
             cluster_id,
-            file: generation.database.open_file(),
+            file,
             generation,
             write_transaction: None,
+            is_deferred_commit: false,
             failure: None,
+            has_compiled_page_count: Cell::new(false),
+            serialized_bytes: None,
             last_sequence: None,
         });
-        Ok(())
+        Ok(header)
+    }
+
+    pub fn finish_open(&mut self) {
+        self.initial_header = None;
     }
 
     pub fn get_binding(&self) -> Option<&Binding> {
@@ -111,9 +142,9 @@ impl ConnectionFile {
                            commit it, or close the cursor of its RETURNING statement";
             return Err(SqlError::new(ffi::SQLITE_ERROR, message));
         }
-        // The other connection's commit needs this one's lock, so a wait under it would deadlock.
-        let wait_for_retry = || !binding.file.is_locked() && call_busy_handler(self.busy_handler);
-        let id = binding.generation.issue_ticket(token.map(|token| token.id), wait_for_retry)?;
+        let (generation, is_locked) = (token.map(|token| token.id), binding.file.is_locked());
+        let wait_for_retry = || call_busy_handler(self.busy_handler);
+        let id = binding.generation.issue_ticket(generation, is_locked, wait_for_retry)?;
         Ok(Ticket::new(id, token.map_or(binding.last_sequence, |token| token.first_sequence)))
     }
 
@@ -132,24 +163,17 @@ impl ConnectionFile {
     ) -> c_int {
         let connection = self.connection;
         let result = self.get_usable_binding().and_then(|binding| {
-            binding.failure.clone().map_or(Ok(()), Err)?;
             // SAFETY: the pointer of a bound file is valid until the file is closed.
             let connection = unsafe { *connection };
-            operation(binding, connection).map_err(|error| {
-                let sql_error = SqlError::from_error(
-                    &error,
-                    binding.generation.database.get_name(),
-                    default_code,
-                );
-                // SAFETY: the connection is open.
-                let is_explicit = unsafe { api::get_autocommit(connection) } == 0;
-                let is_page_access =
-                    matches!(default_code, ffi::SQLITE_IOERR_READ | ffi::SQLITE_IOERR_WRITE);
-                if is_explicit && is_page_access && !matches!(error, Error::Stopped(_)) {
-                    binding.failure = Some(sql_error.clone());
-                }
-                sql_error
-            })
+            let result = binding.failure.clone().map_or(Ok(()), Err).and_then(|()| {
+                operation(binding, connection)
+                    .map_err(|error| binding.record_error(&error, default_code, connection))
+            });
+            // After an I/O error, SQLite may keep its lock until the last cursor has closed.
+            if result.as_ref().is_err_and(|error| error.code != ffi::SQLITE_BUSY) {
+                binding.record_rollback(connection);
+            }
+            result
         });
         result.unwrap_or_else(|error| {
             api::log_error(&error);
@@ -167,7 +191,45 @@ impl Binding {
         database.check_running().map_err(convert)
     }
 
+    /// Converts the `error` of an operation, and makes it permanent if SQLite may not report it.
     /// `connection` is the file's own, here and below.
+    fn record_error(
+        &mut self,
+        error: &Error,
+        default_code: c_int,
+        connection: *mut sqlite3,
+    ) -> SqlError {
+        let name = self.generation.database.get_name();
+        let sql_error = SqlError::from_error(error, name, default_code);
+        if !matches!(default_code, ffi::SQLITE_IOERR_READ | ffi::SQLITE_IOERR_WRITE) {
+            return sql_error;
+        }
+        // SAFETY: SQLite calls the file on the thread that holds the connection.
+        unsafe {
+            // Like stock SQLite on a full disk, a connection continues after the size limit.
+            let can_continue =
+                api::get_autocommit(connection) != 0 || matches!(error, Error::FileTooLarge);
+            let is_recoverable = can_continue && is_page_error_reported(connection);
+            if !is_recoverable && !matches!(error, Error::Stopped(_)) {
+                self.failure = Some(sql_error.clone());
+            }
+            if self.write_transaction.is_some() && has_several_running_statements(connection) {
+                self.generation.record_discarded_result();
+            }
+        }
+        sql_error
+    }
+
+    /// Stops the generation if the open transaction, which does not commit, may appear to succeed.
+    fn record_rollback(&self, connection: *mut sqlite3) {
+        // SAFETY: SQLite calls the file on the thread that holds the connection.
+        let is_hidden =
+            |transaction: &WriteTransaction| unsafe { transaction.can_hide_rollback(connection) };
+        if self.write_transaction.as_ref().is_some_and(is_hidden) {
+            self.generation.record_discarded_result();
+        }
+    }
+
     fn lock(
         &mut self,
         level: c_int,
@@ -175,48 +237,83 @@ impl Binding {
         connection: *mut sqlite3,
     ) -> Result<c_int, Error> {
         self.generation.database.check_running()?;
+        self.serialized_bytes = None;
         if !self.file.lock(level) {
             return Ok(ffi::SQLITE_BUSY);
         }
-        if level == ffi::SQLITE_LOCK_RESERVED && self.write_transaction.is_none() {
+        if level == ffi::SQLITE_LOCK_SHARED
+            && self.has_compiled_page_count.get()
             // SAFETY: SQLite calls the file on the thread that holds the connection.
-            let transaction = unsafe { WriteTransaction::begin(connection) };
-            // Both locks are taken or neither. Under an open cursor SQLite would keep the first
-            // after the second has failed, and its next write would then begin without any call.
-            while transaction.is_exclusive && !self.file.lock(ffi::SQLITE_LOCK_EXCLUSIVE) {
+            && unsafe { is_serializing(connection) }
+        {
+            let mut bytes = vec![0; self.file.get_size().saturating_sub(MIN_PAGE_SIZE) as usize];
+            let result = self.file.read(MIN_PAGE_SIZE, &mut bytes);
+            result.inspect_err(|_| self.file.unlock(ffi::SQLITE_LOCK_NONE))?;
+            self.serialized_bytes = Some(bytes);
+        }
+        if level == ffi::SQLITE_LOCK_RESERVED && self.write_transaction.is_none() {
+            // SAFETY: as above.
+            let (transaction, is_exclusive) =
+                unsafe { (WriteTransaction::begin(connection), needs_exclusive_lock(connection)) };
+            // Both locks are taken or neither.
+            while is_exclusive && !self.file.lock(ffi::SQLITE_LOCK_EXCLUSIVE) {
                 if !call_busy_handler(busy_handler) {
                     self.file.unlock(ffi::SQLITE_LOCK_SHARED);
                     return Ok(ffi::SQLITE_BUSY);
                 }
             }
-            if self.write_transaction.insert(transaction).is_deferred_commit() {
+            if transaction.is_deferred_commit() {
+                self.generation.is_provisional.store(transaction.is_provisional(), SeqCst);
                 self.generation.begin_deferred_commit();
+                self.is_deferred_commit = true;
                 if let Err(error) = self.generation.database.check_running() {
-                    self.end_write_transaction(false);
+                    self.end_deferred_commit();
+                    self.file.unlock(ffi::SQLITE_LOCK_SHARED);
                     return Err(error);
                 }
             }
+            self.write_transaction = Some(transaction);
         }
         Ok(SQLITE_OK)
     }
 
-    /// Returns whether the caller may hold a result of the open transaction, and would not see an
-    /// error of its commit.
-    fn has_returned_result(&self, connection: *mut sqlite3) -> bool {
-        // SAFETY: SQLite calls the file on the thread that holds the connection.
-        let check =
-            |transaction: &WriteTransaction| unsafe { transaction.has_returned_result(connection) };
-        self.write_transaction.as_ref().is_some_and(check)
+    fn begin_journal(&mut self, connection: *mut sqlite3) {
+        let Some(transaction) = self.write_transaction.as_mut().filter(|it| it.is_provisional())
+        else {
+            return;
+        };
+        // SAFETY: SQLite calls the journal on the thread that holds the connection.
+        let (is_deferred, is_autocommit) = unsafe {
+            (transaction.begin_journal(connection), api::get_autocommit(connection) != 0)
+        };
+        // SQLite creates the first page as it takes the lock, which can then still outlive the step.
+        let is_new_file = is_autocommit && self.file.get_size() == 0;
+        if !is_deferred && !is_new_file {
+            self.end_deferred_commit();
+        }
+        self.generation.is_provisional.store(false, SeqCst);
     }
 
-    fn end_write_transaction(&mut self, is_result_discarded: bool) {
-        if self.write_transaction.take().is_some_and(|transaction| transaction.is_deferred_commit())
-        {
-            self.generation.end_deferred_commit(is_result_discarded);
+    fn end_deferred_commit(&mut self) {
+        if std::mem::take(&mut self.is_deferred_commit) {
+            self.generation.end_deferred_commit();
         }
     }
 
+    fn end_write_transaction(&mut self) {
+        self.write_transaction = None;
+        self.end_deferred_commit();
+    }
+
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<c_int, Error> {
+        let find_serialized = || {
+            let start = offset.checked_sub(MIN_PAGE_SIZE)? as usize;
+            self.serialized_bytes.as_ref()?.get(start..start + buffer.len())
+        };
+        if let Some(bytes) = find_serialized() {
+            buffer.copy_from_slice(bytes);
+            return Ok(SQLITE_OK);
+        }
         self.generation.database.check_running()?;
         let length = self.file.read(offset, buffer)?;
         Ok(finish_read(buffer, length))
@@ -236,18 +333,29 @@ impl Binding {
 
     /// Returns whether `SQLITE_BUSY` is safe now. Any other commit waits for the backlog.
     fn can_refuse_commit(&mut self, connection: *mut sqlite3) -> Result<bool, Error> {
-        // A refusal of a returned result would stop the generation.
-        if self.has_returned_result(connection) {
-            return Ok(false);
-        }
-        // SQLite rolls back a refused write statement, but a refused COMMIT leaves the transaction
-        // open. With `auto_vacuum` it may have shortened its image by now, which the file cannot
-        // always see. A later write or `ROLLBACK TO` would then corrupt the database.
-        // A backup is neither statement. Its retry would miss the source's later changes.
+        let Some(transaction) = &self.write_transaction else { return Ok(false) };
+        let header = self.file.read_header()?;
         // SAFETY: SQLite calls the file on the thread that holds the connection.
-        let (is_write, is_commit) =
-            unsafe { (has_running_write(connection), has_running_commit(connection)) };
-        Ok(is_write || is_commit && !SqliteHeader(&self.file.read_header()?).has_auto_vacuum())
+        unsafe {
+            // A refusal of a returned result would stop the generation.
+            if transaction.has_returned_result(connection) {
+                return Ok(false);
+            }
+            // SQLite rolls back a refused write statement, but a refused COMMIT leaves the transaction
+            // open. With `auto_vacuum` it may have shortened its image by now, which the file cannot
+            // always see. A later write or `ROLLBACK TO` would then corrupt the database.
+            if transaction.is_explicit_commit(connection) {
+                return Ok(!SqliteHeader(&header).has_auto_vacuum());
+            }
+            // The retry of a backup would miss the source's later changes. A statement that got
+            // `SQLITE_BUSY` and was not reset looks like the one that commits, but every backup
+            // changes the schema cookie. VACUUM does too, and cannot be left in that state.
+            let committed_header = self.generation.database.open_file().read_header()?;
+            let is_same_schema =
+                header[SCHEMA_COOKIE_RANGE] == committed_header[SCHEMA_COOKIE_RANGE];
+            Ok(is_same_schema && has_running_write(connection)
+                || has_running_keyword(connection, &["VACUUM"]))
+        }
     }
 }
 
@@ -256,6 +364,12 @@ impl MainFile for ConnectionFile {
         // SQLite reads the header without a lock as it opens the file, and again with one.
         if self.binding.is_none() && (offset, buffer.len()) == (0, 100) {
             return finish_read(buffer, 0);
+        }
+        if let Some(header) = &self.initial_header {
+            let bytes = header.get(offset as usize..).unwrap_or_default();
+            let length = bytes.len().min(buffer.len());
+            buffer[..length].copy_from_slice(&bytes[..length]);
+            return finish_read(buffer, length);
         }
         self.run_operation(ffi::SQLITE_IOERR_READ, |binding, _| binding.read(offset, buffer))
     }
@@ -273,12 +387,18 @@ impl MainFile for ConnectionFile {
     }
 
     fn get_size(&mut self) -> u64 {
+        if let Some(header) = &self.initial_header {
+            return SqliteHeader(header).get_database_size();
+        }
         // `immutable=1` skips the lock, and an attached URI must not appear to be empty. With this
         // size SQLite reads the first page, which fails.
         self.get_usable_binding().map_or(1, |binding| binding.file.get_size())
     }
 
     fn lock(&mut self, level: c_int) -> c_int {
+        if self.initial_header.is_some() {
+            return SQLITE_OK;
+        }
         let busy_handler = self.busy_handler;
         self.run_operation(ffi::SQLITE_IOERR_LOCK, |binding, connection| {
             binding.lock(level, busy_handler, connection)
@@ -289,7 +409,9 @@ impl MainFile for ConnectionFile {
         let connection = self.connection;
         let Ok(binding) = self.get_usable_binding() else { return };
         // SAFETY: the pointer of a bound file is valid until the file is closed.
-        binding.end_write_transaction(binding.has_returned_result(unsafe { *connection }));
+        binding.record_rollback(unsafe { *connection });
+        binding.end_write_transaction();
+        binding.serialized_bytes = None;
         binding.file.unlock(level);
     }
 
@@ -310,7 +432,7 @@ impl MainFile for ConnectionFile {
             if binding.generation.database.get_committed() > previous_sequence {
                 binding.last_sequence = Some(previous_sequence + 1);
             }
-            binding.end_write_transaction(false);
+            binding.end_write_transaction();
             Ok(SQLITE_OK)
         });
         // Only an I/O error makes SQLite drop its cache after the commit point.
@@ -318,6 +440,29 @@ impl MainFile for ConnectionFile {
             SQLITE_OK | ffi::SQLITE_IOERR => code,
             _ => ffi::SQLITE_IOERR_COMMIT_ATOMIC,
         }
+    }
+
+    fn get_pragma_hook(&self, name: &[u8]) -> Option<Box<dyn FnOnce()>> {
+        let binding = self.binding.as_ref()?;
+        if name.eq_ignore_ascii_case(b"page_count") {
+            binding.has_compiled_page_count.set(true);
+        } else if name.eq_ignore_ascii_case(b"journal_mode") {
+            binding.write_transaction.as_ref()?.may_have_closed_journal.set(true);
+        }
+        None
+    }
+
+    fn find_observed_journal(&self) -> Option<NonNull<sqlite3_file>> {
+        self.binding.as_ref()?.write_transaction.as_ref().filter(|it| it.is_provisional())?;
+        // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
+        unsafe { find_journal(*self.connection) }
+    }
+
+    fn begin_journal(&mut self) -> c_int {
+        self.run_operation(ffi::SQLITE_IOERR_LOCK, |binding, connection| {
+            binding.begin_journal(connection);
+            Ok(SQLITE_OK)
+        })
     }
 
     unsafe fn control(&mut self, operation: c_int, argument: *mut c_void) -> c_int {

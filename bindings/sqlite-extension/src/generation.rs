@@ -34,13 +34,15 @@ pub struct SharedGeneration {
     /// Incremented as a deferred commit begins and as it ends, so it is odd while one is open. The
     /// RESERVED lock admits one at a time. The `transaction` module defines the term.
     deferred_commit_counter: AtomicU64,
+    /// Whether the open deferred commit is provisional. It then waits for no reader.
+    pub is_provisional: AtomicBool,
     has_discarded_result: AtomicBool,
 }
 
 impl SharedGeneration {
     pub fn new(database: SharedDatabase, history: LossHistory) -> Self {
-        let (deferred_commit_counter, has_discarded_result) = Default::default();
-        Self { database, history, deferred_commit_counter, has_discarded_result }
+        let (deferred_commit_counter, is_provisional, has_discarded_result) = Default::default();
+        Self { database, history, deferred_commit_counter, is_provisional, has_discarded_result }
     }
 
     /// The caller then checks that the generation is running. Either that check fails, or
@@ -50,20 +52,23 @@ impl SharedGeneration {
         assert!(counter.is_multiple_of(2), "two deferred commits are open");
     }
 
-    /// Stops the generation if the transaction was rolled back after it had returned a result.
-    pub fn end_deferred_commit(&self, is_result_discarded: bool) {
-        if is_result_discarded {
-            self.has_discarded_result.store(true, SeqCst);
-            self.database.stop_after_flush(StopReason::AutocommitDiscarded);
-        }
+    /// A rollback calls [`Self::record_discarded_result`] first.
+    pub fn end_deferred_commit(&self) {
         self.deferred_commit_counter.fetch_add(1, SeqCst);
     }
 
+    /// Stops the generation, because a caller may see the success of a write that was rolled back.
+    pub fn record_discarded_result(&self) {
+        self.has_discarded_result.store(true, SeqCst);
+        self.database.stop_after_flush(StopReason::AutocommitDiscarded);
+    }
+
     /// Returns a ticket for the writes since `generation`, or for all writes if that is `None`.
-    /// `wait_for_retry` is the connection's busy handler.
+    /// `wait_for_retry` is the connection's busy handler, and `is_locked` whether it holds a lock.
     pub fn issue_ticket(
         &self,
         generation: Option<Generation>,
+        is_locked: bool,
         mut wait_for_retry: impl FnMut() -> bool,
     ) -> Result<TicketId, SqlError> {
         let name = self.database.get_name();
@@ -75,9 +80,13 @@ impl SharedGeneration {
             && self.deferred_commit_counter.load(SeqCst) == counter
             && self.database.check_running().is_ok()
         {
-            if !wait_for_retry() {
-                let reason = "a write on another connection has returned rows or a blob handle, \
-                              and commits only once that is closed and no connection is reading";
+            // The other connection's commit needs this one's lock, so a wait under it would deadlock.
+            let can_wait = !is_locked || self.is_provisional.load(SeqCst);
+            if !(can_wait && wait_for_retry())
+                && self.deferred_commit_counter.load(SeqCst) == counter
+            {
+                let reason = "a write on another connection may have returned a result, and commits \
+                              only once its statements are reset and no connection is reading";
                 return Err(build_error(ffi::SQLITE_BUSY, reason.to_owned()));
             }
         }
@@ -115,7 +124,7 @@ impl SharedGeneration {
             _ => is_flushed,
         };
         // An open deferred commit can no longer succeed. The order of the loads is the reverse of
-        // that of the stores in `end_deferred_commit`.
+        // that of the stores at a rollback.
         let has_lost_result = !self.deferred_commit_counter.load(SeqCst).is_multiple_of(2)
             || self.has_discarded_result.load(SeqCst);
         let generation = self.database.get_generation();

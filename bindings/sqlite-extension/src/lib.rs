@@ -10,6 +10,7 @@ mod error;
 mod file;
 mod functions;
 mod generation;
+mod like;
 mod misplaced_uri;
 mod process;
 mod registry;
@@ -21,7 +22,7 @@ use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{null, null_mut};
 use std::sync::atomic::{AtomicPtr, Ordering};
 
-use pagegate::binding::{build_vfs, define_like};
+use pagegate::binding::build_vfs;
 use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_vfs};
 
 use crate::api::Routines;
@@ -30,6 +31,9 @@ use crate::file::ConnectionFile;
 use crate::target::UriRouter;
 
 const VFS_NAME: &CStr = c"pagegate";
+
+/// The byte of the database header that is 1 for UTF-8, and 2 or 3 for UTF-16.
+const TEXT_ENCODING_OFFSET: usize = 59;
 
 static VFS: AtomicPtr<sqlite3_vfs> = AtomicPtr::new(null_mut());
 
@@ -106,15 +110,19 @@ unsafe fn bind_main_database(connection: *mut sqlite3) -> Result<(), SqlError> {
     // SAFETY: the caller's contract. The file is not used across another call of SQLite.
     unsafe {
         if let Some(file) = ConnectionFile::find_main_file(connection) {
-            file.bind()?;
-            SqlError::check_code(define_like::<api::LoadingSqlite>(connection), "define LIKE")?;
+            let header = file.bind()?;
+            like::define_like(connection, header[TEXT_ENCODING_OFFSET] > 1)?;
             // The first statement overrides a default of the build. The second reads the page size,
-            // which the unbound file could not supply. If it fails, the first query reads it.
+            // which the unbound file could not supply. If it fails, so does the first query.
             for sql in [c"PRAGMA main.locking_mode = NORMAL", c"PRAGMA main.schema_version"] {
                 api::exec(connection, sql.as_ptr(), null(), null(), null());
             }
-            // Clears the error of the second statement, which would fail the open.
-            api::exec(connection, c"".as_ptr(), null(), null(), null());
+            ConnectionFile::find_main_file(connection).expect("it is still open").finish_open();
+            // Until a recent SQLite has read the schema once, every SELECT needs it, and so would
+            // a call of `pagegate_reopen`. The empty statement clears an error, such as SQLITE_BUSY.
+            for sql in [c"SELECT 1", c""] {
+                api::exec(connection, sql.as_ptr(), null(), null(), null());
+            }
             return Ok(());
         }
         let mut vfs: *mut sqlite3_vfs = null_mut();

@@ -6,11 +6,19 @@
 //! module calls such a transaction a *deferred commit*. A write behind one that got `SQLITE_BUSY` and
 //! was not reset is one too.
 //!
+//! Invariant: outside an explicit transaction, a rollback has discarded a result, unless it happens
+//! in the first step of the only write statement, or nothing has changed.
+//!
+//! A lock can outlive that step: SQLite keeps it if the statement finds a changed schema beside an
+//! open cursor, or gets `SQLITE_BUSY` from an attached file. The next write then takes no lock. Such
+//! a transaction is *provisional*, and is classified again when it changes its first page.
+//!
 //! The driver owns the hooks, so everything here only inspects the connection. Each function
 //! requires that the connection is open and that this thread holds it.
 
+use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int};
-use std::ptr::{null, null_mut};
+use std::ptr::{NonNull, null, null_mut};
 
 use pagegate::binding::find_first_keyword;
 use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_stmt};
@@ -21,14 +29,23 @@ use crate::api;
 const FIRST_ATTACHED_INDEX: c_int = 2;
 
 /// The connection's state when it took the RESERVED lock.
-#[derive(Default)]
 pub struct WriteTransaction {
     total_change_count: i64,
-    deferring_statement: Option<StatementState>,
-    /// Outside an explicit transaction, the running writes. SQLite commits when the last one ends.
-    running_write_count: usize,
-    /// Whether `BEGIN EXCLUSIVE` is running.
-    pub is_exclusive: bool,
+    committer: Committer,
+    is_provisional: bool,
+    /// Set by `PRAGMA journal_mode`, after which a page can change unobserved.
+    pub may_have_closed_journal: Cell<bool>,
+}
+
+/// What ends a transaction.
+#[derive(Clone, Copy)]
+enum Committer {
+    /// A statement or a call that reports a failed commit: `COMMIT`, `RELEASE`, `VACUUM`, a backup.
+    Explicit,
+    /// The only running write.
+    Statement(StatementState),
+    /// The last of several writes to end.
+    Unknown,
 }
 
 #[derive(Clone, Copy)]
@@ -39,6 +56,7 @@ struct StatementState {
     step_count: c_int,
     reprepare_count: c_int,
     has_row: bool,
+    can_return_row: bool,
 }
 
 /// Iterates over the statements that have started, and have neither finished nor been reset.
@@ -79,15 +97,20 @@ fn contains_word(text: &[u8], word: &str) -> bool {
     text.windows(word.len()).any(|bytes| bytes.eq_ignore_ascii_case(word.as_bytes()))
 }
 
-/// Returns whether a statement that ends an explicit transaction is running.
+/// Returns whether a running statement starts with one of `keywords`.
 ///
 /// # Safety
 /// See the module's comment.
-pub unsafe fn has_running_commit(connection: *mut sqlite3) -> bool {
-    let is_commit =
-        |text| ["COMMIT", "END", "RELEASE"].iter().any(|it| starts_with_keyword(text, it));
+pub unsafe fn has_running_keyword(connection: *mut sqlite3, keywords: &[&str]) -> bool {
+    let is_match = |text| keywords.iter().any(|keyword| starts_with_keyword(text, keyword));
     // SAFETY: the caller's contract.
-    unsafe { iter_running_statements(connection).any(|statement| is_commit(get_text(statement))) }
+    unsafe { iter_running_statements(connection).any(|statement| is_match(get_text(statement))) }
+}
+
+/// Returns whether a statement that ends an explicit transaction is running.
+unsafe fn has_running_commit(connection: *mut sqlite3) -> bool {
+    // SAFETY: the module's contract.
+    unsafe { has_running_keyword(connection, &["COMMIT", "END", "RELEASE"]) }
 }
 
 /// Returns whether a write statement is running. `COMMIT` and `RELEASE` count as read-only.
@@ -99,32 +122,124 @@ pub unsafe fn has_running_write(connection: *mut sqlite3) -> bool {
     unsafe { iter_running_writes(connection).next().is_some() }
 }
 
+/// Returns whether a statement may be running inside another. The outer one can ignore its error, as
+/// R*Tree and `ALTER TABLE` do, and then continues although SQLite has rolled back.
+///
+/// # Safety
+/// See the module's comment.
+pub unsafe fn has_several_running_statements(connection: *mut sqlite3) -> bool {
+    // SAFETY: the caller's contract.
+    unsafe { iter_running_statements(connection).nth(1).is_some() }
+}
+
+/// Returns whether a failed page access ends exactly one statement, which reports it.
+///
+/// # Safety
+/// See the module's comment.
+pub unsafe fn is_page_error_reported(connection: *mut sqlite3) -> bool {
+    // SAFETY: the caller's contract.
+    unsafe {
+        let mut statements = iter_running_statements(connection);
+        let (Some(statement), None) = (statements.next(), statements.next()) else { return false };
+        // `sqlite3_serialize` reads under a pragma. The two checks return the error as a row.
+        let text = get_text(statement);
+        !starts_with_keyword(text, "PRAGMA") || contains_word(text, "_check")
+    }
+}
+
+/// Returns whether the statement is running under which `sqlite3_serialize` reads the database.
+///
+/// # Safety
+/// See the module's comment.
+pub unsafe fn is_serializing(connection: *mut sqlite3) -> bool {
+    let is_match = |text: &[u8]| text.eq_ignore_ascii_case(br#"PRAGMA "main".page_count"#);
+    // SAFETY: the caller's contract.
+    unsafe { iter_running_statements(connection).any(|statement| is_match(get_text(statement))) }
+}
+
+/// Returns whether a running write needs the EXCLUSIVE lock together with the RESERVED one.
+///
+/// After a `BEGIN EXCLUSIVE` that got only the first, SQLite would keep it under an open cursor.
+/// `PRAGMA incremental_vacuum` returns rows before it commits, so a reader must fail it earlier.
+///
+/// # Safety
+/// See the module's comment.
+pub unsafe fn needs_exclusive_lock(connection: *mut sqlite3) -> bool {
+    // SAFETY: the caller's contract.
+    unsafe {
+        iter_running_writes(connection).map(|statement| get_text(statement)).any(|text| {
+            starts_with_keyword(text, "BEGIN") && contains_word(text, "EXCLUSIVE")
+                || is_incremental_vacuum(text) && api::get_autocommit(connection) != 0
+        })
+    }
+}
+
+fn is_incremental_vacuum(text: &[u8]) -> bool {
+    starts_with_keyword(text, "PRAGMA") && contains_word(text, "incremental_vacuum")
+}
+
 /// Two kinds of statements return rows without columns: that of a blob handle, which has no text,
 /// and `PRAGMA incremental_vacuum`. Later writes of the connection commit only with them.
 unsafe fn can_return_row(statement: *mut sqlite3_stmt) -> bool {
     // SAFETY: the module's contract.
     let (text, column_count) = unsafe { (get_text(statement), api::column_count(statement)) };
-    column_count > 0 || text.is_empty() || contains_word(text, "incremental_vacuum")
+    column_count > 0 || text.is_empty() || is_incremental_vacuum(text)
 }
 
-/// Returns the state of the running write `statement`, if it returns to the caller before it ends.
-unsafe fn inspect_deferring_statement(statement: *mut sqlite3_stmt) -> Option<StatementState> {
+unsafe fn iter_write_states(connection: *mut sqlite3) -> impl Iterator<Item = StatementState> {
     // SAFETY: the module's contract.
     unsafe {
-        can_return_row(statement).then(|| StatementState {
+        iter_running_writes(connection).map(|statement| StatementState {
             address: statement.addr(),
             step_count: api::stmt_status(statement, ffi::SQLITE_STMTSTATUS_VM_STEP, 0),
             reprepare_count: api::stmt_status(statement, ffi::SQLITE_STMTSTATUS_REPREPARE, 0),
             has_row: api::data_count(statement) > 0,
+            can_return_row: can_return_row(statement),
         })
     }
 }
 
-unsafe fn iter_deferring_statements(
-    connection: *mut sqlite3,
-) -> impl Iterator<Item = StatementState> {
+impl StatementState {
+    /// Returns whether the statement is still in the step in which it had this state, and every
+    /// other running write can be one of a virtual table or a function inside it.
+    unsafe fn is_in_same_step(self, connection: *mut sqlite3) -> bool {
+        let mut is_running = false;
+        // SAFETY: the module's contract.
+        for current in unsafe { iter_write_states(connection) } {
+            if current.address == self.address {
+                // `has_row` alone is not enough: SQLite 3.40 clears it as the next step begins.
+                is_running = !current.has_row
+                    && (current.step_count, current.reprepare_count, current.can_return_row)
+                        == (self.step_count, self.reprepare_count, self.can_return_row);
+            } else if current.can_return_row {
+                return false;
+            }
+        }
+        // SAFETY: the module's contract.
+        is_running && unsafe { api::get_autocommit(connection) } != 0
+    }
+}
+
+unsafe fn find_committer(connection: *mut sqlite3) -> Committer {
     // SAFETY: the module's contract.
-    unsafe { iter_running_writes(connection).filter_map(|it| inspect_deferring_statement(it)) }
+    unsafe {
+        if api::get_autocommit(connection) == 0 {
+            return Committer::Explicit;
+        }
+        let mut writes = iter_write_states(connection);
+        match (writes.next(), writes.next()) {
+            (None, _) => Committer::Explicit,
+            (Some(_), None) if has_running_begin(connection) => Committer::Explicit,
+            (Some(state), None) => Committer::Statement(state),
+            (Some(_), Some(_)) => Committer::Unknown,
+        }
+    }
+}
+
+/// `BEGIN IMMEDIATE` takes its locks before it leaves autocommit mode.
+unsafe fn has_running_begin(connection: *mut sqlite3) -> bool {
+    // SAFETY: the module's contract.
+    unsafe { iter_running_writes(connection).any(|it| starts_with_keyword(get_text(it), "BEGIN")) }
 }
 
 impl WriteTransaction {
@@ -133,47 +248,115 @@ impl WriteTransaction {
     pub unsafe fn begin(connection: *mut sqlite3) -> Self {
         // SAFETY: the caller's contract.
         unsafe {
+            let committer = find_committer(connection);
+            let is_provisional = match committer {
+                Committer::Explicit => {
+                    has_attached_file(connection)
+                        && api::get_autocommit(connection) != 0
+                        && has_running_begin(connection)
+                }
+                Committer::Statement(_) => {
+                    has_attached_file(connection) || has_several_running_statements(connection)
+                }
+                Committer::Unknown => false,
+            };
             let total_change_count = api::total_changes64(connection);
-            let mut state = Self { total_change_count, ..Self::default() };
-            if api::get_autocommit(connection) == 0 {
-                return state;
-            }
-            for statement in iter_running_writes(connection) {
-                let text = get_text(statement);
-                state.is_exclusive |=
-                    starts_with_keyword(text, "BEGIN") && contains_word(text, "EXCLUSIVE");
-                state.running_write_count += 1;
-                state.deferring_statement =
-                    state.deferring_statement.or(inspect_deferring_statement(statement));
-            }
-            state
+            let may_have_closed_journal = Cell::new(false);
+            Self { total_change_count, committer, is_provisional, may_have_closed_journal }
         }
     }
 
-    pub fn is_deferred_commit(&self) -> bool {
-        self.deferring_statement.is_some() || self.running_write_count > 1
+    pub fn is_provisional(&self) -> bool {
+        self.is_provisional
     }
 
-    /// Returns whether this is a deferred commit of which the caller may hold a result. That is
-    /// excluded only while the first step of its only statement is still running.
+    /// Returns whether a caller can get a result of this transaction before it has committed.
+    pub fn is_deferred_commit(&self) -> bool {
+        self.is_provisional
+            || match self.committer {
+                Committer::Explicit => false,
+                Committer::Statement(state) => state.can_return_row,
+                Committer::Unknown => true,
+            }
+    }
+
+    /// Classifies a provisional transaction as its first page changes, and returns whether it must
+    /// count as a deferred commit.
+    ///
+    /// # Safety
+    /// See the module's comment.
+    pub unsafe fn begin_journal(&mut self, connection: *mut sqlite3) -> bool {
+        // SAFETY: the caller's contract.
+        unsafe {
+            let current = find_committer(connection);
+            let is_nested =
+                matches!(current, Committer::Unknown) || self.is_explicit_commit(connection);
+            if self.has_returned_result(connection) {
+                self.committer = Committer::Unknown;
+            } else if !(is_nested && self.is_committer_running(connection)) {
+                self.committer = current;
+            }
+            self.is_provisional = false;
+            // A nested write looks like one behind a statement that an attached file has suspended.
+            self.is_deferred_commit() || is_nested && has_attached_file(connection)
+        }
+    }
+
+    /// Returns whether the caller has had no result since the lock, other than those inside an
+    /// explicit transaction.
+    unsafe fn is_committer_running(&self, connection: *mut sqlite3) -> bool {
+        // SAFETY: the module's contract.
+        unsafe {
+            match self.committer {
+                Committer::Explicit if self.is_provisional => {
+                    api::get_autocommit(connection) == 0 || has_running_commit(connection)
+                }
+                Committer::Explicit => true,
+                Committer::Statement(state) => state.is_in_same_step(connection),
+                Committer::Unknown => false,
+            }
+        }
+    }
+
+    /// Returns whether the caller may hold a result of the transaction, and would not see an error
+    /// of its commit.
     ///
     /// # Safety
     /// See the module's comment.
     pub unsafe fn has_returned_result(&self, connection: *mut sqlite3) -> bool {
-        if self.running_write_count > 1 {
-            return true;
-        }
-        let Some(start) = self.deferring_statement else { return false };
         // SAFETY: the caller's contract.
-        let (is_autocommit, mut statements) = unsafe {
-            (api::get_autocommit(connection) != 0, iter_deferring_statements(connection))
-        };
-        let (Some(current), None) = (statements.next(), statements.next()) else { return true };
-        // `has_row` alone is not enough: SQLite 3.40 clears it as the next step begins. A step that
-        // finds a changed schema returns internally, and compiles the statement again.
-        let has_stepped = current.step_count != start.step_count
-            && current.reprepare_count == start.reprepare_count;
-        !is_autocommit || current.address != start.address || current.has_row || has_stepped
+        unsafe {
+            // A virtual table can hold its changes in memory until the commit.
+            let is_unchanged = self.is_provisional
+                && !self.may_have_closed_journal.get()
+                && api::total_changes64(connection) == self.total_change_count;
+            !is_unchanged && !self.is_committer_running(connection)
+        }
+    }
+
+    /// Returns whether a caller may see the transaction succeed if it is rolled back now.
+    ///
+    /// # Safety
+    /// See the module's comment.
+    pub unsafe fn can_hide_rollback(&self, connection: *mut sqlite3) -> bool {
+        // SAFETY: the caller's contract.
+        unsafe {
+            // A failed RELEASE leaves its savepoint open, and a second one succeeds without a call.
+            self.has_returned_result(connection)
+                || self.is_explicit_commit(connection)
+                    && has_running_keyword(connection, &["RELEASE"])
+        }
+    }
+
+    /// Returns whether a statement is committing this explicit transaction. SQLite enters autocommit
+    /// mode for that.
+    ///
+    /// # Safety
+    /// See the module's comment.
+    pub unsafe fn is_explicit_commit(&self, connection: *mut sqlite3) -> bool {
+        // SAFETY: the caller's contract.
+        matches!(self.committer, Committer::Explicit)
+            && unsafe { api::get_autocommit(connection) != 0 && has_running_commit(connection) }
     }
 
     /// Returns false if the transaction has only taken its lock, as `BEGIN IMMEDIATE` does.
@@ -191,16 +374,25 @@ impl WriteTransaction {
     }
 }
 
+/// Returns the rollback journal of the main database. It has methods if it is open.
+///
+/// # Safety
+/// See the module's comment.
+pub unsafe fn find_journal(connection: *mut sqlite3) -> Option<NonNull<sqlite3_file>> {
+    let (mut journal, operation) = (null_mut::<sqlite3_file>(), ffi::SQLITE_FCNTL_JOURNAL_POINTER);
+    // SAFETY: the caller's contract. The operation stores a file.
+    unsafe { api::file_control(connection, null(), operation, (&raw mut journal).cast()) };
+    NonNull::new(journal)
+}
+
 /// SQLite writes the journal's header before it changes the first page in its cache. At the end of
 /// the transaction it closes the journal, truncates it or zeroes the header.
 unsafe fn has_journal_header(connection: *mut sqlite3) -> bool {
-    let (mut journal, mut first_byte) = (null_mut::<sqlite3_file>(), 0_u8);
-    // SAFETY: the module's contract. The operation stores a file, which has methods if it is open.
+    let mut first_byte = 0_u8;
+    // SAFETY: the module's contract.
     unsafe {
-        let operation = ffi::SQLITE_FCNTL_JOURNAL_POINTER;
-        api::file_control(connection, null(), operation, (&raw mut journal).cast());
-        let Some(file) = journal.as_ref() else { return true };
-        let Some(read) = file.pMethods.as_ref().and_then(|methods| methods.xRead) else {
+        let Some(journal) = find_journal(connection).map(NonNull::as_ptr) else { return true };
+        let Some(read) = (*journal).pMethods.as_ref().and_then(|methods| methods.xRead) else {
             return false;
         };
         match read(journal, (&raw mut first_byte).cast(), 1, 0) {
@@ -216,16 +408,31 @@ unsafe fn has_journal_header(connection: *mut sqlite3) -> bool {
 /// # Safety
 /// See the module's comment.
 pub unsafe fn is_writing_attached_database(connection: *mut sqlite3) -> bool {
-    // SAFETY: the caller's contract. These calls return C strings or null.
+    // SAFETY: the caller's contract. A schema's name is a C string.
     unsafe {
         let is_vacuum_copy = |schema: *const c_char| {
             CStr::from_ptr(schema).to_bytes().starts_with(b"vacuum_")
-                && api::db_filename(connection, schema).as_ref().is_none_or(|byte| *byte == 0)
+                && !has_path(connection, schema)
         };
-        (FIRST_ATTACHED_INDEX..)
-            .map(|index| api::db_name(connection, index))
-            .take_while(|schema| !schema.is_null())
+        iter_attached_schemas(connection)
             .filter(|schema| api::txn_state(connection, *schema) == ffi::SQLITE_TXN_WRITE)
             .any(|schema| !is_vacuum_copy(schema))
     }
+}
+
+/// Returns whether an attached database can be locked by another connection.
+unsafe fn has_attached_file(connection: *mut sqlite3) -> bool {
+    // SAFETY: the module's contract.
+    unsafe { iter_attached_schemas(connection).any(|schema| has_path(connection, schema)) }
+}
+
+unsafe fn has_path(connection: *mut sqlite3, schema: *const c_char) -> bool {
+    // SAFETY: the module's contract. The result is a C string or null.
+    unsafe { api::db_filename(connection, schema).as_ref().is_some_and(|byte| *byte != 0) }
+}
+
+unsafe fn iter_attached_schemas(connection: *mut sqlite3) -> impl Iterator<Item = *const c_char> {
+    // SAFETY: the module's contract.
+    let get_name = move |index| unsafe { api::db_name(connection, index) };
+    (FIRST_ATTACHED_INDEX..).map(get_name).take_while(|schema| !schema.is_null())
 }

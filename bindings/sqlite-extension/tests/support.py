@@ -1,6 +1,7 @@
 """A real cluster, and connections to it."""
 
 import contextlib
+import ctypes
 import os
 import shutil
 import sqlite3
@@ -88,6 +89,28 @@ class Cluster:
             path = path.with_name(f"{uuid.uuid4()}.toml")
             path.write_text(f"{self.config_path.read_text()}\n[host]\n{table}")
         return f"file:{quote(name)}?vfs=pagegate&cluster={quote(str(path))}"
+
+
+class RawConnection:
+    """A connection of the C API. Unlike Python's, it resets no statement after SQLITE_BUSY."""
+
+    api = ctypes.CDLL("libsqlite3.so.0")
+
+    def __init__(self, uri: str) -> None:
+        self.handle, create_uri_flags = ctypes.c_void_p(), 0x46
+        output = ctypes.byref(self.handle)
+        assert self.api.sqlite3_open_v2(uri.encode(), output, create_uri_flags, None) == 0
+
+    def execute(self, sql: str) -> int:
+        return int(self.api.sqlite3_exec(self.handle, sql.encode(), None, None, None))
+
+    def start_statement(self, sql: str, expected_code: int) -> ctypes.c_void_p:
+        """Returns the statement after its first step."""
+        statement = ctypes.c_void_p()
+        output = ctypes.byref(statement)
+        assert self.api.sqlite3_prepare_v2(self.handle, sql.encode(), -1, output, None) == 0
+        assert self.api.sqlite3_step(statement) == expected_code
+        return statement
 
 
 def load_extension(library: str | Path) -> None:

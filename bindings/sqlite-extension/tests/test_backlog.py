@@ -1,6 +1,7 @@
 """Refusals, and pages that have to be fetched."""
 
 import contextlib
+import ctypes
 import http.client
 import itertools
 import random
@@ -11,7 +12,14 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from support import Cluster, connect, get_error_name, query_value, wait_for_durability
+from support import (
+    Cluster,
+    RawConnection,
+    connect,
+    get_error_name,
+    query_value,
+    wait_for_durability,
+)
 
 FILL_BACKLOG = "INSERT INTO filler VALUES (randomblob(1100000))"
 SELECT_ROWS = "SELECT group_concat(v, '') FROM t"
@@ -225,6 +233,29 @@ def test_backup_waits_for_the_backlog(cluster: Cluster, name: str) -> None:
     assert cluster.recover_rows(name, SELECT_ROWS) == ["b"]
 
 
+@pytest.mark.parametrize("suspended_sql", ["DELETE FROM t", "DROP TABLE t"])
+def test_backup_behind_a_statement_that_was_not_reset_waits(
+    cluster: Cluster, name: str, suspended_sql: str
+) -> None:
+    other = open_database(cluster, name)
+    db, source = RawConnection(cluster.build_uri(name)), RawConnection(":memory:")
+    assert source.execute("CREATE TABLE t AS SELECT 'b' AS v") == 0
+    db.api.sqlite3_backup_init.restype = ctypes.c_void_p
+    with ThreadPoolExecutor(1) as executor:
+        with cluster.inject_fault("stall"):
+            other.executescript(f"{FILL_BACKLOG}; BEGIN IMMEDIATE")
+            statement = db.start_statement(suspended_sql, sqlite3.SQLITE_BUSY)
+            other.execute("COMMIT")
+            address = db.api.sqlite3_backup_init(db.handle, b"main", source.handle, b"main")
+            step = executor.submit(db.api.sqlite3_backup_step, ctypes.c_void_p(address), -1)
+            wait([step], 0.5)
+        assert step.result() == sqlite3.SQLITE_DONE
+    assert db.api.sqlite3_backup_finish(ctypes.c_void_p(address)) == 0
+    db.api.sqlite3_finalize(statement)
+    wait_for_durability(other)
+    assert cluster.recover_rows(name, SELECT_ROWS) == ["b"]
+
+
 def test_autocommit_with_auto_vacuum_is_refused(cluster: Cluster, name: str) -> None:
     db = open_database(cluster, name, "PRAGMA auto_vacuum = FULL; PRAGMA secure_delete = OFF")
     query = "SELECT length(v) || (SELECT * FROM pragma_integrity_check) FROM filler"
@@ -273,3 +304,14 @@ def test_failed_fetch_cannot_split_a_transaction(cluster: Cluster, name: str) ->
         db.execute("SELECT pagegate_ticket()")
     assert query_value(connect(uri), "SELECT length(v) FROM large") == 8000000
     assert cluster.recover_rows(name, "SELECT * FROM t") == []
+
+
+def test_connection_continues_after_the_size_limit(cluster: Cluster, name: str) -> None:
+    db = connect(cluster.build_uri(name))
+    db.executescript("CREATE TABLE t AS SELECT 'a' AS v; BEGIN; INSERT INTO t VALUES ('x')")
+    sql = "INSERT INTO t VALUES (zeroblob(550000000)), (zeroblob(550000000))"
+    assert get_error_name(db, sql) == "SQLITE_FULL"
+    assert not db.in_transaction
+    db.execute("INSERT INTO t VALUES ('b')")
+    wait_for_durability(db)
+    assert cluster.recover_rows(name, SELECT_ROWS) == ["ab"]

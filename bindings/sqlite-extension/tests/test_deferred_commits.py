@@ -1,6 +1,5 @@
 """Autocommit writes that return a result before they commit, and whose errors drivers ignore."""
 
-import ctypes
 import sqlite3
 import time
 from collections.abc import Callable
@@ -12,6 +11,7 @@ from support import (
     PACKAGE_DIRECTORY,
     STOPPED,
     Cluster,
+    RawConnection,
     connect,
     get_error_name,
     query_value,
@@ -26,6 +26,8 @@ INSERT INTO t (id, v) VALUES (1, x'00'), (2, x'00');
 # With two rows, `fetchone` leaves the statement running.
 INSERT_ROWS = "INSERT INTO t (id, parent) VALUES (3, ?1), (4, ?1) RETURNING id"
 TICKET = "SELECT pagegate_ticket()"
+# SQLite 3.55 ends a statement that gets SQLITE_BUSY, so the next write commits at once.
+ERROR_BEHIND_BUSY_STATEMENT = "SQLITE_BUSY" if sqlite3.sqlite_version_info < (3, 55) else None
 
 
 def open_database(cluster: Cluster, name: str, **host_settings: int | str) -> sqlite3.Connection:
@@ -210,20 +212,128 @@ def test_failed_begin_exclusive_keeps_no_write_lock(cluster: Cluster, name: str)
 
 def test_write_behind_a_statement_that_was_not_reset(cluster: Cluster, name: str) -> None:
     other = open_database(cluster, name)
-    # Python resets a statement after SQLITE_BUSY, and the C API does not.
-    api, db, statement = ctypes.CDLL("libsqlite3.so.0"), ctypes.c_void_p(), ctypes.c_void_p()
-    read_write_uri_flags = 0x42
-    uri = cluster.build_uri(name).encode()
-    assert api.sqlite3_open_v2(uri, ctypes.byref(db), read_write_uri_flags, None) == 0
-    assert api.sqlite3_prepare_v2(db, b"DELETE FROM t", -1, ctypes.byref(statement), None) == 0
+    db = RawConnection(cluster.build_uri(name))
     other.execute("BEGIN IMMEDIATE")
-    assert api.sqlite3_step(statement) == sqlite3.SQLITE_BUSY
+    statement = db.start_statement("DELETE FROM t", sqlite3.SQLITE_BUSY)
     other.execute("COMMIT")
-    assert api.sqlite3_exec(db, b"INSERT INTO t (id) VALUES (3)", None, None, None) == 0
-    assert get_error_name(other, TICKET) == "SQLITE_BUSY"
-    api.sqlite3_finalize(statement)
-    assert api.sqlite3_close(db) == 0
+    assert db.execute("INSERT INTO t (id) VALUES (3)") == 0
+    assert get_error_name(other, TICKET) == ERROR_BEHIND_BUSY_STATEMENT
+    db.api.sqlite3_finalize(statement)
+    assert db.api.sqlite3_close(db.handle) == 0
     # Whether SQLite has now committed the insert depends on its version.
     error_name = get_error_name(other, "SELECT pagegate_wait(pagegate_ticket())")
     rows = cluster.recover_rows(name, "SELECT id FROM t WHERE id = 3")
     assert (error_name, rows) in [(STOPPED, []), (None, ["3"])]
+
+
+def test_failed_begin_exclusive_in_a_transaction_keeps_no_write_lock(
+    cluster: Cluster, name: str
+) -> None:
+    db, other = open_database(cluster, name), connect(cluster.build_uri(name), 0)
+    cursors = [it.execute("SELECT * FROM t") for it in [db, other]]
+    db.execute("BEGIN")
+    assert get_error_name(db, "BEGIN EXCLUSIVE") == "SQLITE_BUSY"
+    db.execute("ROLLBACK")
+    for cursor in [start_insert(db), *cursors]:
+        cursor.close()
+    assert get_error_name(other, TICKET) == STOPPED
+
+
+@pytest.mark.parametrize("error_name", ["SQLITE_CONSTRAINT_PRIMARYKEY", "SQLITE_BUSY"])
+def test_lock_of_a_failed_compilation_hides_no_rollback(
+    cluster: Cluster, name: str, error_name: str
+) -> None:
+    db, other = open_database(cluster, name), connect(cluster.build_uri(name), 0)
+    db.executescript("CREATE TABLE audit (message)")
+    db.execute("INSERT INTO audit VALUES (1)")
+    db.execute("ALTER TABLE audit ADD COLUMN time")
+    cursors = [it.execute("SELECT * FROM t") for it in [db, other]]
+    assert get_error_name(db, "INSERT INTO audit VALUES (1)") == "SQLITE_ERROR"
+    if error_name == "SQLITE_BUSY":
+        insert = start_insert(db)
+        assert get_error_name(connect(cluster.build_uri(name), 0), TICKET) == error_name
+        insert.close()
+    else:
+        assert get_error_name(db, "INSERT INTO t (id) VALUES (3), (1) RETURNING id") == error_name
+    for cursor in cursors:
+        cursor.close()
+    assert get_error_name(other, TICKET) == (STOPPED if error_name == "SQLITE_BUSY" else None)
+
+
+@pytest.mark.parametrize(
+    "suspended_sql", ["INSERT INTO t (id) SELECT v FROM catalog.item", "BEGIN IMMEDIATE"]
+)
+@pytest.mark.parametrize(
+    ("sql", "query"),
+    [
+        ("INSERT INTO t (id) VALUES (3)", "SELECT count(*) FROM t WHERE id = 3"),
+        ("CREATE TABLE u (v)", "SELECT count(*) FROM sqlite_schema WHERE name = 'u'"),
+        # This write changes no page before its commit.
+        ("INSERT INTO words (rowid, v) VALUES (1, 'a')", "SELECT count(*) FROM words('a')"),
+    ],
+)
+def test_write_behind_a_statement_that_an_attached_file_suspended(
+    cluster: Cluster, name: str, suspended_sql: str, sql: str, query: str
+) -> None:
+    other, catalog = open_database(cluster, name), connect("catalog.db")
+    other.execute("CREATE VIRTUAL TABLE words USING fts5 (v, content = '', columnsize = 0)")
+    catalog.execute("CREATE TABLE item AS SELECT 9 AS v")
+    db = RawConnection(cluster.build_uri(name))
+    assert db.execute("ATTACH 'file:catalog.db?mode=ro' AS catalog; SELECT * FROM item") == 0
+    catalog.execute("BEGIN EXCLUSIVE")
+    statement = db.start_statement(suspended_sql, sqlite3.SQLITE_BUSY)
+    catalog.execute("COMMIT")
+    assert db.execute(sql) == 0
+    assert get_error_name(other, TICKET) == ERROR_BEHIND_BUSY_STATEMENT
+    db.api.sqlite3_reset(statement)
+    error_name = get_error_name(other, "SELECT pagegate_wait(pagegate_ticket())")
+    assert (error_name, cluster.recover_rows(name, query)) in [(STOPPED, ["0"]), (None, ["1"])]
+
+
+@pytest.mark.parametrize("table", ["t (id)", "words (rowid)", "box (id)"])
+def test_reported_failure_beside_a_cursor_and_an_attached_file_stops_nothing(
+    cluster: Cluster, name: str, table: str
+) -> None:
+    db, other = open_database(cluster, name), connect(cluster.build_uri(name), 0)
+    connect("catalog.db").execute("CREATE TABLE item (v)")
+    db.executescript(
+        "CREATE VIRTUAL TABLE words USING fts5 (v); CREATE TEMP TABLE scratch (v);"
+        "CREATE VIRTUAL TABLE box USING rtree (id, x0, x1);"
+        "ATTACH 'file:catalog.db?mode=ro' AS catalog"
+    )
+    cursor = db.execute("SELECT * FROM t")
+    for _ in range(2):
+        assert get_error_name(db, f"INSERT INTO {table} VALUES (3), (3)") not in [None, STOPPED]
+        db.execute("BEGIN IMMEDIATE")
+        for sql in ["INSERT INTO scratch VALUES (1)", f"INSERT INTO {table} VALUES (3)"]:
+            db.execute(sql)
+        assert get_error_name(other, TICKET) is None
+        db.execute("ROLLBACK")
+    cursor.close()
+    wait_for_durability(other)
+
+
+def test_release_that_rolled_back_cannot_be_repeated_into_a_ticket(
+    cluster: Cluster, name: str
+) -> None:
+    db = open_database(cluster, name, host_backlog_mib=1)
+    other = connect(cluster.build_uri(name))
+    db.execute("SAVEPOINT request")
+    db.execute("INSERT INTO t (v) VALUES (randomblob(2000000))")
+    assert get_error_name(db, "RELEASE request") == "SQLITE_FULL"
+    db.execute("RELEASE request")
+    assert get_error_name(db, TICKET) == get_error_name(other, TICKET) == STOPPED
+    assert query_value(other, "SELECT pagegate_reopen(?)", name) == 1
+    assert get_error_name(connect(cluster.build_uri(name)), TICKET) == STOPPED
+
+
+def test_incremental_vacuum_beside_a_reader_is_only_busy(cluster: Cluster, name: str) -> None:
+    db, reader = connect(cluster.build_uri(name), 0), connect(cluster.build_uri(name))
+    db.executescript(f"{SCHEMA} CREATE TABLE u AS SELECT zeroblob(50000); DROP TABLE u")
+    reader.executescript("BEGIN; SELECT * FROM t")
+    with pytest.raises(sqlite3.OperationalError, match="locked"):
+        db.executescript("PRAGMA incremental_vacuum")
+    reader.execute("COMMIT")
+    db.executescript("PRAGMA incremental_vacuum")
+    wait_for_durability(reader)
+    assert cluster.recover_rows(name, "PRAGMA freelist_count") == ["0"]

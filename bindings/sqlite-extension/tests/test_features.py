@@ -87,6 +87,26 @@ def test_connection_opens_while_another_holds_the_lock(cluster: Cluster, name: s
     assert query_value(reader, "SELECT * FROM t") == 1
 
 
+@pytest.mark.parametrize("page_size", [512, 16384, 65536])
+def test_open_during_a_commit_gets_the_page_size(
+    cluster: Cluster, name: str, page_size: int
+) -> None:
+    writer = connect(cluster.build_uri(name))
+    writer.executescript(f"PRAGMA page_size = {page_size}; CREATE TABLE t (v); BEGIN EXCLUSIVE")
+    db = connect(cluster.build_uri(name), 0)
+    writer.execute("INSERT INTO t VALUES (1)").execute("COMMIT")
+    assert query_value(db, "PRAGMA page_size") == page_size
+    assert len(db.serialize()) == 2 * page_size
+    assert query_value(db, "SELECT v FROM t") == 1
+
+
+def test_database_with_a_malformed_schema_opens_for_repair(cluster: Cluster, name: str) -> None:
+    script = "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = 'CREATE TABLE t {}'"
+    connect(cluster.build_uri(name)).executescript(f"CREATE TABLE t (v); {script.format('(')}")
+    connect(cluster.build_uri(name)).executescript(script.format("(v)"))
+    assert query_value(connect(cluster.build_uri(name)), "SELECT count(v) FROM t") == 0
+
+
 def test_paths_and_temporary_data_stay_local(cluster: Cluster, name: str) -> None:
     db = connect(cluster.build_uri(name))
     name_count = cluster.run_command("list").count("\n")
@@ -183,13 +203,42 @@ remote.executescript('''
 cursor = local.execute("VALUES (1), (2), (3)")
 local.execute("PRAGMA case_sensitive_like = ON")
 print(remote.execute("SELECT count(*) FROM player WHERE name LIKE 'A%'").fetchall())
-print(remote.execute("EXPLAIN QUERY PLAN SELECT * FROM player WHERE title LIKE 'A%'").fetchall())
 """
 
 
 def test_like_pragma_on_a_local_connection_changes_no_result(cluster: Cluster, name: str) -> None:
     # The pragma changes the built-in function for the rest of the process.
     arguments = [sys.executable, "-c", LIKE_PROGRAM, cluster.library, cluster.build_uri(name)]
-    rows, plan = cluster.run_program(arguments).stdout.splitlines()
-    assert rows == "[(1,)]"
-    assert "(title>? AND title<?)" in plan
+    assert cluster.run_program(arguments).stdout == "[(1,)]\n"
+
+
+@pytest.mark.parametrize("argument_count", [2, -1])
+@pytest.mark.parametrize(
+    ("encoding", "is_creator"),
+    [("UTF-8", True), ("UTF-8", False), ("UTF-16le", True), ("UTF-16le", False)],
+)
+def test_like_of_the_application_is_used(
+    request: pytest.FixtureRequest,
+    cluster: Cluster,
+    name: str,
+    argument_count: int,
+    encoding: str,
+    is_creator: bool,
+) -> None:
+    if (argument_count, encoding, is_creator) == (-1, "UTF-16le", True):
+        reason = "the extension has defined like before the database had an encoding"
+        request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
+    db = connect(cluster.build_uri(name))
+    db.executescript(f"PRAGMA encoding = '{encoding}'; CREATE TABLE t AS SELECT 'Émile' AS v")
+    if not is_creator:
+        db = connect(cluster.build_uri(name))
+    db.create_function("like", argument_count, lambda pattern, text: pattern == text.lower())
+    assert query_value(db, "SELECT count(*) FROM t WHERE v LIKE 'émile'") == 1
+
+
+def test_like_needs_two_or_three_arguments(cluster: Cluster, name: str) -> None:
+    db = connect(cluster.build_uri(name))
+    assert query_value(db, "SELECT like('a!%', 'A%', '!')") == 1
+    for arguments in ["", "1", "1, 1, 1, 1"]:
+        with pytest.raises(sqlite3.OperationalError, match="wrong number of arguments"):
+            db.execute(f"SELECT like({arguments})")

@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::ptr::NonNull;
 
 use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file};
 
@@ -41,6 +42,16 @@ pub trait MainFile: Send {
     fn get_pragma_hook(&self, _name: &[u8]) -> Option<Box<dyn FnOnce()>> {
         None
     }
+    /// Follows a RESERVED lock. To have [`Self::begin_journal`] called, returns the result of
+    /// `SQLITE_FCNTL_JOURNAL_POINTER` for this file.
+    fn find_observed_journal(&self) -> Option<NonNull<sqlite3_file>> {
+        None
+    }
+    /// Runs before SQLite changes the first page of the transaction, in every journal mode. An error
+    /// fails that change.
+    fn begin_journal(&mut self) -> c_int {
+        SQLITE_OK
+    }
     /// Any other `xFileControl`.
     ///
     /// # Safety
@@ -60,11 +71,13 @@ pub fn finish_read(buffer: &mut [u8], length: usize) -> c_int {
 ///
 /// A journal is private to its connection and never hot: the writes that it would undo
 /// are only staged, and are dropped with the lock.
-pub(super) struct MemoryFile(Vec<u8>);
+///
+/// The second field is the database file that observes the next write.
+pub(super) struct MemoryFile(Vec<u8>, Option<NonNull<sqlite3_file>>);
 
 impl MemoryFile {
     pub fn new() -> Self {
-        Self(SPARE_JOURNAL.try_with(Cell::take).unwrap_or_default())
+        Self(SPARE_JOURNAL.try_with(Cell::take).unwrap_or_default(), None)
     }
 
     fn write(&mut self, offset: usize, bytes: &[u8]) {
@@ -201,8 +214,15 @@ unsafe extern "C" fn write_bytes(
     match unsafe { get_contents(file) } {
         Contents::Database(file) => run_operation(file, |file| file.write(offset as u64, bytes)),
         Contents::Memory(memory) => {
-            memory.write(offset as usize, bytes);
-            SQLITE_OK
+            // SAFETY: SQLite closes a journal before its database, and is in no method of that.
+            let code = match memory.1.take().map(|it| unsafe { get_contents(it.as_ptr()) }) {
+                Some(Contents::Database(file)) => run_operation(file, |file| file.begin_journal()),
+                _ => SQLITE_OK,
+            };
+            if code == SQLITE_OK {
+                memory.write(offset as usize, bytes);
+            }
+            code
         }
     }
 }
@@ -241,8 +261,27 @@ unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c
 
 unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: see the module's comment.
-    let Contents::Database(file) = (unsafe { get_contents(file) }) else { return SQLITE_OK };
-    run_operation(file, |file| file.lock(level))
+    let Contents::Database(database) = (unsafe { get_contents(file) }) else { return SQLITE_OK };
+    let mut journal = None;
+    let code = run_operation(database, |database| {
+        let code = database.lock(level);
+        if (code, level) == (SQLITE_OK, ffi::SQLITE_LOCK_RESERVED) {
+            journal = database.find_observed_journal();
+        }
+        code
+    });
+    if let Some(journal) = journal.map(NonNull::as_ptr) {
+        // SAFETY: this is the journal of `file`, whose pager is taking its RESERVED lock.
+        unsafe {
+            open_journal(journal);
+            if (*journal).pMethods == &raw const IO_METHODS
+                && let Contents::Memory(memory) = get_contents(journal)
+            {
+                memory.1 = NonNull::new(file);
+            }
+        }
+    }
+    code
 }
 
 unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, level: c_int) -> c_int {

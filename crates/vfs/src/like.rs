@@ -47,8 +47,45 @@ pub struct LikeRoutines {
 }
 
 /// A copy of SQLite: the linked one, or the one that has loaded the extension.
-pub trait SqliteLibrary {
+pub trait SqliteLibrary: Sized {
     fn get_like_routines() -> LikeRoutines;
+
+    /// Returns the equivalent of the built-in `like`, if it needs one, or a result code.
+    ///
+    /// # Safety
+    /// As for [`define_like`].
+    unsafe fn probe_like(connection: *mut sqlite3) -> Result<Option<Function>, c_int> {
+        let (exec, mut function) = (Self::get_like_routines().exec, None::<Function>);
+        let (callback, context) = (select_function::<Self> as RowCallback, &raw mut function);
+        // SAFETY: the caller's contract. The callback gets the context that it expects.
+        let code = unsafe {
+            exec(connection, PROBE_SQL.as_ptr(), Some(callback), context.cast(), null_mut())
+        };
+        if code == ffi::SQLITE_OK { Ok(function) } else { Err(code) }
+    }
+
+    /// Defines `like` as the result of [`Self::probe_like`], and returns a result code. It runs no
+    /// statement, and the planner turns no prefix into an index range for it.
+    ///
+    /// SQLite prefers an exact `argument_count` to -1, then the database's `encoding`, and then the
+    /// later definition.
+    ///
+    /// # Safety
+    /// As for [`define_like`].
+    unsafe fn create_like(
+        connection: *mut sqlite3,
+        function: Function,
+        argument_count: c_int,
+        encoding: c_int,
+    ) -> c_int {
+        let create = Self::get_like_routines().create_function_v2;
+        let flags = encoding | ffi::SQLITE_DETERMINISTIC | ffi::SQLITE_INNOCUOUS;
+        let (name, data) = (c"like".as_ptr(), WILDCARDS.as_ptr().cast_mut().cast());
+        // SAFETY: the caller's contract. The user data is static.
+        unsafe {
+            create(connection, name, argument_count, flags, data, Some(function), None, None, None)
+        }
+    }
 }
 
 pub(crate) struct LinkedSqlite;
@@ -84,20 +121,14 @@ const PROBE_SQL: &CStr =
 /// `connection` is an open connection of `L`, which this thread holds. No statement is running.
 pub unsafe fn define_like<L: SqliteLibrary>(connection: *mut sqlite3) -> c_int {
     let api = L::get_like_routines();
-    let mut function: Option<Function> = None;
-    // SAFETY: the caller's contract. Each callback gets the context that it expects.
+    // SAFETY: the caller's contract. The callback gets the context that it expects.
     unsafe {
-        let context = (&raw mut function).cast();
-        let callback = Some(select_function::<L> as RowCallback);
-        let code = (api.exec)(connection, PROBE_SQL.as_ptr(), callback, context, null_mut());
-        if function.is_none() {
-            return code;
-        }
-        let flags = ffi::SQLITE_UTF8 | ffi::SQLITE_DETERMINISTIC | ffi::SQLITE_INNOCUOUS;
-        let (name, data) = (c"like".as_ptr(), WILDCARDS.as_ptr().cast_mut().cast());
+        let function = match L::probe_like(connection) {
+            Ok(Some(function)) => function,
+            result => return result.err().unwrap_or(ffi::SQLITE_OK),
+        };
         for count in 2..=3 {
-            let create = api.create_function_v2;
-            let code = create(connection, name, count, flags, data, function, None, None, None);
+            let code = L::create_like(connection, function, count, ffi::SQLITE_UTF8);
             if code != ffi::SQLITE_OK {
                 return code;
             }
@@ -143,8 +174,12 @@ unsafe extern "C" fn run_like<L: SqliteLibrary, const MATCHES_BLOBS: bool>(
     arguments: *mut *mut sqlite3_value,
 ) {
     let api = L::get_like_routines();
-    // SAFETY: SQLite passes a context and 2 or 3 values, whose texts stay valid during the call.
+    // SAFETY: SQLite passes a context and that many values, whose texts stay valid during the call.
     unsafe {
+        if !matches!(argument_count, 2 | 3) {
+            let message = c"wrong number of arguments to function like()";
+            return (api.result_error)(context, message.as_ptr(), -1);
+        }
         let arguments = std::slice::from_raw_parts(arguments, argument_count as usize);
         let is_blob = |value: &*mut sqlite3_value| (api.value_type)(*value) == ffi::SQLITE_BLOB;
         if !MATCHES_BLOBS && arguments[..2].iter().any(is_blob) {

@@ -1,0 +1,97 @@
+"""Failed page reads that SQLite does not report."""
+
+import sqlite3
+
+import pytest
+
+from support import STOPPED, Cluster, connect, get_error_name, query_value
+
+TICKET = "SELECT pagegate_ticket()"
+READ_ERROR = "SQLITE_IOERR_READ"
+# The pages of `sqlite_stat1` and of the R*Tree lie between two large tables.
+SCHEMA = """
+CREATE TABLE player (id INTEGER PRIMARY KEY, obsolete, gold); INSERT INTO player VALUES (1, 0, 100);
+CREATE TABLE replay AS SELECT randomblob(3000) AS v FROM generate_series(1, 1000);
+ANALYZE;
+CREATE VIRTUAL TABLE position USING rtree (id, x0, x1);
+INSERT INTO position SELECT value, value, value FROM generate_series(1, 1000);
+INSERT INTO replay SELECT randomblob(3000) FROM replay;
+"""
+
+
+def open_evicted_database(cluster: Cluster, name: str) -> list[sqlite3.Connection]:
+    """Returns two connections of a host that lacks most pages. The first has those of `player`."""
+    cluster.run_command("sql", name, "--create", stdin=SCHEMA)
+    uri = cluster.build_uri(
+        name,
+        prefetch_mib_per_s=0,
+        page_cache_mib=1,
+        local_file_limit_mib=0,
+        durability_timeout="3s",
+    )
+    db, other = connect(uri), connect(uri)
+    db.executescript(
+        "SELECT * FROM position LIMIT 0; SELECT sum(length(hex(v))) FROM replay;"
+        "SELECT * FROM player"
+    )
+    return [db, other]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "ALTER TABLE player DROP COLUMN obsolete",
+        "UPDATE player SET gold = (SELECT count(*) FROM position WHERE x0 > 0)",
+    ],
+)
+def test_failed_read_of_a_nested_statement_fails_every_ticket(
+    cluster: Cluster, name: str, sql: str
+) -> None:
+    """The outer write can succeed after the rollback, as this ALTER TABLE does."""
+    db, other = open_evicted_database(cluster, name)
+    with cluster.inject_fault("stall"):
+        get_error_name(db, sql)
+    assert get_error_name(other, TICKET) == STOPPED
+    assert query_value(other, "SELECT pagegate_reopen(?)", name) == 1
+    assert get_error_name(connect(cluster.build_uri(name)), TICKET) == STOPPED
+    assert cluster.recover_rows(name, "SELECT * FROM player") == ["1|0|100"]
+
+
+def test_failed_read_of_a_nested_query_fails_its_connection(cluster: Cluster, name: str) -> None:
+    db, other = open_evicted_database(cluster, name)
+    with cluster.inject_fault("stall"):
+        assert get_error_name(db, "SELECT count(*) FROM position WHERE x0 > 0") is not None
+    assert get_error_name(db, TICKET) == READ_ERROR
+    assert get_error_name(other, TICKET) is None
+
+
+def test_reported_read_error_can_be_retried(cluster: Cluster, name: str) -> None:
+    db, _ = open_evicted_database(cluster, name)
+    sql = "UPDATE player SET gold = (SELECT sum(length(hex(v))) FROM replay)"
+    with cluster.inject_fault("stall"):
+        assert get_error_name(db, sql) == READ_ERROR
+    assert get_error_name(db, sql) is get_error_name(db, TICKET) is None
+
+
+def test_serialize_reports_a_failed_read(cluster: Cluster, name: str) -> None:
+    (db, _), copy = open_evicted_database(cluster, name), connect(":memory:")
+    db.execute("PRAGMA cache_size = 10")
+    with cluster.inject_fault("stall"), pytest.raises(sqlite3.Error, match="unable to serialize"):
+        db.serialize()
+    copy.deserialize(db.serialize())
+    assert query_value(copy, "PRAGMA integrity_check") == "ok"
+    assert query_value(copy, "SELECT count(*) FROM replay") == 2000
+
+
+@pytest.mark.xfail(
+    sqlite3.sqlite_version_info < (3, 55),
+    reason="SQLite returns zeros for the page, and makes no earlier call that could fail",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+def test_serialize_in_a_transaction_reports_a_failed_read(cluster: Cluster, name: str) -> None:
+    db, _ = open_evicted_database(cluster, name)
+    db.executescript("BEGIN; SELECT * FROM player")
+    with cluster.inject_fault("stall"), pytest.raises(sqlite3.Error, match="unable to serialize"):
+        db.serialize()
+        assert get_error_name(db, TICKET) is not None
