@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use pagegate_controller::message::{ControllerStatus, OperatorRequest};
 use pagegate_controller::{CallError, call_controller};
@@ -17,6 +17,8 @@ use crate::cluster_status::{ClusterStatus, NodeAnswer};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+/// Covers the summaries of a restart, and the abort of the moves that need a lost node.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Sends operator requests. Each call opens its own connections, to all of its nodes at once.
 #[derive(Clone)]
@@ -121,15 +123,40 @@ impl AdminClient {
         let nodes = self.get_cluster_status().await.nodes;
         let ids: Vec<_> =
             nodes.iter().filter(|node| node.status.is_some()).map(|it| it.id).collect();
-        anyhow::ensure!(!ids.is_empty(), "no storage node answered");
+        ensure!(!ids.is_empty(), "no storage node answered");
         let counts = join_all(ids.iter().map(|id| self.declare_intact(*id))).await;
         Ok((ids, counts.into_iter().sum::<Result<_>>()?))
     }
 
     /// Lets the replicas that wait for an operator continue, on `node` or on every node if it is
-    /// `None`. Durable commits may be lost. Returns the number of replicas affected.
+    /// `None`. Durable commits may be lost. Returns the number of replicas affected; without `node`,
+    /// once every shard is available.
     pub async fn accept_loss(&self, node: Option<NodeId>) -> Result<u32> {
-        self.run_command(node, AdminRequest::AcceptLoss).await
+        if node.is_some() {
+            return self.run_command(node, AdminRequest::AcceptLoss).await;
+        }
+        // The lost nodes may be in the map alone.
+        self.get_cluster_status().await;
+        let replica_count = self.run_command(None, AdminRequest::AcceptLoss).await?;
+        self.wait_until_available().await.with_context(|| {
+            format!("accepted the loss on {replica_count} shard replicas, but that is not enough")
+        })?;
+        Ok(replica_count)
+    }
+
+    /// Waits until every database is available after a recovery command. Fails at once if a shard
+    /// needs an operator's acceptance of a loss.
+    pub async fn wait_until_available(&self) -> Result<()> {
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        crate::membership::wait_for_status(self, |status| {
+            let count = status.unavailable_shards;
+            ensure!(
+                count == 0 || Instant::now() < deadline && !status.has_unaccepted_loss(),
+                "{count} shards are still unavailable; see `pagegate status`"
+            );
+            Ok(count == 0)
+        })
+        .await
     }
 
     /// Sends `request` and sums the replies' shard counts. A node that fails does not prevent the

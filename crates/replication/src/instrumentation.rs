@@ -63,6 +63,10 @@ pub enum Bug {
     AssumeCleanClose,
     DecideTailUnderPromise,
     MergeFirstPageOnly,
+    TrustEmptyDirectory,
+    AnnounceDuringDoubleLoss,
+    KeepAbandonedLogs,
+    AcceptLossWithoutLearner,
 }
 
 impl Bug {
@@ -125,6 +129,10 @@ impl Bug {
         Self::AssumeCleanClose,
         Self::DecideTailUnderPromise,
         Self::MergeFirstPageOnly,
+        Self::TrustEmptyDirectory,
+        Self::AnnounceDuringDoubleLoss,
+        Self::KeepAbandonedLogs,
+        Self::AcceptLossWithoutLearner,
     ];
 
     /// Returns the defect with the variant name `name`.

@@ -194,7 +194,12 @@ impl Simulation {
 
     /// Accepts the loss of the shards that wait for an operator, after stopping every host.
     pub fn accept_loss(&mut self) {
-        let statuses = (0..self.nodes.len()).filter_map(|node| self.get_status(node));
+        self.accept_loss_on(&Vec::from_iter(0..self.nodes.len()));
+    }
+
+    /// Like [`Self::accept_loss`], but only `nodes` receive the command.
+    pub fn accept_loss_on(&mut self, nodes: &[usize]) {
+        let statuses = nodes.iter().filter_map(|node| self.get_status(*node));
         let conditions = statuses.flat_map(|status| status.incomplete_shards);
         let waiting = conditions
             .filter(|(_, condition)| matches!(condition, ShardCondition::WaitingForOperator(_)));
@@ -206,13 +211,16 @@ impl Simulation {
         self.write_trace(format_args!("the operator accepts the loss of {shards:?}"));
         (0..self.hosts.len()).for_each(|host| self.crash_host(host));
         self.discard_frames_in_flight();
-        for (name, oracle) in self.names.iter().zip(&mut self.oracles) {
-            if shards.contains(&self.map.get_shard(name.to_id())) {
-                oracle.accept_loss();
+        for database in 0..self.oracles.len() {
+            let shard = self.map.get_shard(self.oracles[database].id);
+            if shards.contains(&shard) {
+                self.oracles[database].accept_loss(self.now.as_millis() as u32);
             }
         }
-        for node in 0..self.nodes.len() {
-            self.update_node(node, |core, _| core.accept_loss());
+        for &node in nodes {
+            // The nodes' clocks differ.
+            let clock_ms = self.now.as_millis() as u32 + node as u32;
+            self.update_node(node, |core, _| core.accept_loss(clock_ms));
         }
     }
 

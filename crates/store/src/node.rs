@@ -10,7 +10,7 @@ use pagegate_protocol::admin::{NodeStatus, ShardCondition};
 use pagegate_protocol::{
     ClusterMap, MapError, NodeId, Record, RecordKind, Reply, Request, Role, ShardId,
 };
-use pagegate_replication::instrumentation::count_branch;
+use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
 use pagegate_replication::replica::{ConnectionId, Replica, ReplicaOutput};
 
 pub use self::admission::Urgency;
@@ -63,6 +63,18 @@ impl Node {
     /// Returns the LSN below which every change is fsynced.
     pub fn get_durable_lsn(&self) -> u64 {
         self.outbox.durable_lsn
+    }
+
+    pub fn get_durable_map_version(&self) -> u64 {
+        self.durable_map_version
+    }
+
+    /// Reports that the node has run before, although its directory has no map. It has then lost
+    /// the state of every shard that its first map gives it.
+    pub fn report_missing_data(&mut self) {
+        if !has_bug(Bug::TrustEmptyDirectory) {
+            self.replica.report_lost_state(&mut self.outbox);
+        }
     }
 
     /// Returns the newest map, which may not be fsynced yet.
@@ -250,8 +262,9 @@ impl Node {
     }
 
     /// See `AdminRequest::AcceptLoss`. Returns the number of shards that it affects.
-    pub fn accept_loss(&mut self) -> u32 {
-        self.replica.accept_loss()
+    /// `min_marker` should be above that of any earlier call in the cluster.
+    pub fn accept_loss(&mut self, min_marker: u32) -> u32 {
+        self.replica.accept_loss(min_marker)
     }
 
     /// Injects or ends the fault `Fault::DropAcks`.

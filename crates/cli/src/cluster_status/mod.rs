@@ -152,6 +152,15 @@ impl ClusterStatus {
         self.controller.as_ref().is_some_and(|it| it.is_idle && it.map_version == self.map_version)
     }
 
+    /// Returns whether an unavailable shard waits for `accept-loss`.
+    pub fn has_unaccepted_loss(&self) -> bool {
+        let statuses = self.nodes.iter().flat_map(|node| &node.status);
+        statuses.flat_map(|status| &status.incomplete_shards).any(|(shard, condition)| {
+            matches!(condition, ShardCondition::WaitingForOperator(_))
+                && self.unavailable_shard_ids.contains(shard)
+        })
+    }
+
     /// Returns what keeps the controller from making progress.
     pub fn list_block_reasons(&self) -> Vec<String> {
         let mut block_reasons = match &self.controller {

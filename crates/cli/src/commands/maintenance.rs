@@ -19,8 +19,6 @@ use crate::config_file::replace_file;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the cluster must stay ready. It exceeds the longest delay before a host reconnects.
 const STABLE_DURATION: Duration = Duration::from_secs(1);
-/// Covers the summaries of a restart, and the abort of the moves that need a lost node.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns once any one node can be stopped without stopping a shard, or once `node` is ready.
@@ -91,16 +89,7 @@ pub async fn declare_reachable_intact(admin: &AdminClient) -> Result<()> {
     let (ids, replica_count) = admin.declare_reachable_intact().await?;
     let nodes = format_nodes(&ids);
     print_line(format_args!("declared the disks of {nodes} intact, for {replica_count} replicas"))?;
-    let deadline = Instant::now() + RECOVERY_TIMEOUT;
-    crate::membership::wait_for_status(admin, |status| {
-        let count = status.unavailable_shards;
-        ensure!(
-            count == 0 || Instant::now() < deadline,
-            "{count} shards are still unavailable after {RECOVERY_TIMEOUT:?}; see `pagegate status`"
-        );
-        Ok(count == 0)
-    })
-    .await?;
+    admin.wait_until_available().await?;
     print_line("every shard is available")
 }
 

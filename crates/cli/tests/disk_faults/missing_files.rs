@@ -3,8 +3,11 @@
 use std::fs;
 use std::time::Duration;
 
-use pagegate::Error;
+use pagegate::{Error, OpenOptions};
+use pagegate_protocol::DatabaseName;
+use pagegate_protocol::admin::ShardCondition;
 
+use crate::support::command::Invocation;
 use crate::support::ledger::Ledger;
 use crate::support::{TestCluster, wait_until};
 use crate::{close_ledgers, get_node_status, verify_counts, wait_for_status};
@@ -63,6 +66,108 @@ async fn three_missing_mounts_give_no_cluster_until_the_data_returns() {
     (0..3).for_each(|index| cluster.start_node(index).unwrap());
     cluster.wait_until_ready().await.unwrap();
     verify_counts(&cluster, &counts).await;
+}
+
+/// Starts node `index` on the directory `mount`, which may be absent, and moves its own to `unmount`.
+fn swap_directory(cluster: &mut TestCluster, index: usize, unmount: &str, mount: &str) {
+    let directory = cluster.get_node_directory(index);
+    let [unmounted, mounted] =
+        [unmount, mount].map(|name| cluster.get_scratch_path(format!("{name}-{index}")));
+    fs::rename(&directory, unmounted).unwrap();
+    fs::create_dir_all(&mounted).unwrap();
+    fs::rename(mounted, directory).unwrap();
+    cluster.start_node(index).unwrap();
+}
+
+async fn wait_for_operator(cluster: &TestCluster, index: usize, shard_count: usize) {
+    wait_for_status(cluster, index, "the shards report lost state", |status| {
+        let conditions = status.incomplete_shards.iter().map(|(_, condition)| condition);
+        conditions.filter(|it| matches!(it, ShardCondition::WaitingForOperator(_))).count()
+            >= shard_count
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_shard_on_three_missing_mounts_is_unavailable_until_they_return_in_turn() {
+    let mut cluster = TestCluster::start_with(|options| options.node_count = 4).await;
+    let mut room = Ledger::create(&cluster.connect_host().await, "room").await;
+    room.commit_durably(10).await;
+    let counts = close_ledgers(vec![room]).await;
+    let map = cluster.get_admin().get_map();
+    let shard = map.get_shard("room".parse::<DatabaseName>().unwrap().to_id());
+    let members = map.get_members(shard).map(|node| node.0 as usize);
+    let host = cluster.connect_host_with(|c| c.open_timeout = Duration::from_secs(2)).await;
+    members.iter().for_each(|index| cluster.kill_node(*index).unwrap());
+    members.iter().for_each(|index| swap_directory(&mut cluster, *index, "data", "empty"));
+    wait_for_operator(&cluster, members[0], 1).await;
+    for index in members {
+        if index != members[2] {
+            let error = host.open_or_create("room").await.unwrap_err();
+            assert!(matches!(error, Error::Unavailable(_)), "{error}");
+        }
+        cluster.kill_node(index).unwrap();
+        swap_directory(&mut cluster, index, "empty", "data");
+        wait_for_status(&cluster, index, "the node has started", |_| true).await;
+    }
+    cluster.wait_until_ready().await.unwrap();
+    verify_counts(&cluster, &counts).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_that_returns_after_an_accepted_loss_does_not_replace_later_commits() {
+    let mut cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    close_ledgers(vec![Ledger::create(&host, "room").await]).await;
+    // A restart makes node 2 catch up, so that the remaining disk has the schema.
+    cluster.kill_node(2).unwrap();
+    cluster.start_node(2).unwrap();
+    cluster.wait_until_ready().await.unwrap();
+    cluster.kill_node(2).unwrap();
+    // With its epoch, this generation outranks all later ones.
+    let options = OpenOptions { epoch: Some(7), ..OpenOptions::default() };
+    host.open_with("room", options).await.unwrap().close().await.unwrap();
+    [0, 1].into_iter().for_each(|index| cluster.kill_node(index).unwrap());
+    [0, 1].into_iter().for_each(|index| swap_directory(&mut cluster, index, "old", "new"));
+    cluster.start_node(2).unwrap();
+    for index in 0..3 {
+        wait_for_operator(&cluster, index, cluster.get_admin().get_map().shards.len()).await;
+    }
+    // The command must find the lost nodes in the map.
+    let mut config: toml::Table =
+        fs::read_to_string(cluster.get_config_path()).unwrap().parse().unwrap();
+    config["nodes"].as_array_mut().unwrap().drain(..2);
+    let config_path = cluster.get_config_path().with_file_name("partial.toml");
+    fs::write(&config_path, config.to_string()).unwrap();
+    Invocation::new(&["cluster", "accept-loss"]).with_cluster(&config_path).expect_success().await;
+
+    let mut room = Ledger::recover(&cluster.connect_host().await, "room", 0..=0).await;
+    room.commit_durably(10).await;
+    cluster.wait_until_ready().await.unwrap();
+    cluster.kill_node(0).unwrap();
+    swap_directory(&mut cluster, 0, "new", "old");
+    room.commit_durably(10).await;
+    cluster.wait_until_ready().await.unwrap();
+    cluster.kill_node(2).unwrap();
+    verify_counts(&cluster, &close_ledgers(vec![room]).await).await;
+}
+
+#[tokio::test]
+async fn empty_directories_found_no_cluster_with_an_authority_of_release_0_1() {
+    let mut cluster = TestCluster::prepare_with(|_| {});
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
+    let mut parameters = rcgen::CertificateParams::default();
+    parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
+    let directory = cluster.get_config_path().with_file_name("credentials");
+    fs::write(directory.join("ca.pem"), parameters.self_signed(&key).unwrap().pem()).unwrap();
+    fs::write(directory.join("ca.key"), key.serialize_pem()).unwrap();
+    cluster.build_command(&["cluster", "renew-certificates"]).expect_success().await;
+    cluster.synchronize_nodes().unwrap();
+    wait_until("the nodes refuse to found a cluster", async || {
+        let report = cluster.build_command(&["status"]).run().await.stdout;
+        report.contains("mount or restore the data directories")
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

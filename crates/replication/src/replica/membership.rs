@@ -14,7 +14,7 @@ use std::time::Duration;
 use pagegate_protocol::{ClusterMap, DatabaseId, MapError, NodeId, Reply, Request, ShardId};
 
 use super::shard::Shard;
-use super::{Change, LogChange, Replica, ReplicaOutput};
+use super::{Change, LogChange, Replica, ReplicaOutput, ShardRecord};
 use crate::instrumentation::count_branch;
 
 /// The interval at which one peer, in turn, is asked for its map.
@@ -70,9 +70,15 @@ impl Replica {
         for connection in owners {
             output.send_reply(connection, &Reply::Map(map.clone()));
         }
+        // A founder receives version 1. A later map makes only a node that has run before a member.
+        let has_missed_start = self.map.version == 0 && map.version > 1;
         self.apply_map(map);
         if self.has_lost_map {
             self.report_lost_state(output);
+        } else if has_missed_start {
+            for shard in self.shards.values_mut().filter(|shard| !shard.is_joining()) {
+                shard.write_record(ShardRecord { has_lost_state: true, ..shard.record }, output);
+            }
         }
         for id in changed {
             let Some(shard) = self.shards.get(&id) else { continue };

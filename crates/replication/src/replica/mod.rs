@@ -9,6 +9,7 @@ mod database;
 mod interface;
 mod joining;
 mod log;
+mod loss;
 mod membership;
 mod pages;
 mod pulls;

@@ -14,6 +14,7 @@ use crate::instrumentation::{Bug, count_branch, has_bug};
 
 const NOT_A_MEMBER: &str = "it is not a member of the shard";
 const CATCHING_UP: &str = "it is catching up after a restart";
+const UNCHECKED: &str = "it has left the shard, or has not heard from its peers since its start";
 const UNCONFIRMED: &str = "its pages were migrated and no peer has confirmed them yet";
 const DAMAGED: &str = "its pages are damaged and await repair from a peer";
 
@@ -171,6 +172,19 @@ impl Replica {
         Ok((incarnations, database))
     }
 
+    /// Returns whether the log `id` is known to be of its shard's history; see [`loss`](super::loss).
+    fn is_history_checked(&self, id: DatabaseId) -> bool {
+        let shard = self.shards.get(&self.map.get_shard(id));
+        shard.is_some_and(|shard| shard.loss.is_history_checked())
+    }
+
+    /// Returns whether `generation` is below a promise that may be of an abandoned history. Such a
+    /// promise must stop no owner.
+    fn is_below_unchecked_promise(&self, id: DatabaseId, generation: Generation) -> bool {
+        !self.is_history_checked(id)
+            && self.get_log(id).is_some_and(|log| generation < log.get_promised())
+    }
+
     /// A replica that may not vote still appends, so that it keeps up, but acknowledges nothing.
     fn append(
         &mut self,
@@ -187,6 +201,9 @@ impl Replica {
             Reply::Conflict { nonce: generation.nonce, index: record.get_position().index };
         if !record.is_valid() {
             output.send_reply(connection, &conflict);
+            return Ok(());
+        }
+        if vote.is_none() && self.is_below_unchecked_promise(id, generation) {
             return Ok(());
         }
         let database = Self::get_or_insert(&mut self.databases, id);
@@ -219,6 +236,8 @@ impl Replica {
                 }
                 self.start_pulls(now, output);
             }
+            // The log may be abandoned. The host sends the record again.
+            Placement::Conflict if vote.is_none() => {}
             Placement::Conflict => output.send_reply(connection, &conflict),
         }
         Ok(())
@@ -234,6 +253,9 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) -> Result<(), Refusal> {
         let vote = self.find_vote(id)?;
+        if vote.is_none() && self.is_below_unchecked_promise(id, generation) {
+            return Ok(());
+        }
         let database = Self::get_or_insert(&mut self.databases, id);
         if !database.check_fence(connection, generation, output) {
             return Ok(());
@@ -382,7 +404,7 @@ impl Replica {
         Ok(Reply::Listing { token, databases, next, incarnations })
     }
 
-    /// A pull is not a vote, so restarting members serve each other.
+    /// A pull is not a vote, so restarting members serve each other once they have compared markers.
     fn serve_pull(
         &self,
         (connection, role): (ConnectionId, Role),
@@ -392,6 +414,9 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) -> Result<(), Refusal> {
         let database = self.databases.get(&id).ok_or("it does not hold the database")?;
+        if !self.is_history_checked(id) {
+            return Err(UNCHECKED.into());
+        }
         let (transfer, view) = database.plan_transfer(request);
         if transfer.snapshot.is_some() && database.log.pages.is_damaged() {
             return Err(DAMAGED.into());

@@ -15,6 +15,8 @@
 //! exchange of maps instead. A node that joins takes the same steps, but accepts only the summaries
 //! of recovered members.
 //!
+//! A member that has lost state first asks whether a second one has; see [`loss`](super::loss).
+//!
 //! The announcement repeats periodically, without logs, which finds another process of this node.
 
 use std::time::Duration;
@@ -25,6 +27,7 @@ use pagegate_protocol::{
 };
 
 use super::joining::BestLogs;
+use super::loss::Summaries;
 use super::shard::{CopyState, Phase, Shard};
 use super::summary_pages::{AssemblyStep, SummaryAssembler};
 use super::{ConnectionId, Replica, ReplicaOutput, ShardRecord};
@@ -97,7 +100,7 @@ impl Replica {
         {
             record.set_incarnation(slot, incarnation, token);
         }
-        if record != shard.record && shard.phase == Phase::Announcing {
+        if record != shard.record && shard.get_vote().is_none() {
             // That peer ignored this member's announcement while it was probing.
             shard.poll_peers(self.start_token, |peer| *peer == node, output);
         }
@@ -128,18 +131,22 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) {
         let Some(shard) = self.shards.get_mut(&shard_id) else { return };
+        if let Phase::CheckingLoss(_) = shard.phase {
+            shard.summaries.insert(node, summary);
+            return self.merge_summaries(shard_id, now, output);
+        }
         if !shard.check_own_incarnation(&summary, self.start_token, output) {
             return;
         }
-        let loss_marker = shard.record.loss_marker.max(summary.loss_marker);
-        shard.write_record(ShardRecord { loss_marker, ..shard.record }, output);
+        if shard.get_vote().is_some() {
+            shard.raise_marker(summary.loss_marker, output);
+        }
         if !shard.needs_summaries() {
             return shard.assembler = SummaryAssembler::default();
         }
-        // The leaving member may hold the only other copy of what a recovering member lacks.
-        if shard.is_joining() && !summary.is_recovered && !has_bug(Bug::CopyFromUnrecoveredMember) {
-            return count_branch("membership: summary of a recovering member ignored");
-        }
+        // A joining node uses only the marker of a recovering member, so it needs no further page.
+        let is_ignored = shard.is_joining() && !summary.is_recovered;
+        let next = next.filter(|_| !is_ignored || has_bug(Bug::CopyFromUnrecoveredMember));
         match page.map(|page| shard.assembler.add_page(node, summary, page, next)) {
             Some(AssemblyStep::Complete(summary)) => {
                 shard.summaries.insert(node, summary);
@@ -152,28 +159,75 @@ impl Replica {
         }
     }
 
-    /// Merges the peers' summaries, once there is one from each peer that the restart needs.
-    fn merge_summaries(&mut self, id: ShardId, now: Duration, output: &mut impl ReplicaOutput) {
+    /// Takes the peers' summaries, once there is one from each peer that the restart needs. Returns
+    /// them if they may be merged.
+    fn take_summaries(
+        &mut self,
+        id: ShardId,
+        output: &mut impl ReplicaOutput,
+    ) -> Option<Summaries> {
         let shard = self.shards.get_mut(&id).expect("the caller found the shard");
         if !shard.has_enough_peers() {
-            return;
+            return None;
         }
-        let summaries = std::mem::take(&mut shard.summaries);
+        let mut summaries = std::mem::take(&mut shard.summaries);
+        let is_current = shard.get_vote().is_some() || self.check_history(id, &summaries, output);
+        let lowers_rank = self.lowers_required_rank(id, &summaries);
+        let shard = self.shards.get_mut(&id).expect("the caller found the shard");
+        let has_one_history =
+            summaries.values().all(|it| it.loss_marker == shard.record.loss_marker);
+
+        // The leaving member may hold the only other copy of what a recovering member lacks.
+        if is_current
+            && shard.is_joining()
+            && summaries.values().any(|summary| !summary.is_recovered)
+            && !has_bug(Bug::CopyFromUnrecoveredMember)
+        {
+            count_branch("membership: summary of a recovering member ignored");
+            summaries.retain(|_, summary| summary.is_recovered && has_one_history);
+            shard.summaries = summaries;
+            shard.lost_members.clear();
+            return None;
+        }
+        let lost_members = shard.list_lost_members(&summaries);
+        let has_two_losses = !lost_members.is_empty();
+        shard.lost_members = if shard.loss.is_accepted() { Vec::new() } else { lost_members };
+        if !is_current {
+            return None;
+        }
+        let may_continue = !has_two_losses || shard.check_acceptance(lowers_rank, output);
+        if let Phase::CheckingLoss(number) = shard.phase {
+            if !has_two_losses || shard.loss.is_marker_raised() {
+                // After a total loss no peer knows the old disk's number. The marker is above it.
+                let number = if number == 1 { shard.record.loss_marker.max(1) } else { number };
+                shard.announce_incarnation(number, self.start_token, output);
+            }
+            return None;
+        }
         if !shard.are_crash_consistent(&summaries) {
             count_branch("membership: summary of an old incarnation ignored");
-            return;
+            return None;
         }
+        (may_continue && has_one_history).then_some(summaries)
+    }
+
+    /// Returns whether a log requires a rank that no log of `summaries` has.
+    fn lowers_required_rank(&self, id: ShardId, summaries: &Summaries) -> bool {
+        self.pulls.lagging.range(self.map.get_id_range(id)).any(|id| {
+            let required = self.databases[id].catch_up.as_ref().and_then(|it| it.required);
+            let find_rank = |summary: &ShardSummary| {
+                let index = summary.logs.binary_search_by_key(id, |log| log.database).ok()?;
+                Some(summary.logs[index].head.get_rank())
+            };
+            summaries.values().filter_map(find_rank).max() < required
+        })
+    }
+
+    fn merge_summaries(&mut self, id: ShardId, now: Duration, output: &mut impl ReplicaOutput) {
+        let Some(summaries) = self.take_summaries(id, output) else { return };
+        let shard = self.shards.get_mut(&id).expect("the caller found the shard");
         let mut record = shard.record;
-        shard.lost_members = shard.list_lost_members(&summaries);
-        if !shard.lost_members.is_empty() {
-            if !shard.is_loss_accepted {
-                count_branch("restart: two members lost state");
-                return;
-            }
-            // A later merge can lower the required ranks, so it is a loss too.
-            record.loss_marker = record.loss_marker.saturating_add(1);
-            shard.lost_members.clear();
-        }
+        shard.loss.record_merge();
         for summary in summaries.values() {
             record.merge_incarnations(shard.get_own_slot(), summary.incarnations, summary.nonces);
         }
@@ -248,6 +302,7 @@ impl Replica {
                 shard.summaries.clear();
             }
             shard.lost_members.clear();
+            shard.loss.record_recovery();
             shard.write_record(ShardRecord { has_lost_state: false, ..shard.record }, output);
             output.report_repair(id);
         }
@@ -310,12 +365,5 @@ impl Replica {
             self.merge_summaries(*id, now, output);
         }
         ids.len() as u32
-    }
-
-    /// Lets each shard that lost state on two members continue from the best remaining logs.
-    /// Returns the number of such shards.
-    pub fn accept_loss(&mut self) -> u32 {
-        let shards = self.shards.values_mut().filter(|shard| !shard.lost_members.is_empty());
-        shards.map(|shard| shard.is_loss_accepted = true).count() as u32
     }
 }

@@ -9,6 +9,7 @@ use pagegate_protocol::{
     ShardConfig, ShardId, ShardSummary,
 };
 
+use super::loss::LossState;
 use super::summary_pages::SummaryAssembler;
 use super::{Change, ReplicaOutput, ShardRecord};
 use crate::Votes;
@@ -18,6 +19,9 @@ use crate::instrumentation::{Bug, count_branch, has_bug};
 pub(super) enum Phase {
     /// With what each peer knows of the incarnations.
     Probing(BTreeMap<NodeId, (Incarnations, ProcessNonces)>),
+    /// A member that has lost state withholds this number while a second member has too. Once a
+    /// peer knew it, the member's own disk would look like an old one when it returns.
+    CheckingLoss(u32),
     Announcing,
     /// The summaries are merged, but some logs may be below their required rank.
     Recovering,
@@ -48,7 +52,7 @@ pub(super) struct Shard {
     /// On the joining node, its progress in the current epoch.
     pub copy: CopyState,
     pub is_declared_intact: bool,
-    pub is_loss_accepted: bool,
+    pub loss: LossState,
     pub next_poll: Duration,
 }
 
@@ -64,7 +68,7 @@ impl Shard {
             lost_members: Vec::new(),
             copy: CopyState::Started,
             is_declared_intact: false,
-            is_loss_accepted: false,
+            loss: LossState::default(),
             next_poll: Duration::ZERO,
         }
     }
@@ -188,9 +192,20 @@ impl Shard {
         sets.take(if has_bug(Bug::RestartCoversOneSet) { 1 } else { 2 })
     }
 
-    /// Iterates over the peers with which this node shares a set of members.
+    /// Returns whether this node needs every other node of the shard, to continue after a loss.
+    /// The learner's logs may then be the best that remain.
+    fn needs_every_peer(&self) -> bool {
+        self.loss.is_accepted()
+            && self.record.has_lost_state
+            && !has_bug(Bug::AcceptLossWithoutLearner)
+    }
+
+    /// Iterates over the peers whose replies a restart needs: those with which this node shares a
+    /// set of members.
     pub fn iter_required_peers(&self) -> impl Iterator<Item = NodeId> {
-        self.iter_peers().filter(|peer| self.iter_own_sets().any(|set| set.contains(peer)))
+        self.iter_peers().filter(|peer| {
+            self.needs_every_peer() || self.iter_own_sets().any(|set| set.contains(peer))
+        })
     }
 
     /// Returns the incarnations to put in a vote, or `None` while the shard may not vote.
@@ -225,6 +240,9 @@ impl Shard {
             self.is_declared_intact && !self.record.has_lost_state && !self.is_joining()
                 || has_bug(Bug::CatchUpFromOnePeer);
         let missing = self.list_missing_peers();
+        if self.needs_every_peer() {
+            return missing.is_empty();
+        }
         self.iter_own_sets().all(|set| {
             set.iter().filter(|node| missing.contains(node)).count() <= usize::from(needs_one_peer)
         })
@@ -269,7 +287,8 @@ impl Shard {
         output: &mut impl ReplicaOutput,
     ) {
         let (shard, config) = (self.id, self.record.config);
-        let incarnation = self.get_own_incarnation();
+        let is_withheld = matches!(self.phase, Phase::CheckingLoss(_));
+        let incarnation = if is_withheld { 0 } else { self.get_own_incarnation() };
         for peer in self.list_missing_peers().into_iter().filter(is_selected) {
             let page = self.needs_summaries().then(|| self.assembler.get_next_page(peer));
             let request = match self.phase {
@@ -308,7 +327,22 @@ impl Shard {
         // flight can then be above the number that this member picks after losing its disk.
         let number =
             if has_bug(Bug::ReuseIncarnation) { known.max(1) } else { known.saturating_add(1) };
-        record.set_incarnation(own_slot, own.max(number), token);
+        self.write_record(record, output);
+        if record.has_lost_state && !self.is_joining() && !has_bug(Bug::AnnounceDuringDoubleLoss) {
+            self.phase = Phase::CheckingLoss(own.max(number));
+            return self.poll_peers(token, |_| true, output);
+        }
+        self.announce_incarnation(own.max(number), token, output);
+    }
+
+    pub fn announce_incarnation(
+        &mut self,
+        number: u32,
+        token: u64,
+        output: &mut impl ReplicaOutput,
+    ) {
+        let mut record = self.record;
+        record.set_incarnation(self.get_own_slot(), number, token);
         self.write_record(record, output);
         self.phase = Phase::Announcing;
         self.poll_peers(token, |_| true, output);

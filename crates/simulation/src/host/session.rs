@@ -148,8 +148,13 @@ impl Session {
 
 impl Simulation {
     /// Adds the claims of `node`, which is about to reply, that its logs are durable up to an index.
+    /// A disk from before an accepted loss claims nothing until the node has its shard's marker.
     pub(crate) fn observe_durable_indexes(&mut self, node: usize) {
         for database in 0..self.oracles.len() {
+            let shard = self.map.get_shard(self.oracles[database].id);
+            if self.get_loss_marker(node, shard) < self.oracles[database].min_loss_marker {
+                continue;
+            }
             let log = self.get_replica(node).and_then(|it| it.get_log(self.oracles[database].id));
             if let Some(head) = log.and_then(|log| log.find_head(log.get_durable_index())) {
                 self.oracles[database].mark_durable(head.position);

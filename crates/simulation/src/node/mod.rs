@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::admin::NodeStatus;
-use pagegate_protocol::{NodeId, Request, Role};
+use pagegate_protocol::{NodeId, Request, Role, ShardId};
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{ConnectionId, Log, Replica};
 use pagegate_store::{
@@ -54,6 +54,8 @@ pub(crate) struct StorageNode {
     has_lost_power: bool,
     /// Whether the disk has injected damage that is not yet repaired.
     pub is_damaged: bool,
+    /// Whether the node has stored a map on any disk, which its start marker records.
+    has_start_marker: bool,
     /// Earlier states of the disk, for a rollback.
     pub snapshots: Vec<SimulatedDisk>,
     pub space_limit_end: Option<Duration>,
@@ -73,6 +75,7 @@ impl StorageNode {
             start_count: 0,
             has_lost_power: false,
             is_damaged: false,
+            has_start_marker: false,
             snapshots: Vec::new(),
             space_limit_end: None,
             has_had_space_limit: false,
@@ -126,6 +129,12 @@ impl Simulation {
         self.get_replica(node)?.get_log(self.names[database].to_id())
     }
 
+    /// Returns 0 if `node` is not running, or is not in `shard`.
+    pub fn get_loss_marker(&self, node: usize, shard: ShardId) -> u32 {
+        let mut records = self.get_replica(node).into_iter().flat_map(Replica::iter_shard_records);
+        records.find(|(id, _)| *id == shard).map_or(0, |(_, record)| record.loss_marker)
+    }
+
     /// Defers the WAL writes of `node` until `duration` has passed.
     pub fn stall_wal(&mut self, node: usize, duration: Duration) {
         self.nodes[node].wal_stall_end = self.now + duration;
@@ -147,9 +156,15 @@ impl Simulation {
             shard_count: self.profile.shard_count,
         };
         let options = self.profile.storage.clone();
-        let is_initial = node < self.profile.node_count;
-        let map = if is_initial { self.initial_map.clone() } else { self.build_seed_map() };
-        recover_node(directory, identity, map, options, self.random.u64(..))
+        let has_start_marker = self.profile.has_start_markers && self.nodes[node].has_start_marker;
+        let is_founder = node < self.profile.node_count && !has_start_marker;
+        let map = if is_founder { self.initial_map.clone() } else { self.build_seed_map() };
+        let (mut core, commit_loop) =
+            recover_node(directory, identity, map, options, self.random.u64(..))?;
+        if has_start_marker && core.get_map().version == 0 {
+            core.report_missing_data();
+        }
+        Ok((core, commit_loop))
     }
 
     /// Starts `node` unless it is running. If a disk fault ends the start, another follows later.
@@ -276,6 +291,7 @@ impl Simulation {
             state.disk.limit_free_inodes(None);
         }
         let Some(process) = &state.process else { return };
+        state.has_start_marker |= process.node.get_durable_map_version() > 0;
         let reserve_bytes = self.profile.storage.get_held_disk_bytes();
         let result = process.commit_loop.get_path_check().verify_paths();
         let result = result.and_then(|()| process.directory.refill_reserve(reserve_bytes));

@@ -7,7 +7,9 @@ use pagegate_simulation::{RunOptions, run_seed, set_bug};
 use rayon::prelude::*;
 
 use crate::membership_safety::*;
-use crate::{exports, fault_matrix, idle_tails, membership, page_store, prefetches, restarts};
+use crate::{
+    exports, fault_matrix, idle_tails, losses, membership, page_store, prefetches, restarts,
+};
 
 const MAX_SEED_COUNT: u64 = 5000;
 /// They need two running processes of one node, which only the model check has.
@@ -50,6 +52,17 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::AssumeCleanClose => ("wrong outcome", None),
         Bug::MergeFirstPageOnly => {
             (LOST_WRITE, Some(restarts::an_empty_disk_recovers_every_page_of_a_summary))
+        }
+        Bug::TrustEmptyDirectory => (LOST_WRITE, Some(losses::three_missing_mounts_return_in_turn)),
+        Bug::AnnounceDuringDoubleLoss => {
+            ("no progress", Some(losses::two_missing_mounts_return_in_turn))
+        }
+        Bug::KeepAbandonedLogs => (
+            LOST_WRITE,
+            Some(losses::two_old_disks_wait_for_the_operator_and_then_yield_to_the_third),
+        ),
+        Bug::AcceptLossWithoutLearner => {
+            (LOST_WRITE, Some(losses::an_accepted_loss_keeps_the_commits_of_a_learner))
         }
         Bug::ResolveAfterStop => ("event in state Stopped", None),
         Bug::PromiseOnlyOnOpen => ("generation order", None),

@@ -13,6 +13,7 @@ mod fault_matrix;
 mod fencing;
 mod flushing;
 mod idle_tails;
+mod losses;
 mod membership;
 mod membership_safety;
 mod migration;

@@ -222,16 +222,7 @@ fn a_loss_that_is_accepted_during_a_copy_changes_the_timeline() {
         conditions.all(|condition| matches!(condition, Some(ShardCondition::WaitingForOperator(_))))
     });
     // A continues first, after which B is the only member that has lost state.
-    simulation.set_link_mode(Node(B), Node(A), LinkMode::Hold);
-    simulation.set_link_mode(Node(B), Node(C), LinkMode::Drop);
-    simulation.run_for(SETTLE_TIME);
-    simulation.accept_loss();
-    simulation.wait_until("A is complete", |simulation| {
-        let frames = simulation.take_held_frames(Node(B), Node(A));
-        simulation.deliver_frames(frames.into_iter().filter(|frame| !frame.has_requests()));
-        find_condition(simulation, A).is_none()
-    });
-    simulation.end_faults();
+    simulation.accept_loss_on(&[A]);
     simulation.wait_until_complete();
     assert_eq!(recover_sequence(&mut simulation, 2), 1);
     simulation.run_for(SETTLE_TIME);

@@ -1,5 +1,7 @@
 //! Answers operators. These replies promise nothing durable, so they do not wait for the WAL.
 
+use std::time::UNIX_EPOCH;
+
 use pagegate_protocol::Role;
 use pagegate_protocol::admin::{AdminReply, AdminRequest, NodeStatus};
 use rustix::time::{ClockId, clock_gettime};
@@ -19,7 +21,10 @@ pub(super) fn handle_request(server: &Server, role: Role, request: AdminRequest)
             server.get_controller().declare_intact();
             server.update_node(|node, now| node.declare_intact(now))
         }
-        AdminRequest::AcceptLoss => server.update_node(|node, _| node.accept_loss()),
+        AdminRequest::AcceptLoss => {
+            let unix_time_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            server.update_node(|node, _| node.accept_loss(unix_time_s.try_into().unwrap_or(0)))
+        }
         AdminRequest::InjectFault(fault) => {
             if let Err(reason) = server.faults.inject(fault) {
                 return AdminReply::Refused(reason.to_owned());
@@ -33,7 +38,7 @@ pub(super) fn handle_request(server: &Server, role: Role, request: AdminRequest)
 
 pub(super) fn get_status(server: &Server) -> NodeStatus {
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
-    let expiry = server.monitor.connector.get_expiry().duration_since(std::time::UNIX_EPOCH);
+    let expiry = server.monitor.connector.get_expiry().duration_since(UNIX_EPOCH);
     NodeStatus {
         certificate_expiry_s: expiry.unwrap_or_default().as_secs(),
         disk_written_bytes: server.disk.get_written_bytes(),

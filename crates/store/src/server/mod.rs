@@ -166,12 +166,15 @@ pub async fn run_node(
         shard_count: config.shard_count,
     };
     let marker_path = config.start_marker.as_deref().ok_or(NodeError::NoStartMarker)?;
-    let start_marker = StartMarker::new(marker_path, &identity);
+    let start_marker = StartMarker::new(marker_path, &config.ca, &identity);
     let disk = Arc::new(DirectoryDisk::lock(&config.data_directory)?);
     let directory = Directory::new(disk.clone());
-    let (node, commit_loop) = tokio::task::block_in_place(|| {
+    let (mut node, commit_loop) = tokio::task::block_in_place(|| {
         recover_node(&directory, identity, map, options.clone(), rand::random())
     })?;
+    if node.get_map().version == 0 && !start_marker.is_first_start() {
+        node.report_missing_data();
+    }
     let listener = pagegate_transport::bind_listener(&config.listen)
         .await
         .map_err(|error| NodeError::Listen { address: config.listen.clone(), error })?;

@@ -68,7 +68,7 @@ fn run_ticks(server: &Server, reserve_bytes: u64) -> Result<(), StorageError> {
             node.set_drops_acks(server.faults.drops_acks());
             node.tick(free_disk_bytes, now);
             *server.urgency.lock() = node.get_urgency();
-            node.get_map().version
+            node.get_durable_map_version()
         });
         server.start_marker.record_map_version(map_version);
         thread::sleep(TICK_INTERVAL);

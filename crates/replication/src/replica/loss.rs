@@ -1,0 +1,158 @@
+//! Two lost disks in a shard: the wait for the operator, and the disks that return afterwards.
+//!
+//! An accepted loss starts a new history of the shard, which the *loss marker* names. Ranks and
+//! indexes of two histories cannot be compared.
+//!
+//! Invariants:
+//! 1. A node's logs belong to the history of its marker. It keeps them under a higher marker only if
+//!    it takes part in that acceptance. Otherwise they are *abandoned*, and it discards them.
+//! 2. Summaries are merged only if all have the node's own marker. So every node of the shard, a
+//!    learner included, has stored the marker of an acceptance before a lost member votes.
+//! 3. Until a process has compared its marker with its peers', its logs affect no other process.
+
+use std::collections::BTreeMap;
+
+use pagegate_protocol::{NodeId, ShardId, ShardSummary};
+
+use super::shard::Shard;
+use super::{LogChange, Replica, ReplicaOutput, ShardRecord};
+use crate::instrumentation::{Bug, count_branch, has_bug};
+
+pub(super) type Summaries = BTreeMap<NodeId, ShardSummary>;
+
+/// What one process knows of the losses of a shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct LossState {
+    /// The nodes that had lost state when this node's marker was last found current.
+    checked_lost_nodes: Option<Vec<NodeId>>,
+    /// Once the operator has accepted the loss, the lowest marker of the new history.
+    min_marker: Option<u32>,
+    /// Whether this node has taken part in raising the marker since its last merge.
+    is_marker_raised: bool,
+}
+
+impl LossState {
+    pub fn is_history_checked(&self) -> bool {
+        self.checked_lost_nodes.is_some() || has_bug(Bug::KeepAbandonedLogs)
+    }
+
+    pub fn is_accepted(&self) -> bool {
+        self.min_marker.is_some()
+    }
+
+    pub fn is_marker_raised(&self) -> bool {
+        self.is_marker_raised
+    }
+
+    pub fn record_merge(&mut self) {
+        (self.checked_lost_nodes, self.is_marker_raised) = (Some(Vec::new()), false);
+    }
+
+    pub fn record_recovery(&mut self) {
+        self.min_marker = None;
+    }
+}
+
+impl Shard {
+    /// Adopts a higher `loss_marker` as a node that takes part in its acceptance.
+    pub fn raise_marker(&mut self, loss_marker: u32, output: &mut impl ReplicaOutput) {
+        if loss_marker > self.record.loss_marker {
+            self.write_record(ShardRecord { loss_marker, ..self.record }, output);
+            self.loss.is_marker_raised = true;
+        }
+    }
+
+    /// Returns whether the higher marker in `summaries` is that of an acceptance which still waits
+    /// for this node. Only a lost member raises a marker, and it recovers after all others have it.
+    fn is_acceptance_pending(&self, summaries: &Summaries) -> bool {
+        let is_higher = |summary: &&ShardSummary| summary.loss_marker > self.record.loss_marker;
+        let (lost, intact): (Vec<_>, Vec<_>) = summaries.values().partition(|it| it.has_lost_state);
+        let is_survivor = !self.record.has_lost_state && lost.len() > 1;
+        let is_unfinished = !intact.is_empty() && !intact.iter().any(is_higher);
+        lost.iter().any(is_higher) && (is_survivor || is_unfinished)
+    }
+
+    /// Returns whether a restart may use `summaries`, of which two members have lost state. The
+    /// first merge needs a raised marker, and so does a later one if it `lowers_rank`.
+    pub fn check_acceptance(&mut self, lowers_rank: bool, output: &mut impl ReplicaOutput) -> bool {
+        let Some(min_marker) = self.loss.min_marker else {
+            count_branch("restart: two members lost state");
+            return false;
+        };
+        if self.loss.is_marker_raised || self.get_vote().is_some() && !lowers_rank {
+            return true;
+        }
+        if self.record.has_lost_state {
+            self.raise_marker(self.record.loss_marker.saturating_add(1).max(min_marker), output);
+        }
+        false
+    }
+}
+
+impl Replica {
+    /// Gives a node that does not vote the highest marker of `summaries`, and discards its logs if
+    /// they are abandoned. Returns false if that must wait for its peers or for the operator.
+    pub(super) fn check_history(
+        &mut self,
+        id: ShardId,
+        summaries: &Summaries,
+        output: &mut impl ReplicaOutput,
+    ) -> bool {
+        let shard = self.shards.get_mut(&id).expect("the caller found the shard");
+        let record = shard.record;
+        let markers = summaries.values().map(|summary| summary.loss_marker);
+        let loss_marker = markers.fold(record.loss_marker, u32::max);
+        let lost_peers = summaries.iter().filter(|(_, summary)| summary.has_lost_state);
+        let mut lost_nodes: Vec<_> = lost_peers.map(|(node, _)| *node).collect();
+        let has_lost_peer = !lost_nodes.is_empty();
+        lost_nodes.extend(record.has_lost_state.then_some(self.node));
+
+        if has_lost_peer && shard.loss.checked_lost_nodes.as_ref() == Some(&lost_nodes) {
+            shard.raise_marker(loss_marker, output);
+        } else if loss_marker > record.loss_marker
+            && !shard.is_acceptance_pending(summaries)
+            && !has_bug(Bug::KeepAbandonedLogs)
+        {
+            shard.loss.checked_lost_nodes = None;
+            let is_learner = shard.is_joining() && !record.config.is_joint();
+            if !record.has_lost_state && !is_learner {
+                // The next summaries are of both peers, even if the disk was declared intact.
+                shard.write_record(ShardRecord { has_lost_state: true, ..record }, output);
+                return false;
+            }
+            let ids = self.map.get_id_range(id);
+            let has_records = self
+                .databases
+                .range(ids.clone())
+                .any(|(_, it)| it.log.get_head().position.index > 0);
+            let is_single_loss =
+                !has_lost_peer && summaries.values().all(|it| it.loss_marker == loss_marker);
+            if has_records && !is_learner && !is_single_loss && !shard.loss.is_accepted() {
+                return false;
+            }
+            self.databases.update_range(ids, |database| {
+                self.pulls.cancel(database);
+                if !database.log.is_empty() {
+                    count_branch("restart: abandoned log discarded");
+                    database.write(LogChange::Remove, output);
+                }
+            });
+        }
+        shard.write_record(ShardRecord { loss_marker, ..shard.record }, output);
+        shard.loss.checked_lost_nodes = Some(lost_nodes);
+        true
+    }
+
+    /// Lets each shard that lost state on two members continue from the best remaining logs, and
+    /// returns the number of such shards. `min_marker` should exceed that of every earlier call,
+    /// because no member knows the previous marker if all three disks are lost.
+    pub fn accept_loss(&mut self, min_marker: u32) -> u32 {
+        let mut shard_count = 0;
+        for shard in self.shards.values_mut().filter(|shard| !shard.lost_members.is_empty()) {
+            shard.lost_members.clear();
+            shard.loss.min_marker = Some(min_marker);
+            shard_count += 1;
+        }
+        shard_count
+    }
+}

@@ -1,0 +1,306 @@
+//! Missing mounts, accepted losses, and the disks that return afterwards.
+
+use std::panic::catch_unwind;
+use std::time::Duration;
+
+use pagegate_protocol::admin::ShardCondition;
+use pagegate_protocol::{NodeId, SessionId};
+use pagegate_replication::client::OpenMode;
+use pagegate_simulation::Endpoint::Node;
+use pagegate_simulation::{LinkMode, Profile, SimulatedDisk, Simulation, Termination, Write};
+use rayon::prelude::*;
+
+use crate::support::*;
+
+/// Longer than the intervals of checkpoints, announcements and comparisons.
+const IDLE_TIME: Duration = Duration::from_secs(6);
+/// The scheduler epoch of the commits that are given up, so that they outrank all later ones.
+const ABANDONED_EPOCH: u64 = 7;
+
+/// Restarts `node` on `disk`, or on an empty one, and gives it the map, as a node of other shards
+/// would. Returns the disk that it had.
+fn swap_disk(
+    simulation: &mut Simulation,
+    node: usize,
+    disk: Option<SimulatedDisk>,
+) -> SimulatedDisk {
+    let previous = simulation.get_disk(node).copy_synced_state();
+    simulation.replace_disk(node, disk);
+    simulation.start_node(node);
+    simulation.publish_map(&[node]);
+    previous
+}
+
+fn wait_for_operator(simulation: &mut Simulation, nodes: &[usize]) {
+    simulation.wait_until("the nodes wait for the operator", |simulation| {
+        let mut conditions = nodes.iter().map(|node| find_condition(simulation, *node));
+        conditions.all(|condition| matches!(condition, Some(ShardCondition::WaitingForOperator(_))))
+    });
+}
+
+fn build_profile() -> Profile {
+    Profile { has_start_markers: true, max_page_count: 40, ..Profile::default() }
+}
+
+fn start_cluster_from_seed(seed: u64) -> (Simulation, SessionId) {
+    start_cluster_with(build_profile(), seed)
+}
+
+/// Unmounts the disks of `nodes`, and mounts them in turn while a host tries to create the database.
+fn check_return_of_mounts(nodes: &[usize]) {
+    for seed in 0..4 {
+        let (mut simulation, session) = start_cluster_from_seed(seed);
+        let sequence = simulation.write_durably(session, Write::Small);
+        simulation.crash_host(0);
+        let disks: Vec<_> =
+            nodes.iter().map(|node| swap_disk(&mut simulation, *node, None)).collect();
+        for (node, disk) in nodes.iter().zip(disks) {
+            simulation.start_open(1, 0, OpenMode::ExistingOrCreate);
+            simulation.run_for(IDLE_TIME);
+            simulation.crash_host(1);
+            swap_disk(&mut simulation, *node, Some(disk));
+        }
+        simulation.wait_until_complete();
+        assert_eq!(recover_sequence(&mut simulation, 2), sequence);
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+pub fn three_missing_mounts_return_in_turn() {
+    check_return_of_mounts(&[A, B, C]);
+}
+
+#[test]
+pub fn two_missing_mounts_return_in_turn() {
+    check_return_of_mounts(&[A, B]);
+}
+
+/// Confirms commits without C, which stays down. Returns the last one.
+fn commit_without_c(simulation: &mut Simulation, epoch: Option<u64>) -> u64 {
+    simulation.stop_node(C, Termination::Crash);
+    let session = simulation.start_open_with(1, 0, OpenMode::Existing, epoch, 0);
+    simulation.wait_for_session(session);
+    simulation.write_durably(session, Write::Fill(40));
+    (0..8).for_each(|_| _ = simulation.write_durably(session, Write::Small));
+    let sequence = simulation.get_session(session).flushed;
+    simulation.close_session(session);
+    simulation.run_for(IDLE_TIME);
+    sequence
+}
+
+/// Empties the disks of `nodes` and accepts their loss. Returns the old disks.
+fn abandon_disks(simulation: &mut Simulation, nodes: &[usize]) -> Vec<SimulatedDisk> {
+    let disks = nodes.iter().map(|node| swap_disk(simulation, *node, None)).collect();
+    simulation.end_faults();
+    wait_for_operator(simulation, nodes);
+    simulation.accept_loss();
+    simulation.wait_until_complete();
+    disks
+}
+
+/// Returns a session with `commit_count` commits that every member has folded.
+fn commit_after_loss(simulation: &mut Simulation, commit_count: usize) -> SessionId {
+    let session = simulation.open_database(1, 0);
+    (0..commit_count).for_each(|_| _ = simulation.write_durably(session, Write::Small));
+    simulation.run_for(IDLE_TIME);
+    session
+}
+
+/// Checks that `session` was not stopped, and that its commits are the database's.
+fn check_commits_after_loss(mut simulation: Simulation, session: SessionId) {
+    let sequence = simulation.write_durably(session, Write::Small);
+    simulation.run_for(2 * IDLE_TIME);
+    simulation.wait_until_complete();
+    assert_eq!(recover_sequence(&mut simulation, 2), sequence);
+    simulation.check_recovery();
+}
+
+#[test]
+fn an_old_disk_of_a_higher_rank_does_not_replace_the_history_after_a_loss() {
+    for seed in 0..4 {
+        let (mut simulation, _) = start_cluster_from_seed(seed);
+        commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
+        let mut disks = abandon_disks(&mut simulation, &[A, B]);
+        let session = commit_after_loss(&mut simulation, 2);
+        swap_disk(&mut simulation, B, disks.pop());
+        if seed % 2 == 1 {
+            simulation.stop_node(A, Termination::PowerLoss);
+            simulation.start_node(A);
+        }
+        check_commits_after_loss(simulation, session);
+    }
+}
+
+#[test]
+fn an_old_disk_of_a_lower_rank_is_not_mixed_with_the_history_after_a_loss() {
+    for commit_count in [1, 30] {
+        let (mut simulation, _) = start_cluster_from_seed(0);
+        commit_without_c(&mut simulation, None);
+        let mut disks = abandon_disks(&mut simulation, &[A, B]);
+        let session = commit_after_loss(&mut simulation, commit_count);
+        swap_disk(&mut simulation, B, disks.pop());
+        check_commits_after_loss(simulation, session);
+    }
+}
+
+/// After the loss of all three disks the incarnations start again, so they reveal no rollback.
+#[test]
+fn old_disks_do_not_replace_the_history_after_the_loss_of_all_three() {
+    let (mut simulation, _) = start_cluster_from_seed(0);
+    commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
+    // These disks then have a marker of an earlier loss.
+    abandon_disks(&mut simulation, &[B, C]);
+    let disks = abandon_disks(&mut simulation, &[A, B, C]);
+    let session = commit_after_loss(&mut simulation, 2);
+    for (node, disk) in disks.into_iter().enumerate() {
+        swap_disk(&mut simulation, node, Some(disk));
+        simulation.write_durably(session, Write::Small);
+        simulation.wait_until_complete();
+    }
+    check_commits_after_loss(simulation, session);
+}
+
+#[test]
+pub fn two_old_disks_wait_for_the_operator_and_then_yield_to_the_third() {
+    for lost_nodes in [&[A, B][..], &[A, B, C]] {
+        let (mut simulation, _) = start_cluster_from_seed(0);
+        commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
+        let disks = abandon_disks(&mut simulation, lost_nodes);
+        let session = commit_after_loss(&mut simulation, 2);
+        let sequence = simulation.get_session(session).flushed;
+        for (node, disk) in [A, B].into_iter().zip(disks) {
+            swap_disk(&mut simulation, node, Some(disk));
+        }
+        wait_for_operator(&mut simulation, &[A, B]);
+        simulation.run_for(IDLE_TIME);
+        let generation = simulation.get_log(A, 0).unwrap().get_head().generation;
+        assert_eq!(generation.epoch, ABANDONED_EPOCH, "a log was discarded without the operator");
+        simulation.accept_loss();
+        assert_eq!(recover_sequence(&mut simulation, 2), sequence);
+        simulation.check_recovery();
+    }
+}
+
+/// Returns a cluster in which only the learner D has the returned commit, and A and B have lost it.
+fn lose_staying_members(restarts_learner: bool) -> (Simulation, u64) {
+    let profile = Profile { spare_node_count: 1, ..build_profile() };
+    let (mut simulation, _) = start_cluster_with(profile, 0);
+    simulation.begin_replacement(SHARD, C, D);
+    simulation.publish_map(&[A, B, C, D]);
+    simulation.run_for(IDLE_TIME);
+    let sequence = commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
+    assert_eq!(simulation.get_log(D, 0).unwrap().compute_state().commit_sequence, sequence);
+    if restarts_learner {
+        simulation.stop_node(D, Termination::Crash);
+    }
+    [A, B].into_iter().for_each(|node| _ = swap_disk(&mut simulation, node, None));
+    simulation.end_faults();
+    wait_for_operator(&mut simulation, &[A, B]);
+    (simulation, sequence)
+}
+
+#[test]
+pub fn an_accepted_loss_keeps_the_commits_of_a_learner() {
+    for restarts_learner in [true, false] {
+        let (mut simulation, sequence) = lose_staying_members(restarts_learner);
+        simulation.accept_loss();
+        assert_eq!(recover_sequence(&mut simulation, 2), sequence);
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn retired_logs_from_before_a_loss_are_discarded_when_their_node_joins_again() {
+    let (mut simulation, _) = lose_staying_members(true);
+    simulation.set_all_link_modes(Node(D), LinkMode::Drop);
+    simulation.accept_loss();
+    simulation.run_for(2 * IDLE_TIME);
+    let expected = ShardCondition::WaitingForPeers(vec![NodeId(D as u32)]);
+    assert_eq!(find_condition(&simulation, A), Some(expected));
+    simulation.abort_replacement(SHARD);
+    simulation.publish_map(&[A, B, C, D]);
+    let session = commit_after_loss(&mut simulation, 2);
+    simulation.begin_replacement(SHARD, C, D);
+    simulation.publish_map(&[A, B, C, D]);
+    simulation.end_faults();
+    check_commits_after_loss(simulation, session);
+}
+
+#[test]
+fn one_accepted_loss_changes_the_timeline_once() {
+    let mut profile = Profile { database_count: 2, ..build_profile() };
+    // The second copy starts after 32 s, and both members keep merging summaries until then.
+    profile.storage.repair_bytes_per_s = 512.try_into().unwrap();
+    let (mut simulation, _) = start_cluster_with(profile, 0);
+    let session = simulation.open_database(0, 1);
+    simulation.write_durably(session, Write::Fill(4));
+    simulation.run_for(SETTLE_TIME);
+    [A, B].into_iter().for_each(|node| _ = swap_disk(&mut simulation, node, None));
+    wait_for_operator(&mut simulation, &[A, B]);
+    simulation.accept_loss();
+    simulation.wait_until("a member votes", |simulation| {
+        [A, B].iter().any(|node| find_condition(simulation, *node).is_none_or(|it| it.is_voting()))
+    });
+    let marker = [A, B, C].map(|node| simulation.get_loss_marker(node, SHARD)).into_iter().max();
+    simulation.run_for(3 * IDLE_TIME);
+    assert!([A, B].iter().all(|node| find_condition(&simulation, *node).is_some()));
+    assert_eq!([A, B, C].map(|node| Some(simulation.get_loss_marker(node, SHARD))), [marker; 3]);
+    simulation.check_recovery();
+}
+
+/// Mounts random disks of each member's past, while the operator accepts losses and nodes restart.
+fn run_random_losses(seed: u64) {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let (mut simulation, _) = start_cluster_from_seed(seed);
+    let mut old_disks: [Vec<SimulatedDisk>; 3] = Default::default();
+    for _ in 0..5 {
+        let mut nodes = [A, B, C];
+        random.shuffle(&mut nodes);
+        // Commits of a higher epoch reach only the first two nodes.
+        simulation.stop_node(nodes[2], Termination::PowerLoss);
+        let epoch = simulation.get_log(nodes[0], 0).map_or(0, |log| log.get_promised().epoch);
+        let epoch = Some(epoch + random.u64(..3));
+        let session = simulation.start_open_with(1, 0, OpenMode::ExistingOrCreate, epoch, 0);
+        simulation.wait_for_session(session);
+        (0..random.u32(1..6)).for_each(|_| _ = simulation.write_durably(session, Write::Small));
+        simulation.run_for(Duration::from_millis(random.u64(..4000)));
+        simulation.crash_host(1);
+        // Old disks on two members can be a rollback that nothing reveals, unless one remains.
+        let lost_count = random.usize(1..=3);
+        for (index, &node) in nodes[..lost_count].iter().enumerate() {
+            let disks = &mut old_disks[node];
+            let is_old = !disks.is_empty() && (index == 0 && lost_count < 3) && random.bool();
+            let disk = is_old.then(|| disks.remove(random.usize(..disks.len())));
+            disks.push(swap_disk(&mut simulation, node, disk));
+        }
+        simulation.end_faults();
+        for _ in 0..random.u32(..6) {
+            simulation.run_for(Duration::from_millis(random.u64(..3000)));
+            simulation.accept_loss();
+            simulation.run_for(Duration::from_millis(1 << random.u32(..12)));
+            let node = random.usize(..3);
+            // If it restarts between two acceptances, it may take its own disk for an old one.
+            simulation.mark_damaged(node);
+            simulation.stop_node(node, Termination::PowerLoss);
+            simulation.start_node(node);
+        }
+        simulation.wait_until("every member is complete", |simulation| {
+            simulation.accept_loss();
+            nodes.iter().all(|node| {
+                simulation.get_status(*node).is_some_and(|status| status.shard_count == 1)
+                    && find_condition(simulation, *node).is_none()
+            })
+        });
+        simulation.wait_until_complete();
+    }
+    simulation.check_recovery();
+}
+
+#[test]
+fn random_mounts_and_accepted_losses_keep_one_history() {
+    let seed_count = std::env::var("LOSS_SEED_COUNT").map_or(200, |text| text.parse().unwrap());
+    let has_failed = |seed: &u64| catch_unwind(|| run_random_losses(*seed)).is_err();
+    let failed_seeds: Vec<_> = (0..seed_count).into_par_iter().filter(has_failed).collect();
+    assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
+}
