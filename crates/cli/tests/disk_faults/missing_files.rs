@@ -136,7 +136,7 @@ async fn a_disk_that_returns_after_an_accepted_loss_does_not_replace_later_commi
     // The command must find the lost nodes in the map.
     let mut config: toml::Table =
         fs::read_to_string(cluster.get_config_path()).unwrap().parse().unwrap();
-    config["nodes"].as_array_mut().unwrap().drain(..2);
+    (0..2).for_each(|index| config["nodes"][index]["id"] = (10 + index as i64).into());
     let config_path = cluster.get_config_path().with_file_name("partial.toml");
     fs::write(&config_path, config.to_string()).unwrap();
     Invocation::new(&["cluster", "accept-loss"]).with_cluster(&config_path).expect_success().await;
