@@ -56,6 +56,7 @@ fn build_rollback() -> Scenario {
             "model: ticket resolved",
             "model: damaged node votes again",
             "restart: rollback detected",
+            "restart: withheld incarnation announced",
             "quorum: vote of an old incarnation excluded",
         ],
         ..build_base("rollback", &[plan_writer(1, 2, ALL_NODES)])

@@ -198,6 +198,7 @@ impl Replica {
         let may_continue = !has_two_losses || shard.check_acceptance(lowers_rank, output);
         if let Phase::CheckingLoss(number) = shard.phase {
             if !has_two_losses || shard.loss.is_marker_raised() {
+                count_branch("restart: withheld incarnation announced");
                 // After a total loss no peer knows the old disk's number. The marker is above it.
                 let number = if number == 1 { shard.record.loss_marker.max(1) } else { number };
                 shard.announce_incarnation(number, self.start_token, output);
