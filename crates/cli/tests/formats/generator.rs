@@ -1,4 +1,4 @@
-//! Writes `version-2/`, the stored cluster of the current format, for its release. The files of a
+//! Writes the stored cluster of a new format version, for its release. The files of a
 //! released version must not change.
 
 use std::collections::BTreeMap;
@@ -9,8 +9,8 @@ use pagegate_protocol::admin::Fault;
 
 use crate::support::{TestCluster, UNTIL_CLEARED, wait_until};
 use crate::{
-    DELETED_NAME, INITIAL_NODE_COUNT, NODE_COUNT, TICKET_NAME, copy_data_directory,
-    get_fixture_directory, wait_for_idle_controller,
+    DELETED_NAME, INITIAL_NODE_COUNT, MANIFEST_NAMES, NODE_COUNT, TICKET_NAME, VERSION_OFFSET,
+    copy_data_directory, get_fixture_directory, wait_for_idle_controller,
 };
 
 const SCHEMA: &str = "CREATE TABLE item (id INTEGER PRIMARY KEY, owner INTEGER, label TEXT);
@@ -138,8 +138,9 @@ async fn regenerate_stored_cluster() {
     write_wal_part(&mut cluster, &mut scripts).await;
     cluster.stop().await;
 
-    let fixture = get_fixture_directory().with_file_name("version-2");
-    let _ = fs::remove_dir_all(&fixture);
+    let manifest = fs::read(cluster.get_node_directory(0).join(MANIFEST_NAMES[0])).unwrap();
+    let fixture = get_fixture_directory(manifest[VERSION_OFFSET].into());
+    assert!(!fixture.exists(), "{fixture:?} exists; remove it only if its version is unreleased");
     fs::create_dir_all(fixture.join("expected")).unwrap();
     fs::copy(cluster.get_config_path(), fixture.join("cluster.toml")).unwrap();
     for index in 0..NODE_COUNT {

@@ -1,6 +1,6 @@
-//! Format version 1: a stored cluster that every release must open, and the refusal of newer versions.
+//! The stored clusters that every release must open, and the refusal of newer versions.
 //!
-//! `version-1/` has the cluster's configuration files and data directories, and in `expected/` the
+//! Each `version-N/` has a cluster's configuration files and data directories, and in `expected/` the
 //! SQL that built each database. It has no credentials: a test generates its own, and writes their
 //! cluster identifier into its copy of the manifests.
 
@@ -25,15 +25,14 @@ use crate::support::{TestCluster, wait_until};
 const INITIAL_NODE_COUNT: usize = 4;
 const NODE_COUNT: usize = 3;
 const MANIFEST_NAMES: [&str; 2] = ["manifest-a", "manifest-b"];
-/// The offsets of the version in a manifest or a controller file, and of a manifest's `cluster_id`.
+/// The offset of the version in a manifest or a controller file.
 const VERSION_OFFSET: usize = 8;
-const CLUSTER_ID_OFFSET: usize = 13;
 const DELETED_NAME: &str = "deleted";
 /// The database of `expected/ticket`, whose ticket is of an ended generation.
 const TICKET_NAME: &str = "layers";
 
-fn get_fixture_directory() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/version-1")
+fn get_fixture_directory(version: u32) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/formats/version-{version}"))
 }
 
 fn read_files(directory: &Path) -> BTreeMap<String, Vec<u8>> {
@@ -56,20 +55,23 @@ fn edit_file(path: &Path, offset: usize, bytes: &[u8]) {
 fn copy_data_directory(source: &Path, target: &Path, cluster_id: &str) {
     let _ = fs::remove_dir_all(target);
     fs::create_dir_all(target).unwrap();
-    for (name, bytes) in read_files(source) {
+    let files = read_files(source);
+    for (name, bytes) in files.iter().filter(|(name, _)| !name.starts_with("reserve-")) {
         fs::write(target.join(name), bytes).unwrap();
     }
     for name in MANIFEST_NAMES {
-        edit_file(&target.join(name), CLUSTER_ID_OFFSET, cluster_id.as_bytes());
+        // From version 2 on, a revision of four bytes precedes the identifier and its length.
+        let offset = if files[name][VERSION_OFFSET] == 1 { 13 } else { 17 };
+        edit_file(&target.join(name), offset, cluster_id.as_bytes());
     }
 }
 
 /// Returns a stopped copy of the stored cluster, with its own credentials and addresses.
-async fn restore_cluster() -> TestCluster {
+async fn restore_cluster(version: u32) -> TestCluster {
     let mut cluster =
         TestCluster::start_with(|options| options.node_count = INITIAL_NODE_COUNT).await;
     cluster.stop().await;
-    let fixture = get_fixture_directory();
+    let fixture = get_fixture_directory(version);
     let config = ClusterConfig::from_file(cluster.get_config_path()).unwrap();
     let stored_nodes = NodeConfig::from_file(fixture.join("node-0.toml")).unwrap().nodes;
     let copy_config = |target: PathBuf| {
@@ -104,9 +106,9 @@ fn read_contents(connection: &Connection) -> rusqlite::Result<Vec<Vec<Value>>> {
 }
 
 /// Asserts that a new host finds exactly the databases and the ticket of `expected/`.
-async fn assert_expected_contents(cluster: &TestCluster) {
+async fn assert_expected_contents(cluster: &TestCluster, version: u32) {
     let host = cluster.connect_host().await;
-    let mut scripts = read_files(&get_fixture_directory().join("expected"));
+    let mut scripts = read_files(&get_fixture_directory(version).join("expected"));
     let ticket = String::from_utf8(scripts.remove("ticket").unwrap()).unwrap();
     let names = host.list().await.unwrap().into_iter().map(|info| format!("{}.sql", info.name));
     assert_eq!(names.collect::<Vec<_>>(), scripts.keys().cloned().collect::<Vec<_>>());
@@ -132,15 +134,24 @@ async fn wait_for_idle_controller(cluster: &TestCluster) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_stored_cluster_opens_whole() {
-    let mut cluster = restore_cluster().await;
+async fn the_stored_cluster_of_version_1_opens_whole() {
+    assert_cluster_opens_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_stored_cluster_of_version_2_opens_whole() {
+    assert_cluster_opens_whole(2).await;
+}
+
+async fn assert_cluster_opens_whole(version: u32) {
+    let mut cluster = restore_cluster(version).await;
     (0..NODE_COUNT).for_each(|index| cluster.start_node(index).unwrap());
     cluster.wait_until_ready().await.unwrap();
     // Without the stored Raft state, no leader could have the map that the nodes serve.
     wait_for_idle_controller(&cluster).await;
     for index in 0..NODE_COUNT {
         cluster.kill_node(index).unwrap();
-        assert_expected_contents(&cluster).await;
+        assert_expected_contents(&cluster, version).await;
         for (id, status) in cluster.get_admin().get_node_statuses().await {
             if id.0 as usize != index {
                 let status = status.unwrap();

@@ -29,7 +29,7 @@ fn raise_config_format(path: &Path) {
 
 #[tokio::test]
 async fn one_newer_manifest_stops_the_node_before_it_changes_a_file() {
-    let cluster = restore_cluster().await;
+    let cluster = restore_cluster(1).await;
     let directory = cluster.get_node_directory(0);
     for name in MANIFEST_NAMES {
         edit_file(&directory.join(name), VERSION_OFFSET, &[3]);
@@ -43,7 +43,7 @@ async fn one_newer_manifest_stops_the_node_before_it_changes_a_file() {
 
 #[tokio::test]
 async fn a_newer_controller_state_stops_the_node_and_is_kept() {
-    let cluster = restore_cluster().await;
+    let cluster = restore_cluster(1).await;
     let path = cluster.get_node_directory(0).join("controller");
     edit_file(&path, VERSION_OFFSET, &[3]);
     let file = fs::read(&path).unwrap();
@@ -54,7 +54,7 @@ async fn a_newer_controller_state_stops_the_node_and_is_kept() {
 
 #[tokio::test]
 async fn a_newer_configuration_is_refused_by_a_node_and_by_a_host() {
-    let (cluster, message) = (restore_cluster().await, "format is 2; this version reads format 1");
+    let (cluster, message) = (restore_cluster(1).await, "format is 2; this version reads format 1");
     raise_config_format(&cluster.get_node_config_path(0));
     build_store_command(&cluster).expect_failure(message).await;
     raise_config_format(&cluster.get_config_path());
@@ -76,7 +76,7 @@ async fn a_node_refuses_other_protocols_and_selects_its_own_from_an_offer() {
 
 #[tokio::test]
 async fn a_host_reports_nodes_of_another_protocol() {
-    let cluster = restore_cluster().await;
+    let cluster = restore_cluster(1).await;
     let nodes = ClusterConfig::from_file(cluster.get_config_path()).unwrap().nodes;
     for node in &nodes[..NODE_COUNT] {
         let path =
