@@ -26,3 +26,5 @@ in 65,536 has the constant by chance, and is trusted as before. The WAL of forma
 
 **Tests.** `a_blob_with_the_process_nonce_is_no_frame`, `the_start_nonce_on_a_real_disk_does_not_follow_from_the_process_nonce` and
 `a_wal_with_a_public_nonce_replays_only_its_chain_of_frames`.
+
+The original case passes. So does a copy in which `f4ccd7a` writes the WAL and the fix replays it; `f4ccd7a` itself fails that copy.

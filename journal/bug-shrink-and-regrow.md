@@ -28,3 +28,6 @@ merge beneath that reset saw only the gap, and stored `Mismatched`, which withho
 up to 1,200 pages and 12 steps, and never hit it. `a_stored_mismatch_ends_at_a_start_if_every_page_builds` covers the second.
 `a_patch_that_does_not_fit_a_live_page_is_found_after_any_merge` and `a_mismatch_in_a_record_outlasts_a_scrub_of_the_intact_layers`
 check that real damage stays.
+
+Both original cases pass. In a copy of the timed one, `f4ccd7a` marked all 24 rooms, and after a restart with the fix each was written and
+exported. With a restart on `f4ccd7a` instead, that copy still fails.

@@ -57,11 +57,18 @@ pub(crate) struct Catalog {
     pub entries: BTreeMap<DatabaseId, Arc<Entry>>,
     /// Whether the next commit must rewrite the catalog, as after damage to one copy.
     pub needs_rewrite: bool,
+    pub has_damaged_copy: bool,
 }
 
 impl Catalog {
     pub fn new(map: Arc<ClusterMap>) -> Self {
-        Self { map, shards: Vec::new(), entries: BTreeMap::new(), needs_rewrite: true }
+        Self {
+            map,
+            shards: Vec::new(),
+            entries: BTreeMap::new(),
+            needs_rewrite: true,
+            has_damaged_copy: false,
+        }
     }
 }
 
@@ -148,7 +155,13 @@ impl CatalogReference {
                 };
             }
             let (map, shards) = (part.map, part.shards);
-            catalog = Some(Catalog { map, shards, entries, needs_rewrite: has_damaged_copy });
+            catalog = Some(Catalog {
+                map,
+                shards,
+                entries,
+                needs_rewrite: has_damaged_copy,
+                has_damaged_copy,
+            });
             offset += reference.length;
         }
         Ok(catalog.expect("a root's catalog has a part"))

@@ -110,11 +110,12 @@ impl CommitLoop {
             || now >= self.last_root_time.saturating_add(self.root_interval);
         if !node.has_group()
             && !self.is_root_due
-            && !self.wal.needs_trim(node.get_checkpoint_lsn(), node.is_disk_low())
+            && !self.wal.needs_trim(node.get_checkpoint_lsn(), node.needs_disk_space())
         {
             return false;
         }
-        let group = node.take_group();
+        let mut group = node.take_group();
+        group.is_disk_low |= node.needs_disk_space();
         if group.entry_count > 0 {
             self.last_frame_time = now;
         }
@@ -157,7 +158,13 @@ impl CommitLoop {
     }
 
     fn write_group(&mut self, group: &mut Group) -> Result<(), StorageError> {
-        self.wal.trim(group.checkpoint_lsn, group.is_disk_low)?;
+        let result = self.wal.trim(group.checkpoint_lsn);
+        // The segment that was open may be among those that are removed.
+        if self.wal.iter_files().count() + self.root_files.len() != self.path_check.0.lock().len() {
+            self.update_path_check();
+        }
+        result?;
+        self.wal.remove_surplus_segments(group.is_disk_low)?;
         if std::mem::take(&mut self.is_root_due) {
             self.wal.write_root()?;
         }

@@ -79,6 +79,10 @@ pub(crate) struct Outbox {
     /// Whether requests that add to the WAL wait for a checkpoint.
     pub is_wal_blocked: bool,
     pub is_disk_low: bool,
+    /// Whether a record, a copy or a merge waits for disk space.
+    pub needs_disk_space: bool,
+    /// Whether that is so, and the peers can replace whatever the files `orphan-*` hold.
+    pub may_remove_orphans: bool,
     /// The disk space that copies from peers and compactions may take.
     pub spare_disk_bytes: u64,
     pub drops_acks: bool,

@@ -26,7 +26,7 @@ const FORMAT_REVISION: u32 = 2;
 pub(crate) const MAGIC: &[u8; 8] = b"pagegate";
 /// The names of format 1's manifests, so that a format 1 binary finds the version and refuses it.
 pub(crate) const FILE_NAMES: [&str; 2] = ["manifest-a", "manifest-b"];
-/// Begins the name of a file that the node keeps for its operator, and neither reads nor removes.
+/// Begins the name of a file that the node keeps for its operator, and never reads.
 pub(crate) const ORPHAN_PREFIX: &str = "orphan-";
 
 /// The node that a data directory belongs to.
@@ -141,7 +141,9 @@ impl Root {
 #[derive(Clone, Debug)]
 pub(crate) struct RootFiles {
     /// In the order in which they are written: a copy that may be damaged or old comes first.
-    names: Vec<&'static str>,
+    names: Vec<String>,
+    /// The copies that the start found unusable beside an intact one.
+    pub damaged_count: u64,
 }
 
 impl RootFiles {
@@ -152,7 +154,9 @@ impl RootFiles {
         identity: &Identity,
     ) -> Result<(StoredRoot, Self), NodeError> {
         let (mut copies, mut manifests) = (Vec::new(), Vec::new());
-        for name in FILE_NAMES {
+        let resolved = FILE_NAMES.iter().map(|name| directory.resolve_name(name));
+        let mut names = resolved.collect::<Result<Vec<_>, _>>()?;
+        for name in &names {
             let copy = match directory.read_file(name) {
                 Ok(bytes) => Root::decode(bytes)?,
                 Err(StorageError::Damaged(_)) => StoredRoot::Missing,
@@ -163,27 +167,31 @@ impl RootFiles {
                     // The previous process may have ended before its fsync. The other copy must not
                     // be overwritten while this one can still be torn.
                     directory.open_direct(name)?.sync()?;
-                    copies.push((name, root));
+                    copies.push((name.clone(), root));
                 }
                 StoredRoot::Format1(bytes) => manifests.extend(bytes),
                 StoredRoot::Missing => count_branch("root: copy missing or damaged"),
             }
         }
+        let own_count = copies.iter().filter(|(_, root)| root.identity == *identity).count();
+        // A migration replaces one manifest after the other.
+        let damaged_count = u64::from(own_count == 1 && manifests.is_empty());
+        if damaged_count > 0 {
+            tracing::warn!("a copy of the root is torn or damaged; using the other");
+        }
         let newest =
             copies.into_iter().max_by_key(|(_, root)| (root.identity == *identity, root.sequence));
-        let kept_name = newest.as_ref().map(|(name, _)| *name);
-        let mut names = FILE_NAMES.to_vec();
-        names.sort_by_key(|name| Some(*name) == kept_name);
+        let kept_name = newest.as_ref().map(|(name, _)| name);
+        names.sort_by_key(|name| Some(name) == kept_name);
         let stored = match newest {
             Some((_, root)) => StoredRoot::Current(root),
             None if manifests.is_empty() => StoredRoot::Missing,
             None => StoredRoot::Format1(manifests),
         };
-        Ok((stored, Self { names }))
+        Ok((stored, Self { names, damaged_count }))
     }
 
-    /// Writes the first root of this process. A file that holds no root is replaced. If the file
-    /// system can neither read nor remove it, the node continues with the other copy.
+    /// Writes the first root of this process. A file that holds no root is replaced.
     pub fn write_first(
         &mut self,
         directory: &Directory,
@@ -191,21 +199,15 @@ impl RootFiles {
     ) -> Result<(), StorageError> {
         root.sequence += 1;
         let (directory, bytes) = (directory.with_reserve(), root.encode());
-        for name in self.names.clone() {
+        for name in &mut self.names {
             match directory.read_file(name).map(|old| (old.len(), Root::decode(old))) {
                 Ok((BLOCK_BYTES, Ok(StoredRoot::Current(_)))) => {
                     overwrite_copy(&directory, name, &bytes)?
                 }
-                Err(StorageError::Damaged(reason))
-                    if self.names.len() > 1 && directory.remove(name).is_err() =>
-                {
-                    tracing::error!(
-                        reason,
-                        "a copy of the root is unusable; check the file system"
-                    );
-                    self.names.retain(|usable| *usable != name);
+                _ => {
+                    directory.replace_file(name, &bytes)?;
+                    *name = directory.resolve_name(name)?;
                 }
-                _ => directory.replace_file(name, &bytes)?,
             }
         }
         Ok(())
@@ -216,7 +218,7 @@ impl RootFiles {
         root.sequence += 1;
         let bytes = root.encode();
         for index in 0..self.names.len() {
-            overwrite_copy(directory, self.names[index], &bytes)
+            overwrite_copy(directory, &self.names[index], &bytes)
                 .inspect_err(|_| self.names.swap(0, index))?;
         }
         Ok(())

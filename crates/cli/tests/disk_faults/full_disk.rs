@@ -3,12 +3,14 @@
 use std::fs;
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use pagegate::rusqlite::Connection;
 use pagegate::{Database, Ticket};
 use pagegate_protocol::admin::NodeStatus;
+use pagegate_store::{Directory, DirectoryDisk};
 
 use crate::support::ledger::{Ledger, expect_durable};
 use crate::support::{TestCluster, await_with_timeout, wait_until};
@@ -17,11 +19,12 @@ use crate::{close_ledgers, create_ledgers, get_node_status, verify_counts, wait_
 
 /// Starts a cluster in which node i is on a file system of `sizes_mib[i]`.
 async fn start_cluster(sizes_mib: [u64; 3]) -> (TestCluster, [Tmpfs; 3]) {
-    let disks = sizes_mib.map(Tmpfs::mount);
-    let cluster = TestCluster::start_with(|options| {
-        let storage = toml::toml! { checkpoint_wal_mib = 1 reserved_disk_mib = 4 };
-        options.storage = Some(storage);
-    });
+    let storage = toml::toml! { checkpoint_wal_mib = 1 reserved_disk_mib = 4 };
+    start_cluster_on(sizes_mib.map(Tmpfs::mount), storage).await
+}
+
+async fn start_cluster_on(disks: [Tmpfs; 3], storage: toml::Table) -> (TestCluster, [Tmpfs; 3]) {
+    let cluster = TestCluster::start_with(|options| options.storage = Some(storage));
     let mut cluster = cluster.await;
     for (index, disk) in disks.iter().enumerate() {
         let directory = cluster.get_node_directory(index);
@@ -111,6 +114,49 @@ async fn delete_frees_disks_that_filled_at_different_commits() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn delete_frees_full_disks_after_a_restart() {
     assert_delete_ends_the_outage([16, 24, 25], true).await;
+}
+
+#[test]
+fn files_of_pages_leave_the_inodes_that_a_rewrite_of_the_catalog_needs() {
+    let disk = Tmpfs::mount_with_options("size=1m,nr_inodes=48");
+    let directory = Directory::new(Arc::new(DirectoryDisk::lock(&disk.get_path()).unwrap()));
+    let list_catalog_names = |number| ["a", "b"].map(|copy| format!("catalog-{copy}-{number}"));
+    let mut segment_names = (0..).map(|number| format!("segment-{number}"));
+    for number in 1..20 {
+        directory.refill_reserve(8 * 4096).unwrap();
+        for name in list_catalog_names(number) {
+            directory.with_reserve().create(&name).unwrap();
+        }
+        list_catalog_names(number - 1).iter().for_each(|name| directory.remove(name).unwrap());
+        segment_names.find(|name| directory.create(name).is_err());
+        assert_eq!(directory.refill_reserve(8 * 4096), Ok(0), "the node must refuse commits");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deletes_free_file_systems_whose_inodes_the_databases_have_taken() {
+    let disks = [(); 3].map(|()| Tmpfs::mount_with_options("size=512m,nr_inodes=48"));
+    let storage =
+        toml::toml! { checkpoint_interval = "50ms" checkpoint_wal_mib = 64 reserved_disk_mib = 4 };
+    let (cluster, _disks) = start_cluster_on(disks, storage).await;
+    let host = cluster.connect_host_with(|c| c.durability_timeout = Duration::from_secs(3)).await;
+    let (mut names, mut failure_count) = (Vec::new(), 0);
+    // Each has a file of its own.
+    while failure_count < 2 {
+        names.push(format!("room/{}", names.len()));
+        let mut room = host.open_or_create(names.last().unwrap()).await.unwrap();
+        let ticket = commit_sql(&mut room, "CREATE TABLE item AS SELECT randomblob(1200000)").await;
+        failure_count = if ticket.await.is_err() { failure_count + 1 } else { 0 };
+    }
+    assert!(names.len() > 15, "{names:?}");
+    let host = cluster.connect_host().await;
+    for name in &names {
+        host.delete(name).await.unwrap();
+    }
+    wait_until_healthy(&cluster).await;
+    let mut room = Ledger::create(&host, "room").await;
+    room.commit_durably(3).await;
+    verify_counts(&cluster, &close_ledgers(vec![room]).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,6 +1,8 @@
 // Preloaded into a storage node. A fault is active while its file exists in FAULT_DIRECTORY.
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/stat.h>
@@ -40,4 +42,35 @@ ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t offset) {
         return -1;
     }
     return syscall(SYS_pread64, descriptor, buffer, length, offset);
+}
+
+// The fault "inode-NAME" damages the inode of node 0's file NAME. As on ext4, the name is still listed.
+static int has_damaged_inode(const char *path) {
+    char fault[512];
+    const char *name = strstr(path, "/node-0/");
+    if (!name) return 0;
+    snprintf(fault, sizeof fault, "inode-%s", name + strlen("/node-0/"));
+    if (!is_active(fault)) return 0;
+    errno = EUCLEAN;
+    return 1;
+}
+
+int open64(const char *path, int flags, ...) {
+    va_list arguments;
+    va_start(arguments, flags);
+    int mode = flags & O_CREAT ? va_arg(arguments, int) : 0;
+    va_end(arguments);
+    if (strstr(path, "/node-0/segment-") && is_active("fail-segment-opens")) {
+        errno = EMFILE;
+        return -1;
+    }
+    return has_damaged_inode(path) ? -1 : syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+
+int rename(const char *from, const char *to) {
+    return has_damaged_inode(from) || has_damaged_inode(to) ? -1 : renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+
+int unlink(const char *path) {
+    return has_damaged_inode(path) ? -1 : unlinkat(AT_FDCWD, path, 0);
 }

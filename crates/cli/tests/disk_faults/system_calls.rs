@@ -10,8 +10,8 @@ use tempfile::TempDir;
 
 use crate::support::command::EXECUTABLE;
 use crate::support::ledger::{Ledger, expect_durable};
-use crate::support::{TestCluster, UNTIL_CLEARED, wait_until};
-use crate::{close_ledgers, get_node_status, verify_counts, wait_for_status};
+use crate::support::{TestCluster, UNTIL_CLEARED, await_with_timeout, wait_until};
+use crate::{close_ledgers, create_ledgers, get_node_status, verify_counts, wait_for_status};
 
 /// The faults of every node of a cluster.
 struct Faults(TempDir);
@@ -168,6 +168,68 @@ async fn more_connections_than_descriptors_leave_checkpoints_running() {
             fs::read(&manifest_path).unwrap() != manifest
         })
         .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_error_of_a_read_ends_although_no_host_reads_again() {
+    let storage = toml::toml! { checkpoint_interval = "100ms" };
+    let (mut cluster, faults) = Faults::start_cluster_with("", Some(storage)).await;
+    close_ledgers(create_ledgers(&cluster.connect_host().await, "room", 1).await).await;
+    wait_for_status(&cluster, 0, "a checkpoint", |status| status.wal_bytes == 0).await;
+    // The scrub that starts with the node is the read that fails.
+    cluster.kill_node(0).unwrap();
+    faults.begin("fail-segment-opens");
+    cluster.start_node(0).unwrap();
+    wait_for_status(&cluster, 0, "a disk error", |status| status.disk_error.is_some()).await;
+    faults.end("fail-segment-opens");
+    wait_for_status(&cluster, 0, "the error has ended", |status| status.disk_error.is_none()).await;
+}
+
+#[tokio::test]
+async fn a_node_refuses_a_descriptor_limit_that_leaves_none_for_checkpoints() {
+    let mut cluster = TestCluster::start().await;
+    cluster.kill_node(0).unwrap();
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-c", "ulimit -n 48; exec \"$0\" store --config \"$1\"", EXECUTABLE]);
+    let output = command.arg(cluster.get_node_config_path(0)).kill_on_drop(true).output();
+    let output = await_with_timeout("the node to exit", output).await.unwrap();
+    let message = "RLIMIT_NOFILE is 48, and a storage node needs at least 128";
+    assert!(String::from_utf8_lossy(&output.stderr).contains(message), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_recovers_from_damaged_inodes_and_from_their_return() {
+    for prefix in ["controller", "manifest-", "catalog-"] {
+        let (mut cluster, faults) = Faults::start_cluster().await;
+        let mut room = Ledger::create(&cluster.connect_host().await, "room").await;
+        room.commit_durably(5).await;
+        let directory = cluster.get_node_directory(0);
+        wait_until("the controller has a file", async || directory.join("controller").exists())
+            .await;
+        cluster.kill_node(0).unwrap();
+        let names = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().file_name());
+        let names = names.map(|name| name.into_string().unwrap());
+        let damaged = names.filter(|name| name.starts_with(prefix) && !name.ends_with(".new"));
+        let damaged: Vec<_> = damaged.map(|name| format!("inode-{name}")).collect();
+        damaged.iter().for_each(|fault| faults.begin(fault));
+        cluster.start_node(0).unwrap();
+        cluster.wait_until_ready().await.unwrap();
+        if prefix == "controller" {
+            let spare = directory.join("controller.spare");
+            wait_until("the controller has another file", async || spare.exists()).await;
+        }
+        cluster.kill_node(1).unwrap();
+        room.commit_durably(5).await;
+        let counts = close_ledgers(vec![room]).await;
+
+        // After an `fsck` the old files are readable again. Only node 0 has the last commits.
+        [0, 2].into_iter().for_each(|index| cluster.kill_node(index).unwrap());
+        damaged.iter().for_each(|fault| faults.end(fault));
+        fs::remove_dir_all(cluster.get_node_directory(2)).unwrap();
+        (0..3).for_each(|index| cluster.start_node(index).unwrap());
+        cluster.wait_until_ready().await.unwrap();
+        verify_counts(&cluster, &counts).await;
     }
 }
 

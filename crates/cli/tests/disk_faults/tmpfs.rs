@@ -17,6 +17,10 @@ pub struct Tmpfs {
 
 impl Tmpfs {
     pub fn mount(size_mib: u64) -> Self {
+        Self::mount_with_options(&format!("size={size_mib}m"))
+    }
+
+    pub fn mount_with_options(options: &str) -> Self {
         let mount_point = TempDir::new().unwrap();
         let shell = Command::new("unshare")
             .args(["--user", "--map-root-user", "--mount", "sh"])
@@ -26,7 +30,7 @@ impl Tmpfs {
             .spawn()
             .expect("this test needs `unshare` from util-linux");
         let mut tmpfs = Self { shell, mount_point };
-        tmpfs.run_mount(&format!("-t tmpfs -o size={size_mib}m tmpfs"));
+        tmpfs.run_mount(&format!("-t tmpfs -o {options} tmpfs"));
         tmpfs
     }
 

@@ -6,11 +6,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::pacer::{DiskPace, Pacer, STEP_BYTES, Sleep};
-use super::reserve::Reserve;
+use super::pacer::{DiskPace, PaceSuspension, Pacer, STEP_BYTES, Sleep};
+use super::reserve::{PART_COUNT, Reserve};
 use super::{CacheMode, Disk, DiskFile};
 use crate::StorageError;
 use crate::error::Operation;
+
+/// Ends the name of a file that takes the place of one with a damaged inode.
+pub(crate) const SPARE_SUFFIX: &str = ".spare";
 
 /// A handle to a node's data directory. Clones share the disk and its reserve.
 #[derive(Clone)]
@@ -19,7 +22,9 @@ pub struct Directory {
     reserve: Arc<Reserve>,
     /// The number of [`DataFile`]s that were opened under each name.
     open_counts: Arc<Mutex<BTreeMap<String, usize>>>,
-    may_use_reserve: bool,
+    /// The inodes of the reserve that a new file must leave. Below `PART_COUNT`, operations may
+    /// also spend its bytes.
+    kept_inode_count: u64,
     /// Set for a background job, whose operations are divided into steps.
     pacer: Option<Arc<Pacer>>,
 }
@@ -51,24 +56,34 @@ impl Drop for DataFile {
 impl Directory {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         let (reserve, open_counts) = Default::default();
-        Self { disk, reserve, open_counts, may_use_reserve: false, pacer: None }
+        Self { disk, reserve, open_counts, kept_inode_count: PART_COUNT, pacer: None }
     }
 
     /// Returns a handle whose operations spend the reserve when the file system has no free bytes
     /// or inodes. It is for the WAL, the root, and whatever else is needed to free space.
     pub fn with_reserve(&self) -> Self {
-        Self { may_use_reserve: true, ..self.clone() }
+        Self { kept_inode_count: 0, ..self.clone() }
+    }
+
+    /// Like [`Self::with_reserve`], for a merge. It leaves inodes for the commit of its result.
+    pub(crate) fn with_half_reserve(&self) -> Self {
+        Self { kept_inode_count: PART_COUNT / 2, ..self.clone() }
     }
 
     /// Returns a handle for one background job. Its reads, writes and removals proceed in steps, and
     /// with `sleep` they follow `pace`.
-    pub(crate) fn with_pace(&self, pace: DiskPace, sleep: Option<Sleep>) -> Self {
-        Self { pacer: Some(Arc::new(Pacer::new(pace, sleep))), ..self.clone() }
+    pub(crate) fn with_pace(
+        &self,
+        pace: DiskPace,
+        sleep: Option<Sleep>,
+        suspension: PaceSuspension,
+    ) -> Self {
+        Self { pacer: Some(Arc::new(Pacer::new(pace, sleep, suspension))), ..self.clone() }
     }
 
     /// Takes the missing parts of a reserve of `reserve_bytes` from the file system, as far as it
     /// has space. Returns the bytes that the node can write, the reserve included, or 0 if the
-    /// file system has no inode left.
+    /// file system has no inode beyond those of the reserve.
     pub fn refill_reserve(&self, reserve_bytes: u64) -> Result<u64, StorageError> {
         self.run(Operation::List, ".", || self.reserve.refill(&*self.disk, reserve_bytes))
     }
@@ -96,7 +111,8 @@ impl Directory {
             };
             let needs_space = matches!(error.kind(), StorageFull | QuotaExceeded)
                 && matches!(operation, Operation::Create | Operation::Write | Operation::Rename);
-            if !(needs_space && self.may_use_reserve && self.reserve.release_part(&*self.disk)) {
+            let may_use_reserve = self.kept_inode_count < PART_COUNT;
+            if !(needs_space && may_use_reserve && self.reserve.release_part(&*self.disk)) {
                 return Err(StorageError::classify(operation, &self.format_path(name), &error));
             }
         }
@@ -114,7 +130,11 @@ impl Directory {
         mode: CacheMode,
     ) -> Result<DataFile, StorageError> {
         let file = self.run(operation, name, || match operation {
-            Operation::Create => self.disk.create(name, mode),
+            Operation::Create => {
+                self.reserve.create_file(&*self.disk, self.kept_inode_count, || {
+                    self.disk.create(name, mode)
+                })
+            }
             _ => self.disk.open(name, mode),
         })?;
         *self.open_counts.lock().entry(name.to_owned()).or_default() += 1;
@@ -183,12 +203,44 @@ impl Directory {
         file.read_range(0, file.get_length()? as usize)
     }
 
-    /// Replaces file `name` atomically and durably, through the file `NAME.new`.
+    /// Renames `from` to `to`. Returns false if that fails because the inode of `suspect`, which is
+    /// one of the two, is damaged. Such a name stays unusable until an `fsck`.
+    pub(crate) fn rename_unless_damaged(
+        &self,
+        from: &str,
+        to: &str,
+        suspect: &str,
+    ) -> Result<bool, StorageError> {
+        let Err(error) = self.rename(from, to) else { return Ok(true) };
+        if !matches!(self.open(suspect), Err(StorageError::Damaged(_)))
+            || !self.list()?.iter().any(|name| name == suspect)
+        {
+            return Err(error);
+        }
+        tracing::error!(%error, suspect, "a file is unusable; check the file system");
+        Ok(false)
+    }
+
+    /// Returns the file that stands for `name`: itself, unless [`Self::replace_file`] had to write
+    /// a spare. A spare is newer, so it also counts after an `fsck` has restored `name`.
+    pub(crate) fn resolve_name(&self, name: &str) -> Result<String, StorageError> {
+        let names = self.list()?.into_iter();
+        let spares = names.filter(|other| {
+            other.trim_end_matches(SPARE_SUFFIX) == name.trim_end_matches(SPARE_SUFFIX)
+        });
+        Ok(spares.max_by_key(String::len).unwrap_or_else(|| name.to_owned()))
+    }
+
+    /// Replaces file `name` atomically and durably, through the file `NAME.new`. If its inode is
+    /// damaged, it writes the spare `NAME.spare`.
     pub fn replace_file(&self, name: &str, bytes: &[u8]) -> Result<(), StorageError> {
         let file = self.create(&format!("{name}.new"))?;
         file.write_all_at(bytes, 0)?;
         file.sync()?;
-        self.rename(file.get_name(), name)?;
+        let mut name = name.to_owned();
+        while !self.rename_unless_damaged(file.get_name(), &name, &name)? {
+            name += SPARE_SUFFIX;
+        }
         self.sync()
     }
 }

@@ -287,7 +287,7 @@ mod tests {
     #[test]
     fn a_paced_removal_truncates_a_file_only_if_nothing_has_it_open() {
         let (path, directory) = create_directory();
-        let paced = directory.with_pace(DiskPace::UNLIMITED, None);
+        let paced = directory.with_pace(DiskPace::UNLIMITED, None, Arc::default());
         let bytes = vec![7; 3 * STEP_BYTES];
         for name in ["open", "closed"] {
             directory.create(name).unwrap().write_all_at(&bytes, 0).unwrap();

@@ -29,6 +29,10 @@ impl MemoryDisk {
         Self(Arc::new(Mutex::new(files.collect())))
     }
 
+    pub fn count_bytes(&self) -> u64 {
+        self.0.lock().values().map(|bytes| bytes.lock().len() as u64).sum()
+    }
+
     pub fn copy_files(&self) -> Files {
         self.0.lock().iter().map(|(name, bytes)| (name.clone(), bytes.lock().clone())).collect()
     }

@@ -11,10 +11,11 @@ mod reserve;
 
 use std::io;
 
+pub(crate) use directory::SPARE_SUFFIX;
 pub use directory::{DataFile, Directory};
 pub use file_system::DirectoryDisk;
 pub use memory::{Files, MemoryDisk};
-pub(crate) use pacer::{DiskPace, STEP_BYTES, Sleep};
+pub(crate) use pacer::{DiskPace, PaceSuspension, STEP_BYTES, Sleep};
 
 /// The unit that a power loss during a write may damage, and the alignment of direct writes.
 pub const BLOCK_BYTES: usize = 4096;

@@ -5,6 +5,7 @@
 //! one step in flight, and its steps follow a rate. See `journal/background-io.md`.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -17,6 +18,10 @@ const MIN_BYTES_PER_S: f64 = (16 << 20) as f64;
 
 /// Blocks the calling thread for at most the given duration.
 pub type Sleep = Arc<dyn Fn(Duration) + Send + Sync>;
+
+/// While this is set, the running jobs that share it do not sleep. A job's pace is chosen at its
+/// start, and other work can come to wait for it later.
+pub(crate) type PaceSuspension = Arc<AtomicBool>;
 
 /// The time that a job takes for each byte that it reads, writes or discards.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
@@ -33,6 +38,11 @@ impl DiskPace {
         Self { seconds_per_byte: seconds_per_byte.min(1.0 / MIN_BYTES_PER_S) }
     }
 
+    /// Returns the pace of `bytes_per_s`, however low that is.
+    pub fn from_rate(bytes_per_s: u64) -> Self {
+        Self { seconds_per_byte: 1.0 / bytes_per_s as f64 }
+    }
+
     pub fn compute_duration(self, bytes: u64) -> Duration {
         Duration::from_secs_f64(self.seconds_per_byte * bytes as f64)
     }
@@ -41,18 +51,20 @@ impl DiskPace {
 pub(super) struct Pacer {
     pace: DiskPace,
     sleep: Option<Sleep>,
+    suspension: PaceSuspension,
     /// The earliest start of the next step.
     due_time: Mutex<Option<Instant>>,
 }
 
 impl Pacer {
-    pub fn new(pace: DiskPace, sleep: Option<Sleep>) -> Self {
-        Self { pace, sleep, due_time: Mutex::default() }
+    pub fn new(pace: DiskPace, sleep: Option<Sleep>, suspension: PaceSuspension) -> Self {
+        Self { pace, sleep, suspension, due_time: Mutex::default() }
     }
 
     /// Waits until a step of `bytes` may start. A job that is late gains no credit for a burst.
     pub fn wait_for_step(&self, bytes: usize) {
-        let Some(sleep) = &self.sleep else { return };
+        let is_paced = !self.suspension.load(Ordering::Relaxed);
+        let Some(sleep) = self.sleep.as_ref().filter(|_| is_paced) else { return };
         let (now, mut due_time) = (Instant::now(), self.due_time.lock());
         let start = due_time.map_or(now, |due_time| due_time.max(now));
         *due_time = Some(start + self.pace.compute_duration(bytes as u64));

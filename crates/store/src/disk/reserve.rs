@@ -2,6 +2,10 @@
 //!
 //! The reserve is a few preallocated files without contents. Removing one returns its bytes and its
 //! inode. They need not be durable: each process checks them at its first refill.
+//!
+//! A released inode still belongs to the reserve once its file is removed: files of pages leave as
+//! many free inodes as the reserve lacks. The catalog can thus always be rewritten, and only that
+//! frees the inodes of deleted databases.
 
 use std::io;
 
@@ -9,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::{CacheMode, Disk};
 
-const PART_COUNT: u64 = 8;
+pub(super) const PART_COUNT: u64 = 8;
 /// A refill leaves this many inodes, so that it does not take back those that were just released.
 const MIN_FREE_INODE_COUNT: u64 = 2 * PART_COUNT;
 
@@ -21,6 +25,8 @@ fn format_name(index: u64) -> String {
 pub(super) struct Reserve {
     /// The size of each part that is known to be allocated. Part `i` is the file `reserve-i`.
     parts: Mutex<Vec<u64>>,
+    /// Keeps two jobs from counting on the same free inode.
+    creation: Mutex<()>,
 }
 
 impl Reserve {
@@ -32,6 +38,26 @@ impl Reserve {
             (0..PART_COUNT).rev().find(|index| disk.remove(&format_name(*index)).is_ok());
         parts.truncate(released.unwrap_or(0) as usize);
         released.is_some()
+    }
+
+    /// Calls `create`, unless that would leave the reserve with fewer than `kept_count` inodes.
+    pub fn create_file<T>(
+        &self,
+        disk: &dyn Disk,
+        kept_count: u64,
+        create: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
+        if kept_count == 0 {
+            return create();
+        }
+        let _turn = self.creation.lock();
+        let part_count = self.parts.lock().len() as u64;
+        if disk.get_free_space()?.inode_count.saturating_add(part_count) <= kept_count {
+            return Err(io::Error::other(
+                "the file system has no free inode beyond the node's reserve",
+            ));
+        }
+        create()
     }
 
     /// See `Directory::refill_reserve`.
@@ -57,6 +83,7 @@ impl Reserve {
             parts.push(part_bytes);
             free = disk.get_free_space()?;
         }
-        Ok(if free.inode_count == 0 { 0 } else { free.bytes.saturating_add(parts.iter().sum()) })
+        let lacks_inodes = free.inode_count.saturating_add(parts.len() as u64) <= PART_COUNT;
+        Ok(if lacks_inodes { 0 } else { free.bytes.saturating_add(parts.iter().sum()) })
     }
 }

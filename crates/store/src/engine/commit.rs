@@ -15,10 +15,14 @@ use crate::pages::WrittenFile;
 use crate::root::{Root, RootFiles};
 use crate::{Directory, StorageError};
 
+type WriteRoot = fn(&mut RootFiles, &Directory, &mut Root) -> Result<(), StorageError>;
+
 /// The disk work of one commit.
 #[derive(Debug)]
 pub(crate) struct Commit {
     root: Root,
+    /// See [`Committer::unwritten_root`].
+    unwritten_root: Option<Root>,
     root_files: RootFiles,
     part: Part,
     freed_files: Vec<WrittenFile>,
@@ -47,16 +51,36 @@ impl Commit {
     fn run_with(
         &mut self,
         directory: &Directory,
-        write_root: fn(&mut RootFiles, &Directory, &mut Root) -> Result<(), StorageError>,
+        write_root: WriteRoot,
     ) -> Result<(), StorageError> {
         let (directory, is_rewrite) = (&directory.with_reserve(), self.root.catalog.is_empty());
+        self.finish_root(directory, write_root, true)?;
         self.write_catalog(directory)?;
-        write_root(&mut self.root_files, directory, &mut self.root)?;
+        self.unwritten_root = Some(self.root.clone());
+        self.finish_root(directory, write_root, is_rewrite)
+    }
+
+    /// Writes `unwritten_root`, if there is one, and then removes every catalog but its own.
+    fn finish_root(
+        &mut self,
+        directory: &Directory,
+        write_root: WriteRoot,
+        has_old_catalogs: bool,
+    ) -> Result<(), StorageError> {
+        let Some(root) = &mut self.unwritten_root else { return Ok(()) };
+        let result = write_root(&mut self.root_files, directory, root);
+        self.root.sequence = root.sequence;
+        result?;
         let is_old = |name: &String| {
-            parse_catalog_name(name).is_some_and(|number| number != self.root.catalog.get_number())
+            parse_catalog_name(name).is_some_and(|number| number != root.catalog.get_number())
         };
-        let names = if is_rewrite { directory.list()? } else { Vec::new() };
-        names.into_iter().filter(is_old).try_for_each(|name| remove_unused_file(directory, &name))
+        let names = if has_old_catalogs { directory.list()? } else { Vec::new() };
+        names
+            .into_iter()
+            .filter(is_old)
+            .try_for_each(|name| remove_unused_file(directory, &name))?;
+        self.unwritten_root = None;
+        Ok(())
     }
 
     pub fn run(&mut self, directory: &Directory) -> Result<(), StorageError> {
@@ -82,13 +106,23 @@ pub(crate) struct Committer {
     pub map: Arc<ClusterMap>,
     pub shards: Vec<(ShardId, ShardRecord)>,
     pub needs_rewrite: bool,
+    /// The root of a commit that failed after it wrote its catalog. One copy may hold it, so that
+    /// catalog must stay, and no other is written until both copies do.
+    unwritten_root: Option<Root>,
     /// `None` while a commit runs.
     root_files: Option<RootFiles>,
 }
 
 impl Committer {
     pub fn new(root: Root, root_files: RootFiles, map: Arc<ClusterMap>) -> Self {
-        Self { root, map, shards: Vec::new(), needs_rewrite: false, root_files: Some(root_files) }
+        Self {
+            root,
+            map,
+            shards: Vec::new(),
+            needs_rewrite: false,
+            unwritten_root: None,
+            root_files: Some(root_files),
+        }
     }
 
     pub fn is_running(&self) -> bool {
@@ -107,11 +141,12 @@ impl Committer {
         }
         let (entries, freed_files) = inventory.take_changes(root.catalog.is_empty());
         let part = Part { map: self.map.clone(), shards: self.shards.clone(), entries };
-        Commit { root, root_files, part, freed_files }
+        Commit { root, unwritten_root: self.unwritten_root.take(), root_files, part, freed_files }
     }
 
     pub fn complete_commit(&mut self, commit: Commit, is_written: bool, inventory: &mut Inventory) {
         (self.root.sequence, self.root_files) = (commit.root.sequence, Some(commit.root_files));
+        self.unwritten_root = commit.unwritten_root;
         if is_written {
             self.root.catalog = commit.root.catalog;
             inventory.retire_files(commit.freed_files);
@@ -138,5 +173,47 @@ impl Committer {
     pub fn write_root_at_start(&mut self, directory: &Directory) -> Result<(), StorageError> {
         let root_files = self.root_files.as_mut().expect("no commit is running");
         root_files.write_first(directory, &mut self.root)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagegate_protocol::{NodeId, NodeInfo};
+
+    use super::*;
+    use crate::root::StoredRoot;
+    use crate::{Identity, MemoryDisk, wal};
+
+    #[test]
+    fn failing_writes_of_the_root_leave_at_most_two_catalogs() {
+        let describe =
+            |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
+        let map = Arc::new(ClusterMap::build((0..3).map(describe).collect(), 2).unwrap());
+        let identity = Identity { cluster_id: "test".into(), node: NodeId(0), shard_count: 2 };
+        let directory = Directory::new(Arc::new(MemoryDisk::default()));
+        let root = Root::new(identity.clone(), wal::create_wal(&directory, 1).unwrap());
+        let root_files = RootFiles::read(&directory, &identity).unwrap().1;
+        let (mut committer, mut inventory) =
+            (Committer::new(root, root_files, map), Inventory::default());
+        committer.commit_at_start(&directory, &mut inventory).unwrap();
+
+        let fail_before_write: WriteRoot = |_, _, _| Err(StorageError::Retryable("EACCES".into()));
+        let fail_after_write: WriteRoot = |files, directory, root| {
+            files.write(directory, root).and(Err(StorageError::Retryable("EACCES".into())))
+        };
+        let writes = [[fail_before_write; 5], [fail_after_write; 5]].into_iter().flatten();
+        for write_root in writes.chain([RootFiles::write as WriteRoot]) {
+            let mut commit = committer.begin_commit(&mut inventory);
+            let is_written = commit.run_with(&directory, write_root).is_ok();
+            committer.complete_commit(commit, is_written, &mut inventory);
+            let names = directory.list().unwrap();
+            let file_count = names.iter().filter_map(|name| parse_catalog_name(name)).count();
+            assert!(file_count <= if is_written { 2 } else { 4 }, "{names:?}");
+            let StoredRoot::Current(root) = RootFiles::read(&directory, &identity).unwrap().0
+            else {
+                panic!("the directory has no root");
+            };
+            root.catalog.read(&directory, identity.shard_count).unwrap();
+        }
     }
 }

@@ -67,6 +67,8 @@ pub(super) struct Compactor {
     /// Whether a commit has ended since the due sweeps were last started.
     may_start_sweeps: bool,
     pub debt: Debt,
+    /// Whether a merge of the last cleanup did not fit the disk.
+    pub has_skipped_cleanup: bool,
     /// The databases that a job is merging.
     merging: BTreeSet<DatabaseId>,
     /// The databases with a tail in a sparse file, which only a checkpoint can move.
@@ -153,6 +155,7 @@ impl Compactor {
                 sweep.sparse_files = inventory.list_sparse_files(percent);
                 self.debt.sparse_bytes = sweep.sparse_files.values().sum();
                 self.debt.remove_empty_databases(inventory);
+                self.has_skipped_cleanup = false;
             }
             self.sweeps.insert(kind, sweep);
         }
@@ -201,6 +204,7 @@ impl Compactor {
             (sweep.cursor, examined_count) = (Some(id), examined_count + 1);
             if output_bytes > space_bytes {
                 count_branch("compaction: skipped for disk space");
+                self.has_skipped_cleanup |= kind == SweepKind::Cleanup;
             } else if !ranges.is_empty() && is_usable && self.merging.insert(id) {
                 (job_bytes, space_bytes) = (job_bytes + input_bytes, space_bytes - output_bytes);
                 selected.push((id, entry.clone(), ranges));

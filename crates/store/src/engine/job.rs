@@ -11,10 +11,10 @@ use super::compaction::SweepKind;
 use super::inventory::FileGuard;
 use super::scrub::ScrubbedEntry;
 use super::transfer::{Recipient, TransferTask};
-use crate::disk::{DiskPace, Sleep};
+use crate::disk::{DiskPace, PaceSuspension, Sleep};
 use crate::pages::{
-    self, Entry, Fold, FoldResult, IndexCache, Merge, MergeResult, PageError, Source, StoredView,
-    WrittenFile,
+    self, ALL_PAGES, Entry, Fold, FoldResult, IndexCache, Merge, MergeResult, PageError, Source,
+    StoredView, WrittenFile,
 };
 use crate::{Directory, StorageError};
 
@@ -28,6 +28,8 @@ pub(super) enum Task {
     Transfer(Box<TransferTask>),
     /// The digest of the node's own pages, for the comparison with this token.
     Digest(u64, PageView, Option<Arc<Entry>>),
+    /// Opens the layers of a database whose read failed, to learn whether the error has ended.
+    Probe(DatabaseId, Arc<Entry>),
     Fold(Vec<Fold>),
     Merge {
         sweep: SweepKind,
@@ -35,7 +37,7 @@ pub(super) enum Task {
         may_use_reserve: bool,
     },
     Commit(Box<Commit>),
-    Remove(Vec<WrittenFile>),
+    Remove(Vec<String>),
     Scrub(Vec<ScrubbedEntry>),
 }
 
@@ -70,7 +72,7 @@ pub struct Job {
     /// Keeps the files that the task reads.
     pub(super) _guard: Option<FileGuard>,
     /// The pace of a job of [`JobClass::Maintenance`].
-    pub(super) pace: Option<DiskPace>,
+    pub(super) pace: Option<(DiskPace, PaceSuspension)>,
 }
 
 /// What a driver needs to schedule the slice of a transfer.
@@ -194,6 +196,10 @@ impl Job {
         matches!(self.task, Task::Scrub(_))
     }
 
+    pub fn is_merge(&self) -> bool {
+        matches!(self.task, Task::Merge { .. })
+    }
+
     /// Returns the connection that the job answers, with its refusal for `reason`.
     pub fn build_refusal(&self, reason: &str) -> Option<(ConnectionId, Reply)> {
         let Task::Read(task, _) = &self.task else { return None };
@@ -213,7 +219,9 @@ impl Job {
         context: &JobContext,
         mut send: impl FnMut(ConnectionId, Reply),
     ) -> Result<Completion, StorageError> {
-        let paced = self.pace.map(|pace| context.directory.with_pace(pace, context.sleep.clone()));
+        let paced = self.pace.map(|(pace, suspension)| {
+            context.directory.with_pace(pace, context.sleep.clone(), suspension)
+        });
         let directory = paced.as_ref().unwrap_or(&context.directory);
         Ok(Completion(match self.task {
             Task::Read(task, entry) => {
@@ -253,12 +261,19 @@ impl Job {
                     result,
                 }
             }
+            Task::Probe(database, entry) => {
+                let result =
+                    pages::verify_layers(&mut Source::new(directory), database, &entry, 0..0);
+                let copy_number = entry.copy_number;
+                Outcome::Read { database, copy_number, result: pass_on_fatal(result)? }
+            }
             Task::Fold(folds) => {
                 let written = split_fatal(pages::run_folds(directory, &folds))?;
                 Outcome::Fold(folds, written)
             }
             Task::Merge { sweep, merges, may_use_reserve } => {
-                let directory = if may_use_reserve { &directory.with_reserve() } else { directory };
+                let directory =
+                    if may_use_reserve { &directory.with_half_reserve() } else { directory };
                 let written = split_fatal(pages::run_merges(directory, &merges))?;
                 Outcome::Merge(sweep, merges, written)
             }
@@ -266,10 +281,8 @@ impl Job {
                 let result = split_fatal(commit.run(directory))?;
                 Outcome::Commit(commit, result)
             }
-            Task::Remove(files) => {
-                files
-                    .iter()
-                    .try_for_each(|file| remove_unused_file(directory, &file.id.to_string()))?;
+            Task::Remove(names) => {
+                names.iter().try_for_each(|name| remove_unused_file(directory, name))?;
                 Outcome::Remove
             }
             Task::Scrub(entries) => Outcome::Scrub(scrub_entries(directory, entries)?),
@@ -309,15 +322,16 @@ fn scrub_entries(
     entries: Vec<ScrubbedEntry>,
 ) -> Result<Vec<ScrubResult>, StorageError> {
     let mut source = Source::new_direct(directory);
-    source.preload(entries.iter().flat_map(|scrubbed| scrubbed.entry.iter_extents()));
+    let unsliced = entries.iter().filter(|scrubbed| scrubbed.pages == ALL_PAGES);
+    source.preload(unsliced.flat_map(|scrubbed| scrubbed.entry.iter_extents()));
     let scrub = |scrubbed: ScrubbedEntry| {
         let (database, entry) = (scrubbed.database, &scrubbed.entry);
         let views = scrubbed.mismatch_check.as_ref().map_or(&[][..], |check| &check.views);
         let layers = pass_on_fatal(
-            pages::verify_layers(&mut source, database, entry)
+            pages::verify_layers(&mut source, database, entry, scrubbed.pages.clone())
                 .and_then(|()| pages::verify_views(&mut source, &entry.layers, views)),
         )?;
-        let mut tails = entry.tail.iter();
+        let mut tails = scrubbed.get_tail().iter();
         match tails.try_for_each(|tail| pages::read_tail(&mut source, database, tail).map(drop)) {
             Err(error @ StorageError::Fatal(_)) => Err(error),
             tail => Ok(ScrubResult { scrubbed, layers, tail }),

@@ -20,6 +20,7 @@ mod transfer;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pagegate_protocol::DatabaseId;
@@ -35,7 +36,7 @@ pub use self::job::{Completion, Job, JobClass, JobContext, TransferInfo};
 use self::job::{Outcome, ScrubResult, Task};
 pub(crate) use self::open::OpenStore;
 use self::scrub::Scrubber;
-use crate::disk::DiskPace;
+use crate::disk::{DiskPace, PaceSuspension};
 use crate::outbox::Outbox;
 use crate::pages::{Entry, Merge, MergeResult, PageError, WrittenFile};
 use crate::{StorageError, StorageOptions};
@@ -69,19 +70,27 @@ pub(crate) struct Engine {
     compactor: Compactor,
     scrubber: Scrubber,
     is_removing: bool,
+    /// Shared by all paced jobs but the scrub, for which no checkpoint waits.
+    pace_suspension: PaceSuspension,
+    /// The files `orphan-*`.
+    pub orphan_names: Vec<String>,
     /// The reads whose layers are chosen.
     reads: VecDeque<Job>,
     /// The time before which only a checkpoint commits, after a failure.
     next_commit: Duration,
     next_catalog_rewrite: Duration,
     errors: DiskErrors,
+    /// The database of `errors.read`, and when to read it again. No host may ever do that.
+    next_probe: Option<(DatabaseId, Duration)>,
     pub damage_count: u64,
+    /// See `Node::count_damaged_copies`.
+    pub damaged_copy_count: u64,
     options: StorageOptions,
 }
 
 impl Engine {
     pub fn new(store: OpenStore, replica: &Replica, options: StorageOptions, nonce: u64) -> Self {
-        let OpenStore { inventory, committer, .. } = store;
+        let OpenStore { inventory, committer, damaged_copy_count, .. } = store;
         let mut compactor = Compactor::default();
         inventory
             .iter_entries(None)
@@ -94,10 +103,14 @@ impl Engine {
             compactor,
             scrubber: Scrubber::new(replica),
             is_removing: false,
+            pace_suspension: PaceSuspension::default(),
+            orphan_names: Vec::new(),
+            damaged_copy_count,
             reads: VecDeque::new(),
             next_commit: Duration::ZERO,
             next_catalog_rewrite: options.scrub_interval,
             errors: DiskErrors::default(),
+            next_probe: None,
             options,
         }
     }
@@ -110,6 +123,11 @@ impl Engine {
     pub fn get_disk_error(&self) -> Option<String> {
         let DiskErrors { checkpoint, compaction, read } = &self.errors;
         checkpoint.as_ref().or(compaction.as_ref()).or(read.as_ref()).cloned()
+    }
+
+    /// Returns whether the last sweep of the cleanup left a merge out for lack of disk space.
+    pub fn has_skipped_cleanup(&self) -> bool {
+        self.compactor.has_skipped_cleanup
     }
 
     /// Returns whether the durable catalog has every entry.
@@ -156,14 +174,22 @@ impl Engine {
         now: Duration,
     ) -> Option<Job> {
         self.attach_layers(outbox);
+        let is_awaited = self.compactor.delays_folds() || self.needs_space_soon(outbox);
+        self.pace_suspension.store(is_awaited, Ordering::Relaxed);
         if let Some(job) = self.reads.pop_front() {
             return Some(job);
         }
         // The scrub comes first, so that a caller can check the stored entries without changing any.
         let reading_task = (self.take_scrub(replica, now))
+            .or_else(|| Some((self.take_probe(now)?, None)))
             .or_else(|| Some((self.take_digest(replica, now)?, None)))
             .or_else(|| self.take_merges(replica, outbox, free_disk_bytes, now));
         if let Some((task, pace)) = reading_task {
+            let suspension = match task {
+                Task::Scrub(_) => PaceSuspension::default(),
+                _ => self.pace_suspension.clone(),
+            };
+            let pace = pace.map(|pace| (pace, suspension));
             return Some(Job { task, _guard: Some(self.inventory.take_guard()), pace });
         }
         let (task, pace) = (self.take_removal(outbox))
@@ -171,26 +197,35 @@ impl Engine {
             .or_else(|| {
                 Some((self.take_commit(outbox, now)?, self.select_pace(outbox, COMMIT_BYTES_PER_S)))
             })?;
-        Some(Job { task, _guard: None, pace: Some(pace) })
+        Some(Job { task, _guard: None, pace: Some((pace, self.pace_suspension.clone())) })
+    }
+
+    fn take_probe(&mut self, now: Duration) -> Option<Task> {
+        let (id, _) = self.next_probe.take_if(|(_, due_time)| now >= *due_time)?;
+        Some(Task::Probe(id, self.inventory.get_entry(id).cloned().unwrap_or_default()))
     }
 
     fn take_scrub(&mut self, replica: &Replica, now: Duration) -> Option<(Task, Option<DiskPace>)> {
         let Self { scrubber, inventory, options, .. } = self;
-        let (entries, bytes_per_s) = match scrubber.take_mismatch_check(replica, inventory, now) {
-            Some(entries) => (entries, options.repair_bytes_per_s.get()),
-            None => (
-                scrubber.take_entries(replica, inventory, options, now)?,
-                options.scrub_bytes_per_s,
-            ),
+        let entries = (scrubber.take_mismatch_check(replica, inventory, now))
+            .or_else(|| scrubber.take_entries(replica, inventory, options, now))?;
+        // The check of a damaged database is not divided, and can end its repair.
+        let bytes_per_s = match entries.iter().any(|scrubbed| scrubbed.was_damaged) {
+            true => options.scrub_bytes_per_s.max(options.repair_bytes_per_s.get()),
+            false => options.scrub_bytes_per_s,
         };
-        Some((Task::Scrub(entries), Some(DiskPace::new(bytes_per_s, Duration::from_secs(1)))))
+        Some((Task::Scrub(entries), Some(DiskPace::from_rate(bytes_per_s))))
+    }
+
+    /// Returns whether commits may soon wait for a checkpoint, or for the space that one frees.
+    fn needs_space_soon(&self, outbox: &Outbox) -> bool {
+        is_space_scarce(outbox, &self.options)
+            || self.checkpointer.is_overdue(outbox, &self.options)
     }
 
     /// Returns the pace of `bytes_per_s`, unless the disk or the WAL needs the space soon.
     fn select_pace(&self, outbox: &Outbox, bytes_per_s: u64) -> DiskPace {
-        if is_space_scarce(outbox, &self.options)
-            || self.checkpointer.is_overdue(outbox, &self.options)
-        {
+        if self.needs_space_soon(outbox) {
             DiskPace::UNLIMITED
         } else {
             DiskPace::new(bytes_per_s, Duration::from_secs(1))
@@ -201,10 +236,21 @@ impl Engine {
         if self.is_removing {
             return None;
         }
+        if outbox.may_remove_orphans && !self.orphan_names.is_empty() {
+            tracing::warn!(
+                "the disk needs space and the peers have every shard; removing orphan-*"
+            );
+            self.is_removing = true;
+            return Some((
+                Task::Remove(std::mem::take(&mut self.orphan_names)),
+                DiskPace::UNLIMITED,
+            ));
+        }
         let files = self.inventory.take_removable_files()?;
         self.is_removing = true;
         let bytes: u64 = files.iter().map(|file| file.length).sum();
-        Some((Task::Remove(files), self.select_pace(outbox, bytes / REMOVAL_DURATION_S)))
+        let names = files.iter().map(|file| file.id.to_string()).collect();
+        Some((Task::Remove(names), self.select_pace(outbox, bytes / REMOVAL_DURATION_S)))
     }
 
     fn take_folds(
@@ -289,14 +335,14 @@ impl Engine {
         self.attach_layers(outbox);
         match outcome {
             Outcome::Read { database, copy_number, result } => {
-                self.handle_read(database, copy_number, result, replica);
+                self.handle_read(database, copy_number, result, replica, now);
             }
             Outcome::Slice(task) => {
                 self.reads.push_back(Job { task: Task::Transfer(task), _guard: None, pace: None });
             }
             Outcome::Digest { token, database, copy_number, result } => {
                 replica.handle_own_digest(token, result.as_ref().ok().copied(), now, outbox);
-                self.handle_read(database, copy_number, result.map(drop), replica);
+                self.handle_read(database, copy_number, result.map(drop), replica, now);
             }
             Outcome::Fold(folds, Ok((results, files))) => {
                 let mismatches =
@@ -327,7 +373,11 @@ impl Engine {
                         self.errors.compaction = None;
                         self.complete_merges(&merges, results, &files, replica);
                     }
-                    Err(error) => record_error(&mut self.errors.compaction, error),
+                    Err(error) => {
+                        // On an idle node, nothing else would start the next cleanup soon.
+                        self.checkpointer.retry_soon();
+                        record_error(&mut self.errors.compaction, error);
+                    }
                 }
             }
             Outcome::Commit(commit, result) => {
@@ -419,7 +469,7 @@ impl Engine {
                 self.scrubber.repeat_mismatch_check(id, now);
             }
         }
-        self.handle_read(id, copy_number, layers, replica);
+        self.handle_read(id, copy_number, layers, replica, now);
     }
 
     fn handle_read(
@@ -428,13 +478,15 @@ impl Engine {
         copy_number: u64,
         result: Result<(), PageError>,
         replica: &mut Replica,
+        now: Duration,
     ) {
-        match result {
-            Ok(()) => self.errors.read = None,
-            Err(PageError::Storage(StorageError::Retryable(error))) => {
-                record_error(&mut self.errors.read, error);
-            }
-            Err(error) => self.handle_damage(id, copy_number, &error, replica),
+        if let Err(PageError::Storage(StorageError::Retryable(error))) = result {
+            self.next_probe = Some((id, now + RETRY_INTERVAL));
+            return record_error(&mut self.errors.read, error);
+        }
+        (self.errors.read, self.next_probe) = (None, None);
+        if let Err(error) = result {
+            self.handle_damage(id, copy_number, &error, replica);
         }
     }
 

@@ -16,6 +16,8 @@ pub(crate) struct OpenStore {
     pub committer: Committer,
     /// The databases with a layer in a file that is missing or too short, each with the reason.
     pub damaged_layers: BTreeMap<DatabaseId, String>,
+    /// See `Node::count_damaged_copies`.
+    pub damaged_copy_count: u64,
 }
 
 impl OpenStore {
@@ -52,10 +54,11 @@ impl OpenStore {
         });
         let numbers = listed.chain(files.iter().map(|file| file.id.number));
         let last_file_number = numbers.fold(root.catalog.get_number(), u64::max);
+        let damaged_copy_count = root_files.damaged_count + u64::from(catalog.has_damaged_copy);
         let mut committer = Committer::new(root, root_files, catalog.map);
         (committer.shards, committer.needs_rewrite) = (catalog.shards, catalog.needs_rewrite);
         let inventory = Inventory::new(catalog.entries, &files, last_file_number);
-        Ok(Self { inventory, committer, damaged_layers })
+        Ok(Self { inventory, committer, damaged_layers, damaged_copy_count })
     }
 
     /// Makes the entries and the root durable.

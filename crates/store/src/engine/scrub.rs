@@ -5,24 +5,30 @@
 //! so it is checked before all others.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_protocol::{DatabaseId, Head};
+use pagegate_protocol::{DatabaseId, Head, count_pages};
 use pagegate_replication::replica::{Log, PageCondition, PageView, Replica};
 
 use super::checkpoint::RETRY_INTERVAL;
 use super::inventory::Inventory;
 use crate::StorageOptions;
-use crate::pages::Entry;
+use crate::pages::{ALL_PAGES, Entry, TailExtent};
 
 /// The entries that one call examines under the node's lock.
 const MAX_EXAMINED_COUNT: usize = 1024;
+/// A database that takes longer to read is divided over several jobs, because a running job delays
+/// the removal of every file.
+const MAX_JOB_DURATION_S: u64 = 16;
 
 #[derive(Debug)]
 pub(crate) struct ScrubbedEntry {
     pub database: DatabaseId,
     pub entry: Arc<Entry>,
+    /// All pages if `was_damaged`, since only a check of all of them ends damage.
+    pub pages: Range<u32>,
     /// Whether the log was known to be damaged before the job began.
     pub was_damaged: bool,
     pub mismatch_check: Option<MismatchCheck>,
@@ -51,7 +57,29 @@ impl ScrubbedEntry {
             let views = heads.map(|head| log.build_view(database, head.position.index));
             MismatchCheck { head: log.get_head(), views }
         });
-        Self { database, entry: entry.clone(), was_damaged: log.pages.is_damaged(), mismatch_check }
+        let was_damaged = log.pages.is_damaged();
+        Self { database, entry: entry.clone(), pages: ALL_PAGES, was_damaged, mismatch_check }
+    }
+
+    /// Returns the extents of the tail that the job reads: those of a database's first slice.
+    pub fn get_tail(&self) -> &[TailExtent] {
+        if self.pages.start == 0 { &self.entry.tail } else { &[] }
+    }
+
+    /// Limits the check to about `slice_bytes` of layers from `first_page` on. Returns the bytes that
+    /// it then reads, and the first page of the next slice, if there is one.
+    fn select_slice(&mut self, first_page: u32, slice_bytes: u64) -> (u64, Option<u32>) {
+        let (layer_bytes, page_count) =
+            (self.entry.count_layer_bytes(), count_pages(self.entry.base.file_size));
+        let slice_count = if self.was_damaged { 1 } else { layer_bytes.div_ceil(slice_bytes) };
+        let mut next_page = None;
+        if slice_count > 1 {
+            let end = first_page + u64::from(page_count).div_ceil(slice_count) as u32;
+            next_page = Some(end).filter(|end| *end < page_count);
+            self.pages = first_page..next_page.unwrap_or(u32::MAX);
+        }
+        let tail_bytes: u64 = self.get_tail().iter().map(|tail| tail.extent.length).sum();
+        (layer_bytes / slice_count.max(1) + tail_bytes, next_page)
     }
 }
 
@@ -59,6 +87,8 @@ impl ScrubbedEntry {
 pub(super) struct Scrubber {
     /// The last database of the current pass.
     cursor: Option<DatabaseId>,
+    /// The database after `cursor` that is partly checked, and its first unchecked page.
+    next_slice: Option<(DatabaseId, u32)>,
     pass_start: Duration,
     next_start: Duration,
     pub is_running: bool,
@@ -107,19 +137,29 @@ impl Scrubber {
         if self.is_running || now < self.next_start {
             return None;
         }
-        if self.cursor.is_none() {
+        if self.cursor.is_none() && self.next_slice.is_none() {
             self.pass_start = now;
         }
         let (mut entries, mut job_bytes) = (Vec::new(), 0);
         for (id, entry) in inventory.iter_entries(self.cursor).take(MAX_EXAMINED_COUNT) {
-            self.cursor = Some(id);
+            let slice = self.next_slice.take().filter(|(sliced, _)| *sliced == id);
             let entry_bytes: u64 = entry.iter_extents().map(|extent| extent.length).sum();
             if let Some(log) =
                 replica.get_log(id).filter(|_| entry_bytes + entry.base.file_size > 0)
             {
-                entries.push(ScrubbedEntry::new(id, entry, log));
-                job_bytes += entry_bytes;
+                let mut scrubbed = ScrubbedEntry::new(id, entry, log);
+                let (bytes, next_page) = scrubbed.select_slice(
+                    slice.map_or(0, |(_, first_page)| first_page),
+                    options.scrub_bytes_per_s.saturating_mul(MAX_JOB_DURATION_S),
+                );
+                entries.push(scrubbed);
+                job_bytes += bytes;
+                self.next_slice = next_page.map(|page| (id, page));
+                if self.next_slice.is_some() {
+                    break;
+                }
             }
+            self.cursor = Some(id);
             if job_bytes >= options.segment_bytes {
                 break;
             }
@@ -127,7 +167,7 @@ impl Scrubber {
         let duration_us = job_bytes.saturating_mul(1_000_000) / options.scrub_bytes_per_s;
         self.next_start = now + Duration::from_micros(duration_us);
         if inventory.iter_entries(self.cursor).next().is_none() {
-            self.cursor = None;
+            (self.cursor, self.next_slice) = (None, None);
             let next_pass = self.pass_start.saturating_add(options.scrub_interval);
             self.next_start = self.next_start.max(next_pass);
         }

@@ -24,7 +24,8 @@ use self::manifest::{ImageLocation, Manifest};
 use crate::disk::parse_file_number;
 use crate::engine::{OpenStore, remove_unused_file};
 use crate::pages::{
-    BASE_LEVEL, Entry, FileKind, Fold, LayerWriter, Output, PageError, Source, verify_layers,
+    ALL_PAGES, BASE_LEVEL, Entry, FileKind, Fold, LayerWriter, Output, PageError, Source,
+    verify_layers,
 };
 use crate::root::{MigrationPhase, ORPHAN_PREFIX, Root};
 use crate::{Directory, Identity, NodeError, StorageError, StorageOptions};
@@ -67,6 +68,8 @@ pub(crate) fn finish_migration(
 ) -> Result<(), StorageError> {
     // No file of format 1 is removed while a copy of the root can be a manifest, or in an earlier phase.
     store.committer.write_root_at_start(directory)?;
+    // The batch that an ended process did not commit holds the space that its repetition needs.
+    store.remove_unused_files(directory)?;
     if store.committer.root.migration == MigrationPhase::Converting {
         let manifest = match directory.read_file(SAVED_MANIFEST_NAME) {
             Err(StorageError::Damaged(_)) => None,
@@ -203,7 +206,7 @@ fn convert_batch(
     })?;
     let mut source = Source::new(directory);
     let verify = |(id, mut entry): (DatabaseId, Entry)| {
-        match verify_layers(&mut source, id, &entry) {
+        match verify_layers(&mut source, id, &entry, ALL_PAGES) {
             Ok(()) => {}
             Err(PageError::Storage(
                 error @ (StorageError::Retryable(_) | StorageError::Fatal(_)),

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use pagegate_protocol::{Request, Role};
+use pagegate_protocol::admin::ShardCondition;
+use pagegate_protocol::{MAX_FILE_SIZE, Request, Role};
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::ConnectionId;
 
@@ -14,6 +15,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The patches of a record that may extend a full group. Imports and bulk changes may not.
 const MAX_SMALL_RECORD_BYTES: usize = 64 << 10;
+/// No copy waits while the disk has this much space, so a tick need not examine the lagging logs.
+const AMPLE_DISK_BYTES: u64 = 16 * MAX_FILE_SIZE;
 
 fn is_small(request: &Request) -> bool {
     !matches!(request, Request::Append { record, .. } if record.patches.len() > MAX_SMALL_RECORD_BYTES)
@@ -42,6 +45,34 @@ impl Node {
     pub(super) fn update_copy_admission(&mut self) {
         self.outbox.defers_copies =
             self.get_wal_usage().slows_hosts() && !self.replica.has_unreachable_peer();
+        self.update_space_demand();
+    }
+
+    fn update_space_demand(&mut self) {
+        self.outbox.needs_disk_space = self.lacks_space_for_chunks()
+            || self.has_refused_record
+            || self.engine.has_skipped_cleanup()
+            || self.outbox.spare_disk_bytes < AMPLE_DISK_BYTES
+                && self.replica.is_waiting_for_disk_space();
+        let has_source = |(_, condition): &(_, ShardCondition)| {
+            matches!(condition, ShardCondition::CatchingUp(_))
+        };
+        self.outbox.may_remove_orphans = self.outbox.needs_disk_space
+            && !self.engine.orphan_names.is_empty()
+            && self.get_map().version > 0
+            && self.replica.list_incomplete_shards().iter().all(has_source);
+    }
+
+    /// Returns whether the WAL must remove the segments that it keeps for reuse.
+    pub(crate) fn needs_disk_space(&self) -> bool {
+        self.outbox.needs_disk_space || self.is_disk_low()
+    }
+
+    /// Returns how many copies of the root, the catalog and the WAL's root this process found
+    /// unusable beside an intact one. [`Self::get_status`] omits them, because a power loss during
+    /// the write of a root has the same effect.
+    pub fn count_damaged_copies(&self) -> u64 {
+        self.engine.damaged_copy_count
     }
 
     pub fn get_urgency(&self) -> Urgency {

@@ -33,7 +33,7 @@ pub(crate) use self::fold::{Fold, FoldResult, run_folds};
 pub(crate) use self::layer::LayerWriter;
 pub(crate) use self::merge::{Merge, MergeGroup, MergeResult, run_merges};
 pub(crate) use self::output::{Output, WrittenFile};
-pub(crate) use self::read::{IndexCache, StoredView, verify_layers, verify_views};
+pub(crate) use self::read::{ALL_PAGES, IndexCache, StoredView, verify_layers, verify_views};
 pub(crate) use self::source::Source;
 pub(crate) use self::stack::PageError;
 pub(crate) use self::tail::read_tail;

@@ -1,6 +1,7 @@
 //! Reads the pages of a database for hosts, for peers and for the scrub.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -225,17 +226,21 @@ fn select_hot_pages(mut versions: Vec<PageVersion>) -> BTreeSet<u32> {
     pages
 }
 
-/// Reads every byte of the layers of `entry`, and builds every page.
+pub(crate) const ALL_PAGES: Range<u32> = 0..u32::MAX;
+
+/// Reads every byte that the layers of `entry` have of `pages`, and builds those pages.
 pub(crate) fn verify_layers(
     source: &mut Source<'_>,
     database: DatabaseId,
     entry: &Entry,
+    pages: Range<u32>,
 ) -> Result<(), PageError> {
     let page_count = count_pages(entry.base.file_size);
     let end = entry.layers.iter().map(|layer| layer.last_page_index + 1).fold(page_count, u32::max);
     let mut stack = Stack::read(source, database, &entry.layers)?;
     stack.reads_superseded_blocks = true;
-    stack.visit_pages(source, &(0..end).collect::<Vec<_>>(), 0, |page_index, patches| {
+    let pages: Vec<_> = (pages.start..pages.end.min(end)).collect();
+    stack.visit_pages(source, &pages, 0, |page_index, patches| {
         if page_index < page_count { build_page(page_index, patches).map(drop) } else { Ok(()) }
     })
 }

@@ -140,7 +140,7 @@ fn check_folds_and_merges(seed_count: u64, step_count: u64, page_limit: usize) {
                 model.merge_layers(&directory, range, to_segment(1000 + step)).unwrap();
             }
             assert!(model.entry.is_well_formed());
-            verify_layers(&mut Source::new(&directory), model.id, &model.entry).unwrap();
+            verify_layers(&mut Source::new(&directory), model.id, &model.entry, ALL_PAGES).unwrap();
 
             let listed: Vec<_> =
                 (0..50).map(|_| random.random_range(0..page_count as u32)).collect();
@@ -191,13 +191,16 @@ fn a_change_to_any_byte_of_a_segment_is_damage() {
         let mut files = files.clone();
         files.get_mut(name).unwrap()[offset] ^= 1 << (offset % 8);
         let directory = Directory::new(Arc::new(MemoryDisk::new(files)));
-        let result = verify_layers(&mut Source::new(&directory), model.id, &model.entry);
+        let result = verify_layers(&mut Source::new(&directory), model.id, &model.entry, ALL_PAGES);
         assert!(
             matches!(result, Err(PageError::Storage(StorageError::Damaged(_)))),
             "{name} at {offset}: {result:?}"
         );
     }
-    assert!(verify_layers(&mut Source::new(&directory), Model::new(2).id, &model.entry).is_err());
+    assert!(
+        verify_layers(&mut Source::new(&directory), Model::new(2).id, &model.entry, ALL_PAGES)
+            .is_err()
+    );
 }
 
 #[test]
@@ -232,7 +235,7 @@ fn a_patch_that_does_not_fit_a_live_page_is_found_after_any_merge() {
     let lists = vec![model.change_pages(3, 20, random)];
     assert_eq!(model.fold_lists(&directory, lists), None);
     model.merge_layers(&directory, 1..3, to_segment(100)).unwrap();
-    let result = verify_layers(&mut Source::new(&directory), model.id, &model.entry);
+    let result = verify_layers(&mut Source::new(&directory), model.id, &model.entry, ALL_PAGES);
     assert!(matches!(result, Err(PageError::Mismatch(2))), "{result:?}");
     let result = model.merge_layers(&directory, 0..2, to_segment(101));
     assert!(matches!(result, Err(PageError::Mismatch(2))), "{result:?}");

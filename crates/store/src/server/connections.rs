@@ -20,11 +20,13 @@ use tokio::task::JoinSet;
 use super::Server;
 use super::commit_threads::CommitThreads;
 use super::requests::read_requests;
-use crate::Destination;
+use crate::{Destination, NodeError};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Storage, peers and the runtimes keep half of the process's descriptors, up to this many.
 const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 2048;
+/// An idle node has about 30 descriptors open, so half of a lower limit leaves too few for its jobs.
+const MIN_DESCRIPTOR_LIMIT: u64 = 128;
 
 impl Server {
     /// Queues encoded messages. They are dropped if the connection is gone; senders retry.
@@ -39,9 +41,13 @@ impl Server {
     }
 }
 
-fn compute_connection_limit() -> usize {
+fn compute_connection_limit() -> Result<usize, NodeError> {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    usize::try_from(limit - (limit / 2).min(MAX_RESERVED_DESCRIPTOR_COUNT)).unwrap_or(usize::MAX)
+    if limit < MIN_DESCRIPTOR_LIMIT {
+        return Err(NodeError::DescriptorLimit { found: limit, minimum: MIN_DESCRIPTOR_LIMIT });
+    }
+    Ok(usize::try_from(limit - (limit / 2).min(MAX_RESERVED_DESCRIPTOR_COUNT))
+        .unwrap_or(usize::MAX))
 }
 
 pub(super) async fn accept_connections(
@@ -50,7 +56,10 @@ pub(super) async fn accept_connections(
     acceptor: Acceptor,
     commit_threads: Arc<CommitThreads>,
 ) {
-    let (mut tasks, connection_limit) = (JoinSet::new(), compute_connection_limit());
+    let (mut tasks, connection_limit) = match compute_connection_limit() {
+        Ok(limit) => (JoinSet::new(), limit),
+        Err(error) => return server.fail(error),
+    };
     let (mut has_reached_limit, mut has_failed) = (false, false);
     for id in (0..).map(ConnectionId) {
         while tasks.try_join_next().is_some() {}

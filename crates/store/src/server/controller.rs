@@ -20,7 +20,7 @@ struct Adapter(Weak<Server>);
 
 /// Returns the contents of the controller's state file. Its peers replace an unreadable one.
 fn read_state_file(disk: &Directory) -> Option<Vec<u8>> {
-    let result = disk.read_file(STATE_FILE_NAME);
+    let result = disk.resolve_name(STATE_FILE_NAME).and_then(|name| disk.read_file(&name));
     if let Err(error) = &result
         && disk.list().is_ok_and(|names| names.iter().any(|name| name == STATE_FILE_NAME))
     {
@@ -111,7 +111,9 @@ impl LocalNode for Adapter {
     fn write_state_file(&self, bytes: &[u8]) -> io::Result<()> {
         // This reference keeps the directory locked until the write has ended.
         let server = self.0.upgrade().ok_or_else(|| io::Error::other("the node has stopped"))?;
-        let result = server.directory.with_reserve().replace_file(STATE_FILE_NAME, bytes);
+        let directory = server.directory.with_reserve();
+        let result = (directory.resolve_name(STATE_FILE_NAME))
+            .and_then(|name| directory.replace_file(&name, bytes));
         // The directory is shared, so a failed fsync may also have dropped the engine's changes.
         if let Err(error @ StorageError::Fatal(_)) = &result {
             server.fail(error.clone().into());

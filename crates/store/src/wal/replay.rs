@@ -90,6 +90,10 @@ impl Replay {
         WalWriter::open(directory, options, start_nonce, (root_files, root), tail)
     }
 
+    pub(crate) fn count_damaged_root_copies(&self) -> u64 {
+        self.root_files.damaged_count
+    }
+
     fn report_damage(&mut self, reason: &str) {
         count_branch("wal: damage detected");
         tracing::error!(directory = self.directory.format_path("."), reason, "the WAL is damaged");

@@ -80,6 +80,8 @@ pub(super) struct RootFiles {
     /// Other files with the prefix, which are removed after the next write.
     obsolete_names: Vec<String>,
     sequence: Sequence,
+    /// The copies that the start found unusable beside an intact one.
+    pub damaged_count: u64,
 }
 
 fn read_copy(file: &DataFile) -> Result<Option<(Sequence, WalRoot)>, StorageError> {
@@ -121,13 +123,21 @@ impl RootFiles {
         if copies.first().is_some_and(|(copy, _)| copy.is_none()) {
             count_branch("wal: copy of the root torn or damaged");
         }
+        let damaged_count =
+            u64::from(copies.iter().filter(|(copy, _)| copy.is_some()).count() == 1);
+        if damaged_count > 0 {
+            tracing::warn!("a copy of the WAL's root is torn or damaged; using the other");
+        }
         let surplus = copies.drain(..copies.len().saturating_sub(COPY_COUNT));
         obsolete_names.extend(surplus.map(|(_, file)| file.get_name().to_owned()));
         let (sequence, root) = copies.last_mut().and_then(|(copy, _)| copy.take()).unzip();
         let mut sequence = sequence.unwrap_or_default();
         sequence.last_file_number = sequence.last_file_number.max(last_file_number);
         let copies = copies.into_iter().map(|(_, file)| Arc::new(file)).collect();
-        Ok((Self { directory: directory.clone(), copies, obsolete_names, sequence }, root))
+        Ok((
+            Self { directory: directory.clone(), copies, obsolete_names, sequence, damaged_count },
+            root,
+        ))
     }
 
     pub fn iter_copies(&self) -> impl Iterator<Item = &Arc<DataFile>> {

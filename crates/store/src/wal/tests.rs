@@ -82,7 +82,10 @@ impl Model {
     fn run_checkpoint(&mut self, start_lsn: u64) {
         self.anchor.advance(start_lsn, self.next_lsn);
         self.expected.retain(|(lsn, _)| *lsn >= start_lsn);
-        self.writer.trim(start_lsn, false).unwrap();
+        self.writer.trim(start_lsn).unwrap();
+        while self.writer.needs_trim(start_lsn, false) {
+            self.writer.remove_surplus_segments(false).unwrap();
+        }
     }
 
     /// Restarts after `change` to the files. Returns whether it found damage, and the lost LSNs.
@@ -282,6 +285,20 @@ fn endless_writes_and_restarts_reuse_a_bounded_set_of_files() {
         names.extend(model.disk.copy_files().into_keys());
     }
     assert!(names.len() <= 5, "{names:?}");
+}
+
+#[test]
+fn a_checkpoint_frees_the_space_of_frames_that_exceed_a_segment() {
+    let mut model = Model::new();
+    for _ in 0..3 {
+        (0..4).for_each(|_| model.append_frame(&[4 * CHECKPOINT_WAL_BYTES as usize]));
+        model.run_checkpoint(model.next_lsn);
+        let byte_count: usize = model.disk.copy_files().values().map(Vec::len).sum();
+        assert!(byte_count as u64 <= 3 * CHECKPOINT_WAL_BYTES, "the WAL has {byte_count} bytes");
+    }
+    model.assert_clean_restart();
+    model.append_frame(&[100]);
+    model.assert_clean_restart();
 }
 
 #[derive(Clone, Debug)]

@@ -16,7 +16,12 @@ use crate::{BLOCK_BYTES, DataFile, Directory, StorageError, StorageOptions};
 const SEGMENTS_PER_CHECKPOINT: u64 = 8;
 /// The unused segments that are kept. They hold a WAL at its limit, because the removal of a segment
 /// delays a group, and the first write of a new one is slower than an overwrite.
-const MAX_FREE_SEGMENT_COUNT: usize = 3 * SEGMENTS_PER_CHECKPOINT as usize + 2;
+const MAX_FREE_SEGMENT_COUNT: u64 = 3 * SEGMENTS_PER_CHECKPOINT + 2;
+
+struct FreeSegment {
+    number: u64,
+    length: u64,
+}
 
 /// Appends to the WAL. After `StorageError::Retryable`, any call may be repeated.
 pub struct WalWriter {
@@ -32,7 +37,7 @@ pub struct WalWriter {
     /// The file of `root.open_extent`.
     segment: Option<Arc<DataFile>>,
     /// The segments that `root` does not list.
-    free_numbers: VecDeque<u64>,
+    free_segments: VecDeque<FreeSegment>,
     next_number: u64,
 }
 
@@ -63,10 +68,11 @@ impl WalWriter {
             is_root_dirty: true,
             recorded_lsn: 0,
             segment,
-            free_numbers: numbers.difference(&used).copied().collect(),
+            free_segments: VecDeque::new(),
             next_number: numbers.union(&used).last().map_or(0, |number| number + 1),
         };
         writer.write_root()?;
+        numbers.difference(&used).for_each(|number| writer.add_free_segment(*number));
         Ok(writer)
     }
 
@@ -133,7 +139,7 @@ impl WalWriter {
 
     fn open_next_segment(&mut self, first_lsn: u64) -> Result<(), StorageError> {
         let (segment_number, file) = loop {
-            let Some(&number) = self.free_numbers.front() else {
+            let Some(&FreeSegment { number, .. }) = self.free_segments.front() else {
                 let file = self.directory.create_direct(&format_segment_name(self.next_number))?;
                 self.directory.sync()?;
                 self.next_number += 1;
@@ -142,12 +148,12 @@ impl WalWriter {
             match self.directory.open_direct(&format_segment_name(number)) {
                 Ok(file) => {
                     count_branch("wal: segment recycled");
-                    self.free_numbers.pop_front();
+                    self.free_segments.pop_front();
                     break (number, file);
                 }
                 Err(StorageError::Damaged(error)) => {
                     tracing::warn!(error, "an unused WAL segment is skipped");
-                    self.free_numbers.pop_front();
+                    self.free_segments.pop_front();
                 }
                 Err(error) => return Err(error),
             }
@@ -159,30 +165,44 @@ impl WalWriter {
         Ok(())
     }
 
-    fn has_surplus_segment(&self, is_disk_low: bool) -> bool {
-        self.free_numbers.len() > if is_disk_low { 0 } else { MAX_FREE_SEGMENT_COUNT }
+    fn add_free_segment(&mut self, number: u64) {
+        let length = self.directory.open(&format_segment_name(number)).and_then(|f| f.get_length());
+        self.free_segments.push_back(FreeSegment { number, length: length.unwrap_or(u64::MAX) });
     }
 
-    /// Returns whether [`Self::trim`] with the same arguments has anything to do.
+    /// Returns the index of a free segment that is not worth its disk space.
+    fn find_surplus_segment(&self, is_disk_low: bool) -> Option<usize> {
+        let segment_bytes = self.segment_bytes.max(BLOCK_BYTES as u64);
+        let lengths = self.free_segments.iter().map(|segment| segment.length);
+        let max_bytes = if is_disk_low { 0 } else { MAX_FREE_SEGMENT_COUNT * segment_bytes };
+        // A frame can be far longer than a segment, as for the copy of a large database.
+        lengths.clone().position(|length| length > 2 * segment_bytes).or_else(|| {
+            let free_bytes: u64 = lengths.map(|length| length.max(segment_bytes)).sum();
+            (free_bytes > max_bytes).then_some(0)
+        })
+    }
+
+    /// Returns whether [`Self::trim`] or [`Self::remove_surplus_segments`] has anything to do.
     pub(crate) fn needs_trim(&self, checkpoint_lsn: u64, is_disk_low: bool) -> bool {
-        checkpoint_lsn > self.root.trimmed_lsn || self.has_surplus_segment(is_disk_low)
+        checkpoint_lsn > self.root.trimmed_lsn || self.find_surplus_segment(is_disk_low).is_some()
     }
 
-    /// Drops the extents below `checkpoint_lsn`, the start of a durable checkpoint's anchor, and
-    /// removes a surplus segment. A removal takes milliseconds, so only a low disk gets several.
-    pub(crate) fn trim(
-        &mut self,
-        checkpoint_lsn: u64,
-        is_disk_low: bool,
-    ) -> Result<(), StorageError> {
+    /// Drops the extents below `checkpoint_lsn`, the start of a durable checkpoint's anchor.
+    pub(crate) fn trim(&mut self, checkpoint_lsn: u64) -> Result<(), StorageError> {
         if checkpoint_lsn > self.root.trimmed_lsn {
             (self.root.trimmed_lsn, self.is_root_dirty) = (checkpoint_lsn, true);
             let is_covered = |extent: &mut Extent| extent.end.lsn <= checkpoint_lsn;
+            // An idle node would otherwise keep a full segment, with a last frame of any length.
+            let is_full = |extent: &Extent| extent.end.offset >= self.segment_bytes.max(1);
+            if let Some(extent) = self.root.open_extent.take_if(|e| is_covered(e) && is_full(e)) {
+                self.root.closed_extents.push_back(extent);
+                self.segment = None;
+            }
             while let Some(Extent { segment_number, .. }) =
                 self.root.closed_extents.pop_front_if(is_covered)
             {
                 if self.root.iter_extents().all(|other| other.segment_number != segment_number) {
-                    self.free_numbers.push_back(segment_number);
+                    self.add_free_segment(segment_number);
                 }
             }
             if let Some(extent) =
@@ -191,12 +211,19 @@ impl WalWriter {
                 extent.start = extent.end;
             }
         }
-        if self.is_root_dirty {
-            self.write_root()?;
-        }
-        while self.has_surplus_segment(is_disk_low) {
-            let number = self.free_numbers.pop_front().expect("a surplus is not empty");
-            remove_or_log(&self.directory, &format_segment_name(number))?;
+        if self.is_root_dirty { self.write_root() } else { Ok(()) }
+    }
+
+    /// Follows a successful [`Self::trim`]. A removal takes milliseconds, so only a low disk gets
+    /// several.
+    pub(crate) fn remove_surplus_segments(
+        &mut self,
+        is_disk_low: bool,
+    ) -> Result<(), StorageError> {
+        assert!(!self.is_root_dirty, "a stored root may list a free segment");
+        while let Some(index) = self.find_surplus_segment(is_disk_low) {
+            let segment = self.free_segments.remove(index).expect("the index was found above");
+            remove_or_log(&self.directory, &format_segment_name(segment.number))?;
             if !is_disk_low {
                 break;
             }

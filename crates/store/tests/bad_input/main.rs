@@ -211,6 +211,22 @@ fn a_page_survives_a_patch_that_does_not_fit_it() {
     }
 }
 
+#[test]
+fn a_start_counts_each_damaged_copy() {
+    let cluster = Cluster::start(Default::default(), 1).unwrap();
+    assert_eq!(cluster.count_damaged_copies(0), 0);
+    let mut directories = cluster.copy_directories();
+    for (name, bytes) in &mut directories[0] {
+        if ["manifest-a", "catalog-a-", "wal-root-1"].iter().any(|prefix| name.starts_with(prefix))
+        {
+            bytes[30] ^= 1;
+        }
+    }
+    let cluster = Cluster::start(directories, 2).unwrap();
+    assert_eq!([0, 1].map(|index| cluster.count_damaged_copies(index)), [3, 0]);
+    assert_eq!(Cluster::start(cluster.copy_directories(), 3).unwrap().count_damaged_copies(0), 0);
+}
+
 /// Inputs from the fuzzer, which set a number of the root and a frame's LSN to `u64::MAX`.
 #[test]
 fn counter_at_its_limit_is_damage() {

@@ -6,12 +6,15 @@
 mod cluster;
 mod fixture;
 
-use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{DatabaseName, PageSelection, Record, RecordKind, Reply, patch};
-use pagegate_store::Files;
+use pagegate_store::{
+    CacheMode, Directory, Disk, DiskFile, Files, FreeSpace, MemoryDisk, StorageOptions,
+};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -237,4 +240,53 @@ fn bytes_after_the_block_of_each_root_are_no_loss() {
     for files in cluster.copy_directories() {
         assert_eq!([files["manifest-a"].len(), files["manifest-b"].len()], [4096; 2]);
     }
+}
+
+/// A disk that refuses to create a segment while the one of an uncommitted batch takes its space.
+struct SmallDisk(MemoryDisk);
+
+const UNCOMMITTED_NAME: &str = "segment-1000";
+
+impl Disk for SmallDisk {
+    fn open(&self, name: &str, mode: CacheMode) -> io::Result<Box<dyn DiskFile>> {
+        self.0.open(name, mode)
+    }
+
+    fn create(&self, name: &str, mode: CacheMode) -> io::Result<Box<dyn DiskFile>> {
+        if name.starts_with("segment-") && self.0.open(UNCOMMITTED_NAME, mode).is_ok() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.0.create(name, mode)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.0.sync_directory()
+    }
+
+    fn get_free_space(&self) -> io::Result<FreeSpace> {
+        self.0.get_free_space()
+    }
+}
+
+#[test]
+fn a_start_removes_an_uncommitted_batch_before_it_converts_another() {
+    let mut directories = load_directories();
+    directories[0].insert(UNCOMMITTED_NAME.to_owned(), vec![1; 100]);
+    let disk = MemoryDisk::new(directories[0].clone());
+    let directory = Directory::new(Arc::new(SmallDisk(disk.clone())));
+    cluster::recover_member(&directory, 0, StorageOptions::default(), 1).unwrap();
+    directories[0] = disk.copy_files();
+    assert_expected_databases(&mut start_cluster(directories, 2));
 }

@@ -10,8 +10,8 @@ use pagegate_protocol::{
 };
 use pagegate_replication::replica::{ConnectionId, Log};
 use pagegate_store::{
-    CommitLoop, Destination, Directory, Files, Identity, JobContext, MemoryDisk, Node, NodeError,
-    StorageOptions, recover_node,
+    CommitLoop, Destination, Directory, Files, Identity, Job, JobContext, MemoryDisk, Node,
+    NodeError, StorageOptions, recover_node,
 };
 use pagegate_transport::MAX_FRAME_BYTES;
 
@@ -27,12 +27,30 @@ struct Member {
     commit_loop: CommitLoop,
     disk: MemoryDisk,
     context: JobContext,
+    /// The size of the file system. It limits only the free space that the node is told.
+    capacity_bytes: u64,
 }
 
 pub struct Cluster {
     members: Vec<Member>,
     host_replies: Vec<Reply>,
     now: Duration,
+    /// Selects the jobs of node 0 that wait in `held_jobs` instead of running.
+    pub is_held: fn(&Job) -> bool,
+    pub held_jobs: Vec<Job>,
+}
+
+/// Recovers node `id` of the three from `directory`.
+pub fn recover_member(
+    directory: &Directory,
+    id: u32,
+    options: StorageOptions,
+    nonce: u64,
+) -> Result<(Node, CommitLoop), NodeError> {
+    let describe = |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
+    let map = Arc::new(ClusterMap::build((0..3).map(describe).collect(), 2).unwrap());
+    let identity = Identity { cluster_id: "test".into(), node: NodeId(id), shard_count: 2 };
+    recover_node(directory, identity, map, options, nonce)
 }
 
 impl Cluster {
@@ -45,30 +63,63 @@ impl Cluster {
 
     /// Recovers a node from each of `directories`. `nonce` differs at each start of a directory.
     pub fn recover(directories: [Files; 3], nonce: u64) -> Result<Self, NodeError> {
-        let describe =
-            |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
-        let map = Arc::new(ClusterMap::build((0..3).map(describe).collect(), 2).unwrap());
-        let options =
-            StorageOptions { checkpoint_interval: CHECKPOINT_INTERVAL, ..Default::default() };
-        let mut cluster =
-            Self { members: Vec::new(), host_replies: Vec::new(), now: Duration::ZERO };
+        Self::recover_with(directories, nonce, StorageOptions::default())
+    }
+
+    pub fn recover_with(
+        directories: [Files; 3],
+        nonce: u64,
+        options: StorageOptions,
+    ) -> Result<Self, NodeError> {
+        let options = StorageOptions { checkpoint_interval: CHECKPOINT_INTERVAL, ..options };
+        let mut cluster = Self {
+            members: Vec::new(),
+            host_replies: Vec::new(),
+            now: Duration::ZERO,
+            is_held: |_| false,
+            held_jobs: Vec::new(),
+        };
         for (files, id) in directories.into_iter().zip(0..) {
-            let identity = Identity { cluster_id: "test".into(), node: NodeId(id), shard_count: 2 };
             let disk = MemoryDisk::new(files);
             let directory = Directory::new(Arc::new(disk.clone()));
-            let (mut node, commit_loop) =
-                recover_node(&directory, identity, map.clone(), options.clone(), nonce)?;
+            let (mut node, commit_loop) = recover_member(&directory, id, options.clone(), nonce)?;
             for peer in (0..3).filter(|peer| *peer != id) {
                 node.handle_link(NodeId(peer), true, cluster.now);
             }
             let context = JobContext::new(directory);
-            cluster.members.push(Member { node, commit_loop, disk, context });
+            cluster.members.push(Member {
+                node,
+                commit_loop,
+                disk,
+                context,
+                capacity_bytes: u64::MAX,
+            });
         }
         Ok(cluster)
     }
 
     pub fn get_status(&self, index: usize) -> NodeStatus {
         self.members[index].node.get_status()
+    }
+
+    pub fn count_damaged_copies(&self, index: usize) -> u64 {
+        self.members[index].node.count_damaged_copies()
+    }
+
+    /// Sets the size of the file system of node `index` so that `free_bytes` are left now.
+    pub fn limit_free_bytes(&mut self, index: usize, free_bytes: u64) {
+        let member = &mut self.members[index];
+        member.capacity_bytes = member.disk.count_bytes() + free_bytes;
+    }
+
+    /// Runs the oldest of `held_jobs` without sleeping. Returns the sleeps that it asked for.
+    pub fn run_held_job(&mut self) -> Vec<Duration> {
+        let (member, (sender, sleeps)) = (&mut self.members[0], std::sync::mpsc::channel());
+        let context = JobContext::new(Directory::new(Arc::new(member.disk.clone())))
+            .with_sleep(move |duration| sender.send(duration).unwrap());
+        let completion = self.held_jobs.remove(0).run(&context, |_, _| ()).unwrap();
+        member.node.complete_job(completion, self.now);
+        sleeps.try_iter().collect()
     }
 
     pub fn copy_directories(&self) -> [Files; 3] {
@@ -87,7 +138,9 @@ impl Cluster {
     pub fn advance_time(&mut self, interval: Duration, tick_count: usize) {
         for _ in 0..tick_count {
             self.now += interval;
-            self.members.iter_mut().for_each(|member| member.node.tick(u64::MAX, self.now));
+            for Member { node, disk, capacity_bytes, .. } in &mut self.members {
+                node.tick(capacity_bytes.saturating_sub(disk.count_bytes()), self.now);
+            }
             self.run_until_idle();
         }
     }
@@ -115,8 +168,10 @@ impl Cluster {
         let (Member { node, commit_loop, context, .. }, mut frames) =
             (&mut self.members[index], Vec::new());
         let send = |id, reply| frames.push((Destination::Connection(id), codec::encode(&reply)));
-        let completion = node.take_job(self.now).map(|job| job.run(context, send).unwrap());
-        let has_job = completion.is_some();
+        let mut job = node.take_job(self.now);
+        let has_job = job.is_some();
+        self.held_jobs.extend(job.take_if(|job| index == 0 && (self.is_held)(job)));
+        let completion = job.map(|job| job.run(context, send).unwrap());
         completion.into_iter().for_each(|completion| node.complete_job(completion, self.now));
         let has_group = commit_loop.exchange_group(node, self.now);
         if has_group {

@@ -1,6 +1,7 @@
 //! Checks of arbitrary bytes, shared by the property tests and by the targets in `fuzz/`.
 //! Each panics if the code under test does, or if it gives a wrong answer.
 
+#[allow(dead_code)]
 pub mod cluster;
 mod decoders;
 mod files;

@@ -1,0 +1,166 @@
+//! The pace of merges and of the scrub, and the files that a node removes when it needs space.
+
+#[allow(dead_code)]
+#[path = "bad_input/harness/cluster.rs"]
+mod cluster;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use pagegate_protocol::{DatabaseName, PAGE_SIZE, Record, RecordKind, patch};
+use pagegate_store::{Files, Job, StorageOptions};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::cluster::{Cluster, GENERATION, build_append};
+
+const SECOND: Duration = Duration::from_secs(1);
+const ALL_NODES: Range<usize> = 0..3;
+
+fn start_cluster(directories: [Files; 3], nonce: u64, options: &StorageOptions) -> Cluster {
+    let mut cluster = Cluster::recover_with(directories, nonce, options.clone()).unwrap();
+    cluster.advance_time(Duration::from_millis(300), 4);
+    cluster
+}
+
+/// Commits random contents of `pages` on `nodes`, and ends the file after them. It creates the
+/// database if necessary.
+fn write_pages(cluster: &mut Cluster, name: &str, pages: Range<u32>, nodes: Range<usize>) {
+    let name: DatabaseName = name.parse().unwrap();
+    let mut previous = cluster.get_head(0, &name).position;
+    let (is_new, mut random) = (previous.index == 0, StdRng::seed_from_u64(previous.index));
+    let mut append = |kind, file_size, patches: Vec<u8>| {
+        let record =
+            Record::seal(GENERATION, previous, kind, previous.index, file_size, patches.into());
+        previous = record.get_position();
+        for index in nodes.clone() {
+            cluster.call_node(index, build_append(&name, record.clone(), previous.index - 1));
+        }
+    };
+    if is_new {
+        append(RecordKind::new_start(name.clone(), true), 0, Vec::new());
+    }
+    let (mut patches, file_size) = (Vec::new(), u64::from(pages.end) * PAGE_SIZE as u64);
+    for page_index in pages {
+        let page = std::array::from_fn(|_| random.random());
+        patch::encode_difference(page_index, None, &page, &mut patches);
+    }
+    append(RecordKind::Batch, file_size, patches);
+    // This one declares the previous batch durable.
+    append(RecordKind::Batch, file_size, Vec::new());
+}
+
+fn count_files(cluster: &Cluster, index: usize, prefix: &str) -> usize {
+    cluster.copy_directories()[index].keys().filter(|name| name.starts_with(prefix)).count()
+}
+
+#[test]
+fn a_merge_stops_sleeping_once_a_checkpoint_waits_for_it() {
+    let options =
+        StorageOptions { checkpoint_wal_bytes: 512 << 10, merge_fan_in: 2, ..Default::default() };
+    for is_shrunk in [false, true] {
+        let mut cluster = start_cluster(Default::default(), 1, &options);
+        cluster.is_held = Job::is_merge;
+        for first_page in [0, 300, 600] {
+            write_pages(&mut cluster, "archive", first_page..first_page + 300, ALL_NODES);
+            cluster.run_checkpoints();
+        }
+        assert_eq!(cluster.held_jobs.len(), 1);
+        // The layers of a file that has shrunk are debt, which the held merge keeps from the cleanup.
+        write_pages(&mut cluster, "archive", if is_shrunk { 1..2 } else { 899..900 }, ALL_NODES);
+        for _ in 0..3 {
+            cluster.run_checkpoints();
+            write_pages(&mut cluster, "busy", 0..4, ALL_NODES);
+        }
+        let checkpoint_count = cluster.get_status(0).checkpoint_count;
+        cluster.run_checkpoints();
+        let is_waiting = cluster.get_status(0).checkpoint_count == checkpoint_count;
+        assert_eq!(is_waiting, is_shrunk, "whether the checkpoint waits");
+        assert_eq!(cluster.run_held_job().is_empty(), is_shrunk, "whether the merge is unpaced");
+    }
+}
+
+#[test]
+fn the_scrub_keeps_a_low_rate_and_reads_a_large_database_in_several_jobs() {
+    let options = StorageOptions { scrub_bytes_per_s: 64, ..Default::default() };
+    let mut cluster = start_cluster(Default::default(), 1, &options);
+    write_pages(&mut cluster, "room", 0..200, ALL_NODES);
+    cluster.run_checkpoints();
+    let mut directories = cluster.copy_directories();
+    let segment = directories[0].iter_mut().find(|(name, _)| name.starts_with("segment-"));
+    segment.unwrap().1[199 * PAGE_SIZE] ^= 1;
+    let mut cluster = Cluster::recover_with(directories, 2, options).unwrap();
+    cluster.is_held = Job::is_scrub;
+    let mut job_count = 0;
+    while cluster.get_status(0).damage_count == 0 {
+        cluster.advance_time(100 * SECOND, 1);
+        // The layer's index alone has over 1,000 bytes.
+        assert!(cluster.run_held_job().into_iter().any(|sleep| sleep > 10 * SECOND));
+        job_count += 1;
+    }
+    assert!((190..=200).contains(&job_count), "{job_count} jobs");
+}
+
+#[test]
+fn unused_wal_segments_give_way_to_a_copy() {
+    let (checkpoint_wal_bytes, reserved_disk_bytes) = (8 << 20, 64 << 10);
+    let options =
+        StorageOptions { checkpoint_wal_bytes, reserved_disk_bytes, ..Default::default() };
+    let mut cluster = start_cluster(Default::default(), 1, &options);
+    (0..20).for_each(|_| write_pages(&mut cluster, "busy", 0..64, ALL_NODES));
+    cluster.run_checkpoints();
+    assert!(count_files(&cluster, 2, "wal-") >= 6);
+    cluster.limit_free_bytes(2, 1 << 20);
+    cluster.advance_time(SECOND, 1);
+    write_pages(&mut cluster, "room", 0..256, 0..2);
+    cluster.advance_time(SECOND, 120);
+    let name = "room".parse().unwrap();
+    assert_eq!(cluster.get_head(2, &name), cluster.get_head(0, &name));
+}
+
+/// A known bug: chunks stay in memory until their batch is complete, and no host is slowed for them.
+#[test]
+#[should_panic(expected = "the records in memory exceed three times checkpoint_wal_bytes")]
+fn the_chunks_of_a_large_commit_stay_within_the_memory_bound() {
+    let options = StorageOptions { checkpoint_wal_bytes: 64 << 10, ..Default::default() };
+    let (mut cluster, name) =
+        (start_cluster(Default::default(), 1, &options), "room".parse().unwrap());
+    cluster.write_reference_database(&name);
+    for _ in 0..100 {
+        let mut patches = Vec::new();
+        patch::encode_difference(0, None, &[1; PAGE_SIZE], &mut patches);
+        cluster.append_record(&name, RecordKind::Chunk, patches);
+    }
+    cluster.run_checkpoints();
+    let records = cluster.get_log(0, &name).iter_records_after(0);
+    let record_bytes: u64 = records.map(|record| record.patches.len() as u64).sum();
+    assert!(
+        record_bytes <= 3 * options.checkpoint_wal_bytes,
+        "the records in memory exceed three times checkpoint_wal_bytes: {record_bytes}"
+    );
+}
+
+#[test]
+fn orphans_give_way_to_a_recovery_only_if_the_peers_have_every_shard() {
+    let options = StorageOptions { reserved_disk_bytes: 64 << 10, ..Default::default() };
+    let mut cluster = start_cluster(Default::default(), 1, &options);
+    write_pages(&mut cluster, "room", 0..256, ALL_NODES);
+    cluster.run_checkpoints();
+    let (name, directories) = ("room".parse().unwrap(), cluster.copy_directories());
+    for (damaged_count, free_bytes, keeps_orphans) in
+        [(1, 1 << 30, true), (1, 1 << 20, false), (2, 1 << 10, true)]
+    {
+        let mut directories = directories.clone();
+        for files in &mut directories[..damaged_count] {
+            files.retain(|name, _| !name.starts_with("catalog-"));
+        }
+        let mut cluster = Cluster::recover_with(directories, 2, options.clone()).unwrap();
+        cluster.limit_free_bytes(0, free_bytes);
+        cluster.advance_time(SECOND, 120);
+        assert_eq!(count_files(&cluster, 0, "orphan-") > 0, keeps_orphans, "{free_bytes} bytes");
+        if damaged_count == 1 {
+            assert_eq!(cluster.get_head(0, &name), cluster.get_head(2, &name));
+            assert_eq!(cluster.get_status(0).incomplete_shards, []);
+        }
+    }
+}
