@@ -1,7 +1,8 @@
 //! The failed calls of a generation whose error no caller has observed.
 //!
 //! Failures are numbered as they occur. A barrier covers a range of those numbers, and fails if one
-//! of them is still unobserved when the barrier's result is first read.
+//! of them is still unobserved when the barrier's result is first read. The range starts when the
+//! barrier is created, and ends when the calls before it have run.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -25,7 +26,8 @@ struct State {
     covered_end: u64,
     /// A discarded failure at or above `covered_end`. It stands for all such failures.
     discarded_index: Option<u64>,
-    barrier_count: usize,
+    /// The number of existing barriers, by the start of their range.
+    barrier_counts: BTreeMap<u64, usize>,
 }
 
 impl CallFailures {
@@ -56,12 +58,20 @@ impl CallFailures {
 
     /// Returns the failures that a barrier covers if it follows every call so far.
     pub fn cover(self: &Arc<Self>) -> Option<CoveredFailures> {
+        self.start_range().end_range()
+    }
+
+    /// Starts the range of a barrier that has to wait for earlier calls. A failure that another
+    /// barrier reports meanwhile stays in it.
+    pub fn start_range(self: &Arc<Self>) -> CoveredFailures {
         let mut state = self.0.lock();
-        let range = state.reported_end..state.next_index;
-        state.causes.range(range.clone()).next()?;
-        (state.covered_end, state.discarded_index) = (range.end, None);
-        state.barrier_count += 1;
-        Some(CoveredFailures { failures: self.clone(), range, reported_cause: OnceLock::new() })
+        let start = state.reported_end;
+        *state.barrier_counts.entry(start).or_default() += 1;
+        CoveredFailures {
+            failures: self.clone(),
+            range: start..start,
+            reported_cause: OnceLock::new(),
+        }
     }
 }
 
@@ -74,6 +84,16 @@ pub struct CoveredFailures {
 }
 
 impl CoveredFailures {
+    /// Extends the range to every failure so far. Returns `None` if none in it is unobserved.
+    pub fn end_range(mut self) -> Option<Self> {
+        let mut state = self.failures.0.lock();
+        self.range.end = state.next_index;
+        state.causes.range(self.range.clone()).next()?;
+        (state.covered_end, state.discarded_index) = (self.range.end, None);
+        drop(state);
+        Some(self)
+    }
+
     /// Returns whether [`Self::report`] would succeed.
     pub fn are_observed(&self) -> bool {
         let is_empty = self.failures.0.lock().causes.range(self.range.clone()).next().is_none();
@@ -94,9 +114,12 @@ impl CoveredFailures {
 impl Drop for CoveredFailures {
     fn drop(&mut self) {
         let state = &mut *self.failures.0.lock();
-        state.barrier_count -= 1;
-        if state.barrier_count == 0 {
-            state.causes = state.causes.split_off(&state.reported_end);
+        let count = state.barrier_counts.get_mut(&self.range.start).expect("it has been counted");
+        *count -= 1;
+        if *count == 0 {
+            state.barrier_counts.remove(&self.range.start);
+            let first_start = state.barrier_counts.keys().next().unwrap_or(&state.reported_end);
+            state.causes = state.causes.split_off(first_start);
         }
     }
 }

@@ -57,7 +57,8 @@ pub(crate) fn submit_value<T: Send + 'static, E: Send + 'static>(
         let value = shared_cell.job.lock().take().expect("a barrier resolves once");
         shared_cell.complete(Ok(Gated::new(Ok(value), ticket)), None, Continuation::default);
     };
-    if let Err(ticket) = queue.add_barrier(|| (Entry::Barrier(Box::new(release.clone())), ())) {
+    let build_entry = |failures| (Entry::Barrier(Box::new(release.clone()), failures), ());
+    if let Err(ticket) = queue.add_barrier(build_entry) {
         release(ticket);
     }
     Call::new(cell, true)

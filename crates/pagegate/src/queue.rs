@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use pagegate_host::{
-    Error, Executor, GenerationOwner, LocalGeneration, ProcessMarker, StopReason, Task, TicketId,
-    TicketKind, WorkingSet,
+    CoveredFailures, Error, Executor, GenerationOwner, LocalGeneration, ProcessMarker, StopReason,
+    Task, TicketId, TicketKind, WorkingSet,
 };
 use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_vfs::ConnectionSetup;
@@ -58,9 +58,9 @@ pub(crate) enum Entry {
     Job(Arc<dyn Job>),
     /// A call that runs on its caller's thread.
     Request(oneshot::Sender<Turn>),
-    Barrier(BarrierCallback),
+    Barrier(BarrierCallback, CoveredFailures),
     /// A barrier whose ticket is determined before the result of the last call ahead is visible.
-    Ticket(BarrierResolver),
+    Ticket(BarrierResolver, CoveredFailures),
     Close(oneshot::Sender<()>),
     /// The position of a call that was rejected for good, which fails only the barriers behind it.
     RejectedCall,
@@ -226,34 +226,38 @@ impl CallQueue {
 
     /// Returns a ticket for every call so far.
     pub fn issue_barrier(&self) -> Ticket {
-        match self.add_barrier(|| {
+        match self.add_barrier(|failures| {
             let (resolver, ticket) = Ticket::new_barrier(self.generation.issue_ticket());
-            (Entry::Ticket(resolver), ticket)
+            (Entry::Ticket(resolver, failures), ticket)
         }) {
             Ok(ticket) | Err(ticket) => ticket,
         }
     }
 
     /// Queues the barrier that `build_entry` returns, or returns the ticket if no call is ahead.
-    pub fn add_barrier<T>(&self, build_entry: impl FnOnce() -> (Entry, T)) -> Result<T, Ticket> {
-        if self.generation.check_running() == Err(StopReason::Forked) {
+    pub fn add_barrier<T>(
+        &self,
+        build_entry: impl FnOnce(CoveredFailures) -> (Entry, T),
+    ) -> Result<T, Ticket> {
+        let Some(failures) = self.generation.get_call_failures().map(|it| it.start_range()) else {
+            // The process has forked.
             return Err(Ticket::new(self.generation.issue_ticket(), Verdict::Abandoned));
-        }
+        };
         let mut state = self.state.lock();
         if state.call_count == 0 {
-            return Err(self.resolve_barrier(&state));
+            return Err(self.resolve_barrier(&state, failures));
         }
-        let (entry, value) = build_entry();
+        let (entry, value) = build_entry(failures);
         state.entries.push_back(entry);
         Ok(value)
     }
 
-    fn resolve_barrier(&self, state: &State) -> Ticket {
+    fn resolve_barrier(&self, state: &State, failures: CoveredFailures) -> Ticket {
         let commits = self.generation.issue_ticket();
         if state.has_rejected_call || self.generation.has_abandoned_call() {
             return Ticket::new(commits.into_failed(), Verdict::Abandoned);
         }
-        let failures = self.generation.cover_failures().map(Arc::new);
+        let failures = failures.end_range().map(Arc::new);
         let verdict = failures.map_or(Verdict::Prefix, Verdict::FailedCalls);
         Ticket::new(commits, verdict)
     }
@@ -269,7 +273,9 @@ impl CallQueue {
             generation.stop_after_flush(StopReason::RequiredCallFailed);
         };
         self.state.lock().close_reason.get_or_insert(StopReason::RequiredCallFailed);
-        if let Err(ticket) = self.add_barrier(|| (Entry::Barrier(Box::new(stop.clone())), ())) {
+        if let Err(ticket) =
+            self.add_barrier(|failures| (Entry::Barrier(Box::new(stop.clone()), failures), ()))
+        {
             stop(ticket);
         }
     }
@@ -281,11 +287,11 @@ impl CallQueue {
         let mut barrier_group: Option<BarrierGroup> = None;
         while let Some(entry) = state.entries.pop_front() {
             match entry {
-                Entry::Barrier(callback) => {
-                    continuation.barriers.push((callback, self.resolve_barrier(state)));
+                Entry::Barrier(callback, failures) => {
+                    continuation.barriers.push((callback, self.resolve_barrier(state, failures)));
                 }
-                Entry::Ticket(resolver) => {
-                    let ticket = self.resolve_barrier(state);
+                Entry::Ticket(resolver, failures) => {
+                    let ticket = self.resolve_barrier(state, failures);
                     resolver.set_ticket(ticket.clone(), barrier_group.get_or_insert_default());
                     continuation.barriers.push((Box::new(|_| drop(resolver)), ticket));
                 }
