@@ -34,6 +34,7 @@ impl From<Error> for Failure {
             }
             Error::Stopped(StopReason::Closed) => "STOPPED_CLOSED",
             Error::Stopped(StopReason::RequiredCallFailed) => "STOPPED_REQUIRED_CALL",
+            Error::Stopped(StopReason::ConnectionStateLost) => "STOPPED_CONNECTION_STATE",
             Error::Stopped(_) => "STOPPED_INTERNAL_FAILURE",
             Error::Refused => "REFUSED",
             Error::Unavailable(_) => "UNAVAILABLE",

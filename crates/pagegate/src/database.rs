@@ -63,7 +63,8 @@ impl Database {
 
     /// As [`Self::transaction`], for SQL that cannot run inside one: `VACUUM`, some pragmas, and
     /// scripts with their own `BEGIN`. All that the closure commits becomes one commit if it returns
-    /// `Ok` and leaves no transaction open, and is discarded otherwise.
+    /// `Ok` and leaves no transaction open, and is discarded otherwise. If the connection then cannot
+    /// be restored, the generation stops with [`StopReason::ConnectionStateLost`].
     pub fn execute<T: Send + 'static, E: From<rusqlite::Error> + Send + 'static>(
         &self,
         closure: impl FnOnce(&Transaction<'_>) -> Result<T, E> + Send + 'static,
@@ -76,7 +77,8 @@ impl Database {
     ///
     /// If it needs a page from the store, the statement fails, the transaction is rolled back, and
     /// **the closure runs again** after the fetch; only its last run counts. A long statement
-    /// occupies the caller's thread. Dropping the future leaves nothing applied.
+    /// occupies the caller's thread. Dropping the future leaves nothing applied. A database whose
+    /// connection has state, such as a temporary table, fetches every page first.
     ///
     /// # Errors
     /// The reason for which the library did not apply the call.

@@ -107,12 +107,34 @@ impl Lease {
     /// Fetches every page that is not on this host, and keeps them as [`Self::pin_if_local`] does.
     ///
     /// # Errors
-    /// [`Error::Unavailable`] with the reason if they cannot be fetched or kept, and [`Error::Stopped`].
+    /// [`Error::Unavailable`] if the host cannot keep them, and [`Error::Stopped`]. A page that does not
+    /// arrive stops the generation.
     pub async fn make_local(&mut self) -> Result<(), Error> {
         self.pin_pages();
         let generation = self.get_generation().clone();
+        let initial_loss_count = generation.cache.lock().loss_count;
         let fetch = async move { generation.fetch_all_pages().await };
-        self.turn.queue.generation.get_runtime().run_task(fetch).await
+        let result = self.turn.queue.generation.get_runtime().run_task(fetch).await;
+        let has_lost_pages = self.get_generation().cache.lock().loss_count != initial_loss_count;
+        result.map_err(
+            |error| if has_lost_pages { error } else { self.convert_failure(error.into()) },
+        )
+    }
+
+    /// Fetches every page, for a private connection, which would block its thread at a miss.
+    pub(crate) async fn prevent_blocking(&mut self) -> Result<(), Error> {
+        match self.make_local().await {
+            Err(Error::Unavailable(_)) => self.turn.connections.exceeds_caches = true,
+            result => result?,
+        }
+        Ok(())
+    }
+
+    /// Returns whether [`Self::prevent_blocking`] has pages to fetch, which the host may be able to keep.
+    #[inline]
+    pub(crate) fn may_block(&mut self) -> bool {
+        let connections = &self.turn.connections;
+        connections.is_private() && !connections.exceeds_caches && !self.pin_if_local()
     }
 
     /// Takes a connection, and starts the call.
@@ -134,7 +156,7 @@ impl Lease {
             connections.acquire(generation, self.miss_policy, setup.as_ref(), &context.pools)?;
         if let Err(failure) = connection.begin(mode, self.is_repeatable, connections.row_counts) {
             drop(connection.roll_back());
-            connections.release(generation, connection);
+            connections.release(connection);
             return Err(failure);
         }
         self.connection = Some(connection);
@@ -272,7 +294,7 @@ impl Lease {
     fn release_connection(&mut self, connection: Box<SqlConnection>) {
         let Turn { queue, connections, .. } = &mut self.turn;
         connections.row_counts = connection.get_row_counts();
-        connections.release(&queue.generation, connection);
+        connections.release(connection);
         // A call that outlasts `idle_timeout` has loaded pages since the database was trimmed.
         queue.generation.mark_used();
     }
@@ -316,7 +338,7 @@ impl Lease {
             generation.end_timing(timing);
         }
         if std::mem::take(&mut self.has_unpublished_commit) {
-            self.turn.connections.forget_schema();
+            self.turn.connections.discard_commit();
         }
         if std::mem::take(&mut self.is_pinned) {
             generation.cache.lock().unpin();
@@ -328,6 +350,9 @@ impl Lease {
             if generation.check_running().is_err() {
                 generation.record_abandoned_call();
             }
+        }
+        if self.turn.connections.has_lost_state && generation.check_running().is_ok() {
+            generation.stop_after_flush(StopReason::ConnectionStateLost);
         }
         self.turn.end()
     }

@@ -89,6 +89,11 @@ pub(crate) struct ConnectionSource {
     kept: Option<Box<SqlConnection>>,
     sharing: Sharing,
     pub row_counts: RowCounts,
+    /// A connection has been closed that a new one cannot replace, so the generation must stop.
+    pub has_lost_state: bool,
+    /// Fetching every page has failed, because the host cannot keep all of them. An idle period
+    /// allows another attempt.
+    pub exceeds_caches: bool,
 }
 
 impl ConnectionSource {
@@ -101,6 +106,9 @@ impl ConnectionSource {
         setup: Option<&ConnectionSetup>,
         pools: &ConnectionPools,
     ) -> Result<Box<SqlConnection>, Failure> {
+        if self.has_lost_state {
+            return Err(StopReason::ConnectionStateLost.into());
+        }
         let idle = self.kept.take().or_else(|| match &self.sharing {
             Sharing::Pool(pool) => pool.take_connection(),
             _ => None,
@@ -113,7 +121,7 @@ impl ConnectionSource {
             None => SqlConnection::open(generation, miss_policy, setup)?,
         };
         if let Err(failure) = self.prepare_sharing(&mut connection, setup, pools) {
-            self.release(generation, connection);
+            self.release(connection);
             return Err(failure);
         }
         Ok(connection)
@@ -139,15 +147,17 @@ impl ConnectionSource {
     }
 
     #[inline]
-    pub fn release(&mut self, generation: &LocalGeneration, mut connection: Box<SqlConnection>) {
-        if !connection.unbind() {
-            // Its settings and temporary tables would vanish without an error.
-            return generation.stop(StopReason::InternalError);
+    pub fn release(&mut self, mut connection: Box<SqlConnection>) {
+        connection.unbind();
+        if connection.has_changed_schema() {
+            self.sharing = Sharing::Unknown;
+        }
+        if !connection.is_reusable() {
+            self.has_lost_state |= !connection.is_replaceable();
+            return;
         }
         if connection.is_private() {
             self.sharing = Sharing::Unshared;
-        } else if connection.has_changed_schema() {
-            self.sharing = Sharing::Unknown;
         }
         // A pool's only database keeps its connection, and with it SQLite's cache.
         match &self.sharing {
@@ -163,13 +173,24 @@ impl ConnectionSource {
     }
 
     /// Drops what the connection has derived from a commit that was never published.
-    pub fn forget_schema(&self) {
-        // This fails only when memory is exhausted.
-        let _ = self.kept.as_ref().map(|connection| connection.reset_schema());
+    /// One that went to the pool has derived nothing but cached pages, which count as stale.
+    pub fn discard_commit(&mut self) {
+        let Some(connection) = &mut self.kept else { return };
+        connection.discard_commit();
+        if !connection.is_reusable() {
+            self.has_lost_state |= !connection.is_replaceable();
+            (self.kept, self.sharing) = (None, Sharing::Unknown);
+        }
+    }
+
+    /// Returns whether the next call blocks at a miss, whatever its policy.
+    pub fn is_private(&self) -> bool {
+        self.kept.as_ref().is_some_and(|connection| connection.is_private())
     }
 
     /// Frees what an idle database does not need.
     pub fn release_memory(&mut self) {
+        self.exceeds_caches = false;
         if let Sharing::Pool(pool) = &self.sharing
             && Arc::strong_count(pool) > 1
         {

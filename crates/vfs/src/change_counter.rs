@@ -46,12 +46,29 @@ impl ChangeCounter {
         self.stored_header = Some(*header);
     }
 
-    /// Replaces the counters in `header`, which SQLite writes, with the stored ones.
+    /// Replaces the counters in `header`, which SQLite writes, with the stored ones. A page that
+    /// may have a checksum stays as it is.
     pub fn restore_counters(&mut self, header: &mut [u8; SqliteHeader::SIZE]) {
         self.version.copy_from_slice(&header[VERSION_RANGE]);
+        if SqliteHeader(header).has_reserved_space() {
+            self.stored_header = Some(*header);
+            return;
+        }
         let stored_header = self.stored_header.get_or_insert(*header);
         for range in COUNTER_RANGES {
             header[range.clone()].copy_from_slice(&stored_header[range]);
         }
+    }
+}
+
+#[test]
+fn page_with_reserved_space_is_stored_as_sqlite_wrote_it() {
+    for (reserved_bytes, expected_counter) in [(0, 1), (8, 2)] {
+        let (mut change_counter, mut header) = (ChangeCounter::default(), [0; SqliteHeader::SIZE]);
+        (header[20], header[27]) = (reserved_bytes, 1);
+        change_counter.record_read(&header);
+        header[27] = 2;
+        change_counter.restore_counters(&mut header);
+        assert_eq!(header[27], expected_counter);
     }
 }

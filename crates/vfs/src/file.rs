@@ -20,7 +20,7 @@ use pagegate_protocol::{MAX_FILE_SIZE, PAGE_SIZE, count_pages, patch};
 
 use crate::change_counter::{ChangeCounter, CommitKey, VERSION_RANGE};
 use crate::commit::{EncodedPatches, PendingCommit};
-use crate::header::{FORMAT_VERSION_RANGE, SqliteHeader};
+use crate::header::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};
 use crate::page_predictor::PagePredictor;
 use crate::read_ahead::fetch_with_read_ahead;
 use crate::staging::{AbsentPage, SECTOR_SIZE, Staging, split_range};
@@ -137,7 +137,9 @@ impl DatabaseFile {
         let length = if offset == 0 && self.try_read_first_page(buffer) {
             buffer.len()
         } else {
-            self.read_bytes(offset, buffer)?
+            // SQLite may ignore the failure, and change its cached pages after its own rollback.
+            let result = self.read_bytes(offset, buffer);
+            result.inspect_err(|_| self.change_counter.cached_commit = None)?
         };
         if offset == 0 && length >= SECTOR_SIZE {
             self.change_counter.record_read(buffer.first_chunk().expect("it has a sector"));
@@ -290,6 +292,10 @@ impl DatabaseFile {
         if self.admitted.is_none() {
             self.get_generation().prefetch_inbox();
         }
+        // The checks below, the change counter and the read-ahead all interpret the header.
+        if staging.get_header().is_some_and(|header| !header.starts_with(MAGIC)) {
+            return Err(Error::Unsupported("a database with an encrypted or invalid header").into());
+        }
         if staging.get_header().is_some_and(|header| header[FORMAT_VERSION_RANGE].contains(&2)) {
             return Err(Error::Unsupported("journal_mode=WAL").into());
         }
@@ -337,6 +343,11 @@ impl DatabaseFile {
     /// Returns whether a transaction has been confirmed since the last [`Self::take_commit`].
     pub fn has_confirmed_writes(&self) -> bool {
         self.staging.as_ref().is_some_and(|staging| staging.is_confirmed())
+    }
+
+    /// As [`Self::has_confirmed_writes`], if the committed file is empty.
+    pub(crate) fn has_confirmed_first_write(&self) -> bool {
+        self.staging.as_ref().is_some_and(|it| it.is_confirmed() && it.committed_size == 0)
     }
 
     /// Returns whether the staged writes change the schema, or a header field that SQLite caches.

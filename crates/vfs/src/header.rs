@@ -34,6 +34,11 @@ impl SqliteHeader<'_> {
         }
     }
 
+    /// Returns whether pages end with bytes for a codec or a checksum, which then covers the header.
+    pub(crate) fn has_reserved_space(self) -> bool {
+        self.0[20] != 0
+    }
+
     /// Returns the size of the database in bytes.
     pub fn get_database_size(self) -> u64 {
         u64::from(self.read_u32(28)) * self.get_page_size() as u64

@@ -52,8 +52,9 @@ async fn refused_commits_leave_no_trace_in_any_journal_or_locking_mode() {
                 assert_eq!(query_value::<i64>(&mut db, COUNT_SHORT_ROWS).await, 0);
                 refusal_count += 3;
             }
-            for sql in ["VACUUM", "PRAGMA page_size = 1024; VACUUM"] {
-                assert!(matches!(try_sql(&mut db, sql).await, Err(Error::Refused)));
+            for pragma in ["", "PRAGMA page_size = 1024"] {
+                try_sql(&mut db, pragma).await.unwrap().into_value_without_durability().unwrap();
+                assert!(matches!(try_sql(&mut db, "VACUUM").await, Err(Error::Refused)));
                 refusal_count += 1;
             }
         }

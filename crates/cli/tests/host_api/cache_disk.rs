@@ -153,7 +153,9 @@ async fn create_room_with_lost_pages(
         .await;
     let mut db = host.open_or_create("room").await.unwrap();
     run_durably(&mut db, &build_seed_sql(5000)).await;
-    let items = load_items(&mut db).await;
+    // A private connection would block a `repeatable_transaction` at a page that it believes local.
+    let items = db.execute(|tx| crate::read_items(tx.get_shared_connection())).durable().await;
+    let items = items.unwrap();
     wait_until("the idle room is trimmed", async || host.get_statistics().cached_bytes == 0).await;
     truncate_local_files(&directory.canonicalize().unwrap());
     (host, db, items)

@@ -244,7 +244,7 @@ async fn import_is_refused_when_the_backlog_stays_full() {
     let options = OpenOptions { create: true, epoch: None };
     let open = || SharedDatabase::open(&host, "other".parse().unwrap(), options).unwrap();
     let mut file = tokio::task::block_in_place(open).open_file();
-    file.write(0, &vec![1; 512 << 10]).unwrap();
+    file.write(4096, &vec![1; 512 << 10]).unwrap();
     file.sync(false, || false).unwrap();
 
     let result = await_with_timeout("the import", host.import(&path, "room")).await;

@@ -2,11 +2,13 @@
 
 mod backlog;
 mod cache_disk;
+mod failed_calls;
 mod files;
 mod lifecycle;
 mod pages;
 mod prefetches;
 mod results;
+mod schemas;
 mod settings;
 mod sharing;
 mod sql;

@@ -114,6 +114,54 @@ async fn closure_that_replaces_a_transaction_hook_is_not_applied() {
     assert_eq!(query_value::<i64>(&mut db, COUNT_ROWS).await, 0);
 }
 
+/// As above, for the other hooks, and in the setup too.
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_hook_is_an_error_or_ends_with_its_call() {
+    use std::ptr::null_mut;
+
+    use rusqlite::ffi;
+    let removals: [fn(&rusqlite::Connection); 3] = [
+        // SAFETY: the connection is open.
+        |it| _ = unsafe { ffi::sqlite3_set_authorizer(it.handle(), None, null_mut()) },
+        // SAFETY: as above.
+        |it| _ = unsafe { ffi::sqlite3_commit_hook(it.handle(), None, null_mut()) },
+        // SAFETY: as above.
+        |it| unsafe { ffi::sqlite3_progress_handler(it.handle(), 0, None, null_mut()) },
+    ];
+    let cluster = TestCluster::start().await;
+    let (host, db) = create_room(&cluster).await;
+    for (index, remove_hook) in removals.into_iter().enumerate() {
+        let remove_hook = move |connection: &rusqlite::Connection| {
+            remove_hook(connection);
+            Ok(())
+        };
+        let setup = pagegate::ConnectionSetup::new(remove_hook);
+        let open = host.open_with("other", OpenOptions::new().create().connection_setup(&setup));
+        assert!(matches!(open.await, Err(Error::Unsupported(_))), "{index}");
+        let result = db.transaction(move |tx| remove_hook(tx)).durable().await;
+        let is_refused = matches!(result, Err(CallError::NotApplied(Error::Unsupported(_))));
+        assert!(if index < 2 { is_refused } else { result.is_ok() }, "{index}: {result:?}");
+    }
+    let error = submit_sql(&db, "COMMIT").durable().await.unwrap_err();
+    assert!(error.to_string().contains("savepoint"), "{error}");
+    assert_stop_ends_endless_statement(&host, &db).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_after_a_handled_rollback_names_the_cause() {
+    let cluster = TestCluster::start().await;
+    let (_host, db) = create_room(&cluster).await;
+    let call = db.transaction(|tx| {
+        tx.execute("INSERT OR ROLLBACK INTO item (gold) VALUES (-1)", []).unwrap_err();
+        tx.execute(INSERT_ROW, [])
+    });
+    let error = call.durable().await.unwrap_err();
+    assert!(
+        error.to_string().contains("an earlier error has rolled the transaction back"),
+        "{error}"
+    );
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn barrier_fails_behind_a_call_whose_error_conversion_panics() {
     struct PanickingError;
@@ -218,6 +266,22 @@ async fn discarded_failure_fails_the_next_barrier_or_the_close() {
     drop(submit_sql(&db, "INSERT INTO missing VALUES (1)"));
     let error = db.close().await.unwrap_err();
     assert!(matches!(&error, Error::DiscardedCall(cause) if cause.contains("missing")), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queued_barrier_fails_for_a_failure_that_an_earlier_barrier_reports() {
+    let cluster = TestCluster::start().await;
+    let (_host, db) = create_room(&cluster).await;
+    drop(submit_sql(&db, VIOLATE_CHECK));
+    let first = db.ticket();
+    let release = block_queue(&db);
+    let (ticket, message) = (db.ticket(), db.gate_value::<_, Error>("score saved"));
+    assert!(matches!(first.await, Err(Error::DiscardedCall(_))));
+    let new_ticket = db.ticket();
+    drop(release);
+    assert!(matches!(ticket.await, Err(Error::DiscardedCall(_))));
+    assert!(matches!(message.durable().await, Err(CallError::NotApplied(Error::DiscardedCall(_)))));
+    new_ticket.await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -482,6 +546,10 @@ async fn discarded_failure_stays_until_a_caller_has_received_it() {
 async fn stop_ends_a_statement_that_would_never_finish() {
     let cluster = TestCluster::start().await;
     let (host, db) = create_room(&cluster).await;
+    assert_stop_ends_endless_statement(&host, &db).await;
+}
+
+async fn assert_stop_ends_endless_statement(host: &pagegate::Host, db: &Database) {
     let (started, has_started) = tokio::sync::oneshot::channel();
     let endless = db.transaction(|tx| {
         let _ = started.send(());
@@ -489,7 +557,7 @@ async fn stop_ends_a_statement_that_would_never_finish() {
             "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT max(i) FROM n",
         )
     });
-    let queued = submit_sql(&db, INSERT_ROW);
+    let queued = submit_sql(db, INSERT_ROW);
     has_started.await.unwrap();
     drop(host.open("room").await.unwrap());
     for call in [endless, queued] {

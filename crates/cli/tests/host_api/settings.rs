@@ -19,7 +19,7 @@ const SCHEMA: &str = "
 type Configure = fn(&Connection) -> rusqlite::Result<()>;
 
 /// Each setting changes the result of its script, whose last statement is a query.
-const CASES: [(Configure, &str, &str); 7] = [
+const CASES: [(Configure, &str, &str); 8] = [
     (
         |it| it.execute_batch("PRAGMA foreign_keys = OFF"),
         "DELETE FROM team",
@@ -52,6 +52,11 @@ const CASES: [(Configure, &str, &str); 7] = [
             })
         },
         "INSERT INTO team (name) VALUES ('É'), ('é')",
+        "SELECT count(*) FROM team",
+    ),
+    (
+        |it| it.create_scalar_function("like", 2, FunctionFlags::SQLITE_UTF8, |_| Ok(true)),
+        "DELETE FROM team WHERE name NOT LIKE 'blue'",
         "SELECT count(*) FROM team",
     ),
 ];
@@ -100,6 +105,17 @@ async fn setting_applies_to_its_database_only() {
             assert_eq!(run_case(db, script, query).await, expected, "{db:?}: {script}");
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn setup_may_define_like_for_any_number_of_arguments() {
+    let cluster = TestCluster::start().await;
+    let setup = ConnectionSetup::new(|connection| {
+        connection.create_scalar_function("LIKE", -1, FunctionFlags::SQLITE_UTF8, |_| Ok(7))
+    });
+    let settings = OpenOptions::new().create().connection_setup(&setup);
+    let mut db = cluster.connect_host().await.open_with("room", settings).await.unwrap();
+    assert_eq!(query_value::<i64>(&mut db, "SELECT 'a' LIKE 'b'").await, 7);
 }
 
 #[tokio::test(flavor = "multi_thread")]

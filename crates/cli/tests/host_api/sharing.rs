@@ -108,6 +108,25 @@ async fn databases_share_a_connection_only_if_it_keeps_nothing_that_differs() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn setup_that_lists_the_pragmas_lets_its_databases_share() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    drop(create_pair(&host, 3).await);
+    let setup =
+        pagegate::ConnectionSetup::new(|it| it.pragma_query(None, "pragma_list", |_| Ok(())));
+    let settings = pagegate::OpenOptions::new().connection_setup(&setup);
+    let mut first = host.open_with("first", settings.clone()).await.unwrap();
+    let mut second = host.open_with("second", settings).await.unwrap();
+    for _ in 0..2 {
+        count_connection_uses(&mut first).await;
+        count_connection_uses(&mut second).await;
+    }
+    let before = count_connection_uses(&mut first).await;
+    count_connection_uses(&mut second).await;
+    assert_eq!(count_connection_uses(&mut first).await, before + 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn failed_transaction_leaves_nothing_for_the_next_database() {
     let cluster = TestCluster::start().await;
     let (mut first, mut second) = create_pair(&cluster.connect_host().await, 2000).await;

@@ -143,3 +143,15 @@ async fn unsafe_modes_and_writes_to_two_databases_are_refused() {
     assert!(path.exists());
     assert_store_matches(&cluster, db).await;
 }
+
+/// A codec such as SQLCipher's sits above the file, which therefore receives ciphertext.
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_with_an_encrypted_header_is_refused() {
+    let cluster = TestCluster::start().await;
+    let (host, options) = (cluster.connect_host().await, pagegate::OpenOptions::new().create());
+    let open = || pagegate::binding::SharedDatabase::open(&host, "room".parse().unwrap(), options);
+    let mut file = tokio::task::block_in_place(open).unwrap().open_file();
+    file.write(0, &[0x5a; 4096]).unwrap();
+    let result = file.sync(false, || false);
+    assert!(matches!(result, Err(Error::Unsupported(_))), "{result:?}");
+}

@@ -1,13 +1,14 @@
 //! Stock SQLite on one connection, which predicts what a call returns and changes.
 
 use std::cell::Cell;
+use std::ffi::CStr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use pagegate::rusqlite::backup::{Backup, StepResult};
 use pagegate::rusqlite::functions::FunctionFlags;
-use pagegate::rusqlite::{self, Connection};
+use pagegate::rusqlite::{self, Connection, MAIN_DB, TEMP_DB};
 
 use crate::call::{Form, Plan};
 use crate::script::{Outcome, run_on_model};
@@ -33,8 +34,9 @@ pub const SETUPS: [Setup; 4] = [
 ];
 
 /// Each boolean pragma that a script may change, and a query for its value.
-const FLAG_QUERIES: [(&str, &str); 5] = [
+const FLAG_QUERIES: [(&str, &str); 6] = [
     ("case_sensitive_like", "SELECT 'a' NOT LIKE 'A'"),
+    ("defer_foreign_keys", "PRAGMA defer_foreign_keys"),
     ("foreign_keys", "PRAGMA foreign_keys"),
     ("query_only", "PRAGMA query_only"),
     ("recursive_triggers", "PRAGMA recursive_triggers"),
@@ -66,20 +68,28 @@ impl Model {
         Self { connection, has_rolled_back }
     }
 
-    /// With `is_undone`, the main database keeps none of its changes, whatever SQLite commits.
+    /// With `is_undone`, neither the main nor the temporary database keeps any of its changes, whatever
+    /// SQLite commits.
     pub fn run_plan(&mut self, plan: &Plan, is_undone: bool) -> Prediction {
         self.reset_changes();
         if plan.form != Form::Execute {
             return self.run_transaction(plan, is_undone);
         }
         let snapshot = is_undone.then(|| {
-            let mut snapshot = Connection::open("").unwrap();
-            copy_database(&self.connection, &mut snapshot);
-            (snapshot, self.format_flag_pragmas())
+            let snapshots = [MAIN_DB, TEMP_DB].map(|schema| {
+                let mut snapshot = Connection::open("").unwrap();
+                copy_database((&self.connection, schema), (&mut snapshot, MAIN_DB));
+                (snapshot, schema)
+            });
+            (snapshots, self.format_flag_pragmas())
         });
         let prediction = self.run_without_transaction(plan);
-        if let Some((snapshot, flag_pragmas)) = snapshot {
-            self.run_writable(|model| copy_database(&snapshot, &mut model.connection));
+        if let Some((snapshots, flag_pragmas)) = snapshot {
+            for (snapshot, schema) in snapshots {
+                self.run_writable(|model| {
+                    copy_database((&snapshot, MAIN_DB), (&mut model.connection, schema))
+                });
+            }
             self.connection.execute_batch(&flag_pragmas).unwrap();
         }
         prediction
@@ -157,6 +167,8 @@ impl Model {
     }
 }
 
-fn copy_database(source: &Connection, target: &mut Connection) {
-    assert_eq!(Backup::new(source, target).unwrap().step(-1).unwrap(), StepResult::Done);
+/// Each side is a connection and the name of one of its schemas.
+fn copy_database(source: (&Connection, &CStr), target: (&mut Connection, &CStr)) {
+    let backup = Backup::new_with_names(source.0, source.1, target.0, target.1).unwrap();
+    assert_eq!(backup.step(-1).unwrap(), StepResult::Done);
 }

@@ -55,6 +55,8 @@ pub struct Room {
     setup_index: usize,
     /// Whether the two sides have run the same statements since they opened.
     are_counters_equal: bool,
+    /// Whether a call of this generation has tried to create a temporary object.
+    has_used_temp: bool,
     pub cases: Vec<Case>,
     /// Printed after a failure, if that happened in a call of this room.
     trace: Vec<String>,
@@ -93,6 +95,7 @@ impl Room {
             model_path,
             setup_index,
             are_counters_equal: true,
+            has_used_temp: false,
             cases: Vec::new(),
             is_in_call: false,
             trace: vec![format!("setup {setup_index}")],
@@ -120,6 +123,8 @@ impl Room {
         takes_over: bool,
     ) {
         self.is_in_call = true;
+        self.has_used_temp |=
+            plans.iter().flat_map(|it| &it.script).any(|it| it.sql.contains("TEMP"));
         self.trace.push(format!("{} calls, {delivery:?}, takes_over = {takes_over}", plans.len()));
         let (name, runs): (_, Vec<_>) =
             (self.database.name().to_string(), plans.iter().map(|_| Runs::default()).collect());
@@ -130,13 +135,15 @@ impl Room {
         let (mut successor, (results, barrier)) =
             tokio::join!(take_over, await_with_timeout("the results", collection));
         self.trace.push(format!("barrier: {barrier:?}"));
-        if successor.is_none() && self.database.get_stop_reason().is_some() {
-            let reason = self.database.get_stop_reason();
+        let reason = self.database.get_stop_reason();
+        if successor.is_none() && reason.is_some() {
             let descriptions =
                 plans.iter().zip(&results).map(|(plan, it)| format!("{plan}\n  -> {it:?}\n"));
             assert!(
                 reason == Some(StopReason::RequiredCallFailed)
-                    && plans.iter().any(|plan| plan.form == Form::Required),
+                    && plans.iter().any(|plan| plan.form == Form::Required)
+                    || reason == Some(StopReason::ConnectionStateLost)
+                        && self.may_lose_state(plans, &results),
                 "the generation stopped with {reason:?} in:\n{}",
                 descriptions.collect::<String>()
             );
@@ -172,6 +179,20 @@ impl Room {
             None => barrier.unwrap(),
         }
         self.is_in_call = false;
+    }
+
+    /// Returns whether a script of `plans` may have failed after a change that cannot be undone.
+    fn may_lose_state(&self, plans: &[Plan], results: &[Option<CallResult>]) -> bool {
+        let has_failed_script = plans.iter().zip(results).any(|(plan, result)| {
+            plan.form == Form::Execute
+                && matches!(
+                    result,
+                    Some(Err(CallError::RolledBack(_) | CallError::NotApplied(Error::Refused)))
+                )
+        });
+        let mut statements = plans.iter().flat_map(|plan| &plan.script);
+        has_failed_script
+            && (self.has_used_temp || statements.any(|it| it.sql.contains("case_sensitive_like")))
     }
 
     /// Runs on the model a call whose predecessors are all there. Returns whether it must succeed.
@@ -218,7 +239,7 @@ impl Room {
         // The previous connection may hold an exclusive lock.
         self.model = Model::open(&PathBuf::new(), SETUPS[0]);
         self.model = Model::open(&self.model_path, SETUPS[self.setup_index]);
-        self.are_counters_equal = true;
+        (self.are_counters_equal, self.has_used_temp) = (true, false);
     }
 
     /// Opens the database on `host`. Every call has its result.
@@ -295,6 +316,8 @@ fn check_later_cases(plan: &Plan, case: Case, later_cases: &[Case], barrier: &Re
         Case::Durable | Case::Dropped => return,
         Case::RolledBack | Case::Refused if plan.form == Form::Required => &[Case::Stopped],
         Case::RolledBack | Case::Refused => return,
+        // A dropped call has no result. The model omits it, so the contents show if it was applied.
+        Case::Stopped => &[Case::Refused, Case::Stopped, Case::Lost, Case::Survived, Case::Dropped],
         _ => &[Case::Refused, Case::Stopped, Case::Lost, Case::Survived],
     };
     assert!(

@@ -8,11 +8,30 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rusqlite::ffi;
 
+use super::flags::FLAGS;
 use super::schema_key::STATISTICS_PREFIX;
-use super::state::{ConnectionState, Phase, SchemaState};
+use super::state::{ConnectionState, Phase, SchemaState, SideEffect};
 
 /// Whether the library has turned off SQLite's memory statistics, on which the heap limits rely.
 pub(super) static ARE_HEAP_LIMITS_IGNORED: AtomicBool = AtomicBool::new(false);
+
+/// After any other action the next call parses the schema again, because even a statement that fails
+/// may have reset it, and thereby connected a second instance of a virtual table.
+const SCHEMA_NEUTRAL_ACTIONS: &[c_int] = &[
+    // `IF NOT EXISTS` reports this too. A table that is created also updates `sqlite_master`.
+    ffi::SQLITE_CREATE_TABLE,
+    ffi::SQLITE_DELETE,
+    ffi::SQLITE_FUNCTION,
+    ffi::SQLITE_INSERT,
+    // `check_pragma` decides.
+    ffi::SQLITE_PRAGMA,
+    ffi::SQLITE_READ,
+    ffi::SQLITE_RECURSIVE,
+    ffi::SQLITE_SAVEPOINT,
+    ffi::SQLITE_SELECT,
+    ffi::SQLITE_TRANSACTION,
+    ffi::SQLITE_UPDATE,
+];
 
 /// Pragmas whose argument names an object, selects an action, or is stored in the file.
 const STATELESS_PRAGMAS: &[&str] = &[
@@ -33,6 +52,9 @@ const STATELESS_PRAGMAS: &[&str] = &[
     "user_version",
     "wal_checkpoint",
 ];
+
+/// Pragmas that describe SQLite itself.
+const LIBRARY_PRAGMAS: &[&str] = &["compile_options", "function_list", "pragma_list"];
 
 /// Settings that no database can change, so that all databases with one setup may share them.
 const SHAREABLE_SETTINGS: &[&str] = &[
@@ -74,14 +96,9 @@ fn is_one_of(text: &[u8], names: &[&str]) -> bool {
 
 /// Returns whether `value` is certain to leave `foreign_keys` as it is.
 fn keeps_foreign_keys(state: &ConnectionState, value: &[u8]) -> bool {
-    let mut is_enabled: c_int = 0;
-    // SAFETY: the connection is open. With -1 this option only reports the setting.
-    unsafe {
-        let option = ffi::SQLITE_DBCONFIG_ENABLE_FKEY;
-        ffi::sqlite3_db_config(state.handle.get(), option, -1 as c_int, &raw mut is_enabled);
-    }
+    let is_enabled = state.is_option_enabled(ffi::SQLITE_DBCONFIG_ENABLE_FKEY);
     let spellings = [["0", "off", "no", "false"], ["1", "on", "yes", "true"]];
-    is_one_of(value, &spellings[usize::from(is_enabled != 0)])
+    is_one_of(value, &spellings[usize::from(is_enabled)])
 }
 
 /// Returns whether the pragma leaves state in the connection, or why it is denied.
@@ -95,7 +112,8 @@ fn check_pragma(
     let is_shared_setting = is_setup && is_one_of(name, SHAREABLE_SETTINGS);
     let Some(value) = value else {
         // Two values of `data_version` are comparable only if they are from one connection.
-        return Ok(is_one_of(name, &["data_version"]) || is_setup && !is_shared_setting);
+        let may_read_database = !is_shared_setting && !is_one_of(name, LIBRARY_PRAGMAS);
+        return Ok(is_one_of(name, &["data_version"]) || is_setup && may_read_database);
     };
     if is_one_of(name, &["foreign_keys"]) {
         if keeps_foreign_keys(state, value) {
@@ -110,10 +128,12 @@ fn check_pragma(
     }
     // SQLite then fails to replace the function, but marks it as case-sensitive. The planner would
     // skip matching rows of an index.
-    if is_one_of(name, &["case_sensitive_like"]) && state.iter_running_statements().next().is_some()
-    {
-        return Err("SQLite cannot change case_sensitive_like while a statement is running; \
-                    change it at the start of a call, or in the connection's setup");
+    if is_one_of(name, &["case_sensitive_like"]) {
+        if state.iter_running_statements().next().is_some() {
+            return Err("SQLite cannot change case_sensitive_like while a statement is running; \
+                        change it at the start of a call, or in the connection's setup");
+        }
+        state.has_like_of_pragma.set(true);
     }
     if is_one_of(name, &["hard_heap_limit", "soft_heap_limit"])
         && value != b"0"
@@ -121,10 +141,18 @@ fn check_pragma(
     {
         return Err("SQLite cannot enforce a heap limit, because its memory statistics are off");
     }
-    state.flags.borrow_mut().record_assignment(name, value);
     let is_shareable = is_shared_setting
         || !is_setup && is_one_of(name, STATELESS_PRAGMAS)
         || is_one_of(name, &["journal_mode"]) && is_one_of(value, &["wal"]);
+    if is_one_of(name, &["journal_mode"]) && is_one_of(value, &["o", "of", "off"]) {
+        state.may_lack_temporary_journal.set(true);
+    }
+    if !is_shareable {
+        state.record_schema_change(SchemaState::Modified);
+        if !is_one_of(name, &FLAGS) {
+            state.record_side_effect(SideEffect::Connection);
+        }
+    }
     Ok(!is_shareable)
 }
 
@@ -141,6 +169,9 @@ fn check_action(
     action: c_int,
     [first, second, schema]: [Option<&[u8]>; 3],
 ) -> Result<bool, &'static str> {
+    if !SCHEMA_NEUTRAL_ACTIONS.contains(&action) {
+        state.record_schema_change(SchemaState::Modified);
+    }
     match action {
         ffi::SQLITE_TRANSACTION if state.phase.get() == Phase::Transaction => {
             Err("BEGIN, COMMIT and ROLLBACK cannot run inside a transaction that the library \
@@ -163,21 +194,36 @@ fn check_action(
         ffi::SQLITE_PRAGMA => Ok(check_pragma(state, first.unwrap_or_default(), second)?
             || schema.is_some_and(|schema| is_one_of(schema, &["temp"]))),
         ffi::SQLITE_READ => Ok(state.phase.get() == Phase::Setup),
+        // Such a write leaves the schema's cookie as it is. VACUUM makes it only in its own copy.
+        ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE
+            if (first, schema) == (Some(b"sqlite_master"), Some(b"main"))
+                && state.is_option_enabled(ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA)
+                && !state.is_statement_running(b"VACUUM") =>
+        {
+            state.record_schema_change(SchemaState::Modified);
+            Ok(true)
+        }
         // SQLite 3.40 also reports this when a virtual table connects, so it must not cause a reset.
         ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE if first == Some(b"sqlite_master") => {
             state.record_schema_change(SchemaState::Unloaded);
             Ok(false)
         }
-        // These only insert into `sqlite_master`. Compiling an index raises its table's row estimate.
-        ffi::SQLITE_CREATE_INDEX | ffi::SQLITE_CREATE_TRIGGER => {
-            state.record_schema_change(SchemaState::Modified);
+        ffi::SQLITE_CREATE_VTABLE => {
+            state.has_virtual_table.set(true);
+            Ok(false)
+        }
+        ffi::SQLITE_DROP_VIEW | ffi::SQLITE_DROP_TEMP_VIEW => {
+            state.has_dropped_view.set(true);
             Ok(false)
         }
         ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE
             if let (Some(b"main"), Some(table)) = (schema, first) =>
         {
             let is_statistics = table.starts_with(STATISTICS_PREFIX.as_bytes());
-            if is_statistics {
+            // FTS5 compiles the write of an option while the statement that sets it is running.
+            let is_option =
+                table.ends_with(b"_config") && state.iter_running_statements().next().is_some();
+            if is_statistics || is_option {
                 state.record_schema_change(SchemaState::Modified);
             }
             Ok(is_statistics || is_full_text_config(state, table))
@@ -186,15 +232,20 @@ fn check_action(
         ffi::SQLITE_ATTACH | ffi::SQLITE_DETACH if state.is_repeatable.get() => {
             Err("a repeatable transaction cannot use ATTACH or DETACH, which no rollback undoes")
         }
+        ffi::SQLITE_ATTACH | ffi::SQLITE_DETACH if !state.is_statement_running(b"VACUUM") => {
+            state.record_side_effect(SideEffect::Connection);
+            state.has_virtual_table.set(true);
+            Ok(false)
+        }
         // Every temporary object is first inserted into the `temp` schema's table.
-        ffi::SQLITE_INSERT => Ok(schema == Some(b"temp")),
+        ffi::SQLITE_INSERT if schema == Some(b"temp") => {
+            state.has_temporary_object.set(true);
+            Ok(true)
+        }
         ffi::SQLITE_FUNCTION => {
             Ok(is_one_of(second.unwrap_or_default(), &["fts3_tokenizer", "load_extension"]))
         }
-        ffi::SQLITE_ANALYZE => {
-            state.record_schema_change(SchemaState::Modified);
-            Ok(true)
-        }
+        ffi::SQLITE_ANALYZE => Ok(true),
         _ => Ok(false),
     }
 }
@@ -209,6 +260,7 @@ unsafe extern "C" fn authorize_action(
 ) -> c_int {
     // SAFETY: `install_authorizer` passed this pointer.
     let state = unsafe { &*context.cast::<ConnectionState>() };
+    state.was_authorizer_called.set(true);
     if matches!(state.phase.get(), Phase::Library | Phase::Commit) {
         return ffi::SQLITE_OK;
     }

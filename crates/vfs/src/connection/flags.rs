@@ -1,46 +1,41 @@
 //! Restores the boolean pragmas that a failed script has changed. A migration turns a check off at
 //! its start, and never reaches the statement that turns it on again.
 
-/// Each flag, and its value on a new connection of the library.
-const FLAGS: [(&str, &str); 9] = [
-    ("case_sensitive_like", "OFF"),
-    ("foreign_keys", "ON"),
-    ("ignore_check_constraints", "OFF"),
-    ("legacy_alter_table", "OFF"),
-    ("query_only", "OFF"),
-    ("recursive_triggers", "OFF"),
-    ("reverse_unordered_selects", "OFF"),
-    ("trusted_schema", "ON"),
-    ("writable_schema", "OFF"),
+use rusqlite::Connection;
+
+/// The pragmas that only set a flag of the connection, and report it without reading the schema.
+pub(super) const FLAGS: [&str; 11] = [
+    "automatic_index",
+    "cell_size_check",
+    "defer_foreign_keys",
+    "foreign_keys",
+    "ignore_check_constraints",
+    "legacy_alter_table",
+    "query_only",
+    "recursive_triggers",
+    "reverse_unordered_selects",
+    "trusted_schema",
+    "writable_schema",
 ];
 
-/// The values that pragmas have assigned, by index into `FLAGS`.
-#[derive(Default)]
-pub(super) struct FlagLog {
-    kept: [Option<String>; FLAGS.len()],
-    /// The assignments of the current call.
-    pending: Vec<(usize, String)>,
-}
+/// The value of each of [`FLAGS`], whether a pragma or `sqlite3_db_config` has set it.
+#[derive(Clone, Copy)]
+pub(super) struct FlagValues([bool; FLAGS.len()]);
 
-impl FlagLog {
-    pub fn record_assignment(&mut self, name: &[u8], value: &[u8]) {
-        let index = FLAGS.iter().position(|(flag, _)| name.eq_ignore_ascii_case(flag.as_bytes()));
-        self.pending
-            .extend(index.map(|index| (index, String::from_utf8_lossy(value).into_owned())));
-    }
-
-    pub fn keep_assignments(&mut self) {
-        for (index, value) in self.pending.drain(..) {
-            self.kept[index] = Some(value);
+impl FlagValues {
+    pub fn read(connection: &Connection) -> rusqlite::Result<Self> {
+        let mut values = [false; FLAGS.len()];
+        for (name, value) in FLAGS.iter().zip(&mut values) {
+            *value = connection.pragma_query_value(None, name, |row| row.get(0))?;
         }
+        Ok(Self(values))
     }
 
-    /// Forgets the current call's assignments, and returns the names and values that undo them.
-    pub fn undo_assignments(&mut self) -> Vec<(&'static str, String)> {
-        let get_previous = |(index, _): (usize, String)| {
-            let (name, default) = FLAGS[index];
-            (name, self.kept[index].as_deref().unwrap_or(default).to_owned())
-        };
-        self.pending.drain(..).map(get_previous).collect()
+    /// Assigns the flags that differ, because an assignment expires every prepared statement.
+    pub fn restore(self, connection: &Connection) -> rusqlite::Result<()> {
+        let Self(current_values) = Self::read(connection)?;
+        (0..FLAGS.len())
+            .filter(|index| self.0[*index] != current_values[*index])
+            .try_for_each(|index| connection.pragma_update(None, FLAGS[index], self.0[index]))
     }
 }

@@ -2,13 +2,15 @@
 //! keep a closure from committing what SQLite or the library
 //! has already given up, and notice a rollback that the closure was not told of.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_int, c_void};
+use std::ptr::null_mut;
 
 use pagegate_host::Error;
 use rusqlite::ffi;
 
 use super::authorizer::install_authorizer;
-use super::state::{ConnectionState, FIRST_ATTACHED_INDEX, Phase};
+use super::keyword::find_first_keyword;
+use super::state::{ConnectionState, FIRST_ATTACHED_INDEX, Phase, SideEffect, TEMPORARY_INDEX};
 
 /// The number of SQLite's instructions between two checks for a stop: about 100 microseconds.
 const PROGRESS_STEP_COUNT: c_int = 10_000;
@@ -16,12 +18,76 @@ const PROGRESS_STEP_COUNT: c_int = 10_000;
 /// # Safety
 /// `state` outlives its connection, which is open.
 pub(super) unsafe fn install_hooks(state: &ConnectionState) {
-    let (handle, context) = (state.handle.get(), std::ptr::from_ref(state).cast_mut().cast());
-    // SAFETY: the caller's contract keeps `context` valid.
+    // SAFETY: the caller's contract.
     unsafe {
         install_transaction_hooks(state);
-        ffi::sqlite3_progress_handler(handle, PROGRESS_STEP_COUNT, Some(handle_progress), context);
+        install_progress_handler(state, PROGRESS_STEP_COUNT);
         install_authorizer(state);
+    }
+}
+
+/// # Safety
+/// As for [`install_hooks`].
+unsafe fn install_progress_handler(state: &ConnectionState, step_count: c_int) {
+    let (handle, context) = (state.handle.get(), std::ptr::from_ref(state).cast_mut().cast());
+    // SAFETY: the caller's contract keeps `context` valid.
+    unsafe { ffi::sqlite3_progress_handler(handle, step_count, Some(handle_progress), context) };
+}
+
+/// Installs the hooks again after the application has had the raw connection, on which some versions
+/// of rusqlite let it replace them. Only a progress handler may have been replaced meanwhile: without
+/// one of the others, a rollback or a change of the connection may have gone unnoticed.
+///
+/// # Safety
+/// As for [`install_hooks`].
+pub(super) unsafe fn restore_hooks(state: &ConnectionState) {
+    // SAFETY: the caller's contract. The statement is compiled, which reads no page, and finalized.
+    unsafe {
+        install_progress_handler(state, PROGRESS_STEP_COUNT);
+        if !install_transaction_hooks(state) {
+            state.record_failure(Error::Unsupported("a commit hook or a rollback hook"));
+        }
+        // SQLite does not return the previous authorizer.
+        state.was_authorizer_called.set(false);
+        let (sql, mut statement) = (c"SAVEPOINT probe".as_ptr(), null_mut());
+        ffi::sqlite3_prepare_v2(state.handle.get(), sql, -1, &raw mut statement, null_mut());
+        ffi::sqlite3_finalize(statement);
+        if !state.was_authorizer_called.get() {
+            state.record_failure(Error::Unsupported("an authorizer"));
+            install_authorizer(state);
+        }
+    }
+}
+
+/// Runs `setup`, and records a failure if it has replaced a hook, which would otherwise be dropped
+/// without an error.
+///
+/// # Safety
+/// As for [`install_hooks`].
+pub(super) unsafe fn run_with_hook_check<T>(
+    state: &ConnectionState,
+    setup: impl FnOnce() -> T,
+) -> T {
+    // SAFETY: the caller's contract.
+    unsafe {
+        install_progress_handler(state, 1);
+        let result = setup();
+        state.was_progress_reported.set(false);
+        let code = ffi::sqlite3_exec(
+            state.handle.get(),
+            c"SELECT 1".as_ptr(),
+            None,
+            null_mut(),
+            null_mut(),
+        );
+        if matches!(code, ffi::SQLITE_OK | ffi::SQLITE_INTERRUPT)
+            && !state.was_progress_reported.get()
+        {
+            state
+                .record_failure(Error::Unsupported("a progress handler in the connection's setup"));
+        }
+        restore_hooks(state);
+        result
     }
 }
 
@@ -29,7 +95,7 @@ pub(super) unsafe fn install_hooks(state: &ConnectionState) {
 ///
 /// # Safety
 /// As for [`install_hooks`].
-pub(super) unsafe fn install_transaction_hooks(state: &ConnectionState) -> bool {
+unsafe fn install_transaction_hooks(state: &ConnectionState) -> bool {
     let (handle, context) = (state.handle.get(), std::ptr::from_ref(state).cast_mut().cast());
     // SAFETY: the caller's contract keeps `context` valid.
     let previous_contexts = unsafe {
@@ -41,16 +107,83 @@ pub(super) unsafe fn install_transaction_hooks(state: &ConnectionState) -> bool 
     previous_contexts == [context; 2]
 }
 
+fn is_writing(state: &ConnectionState, index: i32) -> bool {
+    state.get_transaction_state(index) == Some(ffi::SQLITE_TXN_WRITE)
+}
+
+/// `BEGIN IMMEDIATE` locks `temp` too, but SQLite opens its journal only to change a page.
+fn has_temporary_change(state: &ConnectionState) -> bool {
+    if !state.has_temporary_object.get() || !is_writing(state, TEMPORARY_INDEX) {
+        return false;
+    }
+    let mut journal = null_mut::<ffi::sqlite3_file>();
+    let (operation, argument) = (ffi::SQLITE_FCNTL_JOURNAL_POINTER, (&raw mut journal).cast());
+    // SAFETY: the connection is open. The operation stores a file, which has methods if it is open.
+    let is_journal_open = unsafe {
+        ffi::sqlite3_file_control(state.handle.get(), c"temp".as_ptr(), operation, argument);
+        journal.as_ref().is_none_or(|journal| !journal.pMethods.is_null())
+    };
+    is_journal_open || state.may_lack_temporary_journal.get()
+}
+
+/// Returns what the transaction writes to attached databases. One without a path is temporary.
+fn find_attached_write(state: &ConnectionState) -> SideEffect {
+    let classify_write = |index| {
+        let handle = state.handle.get();
+        // SAFETY: the connection is open and has this schema, whose path is a C string or null.
+        let path = unsafe {
+            ffi::sqlite3_db_filename(handle, ffi::sqlite3_db_name(handle, index)).as_ref()
+        };
+        if path.is_some_and(|first| *first != 0) {
+            SideEffect::File
+        } else {
+            SideEffect::Connection
+        }
+    };
+    (FIRST_ATTACHED_INDEX..)
+        .take_while(|index| state.get_transaction_state(*index).is_some())
+        .filter(|index| is_writing(state, *index))
+        .map(classify_write)
+        .max()
+        .unwrap_or_default()
+}
+
 fn permit_commit(state: &ConnectionState) -> bool {
     if state.phase.get() == Phase::Transaction || state.is_aborted.get() {
         return false;
     }
-    let is_writing = |state| state == ffi::SQLITE_TXN_WRITE;
-    let mut attached = (FIRST_ATTACHED_INDEX..).map_while(|it| state.get_transaction_state(it));
-    if attached.any(is_writing) && state.get_transaction_state(0).is_some_and(is_writing) {
+    let attached_write = find_attached_write(state);
+    // The call's earlier commits can still be discarded, and a commit to a file cannot.
+    if attached_write != SideEffect::None && is_writing(state, 0)
+        || attached_write == SideEffect::File && state.file.borrow().has_confirmed_writes()
+    {
         state.record_failure(Error::Unsupported("a transaction that writes to two databases"));
     }
-    state.failure.borrow().is_none()
+    if state.failure.borrow().is_some() {
+        return false;
+    }
+    state.record_side_effect(attached_write);
+    if has_temporary_change(state) {
+        state.record_side_effect(SideEffect::Connection);
+    }
+    true
+}
+
+/// Returns whether `statement` writes, and its caller may hold it open without a further step.
+///
+/// # Safety
+/// `statement` is a running statement.
+unsafe fn may_be_suspended_write(statement: *mut ffi::sqlite3_stmt) -> bool {
+    // SAFETY: these calls only inspect the statement, whose text is a C string or null.
+    unsafe {
+        let sql = ffi::sqlite3_sql(statement);
+        // A blob handle has no text. It and `PRAGMA incremental_vacuum` return rows without columns.
+        ffi::sqlite3_stmt_readonly(statement) == 0
+            && (ffi::sqlite3_data_count(statement) > 0
+                || sql.is_null()
+                || find_first_keyword(CStr::from_ptr(sql).to_bytes())
+                    .eq_ignore_ascii_case(b"PRAGMA"))
+    }
 }
 
 /// SQLite leaves an explicit transaction only after it has called the hook.
@@ -60,11 +193,8 @@ fn record_rollback(state: &ConnectionState) {
         Phase::Transaction => state.is_aborted.set(true),
         // A statement that is reset after its first row commits there, and nobody sees its error.
         Phase::Autocommit if state.is_autocommit() => {
-            // SAFETY: these calls only inspect a statement of the open connection.
-            let has_returned_rows = |statement| unsafe {
-                ffi::sqlite3_stmt_readonly(statement) == 0 && ffi::sqlite3_data_count(statement) > 0
-            };
-            if state.iter_running_statements().any(has_returned_rows) {
+            // SAFETY: the iterator yields running statements.
+            if state.iter_running_statements().any(|it| unsafe { may_be_suspended_write(it) }) {
                 state.has_discarded_rows.set(true);
             }
         }
@@ -83,6 +213,7 @@ fn record_rollback(state: &ConnectionState) {
 unsafe extern "C" fn handle_progress(context: *mut c_void) -> c_int {
     // SAFETY: `install_hooks` passed this pointer.
     let state = unsafe { &*context.cast::<ConnectionState>() };
+    state.was_progress_reported.set(true);
     if !matches!(state.phase.get(), Phase::Transaction | Phase::Autocommit) {
         return 0;
     }

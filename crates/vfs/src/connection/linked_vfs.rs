@@ -78,6 +78,9 @@ impl LeasedFile {
         io_error_code: c_int,
         operation: impl FnOnce(&mut DatabaseFile) -> Result<c_int, Failure>,
     ) -> c_int {
+        if self.0.has_page_error.get() {
+            return io_error_code;
+        }
         operation(&mut self.0.file.borrow_mut()).unwrap_or_else(|failure| {
             let code = match &failure {
                 Failure::Error(Error::Refused) => ffi::SQLITE_BUSY,
@@ -88,24 +91,36 @@ impl LeasedFile {
             code
         })
     }
+
+    /// As [`Self::run_operation`], for a read or a write. Unlike that of a commit, its failure may
+    /// reach only a nested statement, which rolls the transaction back while the outer one continues.
+    fn access_pages(
+        &self,
+        io_error_code: c_int,
+        operation: impl FnOnce(&mut DatabaseFile) -> Result<c_int, Failure>,
+    ) -> c_int {
+        self.run_operation(io_error_code, |file| {
+            operation(file).inspect_err(|_| self.0.has_page_error.set(true))
+        })
+    }
 }
 
 impl MainFile for LeasedFile {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> c_int {
-        self.run_operation(ffi::SQLITE_IOERR_READ, |file| {
+        self.access_pages(ffi::SQLITE_IOERR_READ, |file| {
             let length = file.read(offset, buffer)?;
             Ok(finish_read(buffer, length))
         })
     }
 
     fn write(&mut self, offset: u64, bytes: &[u8]) -> c_int {
-        self.run_operation(ffi::SQLITE_IOERR_WRITE, |file| {
+        self.access_pages(ffi::SQLITE_IOERR_WRITE, |file| {
             file.write(offset, bytes).map(|()| SQLITE_OK)
         })
     }
 
     fn truncate(&mut self, file_size: u64) -> c_int {
-        self.run_operation(ffi::SQLITE_IOERR_TRUNCATE, |file| {
+        self.access_pages(ffi::SQLITE_IOERR_TRUNCATE, |file| {
             file.truncate(file_size).map(|()| SQLITE_OK)
         })
     }
@@ -156,6 +171,7 @@ impl MainFile for LeasedFile {
 
     fn handle_panic(&mut self) {
         let error = self.0.file.borrow_mut().handle_panic();
+        self.0.has_page_error.set(true);
         self.0.record_failure(error);
     }
 }

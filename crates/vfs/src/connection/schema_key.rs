@@ -38,8 +38,10 @@ impl SchemaKey {
         header: SqliteHeader<'_>,
         setup: Option<ConnectionSetup>,
     ) -> rusqlite::Result<Option<Self>> {
-        // A rolled-back first write fixes the connection's layout, which an empty file has yet to choose.
-        if !header.0.starts_with(MAGIC) {
+        // A rolled-back first table fixes the connection's layout, which a file without one can still choose.
+        if !header.0.starts_with(MAGIC)
+            || !connection.prepare("SELECT 1 FROM main.sqlite_schema")?.exists([])?
+        {
             return Ok(None);
         }
         let (mut hasher, mut full_text_tables) = (Sha256::new(), Vec::new());

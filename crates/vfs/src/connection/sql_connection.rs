@@ -11,28 +11,31 @@
 //!    no generation.
 //! 2. A call begins with the parsed schema and the statistics of a new connection. They decide the
 //!    order of triggers and constraints, and query plans.
+//! 3. A connection serves another call only if a discarded call has left nothing in it. Otherwise it
+//!    is closed, and if a new one would lack the state of earlier calls, the generation stops.
 
 use std::any::Any;
 use std::cell::OnceCell;
 use std::ffi::{c_int, c_void};
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::ptr::{NonNull, null};
+use std::ptr::{NonNull, null, null_mut};
 use std::rc::Rc;
 use std::sync::Arc;
 
 use pagegate_host::{Error, LocalGeneration};
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, DropBehavior, OpenFlags, Statement, ffi};
+use rusqlite::{Connection, DropBehavior, ErrorCode, OpenFlags, Statement, ffi};
 
-use super::hooks::{install_hooks, install_transaction_hooks};
+use super::flags::FlagValues;
+use super::hooks::{install_hooks, restore_hooks, run_with_hook_check};
 use super::linked_vfs::open_with;
 use super::math_functions::register_math_functions;
 use super::planner::{can_mark_all_tables, connect_rtrees};
 use super::row_counts::RowCounts;
 use super::schema_key::SchemaKey;
 use super::setup::ConnectionSetup;
-use super::state::{ConnectionState, FIRST_ATTACHED_INDEX, Phase, SchemaState};
+use super::state::{ConnectionState, FIRST_ATTACHED_INDEX, Phase, SchemaState, SideEffect};
 use super::transaction::Transaction;
 use crate::commit::PendingCommit;
 use crate::file::{Failure, MissPolicy};
@@ -65,6 +68,14 @@ pub struct SqlConnection {
     state: Rc<ConnectionState>,
     has_changed_schema: bool,
     mode: CallMode,
+    /// The connection was private before this call, so a new one cannot replace it.
+    has_earlier_state: bool,
+    /// The flags before this call, if it is a script and the connection has earlier state.
+    initial_flags: Option<FlagValues>,
+    /// The call must leave no trace, and SQLite's own rollback has not ensured that.
+    is_discarded: bool,
+    /// SQLite still has a transaction, or a flag could not be restored.
+    has_failed_cleanup: bool,
 }
 
 /// These borrow the connection. Creating a `Transaction` parses BEGIN, so one serves every call.
@@ -91,6 +102,9 @@ impl SqlConnection {
         if let Some(setup) = setup {
             connection.run_setup(setup)?;
         }
+        let result = connection.define_default_like(setup.is_some());
+        connection.check_failure()?;
+        result?;
         Ok(connection)
     }
 
@@ -107,7 +121,7 @@ impl SqlConnection {
         // pointer.
         unsafe {
             state.handle.set(connection.handle());
-            let (option, buffer) = (ffi::SQLITE_DBCONFIG_LOOKASIDE, std::ptr::null_mut::<c_void>());
+            let (option, buffer) = (ffi::SQLITE_DBCONFIG_LOOKASIDE, null_mut::<c_void>());
             let (slot_bytes, slot_count) = LOOKASIDE_SLOTS;
             ffi::sqlite3_db_config(connection.handle(), option, buffer, slot_bytes, slot_count);
             let (operation, journal) = (ffi::SQLITE_FCNTL_JOURNAL_POINTER, state.journal.as_ptr());
@@ -116,16 +130,12 @@ impl SqlConnection {
         }
         state.is_private.set(!RowCounts::can_restore());
         register_math_functions(&connection)?;
-        // SAFETY: the connection is open, and has run no statement.
-        match unsafe { define_like::<LinkedSqlite>(connection.handle()) } {
-            ffi::SQLITE_OK => {}
-            code => return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)),
-        }
         connection.set_prepared_statement_cache_capacity(OWN_STATEMENT_CACHE_CAPACITY);
-        connection.execute_batch(&format!(
+        let sql = format!(
             "PRAGMA main.journal_mode = MEMORY; PRAGMA main.synchronous = OFF;
              PRAGMA main.cache_size = -{cache_kib}; PRAGMA foreign_keys = ON;"
-        ))?;
+        );
+        run_with_any_schema(&connection, &state, || connection.execute_batch(&sql))?;
         let connection = NonNull::from(Box::leak(Box::new(connection)));
         // SAFETY: the handles are dropped before the connection, and never leave this type with
         // their `'static` lifetime.
@@ -137,6 +147,10 @@ impl SqlConnection {
                 state,
                 has_changed_schema: false,
                 mode: CallMode::Transaction,
+                has_earlier_state: false,
+                initial_flags: None,
+                is_discarded: false,
+                has_failed_cleanup: false,
             })),
             Err(error) => {
                 // SAFETY: the pointer came from a `Box`, and nothing borrows it any longer.
@@ -148,11 +162,14 @@ impl SqlConnection {
 
     fn run_setup(&self, setup: &ConnectionSetup) -> Result<(), Failure> {
         let state = &*self.state;
-        state.phase.set(Phase::Setup);
-        let result = catch_unwind(AssertUnwindSafe(|| setup.0(self.get_connection())));
-        state.phase.set(Phase::Library);
-        // SAFETY: as in `open_file`. Some versions of rusqlite let the setup replace the hooks.
-        unsafe { install_hooks(state) };
+        let run = || {
+            state.phase.set(Phase::Setup);
+            let result = catch_unwind(AssertUnwindSafe(|| setup.0(self.get_connection())));
+            state.phase.set(Phase::Library);
+            result
+        };
+        // SAFETY: as in `open_file`.
+        let result = unsafe { run_with_hook_check(state, run) };
         self.check_failure()?;
         let describe = |cause| Error::Config(format!("the connection setup {cause}"));
         let result = result.map_err(|_| describe("panicked"))?;
@@ -162,7 +179,39 @@ impl SqlConnection {
             return Err(describe(cause).into());
         }
         self.end_statements();
+        state.side_effect.take();
+        state.has_like_of_pragma.set(false);
+        // SQLite checks the functions of a schema only when it parses it.
+        state.record_schema_change(SchemaState::Modified);
         Ok(())
+    }
+
+    /// Defines `like`, unless the setup has. The library's definition would hide one that is for any
+    /// number of arguments, or for another encoding.
+    fn define_default_like(&self, has_setup: bool) -> rusqlite::Result<()> {
+        let mut is_defined = false;
+        if has_setup {
+            self.get_connection().pragma_query(None, "function_list", |row| {
+                let (name, is_built_in) = (row.get_ref(0)?.as_bytes()?, row.get::<_, bool>(1)?);
+                is_defined |= !is_built_in && name.eq_ignore_ascii_case(b"like");
+                Ok(())
+            })?;
+        }
+        if is_defined {
+            return Ok(());
+        }
+        self.install_like()
+    }
+
+    /// Defines the deterministic `like`, unless it is case-sensitive. That needs a parsed schema.
+    fn install_like(&self) -> rusqlite::Result<()> {
+        run_with_any_schema(self.get_connection(), &self.state, || {
+            // SAFETY: the connection is open, and no statement is running.
+            match unsafe { define_like::<LinkedSqlite>(self.state.handle.get()) } {
+                ffi::SQLITE_OK => Ok(()),
+                code => Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)),
+            }
+        })
     }
 
     fn get_connection(&self) -> &Connection {
@@ -193,7 +242,12 @@ impl SqlConnection {
         self.get_connection().set_prepared_statement_cache_capacity(capacity);
     }
 
+    /// A private connection blocks at a miss, whatever `miss_policy` is, because failing would close it.
     pub fn bind(&mut self, generation: &Arc<LocalGeneration>, miss_policy: MissPolicy) {
+        (self.has_earlier_state, self.initial_flags) = (self.is_private(), None);
+        self.is_discarded = false;
+        self.state.side_effect.take();
+        let miss_policy = if self.has_earlier_state { MissPolicy::Block } else { miss_policy };
         let mut file = self.state.file.borrow_mut();
         file.bind(generation.clone(), miss_policy);
         file.prefetch_pages();
@@ -205,9 +259,18 @@ impl SqlConnection {
         match self.state.schema_state.get() {
             SchemaState::Loaded => return Ok(()),
             SchemaState::Unloaded => {}
-            SchemaState::Modified => self.reset_schema()?,
+            SchemaState::Modified => {
+                if self.state.has_like_of_pragma.take() {
+                    let result = self.install_like();
+                    self.check_failure()?;
+                    result?;
+                }
+                self.reset_schema()?;
+            }
         }
-        drop(connect_rtrees(self.get_connection()));
+        if connect_rtrees(self.get_connection()).unwrap_or(true) {
+            self.state.has_virtual_table.set(true);
+        }
         self.check_connection_failure()?;
         self.state.schema_state.set(SchemaState::Loaded);
         Ok(())
@@ -223,7 +286,8 @@ impl SqlConnection {
         let key = SchemaKey::read(self.get_connection(), SqliteHeader(&header), setup.cloned());
         let key = key.map(|key| key.filter(|_| can_mark_all_tables(self.get_connection())));
         self.check_connection_failure()?;
-        Ok(key?)
+        // The call's statements report a malformed schema, or repair it.
+        Ok(key.or_else(|error| if is_corruption(&error) { Ok(None) } else { Err(error) })?)
     }
 
     /// Drops what the virtual tables of `key` have cached from another commit or database.
@@ -258,10 +322,19 @@ impl SqlConnection {
         let state = &*self.state;
         self.mode = mode;
         counts.restore(&self.handles.transaction, state.keeps_change_count.get());
-        state.flags.borrow_mut().keep_assignments();
         let result = match mode {
             CallMode::Transaction => self.handles.begin.raw_execute().map(drop),
-            CallMode::Autocommit => Ok(()),
+            CallMode::Autocommit if self.has_earlier_state => {
+                let flags = FlagValues::read(&self.handles.transaction);
+                flags.map(|flags| self.initial_flags = Some(flags))
+            }
+            CallMode::Autocommit => {
+                let (handle, sql) = (state.handle.get(), c"".as_ptr());
+                // SAFETY: the connection is open. As any statement does, this clears the error of the
+                // previous call, which may be another database's.
+                unsafe { ffi::sqlite3_exec(handle, sql, None, null_mut(), null_mut()) };
+                Ok(())
+            }
         };
         self.check_failure()?;
         result?;
@@ -302,11 +375,16 @@ impl SqlConnection {
             return self.roll_back().map(|()| Err(error));
         }
         if self.state.file.borrow().changes_schema() {
+            self.record_first_commit();
             self.has_changed_schema = true;
             self.state.schema_state.set(SchemaState::Modified);
         }
         let commit = self.check_failure().and_then(|()| self.state.take_commit());
-        commit.map(Ok).inspect_err(|failure| self.discard_changes(Some(failure)))
+        commit.map(Ok).inspect_err(|failure| {
+            self.discard_changes(Some(failure));
+            // SQLite has committed, in either mode.
+            self.is_discarded = true;
+        })
     }
 
     fn finish_statements(&mut self) -> rusqlite::Result<()> {
@@ -327,8 +405,8 @@ impl SqlConnection {
             }
             (_, false) => abort("the closure left a transaction open; it was rolled back"),
             (_, true) if state.has_discarded_rows.get() => abort(
-                "a statement was rolled back after it had returned rows, for example by a deferred \
-                 constraint",
+                "a statement was rolled back after it had returned rows or a blob handle, for example \
+                 by a deferred constraint",
             ),
             (_, true) => Ok(()),
         }
@@ -348,30 +426,45 @@ impl SqlConnection {
         result
     }
 
-    /// The parsed schema is ahead of the file after SQLite has committed what is now discarded. It
-    /// also is if a read fails while a virtual table connects.
+    /// The parsed schema is ahead of the file after SQLite has committed what is now discarded. A
+    /// virtual table may keep an option that was rolled back, and only a private connection can have
+    /// changed one unseen.
     fn discard_changes(&mut self, failure: Option<&Failure>) {
-        let resets_schema = failure.is_some() || self.state.file.borrow().has_confirmed_writes();
-        // These statements fail only when memory is exhausted, which `unbind` then reports.
-        if !self.state.is_autocommit() {
+        let state = &*self.state;
+        let has_confirmed_writes = state.file.borrow().has_confirmed_writes();
+        if failure.is_some()
+            || has_confirmed_writes
+            || state.is_private.get() && state.has_virtual_table.get()
+        {
+            state.record_schema_change(SchemaState::Modified);
+        }
+        self.record_first_commit();
+        // This fails only when memory is exhausted, which `unbind` then detects.
+        if !state.is_autocommit() {
             let _ = self.get_connection().execute_batch("ROLLBACK");
         }
-        self.state.file.borrow_mut().discard_staging();
-        // After a miss the closure runs again, and must find the flags that its first run found.
-        if self.mode == CallMode::Autocommit || matches!(failure, Some(Failure::AbsentPage(_))) {
-            let assignments = self.state.flags.borrow_mut().undo_assignments();
-            for (name, value) in assignments {
-                let _ = self.get_connection().pragma_update(None, name, value);
-            }
+        state.file.borrow_mut().discard_staging();
+        // After a miss the closure runs again, and must find the connection that its first run found.
+        // SQLite may have ignored the interrupt of a stop, as it may a failed read.
+        // Creating the first table fixes the layout, even if that is rolled back.
+        self.is_discarded = self.mode == CallMode::Autocommit
+            || state.has_compiled_schema_change.get() && !state.is_private.get()
+            || matches!(failure, Some(Failure::AbsentPage(_) | Failure::Error(Error::Stopped(_))));
+        if let Some(flags) = self.initial_flags.take() {
+            self.has_failed_cleanup |= flags.restore(self.get_connection()).is_err();
         }
-        if resets_schema {
-            let _ = self.reset_schema();
+        state.failure.take();
+    }
+
+    /// The first commit of a database fixes the connection's page size, encoding and vacuum mode.
+    fn record_first_commit(&self) {
+        if self.state.file.borrow().has_confirmed_first_write() {
+            self.state.record_side_effect(SideEffect::Connection);
         }
-        self.state.failure.take();
     }
 
     /// Drops the parsed schema, and the state of the virtual tables. It reads no page.
-    pub fn reset_schema(&self) -> rusqlite::Result<()> {
+    fn reset_schema(&self) -> rusqlite::Result<()> {
         let (connection, option) =
             (self.get_connection(), DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA);
         let is_writable = connection.db_config(option)?;
@@ -384,10 +477,11 @@ impl SqlConnection {
     /// database.
     fn end_statements(&self) {
         let state = &*self.state;
-        // SAFETY: as in `open_file`. Only the raw connection can replace a hook, and its use makes
-        // the connection private. Without the hooks, a statement's rollback may have gone unnoticed.
-        if state.is_private.get() && !unsafe { install_transaction_hooks(state) } {
-            state.record_failure(Error::Unsupported("a commit hook or a rollback hook"));
+        if state.has_raw_access.take() {
+            // The application may have defined its own.
+            state.has_like_of_pragma.set(false);
+            // SAFETY: as in `open_file`.
+            unsafe { restore_hooks(state) };
         }
         if state.statement_count.take() > 0 || self.has_lock_in_autocommit() {
             self.reset_running_statements();
@@ -411,16 +505,16 @@ impl SqlConnection {
         }
     }
 
-    /// Ends the call. Returns false if the connection cannot serve another.
-    pub fn unbind(&mut self) -> bool {
+    /// Ends the call.
+    pub fn unbind(&mut self) {
         self.end_statements();
         if self.has_lock_in_autocommit() {
             // SQLite keeps its read lock after a rollback during which an R*Tree had a blob open.
             let _ = self.get_connection().execute_batch("BEGIN; COMMIT");
         }
         let state = &*self.state;
-        let is_reusable = state.is_autocommit() && !self.has_lock_in_autocommit();
-        if is_reusable {
+        self.has_failed_cleanup |= !state.is_autocommit() || self.has_lock_in_autocommit();
+        if !self.has_failed_cleanup {
             state.file.borrow_mut().unbind();
         }
         if state.has_compiled_schema_change.take() {
@@ -428,7 +522,32 @@ impl SqlConnection {
         }
         state.is_aborted.set(false);
         state.has_discarded_rows.set(false);
-        is_reusable
+        state.has_dropped_view.set(false);
+    }
+
+    /// Records that the result of [`Self::commit`] will not be published, after [`Self::unbind`].
+    pub fn discard_commit(&mut self) {
+        self.is_discarded = true;
+        self.state.record_schema_change(SchemaState::Modified);
+    }
+
+    /// Returns whether the connection can serve another call, after [`Self::unbind`].
+    pub fn is_reusable(&self) -> bool {
+        let is_restored =
+            self.has_earlier_state && self.state.side_effect.get() == SideEffect::None;
+        !self.state.has_page_error.get()
+            && !self.has_failed_cleanup
+            && (!self.is_discarded || is_restored)
+    }
+
+    /// Returns whether a new connection has the state that the next call expects. That is the state
+    /// before this call if the call was discarded, and the current state otherwise.
+    pub fn is_replaceable(&self) -> bool {
+        if self.is_discarded || self.state.has_page_error.get() {
+            !self.has_earlier_state && self.state.side_effect.get() != SideEffect::File
+        } else {
+            !self.is_private()
+        }
     }
 
     /// Frees the cached statements, and SQLite's cached pages.
@@ -436,6 +555,29 @@ impl SqlConnection {
         self.get_connection().flush_prepared_statement_cache();
         let _ = self.get_connection().release_memory();
     }
+}
+
+fn is_corruption(error: &rusqlite::Error) -> bool {
+    error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt)
+}
+
+/// Runs `configure`, whose statements parse the schema without using it. One that needs a function of
+/// the setup, or is malformed, is parsed as far as possible, and again before the next call.
+fn run_with_any_schema(
+    connection: &Connection,
+    state: &ConnectionState,
+    configure: impl Fn() -> rusqlite::Result<()>,
+) -> rusqlite::Result<()> {
+    let option = DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA;
+    match configure() {
+        Err(error) if is_corruption(&error) && !connection.db_config(option)? => {}
+        result => return result,
+    }
+    state.record_schema_change(SchemaState::Modified);
+    // With this option SQLite skips the entries that it cannot parse.
+    connection.set_db_config(option, true)?;
+    let result = configure();
+    connection.set_db_config(option, false).and(result)
 }
 
 impl Handles {

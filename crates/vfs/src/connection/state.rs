@@ -1,13 +1,12 @@
 //! What a connection shares with the callbacks that SQLite makes on it.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::CStr;
+use std::ffi::{CStr, c_int};
 use std::ptr::NonNull;
 use std::sync::Arc;
 
 use rusqlite::ffi;
 
-use super::flags::FlagLog;
 use super::schema_key::SchemaKey;
 use crate::commit::PendingCommit;
 use crate::file::{DatabaseFile, Failure};
@@ -37,6 +36,17 @@ pub(super) enum SchemaState {
     Modified,
 }
 
+/// What a call has changed beside the pages of the main database and the flags.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum SideEffect {
+    #[default]
+    None,
+    /// State that ends with the connection: a setting, an attachment, or a commit to `temp`.
+    Connection,
+    /// A commit to an attached file.
+    File,
+}
+
 #[derive(Default)]
 pub(super) struct ConnectionState {
     pub file: RefCell<DatabaseFile>,
@@ -46,6 +56,17 @@ pub(super) struct ConnectionState {
     pub phase: Cell<Phase>,
     /// The file's first failure in this call. It is the call's result, whatever the closure returns.
     pub failure: RefCell<Option<Failure>>,
+    /// A page access has failed. SQLite may have ignored that, and changed its cached pages outside
+    /// of any transaction, so every later access fails and the connection serves no further call.
+    pub has_page_error: Cell<bool>,
+    /// The most lasting change of this call that discarding its staged pages does not undo.
+    pub side_effect: Cell<SideEffect>,
+    /// A statement that creates a temporary object has been compiled.
+    pub has_temporary_object: Cell<bool>,
+    /// `temp` may have no journal, which otherwise shows whether a transaction has changed it.
+    pub may_lack_temporary_journal: Cell<bool>,
+    /// Some schema of the connection has had a virtual table, whose module may cache what it writes.
+    pub has_virtual_table: Cell<bool>,
     /// The connection has state that belongs to one database, so that it cannot be shared.
     pub is_private: Cell<bool>,
     /// An explicit transaction ended without the application asking for it. Statements that were
@@ -57,6 +78,14 @@ pub(super) struct ConnectionState {
     pub is_repeatable: Cell<bool>,
     /// The private connection keeps `changes()` from one call to the next.
     pub keeps_change_count: Cell<bool>,
+    /// `case_sensitive_like` has defined `like`, with which a schema that uses it is malformed.
+    pub has_like_of_pragma: Cell<bool>,
+    /// The application has had the raw connection, on which it may have replaced a hook.
+    pub has_raw_access: Cell<bool>,
+    /// SQLite has called the library's authorizer since this was last cleared.
+    pub was_authorizer_called: Cell<bool>,
+    /// The same for the library's progress handler.
+    pub was_progress_reported: Cell<bool>,
     /// Why the authorizer denied the last statement that it denied.
     pub denial: Cell<Option<&'static str>>,
     /// The number of `Statement`s that exist.
@@ -67,12 +96,28 @@ pub(super) struct ConnectionState {
     pub schema_state: Cell<SchemaState>,
     /// The key with which the connection was last used, if that has a full-text table.
     pub full_text_key: RefCell<Option<Arc<SchemaKey>>>,
-    pub flags: RefCell<FlagLog>,
+    /// This call has compiled a `DROP VIEW`. SQLite does not check the schema in a cached statement
+    /// that opens no table, as a query of a view over `VALUES` does.
+    pub has_dropped_view: Cell<bool>,
 }
 
 impl ConnectionState {
     pub fn record_failure(&self, failure: impl Into<Failure>) {
         self.failure.borrow_mut().get_or_insert(failure.into());
+    }
+
+    pub fn record_side_effect(&self, side_effect: SideEffect) {
+        self.side_effect.set(self.side_effect.get().max(side_effect));
+    }
+
+    /// Returns the value of a boolean `SQLITE_DBCONFIG` option.
+    pub fn is_option_enabled(&self, option: c_int) -> bool {
+        let mut is_enabled: c_int = 0;
+        // SAFETY: the connection is open. With -1 such an option only reports the setting.
+        unsafe {
+            ffi::sqlite3_db_config(self.handle.get(), option, -1 as c_int, &raw mut is_enabled)
+        };
+        is_enabled != 0
     }
 
     /// Records a statement that may leave the parsed schema in `schema_state`.
@@ -131,6 +176,9 @@ impl ConnectionState {
         }
     }
 }
+
+/// The index of the schema `temp`.
+pub(super) const TEMPORARY_INDEX: i32 = 1;
 
 /// The index of the first attached schema, after `main` and `temp`.
 pub(super) const FIRST_ATTACHED_INDEX: i32 = 2;

@@ -48,6 +48,9 @@ impl<'a> Transaction<'a> {
         if self.state.phase.get() == Phase::Transaction && may_control_transaction(sql) {
             self.raw.prepare(sql).map_err(|error| self.explain_error(error))?;
         }
+        if self.state.has_dropped_view.get() {
+            self.raw.flush_prepared_statement_cache();
+        }
         self.raw.prepare_cached(sql).map_err(|error| self.explain_error(error))
     }
 
@@ -103,10 +106,18 @@ impl<'a> Transaction<'a> {
         self.raw.is_autocommit()
     }
 
-    /// Replaces SQLite's "not authorized" with the reason for which the library denied a statement.
+    /// Replaces SQLite's "not authorized" with the reason for which the library denied a statement,
+    /// and its "constraint failed" with the reason for which the library refused a commit.
     #[doc(hidden)]
     #[cold]
     pub fn explain_error(&self, error: rusqlite::Error) -> rusqlite::Error {
+        if let Some(code) = error.sqlite_error().filter(|_| self.state.is_aborted.get())
+            && i32::from(code.extended_code) == ffi::SQLITE_CONSTRAINT_COMMITHOOK
+        {
+            let reason = "an earlier error has rolled the transaction back, so a later write cannot \
+                          commit; do not continue after an error of OR ROLLBACK or RAISE(ROLLBACK)";
+            return rusqlite::Error::SqliteFailure(*code, Some(reason.into()));
+        }
         let is_denied = match &error {
             rusqlite::Error::SqliteFailure(error, _)
             | rusqlite::Error::SqlInputError { error, .. } => {
@@ -132,6 +143,12 @@ impl<'a> Transaction<'a> {
         self.state.keeps_change_count.set(true);
     }
 
+    /// Returns whether this call has dropped a view, which a binding's cached statements may still read.
+    #[doc(hidden)]
+    pub fn has_dropped_view(&self) -> bool {
+        self.state.has_dropped_view.get()
+    }
+
     /// Returns the one value that a binding keeps with this connection.
     #[doc(hidden)]
     pub fn get_attachment<S: Default + Send + 'static>(&self) -> &'a S {
@@ -145,6 +162,7 @@ impl<'a> Deref for Transaction<'a> {
 
     fn deref(&self) -> &Self::Target {
         self.state.is_private.set(true);
+        self.state.has_raw_access.set(true);
         self.raw
     }
 }

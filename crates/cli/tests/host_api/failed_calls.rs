@@ -1,0 +1,307 @@
+//! A call that fails, misses a page or is cancelled leaves nothing behind, or the generation stops.
+
+use std::ptr::null_mut;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use pagegate::rusqlite::config::DbConfig;
+use pagegate::rusqlite::{self, ffi};
+use pagegate::{
+    CallError, ConnectionSetup, Database, Error, Host, OpenOptions, StopReason, Transaction,
+};
+use pagegate_protocol::admin::Fault;
+
+use crate::support::{TestCluster, UNTIL_CLEARED, await_with_timeout};
+use crate::{build_seed_sql, query_value, run_durably, submit_sql, try_sql};
+
+/// Gives the connection state that a new one would lack.
+const MAKE_PRIVATE: &str = "PRAGMA recursive_triggers = ON";
+const STAGING_SCHEMA: &str =
+    "CREATE TABLE item (value); CREATE TEMP TABLE staged (value); INSERT INTO staged VALUES (5)";
+const MOVE_STAGED_ROWS: &str = "INSERT INTO item SELECT value FROM staged; DELETE FROM staged";
+
+async fn create_database(host: &Host, name: &str, sql: &str) -> Database {
+    let mut db = host.open_or_create(name).await.unwrap();
+    run_durably(&mut db, sql).await;
+    db
+}
+
+/// Runs `sql` as a script that then fails.
+async fn run_failing_script(db: &mut Database, sql: &str) {
+    let gated = try_sql(db, &format!("{sql}; SELECT absent")).await.unwrap();
+    let error = gated.durable().await.unwrap().unwrap_err();
+    assert!(error.to_string().contains("absent"), "{sql}: {error}");
+}
+
+async fn assert_state_lost(db: &Database, context: &str) {
+    let result = submit_sql(db, "SELECT 1").await;
+    let is_expected = matches!(result, Err(Error::Stopped(StopReason::ConnectionStateLost)));
+    assert!(is_expected, "{context}: {result:?}");
+}
+
+/// `ALTER TABLE` reloads the schema, ignores a failed read of `sqlite_stat1`, and rewrites the rows
+/// after SQLite has rolled the transaction back.
+#[tokio::test(flavor = "multi_thread")]
+async fn miss_that_sqlite_ignores_leaves_no_change_for_the_next_run() {
+    let schema = "CREATE TABLE player (id INTEGER PRIMARY KEY, obsolete, gold, gems);
+        INSERT INTO player VALUES (1, 'x', 100, 5); CREATE TABLE replay (bytes);
+        WITH s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 1000)
+        INSERT INTO replay SELECT randomblob(3000) FROM s;
+        ANALYZE; INSERT INTO replay SELECT randomblob(3000) FROM replay";
+    let query = "SELECT format('%s %s', gold, gems) FROM player";
+    let cluster = TestCluster::start().await;
+    let first_host = cluster.connect_host().await;
+    let host = cluster.connect_host_with(|config| {
+        (config.page_cache_mib, config.local_file_limit_mib) = (1, 0);
+    });
+    let host = host.await;
+    for (name, preparation) in [("shared", ""), ("private", MAKE_PRIVATE)] {
+        drop(create_database(&first_host, name, schema).await);
+        let mut db = host.open(name).await.unwrap();
+        run_durably(&mut db, preparation).await;
+        query_value::<i64>(&mut db, "SELECT sum(length(hex(bytes))) FROM replay").await;
+        assert_eq!(query_value::<String>(&mut db, query).await, "100 5");
+        let sql = "ALTER TABLE player DROP COLUMN obsolete";
+        let gated = db.repeatable_transaction(|tx| tx.execute_batch(sql)).await.unwrap();
+        gated.durable().await.unwrap().unwrap();
+        run_durably(&mut db, "UPDATE player SET gold = gold + 1").await;
+        let mut db = first_host.open(name).await.unwrap();
+        assert_eq!(query_value::<String>(&mut db, query).await, "101 5", "{name}");
+    }
+}
+
+/// A nested statement that is retried, as R*Tree's is, must not succeed after the rollback.
+#[tokio::test(flavor = "multi_thread")]
+async fn read_after_a_miss_fails_and_a_private_connection_never_misses() {
+    let cluster = TestCluster::start().await;
+    drop(create_database(&cluster.connect_host().await, "room", &build_seed_sql(3000)).await);
+    let scan = |tx: &Transaction<'_>| tx.query_row("SELECT max(payload) FROM item", [], |_| Ok(()));
+    for is_private in [false, true] {
+        let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
+        let mut db = host.open("room").await.unwrap();
+        run_durably(&mut db, if is_private { "CREATE TEMP TABLE note (id)" } else { "" }).await;
+        let miss_count = AtomicUsize::new(0);
+        let call = db.repeatable_transaction(|tx| {
+            let fetched_page_count = host.get_statistics().fetched_page_count;
+            let result = scan(tx);
+            if result.is_err() {
+                miss_count.fetch_add(1, Relaxed);
+                let retry = tx.query_row("SELECT count(*) FROM sqlite_schema", [], |_| Ok(()));
+                miss_count.fetch_add(1000 * usize::from(retry.is_ok()), Relaxed);
+            }
+            result.map(|()| host.get_statistics().fetched_page_count - fetched_page_count)
+        });
+        assert_eq!(call.await.unwrap().durable().await.unwrap(), Ok(0), "the call blocked");
+        let expected = if is_private { 0..1 } else { 1..1000 };
+        assert!(expected.contains(&miss_count.load(Relaxed)), "{is_private}: {miss_count:?}");
+    }
+}
+
+/// `integrity_check` continues after a failed read.
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_that_ignores_failed_reads_waits_for_one_timeout() {
+    let cluster = TestCluster::start().await;
+    drop(create_database(&cluster.connect_host().await, "room", &build_seed_sql(20_000)).await);
+    let host = cluster.connect_host_with(|config| {
+        (config.prefetch_mib_per_s, config.durability_timeout) = (0, Duration::from_secs(2));
+    });
+    let db = host.await.open("room").await.unwrap();
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    let call = db.transaction(|tx| tx.query_row("PRAGMA integrity_check(9999)", [], |_| Ok(())));
+    let result = await_with_timeout("the check", call).await;
+    assert!(matches!(result, Err(Error::Stopped(StopReason::DurabilityTimeout))), "{result:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn page_that_never_arrives_for_a_local_copy_stops_the_generation() {
+    let cluster = TestCluster::start().await;
+    drop(create_database(&cluster.connect_host().await, "room", &build_seed_sql(3000)).await);
+    let host = cluster.connect_host_with(|config| {
+        (config.prefetch_mib_per_s, config.durability_timeout) = (0, Duration::from_secs(2));
+    });
+    let db = host.await.open("room").await.unwrap();
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    let result = pagegate::binding::request_lease(&db).await.unwrap().make_local().await;
+    assert!(matches!(result, Err(Error::Stopped(StopReason::DurabilityTimeout))), "{result:?}");
+}
+
+/// The open write delays the autocommit until it is closed, which discards the commit's error.
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_behind_an_open_blob_or_pragma_fails_the_call() {
+    const INSERT_ORPHAN: &str = "INSERT INTO gift VALUES (999)";
+    let schema = "PRAGMA auto_vacuum = INCREMENTAL; CREATE TABLE player (id INTEGER PRIMARY KEY, gold, image);
+        CREATE TABLE gift (recipient REFERENCES player DEFERRABLE INITIALLY DEFERRED);
+        INSERT INTO player VALUES (1, 100, zeroblob(4));
+        CREATE TABLE dropped AS SELECT zeroblob(50000); DROP TABLE dropped";
+    let insertions: [fn(&Transaction<'_>) -> rusqlite::Result<usize>; 2] = [
+        // SAFETY: the connection is open, and the handle is closed once.
+        |tx| unsafe {
+            let [schema, table, column] = [c"main", c"player", c"image"].map(|it| it.as_ptr());
+            let mut blob = null_mut();
+            ffi::sqlite3_blob_open(tx.handle(), schema, table, column, 1, 1, &raw mut blob);
+            let result = tx.execute(INSERT_ORPHAN, []);
+            ffi::sqlite3_blob_close(blob);
+            result
+        },
+        |tx| {
+            let mut statement = tx.prepare("PRAGMA incremental_vacuum")?;
+            let mut rows = statement.raw_query();
+            rows.next()?;
+            tx.execute(INSERT_ORPHAN, [])
+        },
+    ];
+    let cluster = TestCluster::start().await;
+    let mut db = create_database(&cluster.connect_host().await, "room", schema).await;
+    for insert in insertions {
+        let call = db.execute(move |tx| {
+            tx.execute("UPDATE player SET gold = gold - 10", [])?;
+            assert_eq!(insert(tx), Ok(1));
+            Ok::<_, rusqlite::Error>(())
+        });
+        let result = call.durable().await;
+        assert!(matches!(result, Err(CallError::RolledBack(_))), "{result:?}");
+        assert_eq!(query_value::<i64>(&mut db, "SELECT gold FROM player").await, 100);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_script_leaves_nothing_in_a_connection_without_earlier_state() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let setup = ConnectionSetup::new(|connection| {
+        connection.pragma_update(None, "secure_delete", true)?;
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_TRUSTED_SCHEMA, false).map(drop)
+    });
+    let schema = "CREATE TABLE item (name); CREATE INDEX bot ON item (name) WHERE name LIKE 'bot%'";
+    let cases = [
+        ("PRAGMA secure_delete = OFF", "PRAGMA secure_delete"),
+        ("PRAGMA automatic_index = OFF", "PRAGMA automatic_index"),
+        ("PRAGMA defer_foreign_keys = ON", "PRAGMA defer_foreign_keys"),
+        ("PRAGMA trusted_schema = OFF", "PRAGMA trusted_schema"),
+        ("PRAGMA case_sensitive_like = ON; CREATE TABLE guild (id)", "SELECT count(*) FROM item"),
+        ("CREATE TEMP TABLE staged (value)", "SELECT count(*) FROM temp.sqlite_schema"),
+        ("ATTACH '' AS other", "SELECT count(*) FROM pragma_database_list WHERE seq > 1"),
+    ];
+    for (script, query) in cases {
+        let settings = OpenOptions::new().create().connection_setup(&setup);
+        let mut db = host.open_with(script, settings).await.unwrap();
+        run_durably(&mut db, schema).await;
+        let expected = query_value::<i64>(&mut db, query).await;
+        run_failing_script(&mut db, script).await;
+        assert_eq!(query_value::<i64>(&mut db, query).await, expected, "{script}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_first_call_does_not_fix_the_layout() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let mut db = host.open_or_create("room").await.unwrap();
+    submit_sql(&db, "CREATE TABLE item (id); SELECT absent").durable().await.unwrap_err();
+    run_failing_script(&mut db, "PRAGMA page_size = 1024; CREATE TABLE item (id)").await;
+    submit_sql(&db, "CREATE TABLE item (id); SELECT absent").durable().await.unwrap_err();
+    run_durably(&mut db, "PRAGMA page_size = 8192; CREATE TABLE item (id)").await;
+    assert_eq!(query_value::<i64>(&mut db, "PRAGMA page_size").await, 8192);
+
+    let mut db = create_database(&host, "private", MAKE_PRIVATE).await;
+    run_failing_script(&mut db, "CREATE TABLE item (id)").await;
+    assert_state_lost(&db, "the first commit").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_script_keeps_earlier_state_or_stops_the_generation() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let schema = format!(
+        "{STAGING_SCHEMA}; ATTACH '' AS other; CREATE TABLE other.note (id);
+         CREATE TEMP TRIGGER copy AFTER INSERT ON main.item BEGIN SELECT 1; END"
+    );
+    let mut db = create_database(&host, "restored", &schema).await;
+    let query =
+        "SELECT format('%d %d %d', automatic_index, trusted_schema, (SELECT count(*) FROM staged))
+        FROM pragma_automatic_index, pragma_trusted_schema";
+    let distrust =
+        |tx: &Transaction<'_>| tx.set_db_config(DbConfig::SQLITE_DBCONFIG_TRUSTED_SCHEMA, false);
+    db.execute(distrust).durable().await.unwrap();
+    run_durably(&mut db, "DETACH other").await;
+    for script in [
+        "PRAGMA automatic_index = OFF; PRAGMA trusted_schema = ON",
+        "INSERT INTO item SELECT value FROM staged; VACUUM",
+        "BEGIN IMMEDIATE; INSERT INTO item VALUES (1); COMMIT",
+        &format!("BEGIN; {MOVE_STAGED_ROWS}"),
+    ] {
+        run_failing_script(&mut db, script).await;
+        assert_eq!(query_value::<String>(&mut db, query).await, "1 0 1", "{script}");
+    }
+    for (index, script) in [
+        MOVE_STAGED_ROWS,
+        "UPDATE staged SET value = 6",
+        "ALTER TABLE item RENAME TO renamed",
+        "INSERT INTO note VALUES (1)",
+        "DETACH other",
+        "PRAGMA secure_delete = ON",
+        "PRAGMA case_sensitive_like = ON",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let mut db = create_database(&host, &index.to_string(), &schema).await;
+        run_failing_script(&mut db, script).await;
+        assert_state_lost(&db, script).await;
+        let mut db = host.open(&index.to_string()).await.unwrap();
+        assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM item").await, 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn script_cannot_commit_to_an_attached_file_unnoticed() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let attach = format!("ATTACH '{}' AS local", cluster.get_scratch_path("local.db").display());
+    let schema = format!(
+        "{attach}; CREATE TABLE local.staged (value); INSERT INTO staged VALUES (5);
+         CREATE TABLE item (value)"
+    );
+    let mut db = create_database(&host, "room", &schema).await;
+    let result = try_sql(&mut db, &format!("{MOVE_STAGED_ROWS}; SELECT absent")).await;
+    assert!(matches!(result, Err(Error::Unsupported(_))), "{result:?}");
+    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM staged").await, 1);
+
+    let mut db = host.open("room").await.unwrap();
+    run_failing_script(&mut db, &format!("{attach}; DELETE FROM staged")).await;
+    assert_state_lost(&db, "a commit to a file").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_commit_of_a_temporary_table_stops_the_generation() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host_with(|config| config.database_backlog_mib = 1).await;
+    let mut db = create_database(&host, "room", STAGING_SCHEMA).await;
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    let large = submit_sql(&db, "INSERT INTO item VALUES (randomblob(2000000))").await.unwrap();
+    for (sql, stops) in [("INSERT INTO item VALUES (1)", false), (MOVE_STAGED_ROWS, true)] {
+        assert!(db.repeatable_transaction(|tx| tx.execute_batch(sql)).now_or_never().is_none());
+        assert_eq!(db.get_stop_reason(), stops.then_some(StopReason::ConnectionStateLost));
+    }
+    cluster.inject_fault(None, Fault::Clear).await;
+    large.durable().await.unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn barrier_does_not_report_the_error_of_another_database() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let first = create_database(&host, "first", "CREATE TABLE item (id)").await;
+    let second = create_database(&host, "second", "CREATE TABLE item (id)").await;
+    for _ in 0..3 {
+        first
+            .execute(|tx| Ok::<_, Error>(tx.execute_batch("SELECT secret").is_ok()))
+            .durable()
+            .await
+            .unwrap();
+        drop(second.execute(|_| Err::<(), _>(rusqlite::Error::InvalidQuery)));
+        let error = second.ticket().await.unwrap_err();
+        assert!(!error.to_string().contains("secret"), "{error}");
+    }
+}

@@ -1,0 +1,13 @@
+# An encrypted database was stored unreadable
+
+**Found by** the model tester of the `extension` report (find 4).
+
+**How it showed.** With SQLCipher, commits got durable tickets, and the exported file failed with "hmac check failed for pgno=1".
+
+**Cause.** To keep page 1 out of most commits, the file replaces the header's change counter with the stored one. It did so in ciphertext too.
+
+**Fix.** A commit whose first page lacks SQLite's magic string is refused with `Unsupported`. If pages have reserved space, as with a plaintext header or a checksum VFS, the counter stays as SQLite wrote it.
+
+**Cost.** Each commit of a database with reserved space includes page 1. SQLCipher's default format is refused.
+
+**Tests.** `page_with_reserved_space_is_stored_as_sqlite_wrote_it` and `commit_with_an_encrypted_header_is_refused`.

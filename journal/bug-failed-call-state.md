@@ -1,0 +1,20 @@
+# A failed call left state in its connection
+
+**Found by** earlier model reviews (temporary tables, a temporary trigger, the page size), and by the model tester of the `rust` report (finds 9, 12 and 15).
+
+**How it showed.** After a failed `execute` or a cancelled commit, a retry was durable without a row that had been staged in a temporary table. A temporary trigger no longer fired,
+a later `page_size` was ignored, and flags such as `secure_delete` stayed changed. Undoing `case_sensitive_like` made the schema malformed. One room's barrier quoted another room's error.
+
+**Cause.** The library discarded the main file's pages, and tried to undo a list of nine pragmas from a log of their assignments. Everything else stayed.
+
+**Fix.** The list is now one of what may stay open. After such a failure the connection is closed, so nothing remains. One with earlier state is kept only if the call changed nothing but the
+main file and eleven flags, whose real values are read when the script begins. Otherwise the generation stops with `ConnectionStateLost`. A commit to an attached file cannot be undone:
+it is refused once the script has written the database, and stops the generation if the script fails afterwards. A rolled-back schema change closes a shared connection too,
+and databases without a table share none, because the first table fixes the layout even if it is rolled back. Each script begins by clearing the connection's last error.
+
+**Cost.** A failed `execute` opens a new connection. One on a private connection first runs eleven pragmas. A program that continued after such a failure must reopen.
+
+**Not built.** Copying `temp` before each script would avoid the stop, at a cost proportional to its size for every statement of the shell.
+
+**Tests.** `host_api/failed_calls.rs`. The differential test's model now also restores `temp` after a failed script. Its checker accepts the new stop only after a failed script, in a generation that
+used `TEMP` or beside `case_sensitive_like`. `refused_commits_leave_no_trace_in_any_journal_or_locking_mode` sets `page_size` in a call before its refused `VACUUM`.

@@ -1,0 +1,22 @@
+# A valid database could not be opened again
+
+**Found by** the model tester of the `rust` report (find 4). An earlier model review had recorded that a malformed schema cannot be repaired. The `like` case follows from find 7 of the `extension` report.
+
+**How it showed.** The setup defined `power` with three arguments, and an index used it. Every later open failed with "database disk image is malformed".
+
+The model tester of the `clients1` report found the same cause behind a corrupt index (find 3): a setup with `case_sensitive_like` maintained a partial index with the other `LIKE`, which stock SQLite refuses.
+
+**Cause.** The library's own pragmas parsed the schema before the setup ran. SQLite tolerates an unknown function there, but not a known name with another number of arguments.
+
+**Fix.** If that parse fails, the pragmas run with `SQLITE_DBCONFIG_WRITABLE_SCHEMA`, under which SQLite skips what it cannot parse, and the schema is parsed again after any setup. A schema that is
+still malformed no longer fails the open: its statements report it, and `writable_schema` can repair it. The library defines its own `like` after the setup, and only if the setup has defined none,
+because an exact definition hid one for any number of arguments.
+
+After a call has turned `case_sensitive_like` off, the library defines its deterministic `like` again, so that the next parse accepts such an index.
+As on stock SQLite, a write that follows the pragma in the same call is not checked.
+
+**Alternative.** Running the setup first would still fail for the common setup that sets a pragma before it defines its functions.
+
+**Cost.** A second parse and one `PRAGMA function_list` for each connection with a setup.
+
+**Tests.** `schema_may_use_a_function_that_overloads_a_built_in_name`, `malformed_schema_can_be_opened_and_repaired`, `index_with_like_is_maintained_only_with_the_default_like` and `setup_may_define_like_for_any_number_of_arguments`.
