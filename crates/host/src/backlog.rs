@@ -7,12 +7,15 @@
 //! 2. The host's `used_bytes` is the sum of all grants and of the send queues.
 //! 3. It never exceeds the limit. Busy databases and long send queues stop at seven eighths of it.
 //!    Of the rest, quiet databases share one half, and short send queues have the other, so a full
-//!    backlog can always be sent.
+//!    backlog can always be sent. A commit of up to seven eighths is also admitted once all other
+//!    grants would fit the quiet databases' half, which they never leave while they commit.
 //! 4. Long send queues grow only while all queues hold at most half of the limit, so that many slow
 //!    nodes cannot take the budget of busy databases.
+//! 5. A granule shrinks as databases open, so that unused grants take half of that half.
 //!
 //! Lock order: account, then host.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -32,7 +35,8 @@ pub(crate) struct HostBacklog {
     limit_bytes: usize,
     busy_limit_bytes: usize,
     database_limit_bytes: usize,
-    granule_bytes: usize,
+    /// It follows `account_count`.
+    granule_bytes: AtomicUsize,
     account_count: AtomicUsize,
     pub refusal_count: AtomicU64,
     state: Mutex<HostState>,
@@ -43,6 +47,7 @@ struct HostState {
     used_bytes: usize,
     peak_bytes: usize,
     queued_bytes: usize,
+    served_waiter_count: u64,
     /// First-in, first-out for each [`Priority`].
     waiters: [VecDeque<(usize, oneshot::Sender<Grant>)>; 2],
 }
@@ -71,7 +76,7 @@ impl HostBacklog {
             limit_bytes,
             busy_limit_bytes: limit_bytes - limit_bytes / 8,
             database_limit_bytes,
-            granule_bytes: (limit_bytes >> 16).clamp(1, MAX_GRANULE_BYTES),
+            granule_bytes: AtomicUsize::new(1),
             account_count: AtomicUsize::new(0),
             refusal_count: AtomicU64::new(0),
             state: Mutex::default(),
@@ -117,6 +122,26 @@ impl HostBacklog {
         self.serve_waiters(state);
     }
 
+    /// Returns a function that tells whether the waiters have advanced since its previous call: one
+    /// was served, or the backlog is smaller than it was.
+    pub fn observe_progress(&self) -> impl FnMut() -> bool + Send {
+        let get_position = || {
+            let state = self.state.lock();
+            (state.served_waiter_count, Reverse(state.used_bytes))
+        };
+        let mut previous_position = get_position();
+        move || {
+            let position = get_position();
+            position > std::mem::replace(&mut previous_position, position)
+        }
+    }
+
+    fn set_account_count(&self, account_count: usize) {
+        let granule_bytes = self.get_reserve_bytes() / 4 / account_count.max(1);
+        let max_bytes = (self.limit_bytes >> 16).clamp(1, MAX_GRANULE_BYTES);
+        self.granule_bytes.store(granule_bytes.clamp(1, max_bytes), Relaxed);
+    }
+
     fn get_priority(&self, backlog_bytes: usize) -> Priority {
         let share_bytes = self.get_reserve_bytes() / self.account_count.load(Relaxed).max(1);
         let is_half_free = || {
@@ -132,7 +157,11 @@ impl HostBacklog {
     fn has_space(&self, state: &HostState, bytes: usize, priority: Priority) -> bool {
         let used_bytes = state.used_bytes + bytes;
         match priority {
-            Priority::Busy => used_bytes <= self.busy_limit_bytes,
+            Priority::Busy => {
+                used_bytes <= self.busy_limit_bytes
+                    || (state.used_bytes - state.queued_bytes <= self.get_reserve_bytes()
+                        && used_bytes <= self.limit_bytes)
+            }
             Priority::Quiet => {
                 used_bytes <= self.limit_bytes
                     && used_bytes - state.queued_bytes
@@ -186,6 +215,7 @@ impl HostBacklog {
                     break;
                 }
                 state.add_used_bytes(bytes);
+                state.served_waiter_count += u64::from(bytes > 0);
                 let waiter = state.waiters[priority as usize].pop_front();
                 served.extend(waiter.map(|(_, sender)| (bytes, sender)));
             }
@@ -221,7 +251,7 @@ struct AccountState {
 
 impl Account {
     pub fn new(host: Arc<HostBacklog>) -> Self {
-        host.account_count.fetch_add(1, Relaxed);
+        host.set_account_count(host.account_count.fetch_add(1, Relaxed) + 1);
         Self { host, state: Mutex::default(), released: Notify::new() }
     }
 
@@ -253,7 +283,7 @@ impl Account {
         let used_bytes = state.used_bytes - held_bytes + bytes;
         if used_bytes > state.granted_bytes {
             let missing_bytes = used_bytes - state.granted_bytes;
-            let grant_bytes = missing_bytes.max(self.host.granule_bytes);
+            let grant_bytes = missing_bytes.max(self.host.granule_bytes.load(Relaxed));
             if !self.host.try_take(grant_bytes, self.host.get_priority(used_bytes)) {
                 return false;
             }
@@ -300,8 +330,9 @@ impl Account {
         if std::mem::take(&mut state.has_waiter) {
             self.released.notify_waiters();
         }
-        if state.granted_bytes - state.used_bytes >= 2 * self.host.granule_bytes {
-            self.return_grants(state, self.host.granule_bytes);
+        let granule_bytes = self.host.granule_bytes.load(Relaxed);
+        if state.granted_bytes - state.used_bytes >= 2 * granule_bytes {
+            self.return_grants(state, granule_bytes);
         }
     }
 
@@ -314,7 +345,7 @@ impl Account {
     pub fn close(&self) {
         let mut state = self.state.lock();
         if !std::mem::replace(&mut state.is_closed, true) {
-            self.host.account_count.fetch_sub(1, Relaxed);
+            self.host.set_account_count(self.host.account_count.fetch_sub(1, Relaxed) - 1);
             state.used_bytes = 0;
             self.return_grants(state, 0);
         }

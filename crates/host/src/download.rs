@@ -65,7 +65,7 @@ pub(crate) async fn download_database<T: Send + 'static>(
 }
 
 /// Returns the state of `name` at a durable head, and a node that holds it.
-async fn query_existing_state(
+pub(crate) async fn query_existing_state(
     store: &StoreClient,
     name: &DatabaseName,
 ) -> Result<(NodeId, LogState), Error> {

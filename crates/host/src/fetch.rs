@@ -1,11 +1,14 @@
 //! Fetches absent pages from the store. The task that asked for the pages installs them, so the
-//! flusher thread never waits for a database's lock or for the local disk.
+//! flusher thread never waits for a database's lock or for the local disk. If that task is cancelled,
+//! one of the host continues its fetch, and the next miss waits for it instead of asking again.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Instant;
 
 use pagegate_protocol::{FetchedPage, Page, count_pages};
 use pagegate_replication::client::ReadPriority;
+use tokio::sync::watch;
 
 use crate::cache::PageCache;
 use crate::error::Error;
@@ -18,6 +21,26 @@ pub(crate) const REQUEST_PAGE_COUNT: usize = 128;
 /// The pages that [`LocalGeneration::fetch_all_pages`] requests in one round trip: 16 MiB.
 const BULK_PAGE_COUNT: usize = 4096;
 
+type Fetch = Pin<Box<dyn Future<Output = Result<(), Error>> + Send>>;
+
+/// Passes an unfinished fetch to the host's runtime.
+struct DetachmentGuard<'a> {
+    generation: &'a LocalGeneration,
+    fetch: Option<Fetch>,
+}
+
+impl Drop for DetachmentGuard<'_> {
+    fn drop(&mut self) {
+        let Some(fetch) = self.fetch.take().filter(|_| self.generation.check_running().is_ok())
+        else {
+            return;
+        };
+        let (sender, receiver) = watch::channel(());
+        *self.generation.detached_fetch.lock() = Some(receiver);
+        self.generation.get_runtime().handle.spawn(async move { drop((fetch.await, sender)) });
+    }
+}
+
 impl LocalGeneration {
     /// Fetches `page_index` and the pages that are likely to be needed next, after `miss_count`
     /// earlier misses of the same transaction. `plan_read_ahead` returns at most its second argument
@@ -29,6 +52,10 @@ impl LocalGeneration {
         plan_read_ahead: impl Fn(&PageCache, usize) -> Vec<u32>,
     ) -> Result<(), Error> {
         let _timer = WaitTimer::new(&self.turn_waits.pages_us);
+        let detached_fetch = self.detached_fetch.lock().clone();
+        if let Some(mut fetch) = detached_fetch {
+            drop(fetch.changed().await);
+        }
         self.wait_for_burst(page_index).await;
         let is_congested = self.context.miss_latency.is_congested();
         let (pages, min_flushed, request_sequence) = {
@@ -49,6 +76,25 @@ impl LocalGeneration {
             }
             (pages, cache.get_eviction_sequence(), cache.get_sequence())
         };
+        let generation = self.clone();
+        let fetch = Box::pin(async move {
+            let sequences = (min_flushed, request_sequence);
+            generation.fetch_and_install(page_index, pages, sequences, is_congested).await
+        });
+        let mut guard = DetachmentGuard { generation: self, fetch: None };
+        let result = guard.fetch.insert(fetch).await;
+        guard.fetch = None;
+        result
+    }
+
+    /// Fetches `pages` for the miss of `page_index`.
+    async fn fetch_and_install(
+        self: &Arc<Self>,
+        page_index: u32,
+        pages: Vec<u32>,
+        (min_flushed, request_sequence): (u64, u64),
+        is_congested: bool,
+    ) -> Result<(), Error> {
         // The missed page is installed last, so that the others cannot evict it.
         let requests = pages.chunks(REQUEST_PAGE_COUNT);
         let responses: Vec<_> = requests

@@ -16,7 +16,7 @@ use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{DatabaseName, Generation, LogState, Timeline};
 use pagegate_replication::client::{StopReason, compute_commit_charge};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, mpsc, oneshot};
+use tokio::sync::{OnceCell, mpsc, oneshot, watch};
 
 use crate::backlog::Reservation;
 use crate::cache::PageCache;
@@ -75,6 +75,8 @@ pub struct LocalGeneration {
     pub(crate) is_closing: AtomicBool,
     has_abandoned_call: AtomicBool,
     call_failures: Arc<CallFailures>,
+    /// The fetch whose caller was cancelled. Its sender is dropped when it has installed its pages.
+    pub(crate) detached_fetch: Mutex<Option<watch::Receiver<()>>>,
     close_result: OnceCell<Result<(), StopReason>>,
     name: DatabaseName,
     /// The log after this generation's start record.
@@ -101,6 +103,7 @@ impl LocalGeneration {
             is_closing: AtomicBool::new(false),
             has_abandoned_call: AtomicBool::new(false),
             call_failures: Arc::default(),
+            detached_fetch: Mutex::default(),
             close_result: OnceCell::new(),
             name,
             opened_state,
@@ -197,9 +200,8 @@ impl LocalGeneration {
     /// Waits for `bytes` of backlog, as far as `backlog_policy` and `durability_timeout` allow.
     /// Returns `None` if they end the wait. Cancel-safe.
     pub async fn reserve_backlog(&self, bytes: usize) -> Result<Option<Reservation>, Error> {
-        let StoreClient { config, runtime, .. } = &*self.context.store;
         self.writer.account.check_size(bytes)?;
-        if config.backlog_policy == BacklogPolicy::Refuse {
+        if self.get_config().backlog_policy == BacklogPolicy::Refuse {
             return Ok(None);
         }
         let _timer = WaitTimer::new(&self.turn_waits.backlog_us);
@@ -207,7 +209,7 @@ impl LocalGeneration {
         tokio::select! {
             biased;
             reason = self.wait_until_stopped() => Err(reason.into()),
-            result = runtime.apply_timeout(config.durability_timeout, reservation) => Ok(result.ok()),
+            result = self.context.store.wait_for_backlog(reservation) => Ok(result),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagegate_protocol::{DatabaseName, LogState, PAGE_SIZE};
 use pagegate_replication::client::{OpenMode, OpenRequest, StopReason};
@@ -83,7 +83,7 @@ impl Host {
         let (permit, revocation) = self.context.registry.begin_open()?;
         let mode = if creates { OpenMode::ExistingOrCreate } else { OpenMode::Existing };
         let request = OpenRequest { epoch, ..build_open_request(name.clone(), mode) };
-        let start_time = std::time::Instant::now();
+        let start_time = Instant::now();
         let result = tokio::select! {
             biased;
             () = revocation => return Err(StopReason::Closed.into()),
@@ -102,13 +102,17 @@ impl Host {
         mut request: OpenRequest,
     ) -> Result<Arc<LocalGeneration>, Error> {
         let (store, name) = (&self.context.store, request.name.clone());
-        self.wait_for_pending_closes(&name).await;
-        let retained = self.local_files.take_retained(&name);
-        request.cached_head_hash = retained.as_ref().map(|(head_hash, _)| *head_hash);
+        let deadline = self.wait_for_pending_closes(&name).await?;
         let (copy, flusher) = self.prefetches.take_copy(&name).await.unzip();
+        // Retained pages may be few, and would keep the open from validating a complete copy.
+        let has_complete_copy =
+            copy.as_ref().is_some_and(|copy| copy.iter_absent_pages(0).next().is_none());
+        let retained = self.local_files.take_retained(&name).filter(|_| !has_complete_copy);
+        request.cached_head_hash = retained.as_ref().map(|(head_hash, _)| *head_hash);
         request.copy = copy.as_ref().map(PageCopy::get_version);
         let flusher = flusher.unwrap_or_else(|| store.select_flusher().clone());
-        let (writer, mut opened) = flusher.open(request, store.create_account()).await?;
+        let open = flusher.open(request, store.create_account());
+        let (writer, mut opened) = self.apply_deadline(deadline, open).await?;
 
         let local = match (retained, copy.zip(opened.changes.take())) {
             (Some((_, local)), _) if opened.is_cache_valid => local,
@@ -126,14 +130,34 @@ impl Host {
     }
 
     /// Waits for the generations of `name` that are being closed in the background, because an open
-    /// or a delete would fence them.
-    async fn wait_for_pending_closes(&self, name: &DatabaseName) {
+    /// or a delete would fence them. If there was one, it returns the end of the call's
+    /// `open_timeout`, of which that wait has used a part.
+    async fn wait_for_pending_closes(&self, name: &DatabaseName) -> Result<Option<Instant>, Error> {
+        let (end_time, mut deadline) = (Instant::now() + self.get_config().open_timeout, None);
         for generation in self.context.registry.list_generations(Some(name)) {
             if generation.is_closing.load(std::sync::atomic::Ordering::Acquire) {
-                let timeout = self.get_config().open_timeout;
-                let _ = self.get_runtime().apply_timeout(timeout, generation.start_close()).await;
+                deadline = Some(end_time);
+                let close = async {
+                    drop(generation.start_close().await);
+                    Ok(())
+                };
+                self.apply_deadline(deadline, close).await?;
             }
         }
+        Ok(deadline)
+    }
+
+    async fn apply_deadline<T>(
+        &self,
+        deadline: Option<Instant>,
+        future: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let Some(deadline) = deadline else { return future.await };
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        self.get_runtime().apply_timeout(timeout, future).await.unwrap_or_else(|_| {
+            let reason = "open_timeout passed during or after this host's close of the database";
+            Err(Error::Unavailable(reason.into()))
+        })
     }
 
     /// Copies the pages of `name` to the local files, and keeps them current until an open on this
@@ -168,11 +192,12 @@ impl Host {
     /// Fences the owner and deletes the database, unless its scheduler epoch is above `epoch`.
     pub async fn delete(&self, name: DatabaseName, epoch: Option<u64>) -> Result<(), Error> {
         let store = self.get_store()?;
-        self.wait_for_pending_closes(&name).await;
+        let deadline = self.wait_for_pending_closes(&name).await?;
         self.discard_local_state(&name);
         let request = OpenRequest { epoch, ..build_open_request(name.clone(), OpenMode::Delete) };
         let flusher = store.select_flusher();
-        let (writer, _) = flusher.open(request, store.create_account()).await?;
+        let open = flusher.open(request, store.create_account());
+        let (writer, _) = self.apply_deadline(deadline, open).await?;
         drop(writer);
         // The nodes free the space once the close has reached one of them. A reply on the same
         // connection shows that it has, so the process may exit. The delete is durable regardless.

@@ -1,6 +1,6 @@
 //! The generations of a host that have not been closed, and what a drain has to report.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use pagegate_protocol::{DatabaseName, Generation};
@@ -8,9 +8,6 @@ use pagegate_replication::client::StopReason;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
-
-/// Bounds the names that are kept for the next drain.
-const MAX_UNREPORTED_LOSS_COUNT: usize = 1 << 16;
 
 pub(crate) struct Registry<T> {
     state: Mutex<State<T>>,
@@ -20,7 +17,7 @@ pub(crate) struct Registry<T> {
 struct State<T> {
     generations: FxHashMap<DatabaseName, Vec<(Generation, Weak<T>)>>,
     /// The closed generations that lost a call, for as long as no caller has been told.
-    unreported_losses: BTreeMap<DatabaseName, Generation>,
+    unreported_losses: BTreeSet<(DatabaseName, Generation)>,
     started_drain_count: u64,
     finished_drain_count: u64,
 }
@@ -36,7 +33,7 @@ impl<T> Registry<T> {
     pub fn new() -> Self {
         let state = State {
             generations: FxHashMap::default(),
-            unreported_losses: BTreeMap::new(),
+            unreported_losses: BTreeSet::new(),
             started_drain_count: 0,
             finished_drain_count: 0,
         };
@@ -79,17 +76,14 @@ impl<T> Registry<T> {
         if entries.is_empty() {
             state.generations.remove(name);
         }
-        if has_lost_calls && state.unreported_losses.len() < MAX_UNREPORTED_LOSS_COUNT {
-            state.unreported_losses.entry(name.clone()).or_insert(generation);
+        if has_lost_calls {
+            state.unreported_losses.insert((name.clone(), generation));
         }
     }
 
     /// Records that a caller has been told of the loss of `generation`.
     pub fn mark_loss_reported(&self, name: &DatabaseName, generation: Generation) {
-        let losses = &mut self.state.lock().unreported_losses;
-        if losses.get(name) == Some(&generation) {
-            losses.remove(name);
-        }
+        self.state.lock().unreported_losses.remove(&(name.clone(), generation));
     }
 
     /// Returns the generations of `name`, or all.
@@ -111,12 +105,48 @@ impl<T> Registry<T> {
 
 impl<T> DrainGuard<'_, T> {
     pub fn take_unreported_losses(&self) -> Vec<DatabaseName> {
-        std::mem::take(&mut self.0.state.lock().unreported_losses).into_keys().collect()
+        let losses = std::mem::take(&mut self.0.state.lock().unreported_losses);
+        losses.into_iter().map(|(name, _)| name).collect()
     }
 }
 
 impl<T> Drop for DrainGuard<'_, T> {
     fn drop(&mut self) {
         self.0.state.lock().finished_drain_count += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn record_loss(registry: &Registry<()>, name: &DatabaseName, counter: u64) -> Generation {
+        let generation = Generation { counter, ..Generation::default() };
+        let (permit, _) = registry.begin_open().unwrap();
+        registry.register(permit, name, generation, &Arc::new(())).unwrap();
+        registry.unregister(name, generation, true);
+        generation
+    }
+
+    #[test]
+    fn report_of_one_generation_keeps_the_loss_of_another() {
+        let (registry, name) = (Registry::new(), "room".parse().unwrap());
+        for reported_index in 0..2 {
+            let generations = [1, 2].map(|counter| record_loss(&registry, &name, counter));
+            registry.mark_loss_reported(&name, generations[reported_index]);
+            assert_eq!(
+                registry.begin_drain().take_unreported_losses(),
+                std::slice::from_ref(&name)
+            );
+        }
+    }
+
+    #[test]
+    fn any_number_of_losses_is_kept() {
+        let registry = Registry::new();
+        for index in 0..70_000 {
+            record_loss(&registry, &index.to_string().parse().unwrap(), 1);
+        }
+        assert_eq!(registry.begin_drain().take_unreported_losses().len(), 70_000);
     }
 }

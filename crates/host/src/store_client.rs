@@ -146,6 +146,20 @@ impl StoreClient {
         Arc::new(Account::new(self.backlog.clone()))
     }
 
+    /// Awaits `reservation`, which keeps its position among the waiters. Returns `None` once they
+    /// have not advanced for `durability_timeout`.
+    pub async fn wait_for_backlog<T>(&self, reservation: impl Future<Output = T>) -> Option<T> {
+        let (mut reservation, mut has_advanced) =
+            (std::pin::pin!(reservation), self.backlog.observe_progress());
+        loop {
+            let wait = self.runtime.apply_timeout(self.config.durability_timeout, &mut reservation);
+            let result = wait.await.ok();
+            if result.is_some() || !has_advanced() {
+                return result;
+            }
+        }
+    }
+
     /// Waits until a file of `file_size` bytes may be held in memory. A file above the bound waits
     /// until it is the only one.
     pub async fn reserve_file_memory(&self, file_size: u64) -> impl Send + 'static + use<> {

@@ -3,16 +3,19 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagegate_protocol::{DatabaseName, PAGE_SIZE, Request, patch};
-use pagegate_replication::client::{OpenMode, StopReason, compute_commit_charge};
+use pagegate_replication::client::{
+    OpenMode, OpenRequest, Opened, StopReason, compute_commit_charge,
+};
 
 use crate::cache::LocalPages;
+use crate::download::query_existing_state;
 use crate::error::Error;
-use crate::flusher_thread::{FlusherThread, build_open_request};
+use crate::flusher_thread::{FlusherThread, Writer, build_open_request};
 use crate::metrics::CallTiming;
-use crate::query::query_latest_state;
+use crate::query::query_database;
 use crate::store_client::StoreClient;
 use crate::ticket::Ticket;
 
@@ -37,22 +40,14 @@ pub(crate) async fn upload_database(
     let encode = move || read_image().map(|image| encode_image(image, local));
     let EncodedFile { file_size, mut patches, mut local } =
         store.runtime.run_blocking(encode).await?;
-    let (account, charge) = (store.create_account(), compute_commit_charge(patches.len()));
-    account.check_size(charge)?;
+    let charge = compute_commit_charge(patches.len());
+    store.create_account().check_size(charge)?;
 
     let flusher = store.select_flusher();
-    // The open would fence the owner of an existing database.
-    let (state, ()) = tokio::join!(
-        query_latest_state(store, flusher, &name),
-        wait_for_members(store, flusher, &name)
-    );
-    if state?.exists {
-        return Err(Error::AlreadyExists(name));
-    }
-    let request = build_open_request(name.clone(), OpenMode::Import);
-    let (writer, opened) = flusher.open(request, account).await?;
+    wait_for_members(store, flusher, &name).await;
+    let (writer, opened) = open_absent_database(store, flusher, &name).await?;
     let reservation = writer.account.reserve(charge);
-    if store.runtime.apply_timeout(store.config.durability_timeout, reservation).await.is_err() {
+    if store.wait_for_backlog(reservation).await.is_none() {
         store.backlog.refusal_count.fetch_add(1, Relaxed);
         return Err(Error::Refused);
     }
@@ -68,6 +63,44 @@ pub(crate) async fn upload_database(
         local.retain(name, position.hash);
     }
     Ok(())
+}
+
+/// Starts the generation of an import, without fencing an owner of `name`. That generation is the
+/// lowest above the promises that a query has seen, so a rival that creates the database later
+/// outranks it.
+async fn open_absent_database(
+    store: &StoreClient,
+    flusher: &Arc<FlusherThread>,
+    name: &DatabaseName,
+) -> Result<(Writer, Box<Opened>), Error> {
+    let deadline = Instant::now() + store.config.open_timeout;
+    loop {
+        let (may_exist, promised) = query_database(store, flusher, name, |votes, _| {
+            let states = votes.iter_quorums().next()?.map(|(_, state)| state);
+            let latest = states.iter().max_by_key(|state| state.log.head.get_rank())?;
+            let promised = votes.iter_quorums().flatten().map(|(_, state)| state.promised).max()?;
+            Some((latest.log.exists, promised))
+        })
+        .await?;
+        // The latest log may end in the last record of an import that is later lost.
+        if may_exist {
+            match query_existing_state(store, name).await {
+                Ok(_) => return Err(Error::AlreadyExists(name.clone())),
+                Err(Error::NotFound(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let request = OpenRequest {
+            epoch: Some(promised.epoch),
+            // The counter in between belongs to `OpenMode::Recover`.
+            counter_hint: promised.counter.saturating_add(2),
+            ..build_open_request(name.clone(), OpenMode::Import)
+        };
+        match flusher.open(request, store.create_account()).await {
+            Err(Error::Unavailable(_)) if Instant::now() < deadline => {}
+            result => return result,
+        }
+    }
 }
 
 /// Waits until each connected member of the shard of `name` has read what `flusher` sent it earlier.

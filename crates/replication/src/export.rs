@@ -27,7 +27,7 @@ use crate::quorum::find_durable_head;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReplicaState {
     pub log: LogState,
-    promised: Generation,
+    pub promised: Generation,
     /// The index up to which a host declared the log durable.
     durable_index: u64,
 }

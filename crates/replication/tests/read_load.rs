@@ -33,6 +33,9 @@ struct Network {
     read_count: usize,
     hot_read_count: usize,
     opened_count: usize,
+    /// The unanswered requests for a confirmation, as node, nonce and token.
+    confirm_requests: Vec<(NodeId, u64, u64)>,
+    confirmed_tokens: Vec<u64>,
     /// The token and the time of each completed read.
     completions_ms: Vec<(u64, u64)>,
 }
@@ -84,6 +87,10 @@ impl ClientOutput for Network {
                     ));
                     continue;
                 }
+                Request::Confirm { generation, token, .. } => {
+                    self.confirm_requests.push((node, generation.nonce, *token));
+                    continue;
+                }
                 _ => continue,
             };
             self.votes.push_back((node, reply));
@@ -94,6 +101,7 @@ impl ClientOutput for Network {
         match event {
             Event::Opened(_) => self.opened_count += 1,
             Event::Pages { token, .. } => self.completions_ms.push((token, self.now_ms)),
+            Event::Confirmed { token } => self.confirmed_tokens.push(token),
             event => panic!("unexpected {event:?}"),
         }
     }
@@ -244,4 +252,32 @@ fn a_miss_goes_before_the_prefetches_that_wait() {
     host.run_until_complete();
     assert!(host.get_max_latency_ms(500..600) < 3 * LATENCY_MS);
     assert_eq!(host.count_repeated_reads(), 0);
+}
+
+#[test]
+fn a_read_that_waits_for_earlier_ones_beyond_the_timeout_succeeds() {
+    let mut host = Host::start(100, true);
+    (0..18_000).for_each(|index| host.start_read(index % 100, ReadPriority::Miss));
+    host.run_until_complete();
+    let timeout_ms = ClientOptions::default().durability_timeout.as_millis() as u64;
+    assert!(host.get_max_latency_ms(0..2) > timeout_ms);
+}
+
+#[test]
+fn confirmations_in_a_stall_share_requests_that_were_sent_after_their_calls() {
+    let mut host = Host::start(1, true);
+    for token in 1..=5000 {
+        let now = Duration::from_millis(host.network.now_ms);
+        host.client.confirm_ownership(get_session(0), token, now, &mut host.network);
+        host.run_millisecond();
+    }
+    assert!(host.network.confirm_requests.len() <= 3 * 21);
+    for expected_count in [1, 5000] {
+        for (node, nonce, token) in std::mem::take(&mut host.network.confirm_requests) {
+            let incarnations = Incarnations { config_epoch: 1, slots: [1; 4] };
+            host.network.votes.push_back((node, Reply::Confirmed { nonce, token, incarnations }));
+        }
+        host.run_millisecond();
+        assert!(host.network.confirmed_tokens.iter().copied().eq(1..=expected_count));
+    }
 }

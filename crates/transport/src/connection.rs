@@ -145,7 +145,7 @@ impl Connector {
         Ok(Self { config, path_probes: Arc::default() })
     }
 
-    /// Returns when the certificate for new connections expires. It waits at most 50 ms for the file.
+    /// Returns when the certificate for new connections expires. It waits at most 1 s for the file.
     pub fn get_expiry(&self) -> SystemTime {
         self.config.get_expiry()
     }

@@ -354,3 +354,25 @@ async fn import_waits_for_a_slow_member_and_completes_without_a_paused_or_dead_o
     host.import(&path, "dead").await.unwrap();
     assert_eq!(host.list().await.unwrap().len(), 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_that_loses_to_a_create_leaves_its_owner_running() {
+    let cluster = TestCluster::start().await;
+    let (host, path) = (cluster.connect_host().await, cluster.get_scratch_path("source.db"));
+    drop(create_source(&path, "PRAGMA page_size = 4096"));
+    // The import waits for this member.
+    cluster.inject_fault(Some(2), Fault::SetLatency("1s".parse().unwrap())).await;
+    let (rival, mut round) = (cluster.connect_host().await, 0);
+    wait_until("a create precedes an import", async || {
+        round += 1;
+        let name = format!("room-{round}");
+        let create = async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            rival.open_or_create(&name).await.unwrap()
+        };
+        let (result, owner) = tokio::join!(host.import(&path, &name), create);
+        owner.confirm_ownership().await.unwrap();
+        matches!(result, Err(Error::AlreadyExists(_)))
+    })
+    .await;
+}

@@ -4,7 +4,7 @@ use pagegate::{Error, Host, HostConfig, OpenOptions, Outcome, OutputGate, StopRe
 use pagegate_protocol::admin::Fault;
 
 use crate::support::{TIMEOUT, TestCluster, UNTIL_CLEARED, await_with_timeout, wait_until};
-use crate::{build_seed_sql, query_value, run_durably, try_sql};
+use crate::{build_seed_sql, query_value, run_durably, submit_sql, try_sql};
 
 const INSERT_ROW: &str = "INSERT INTO item (payload) VALUES (x'00')";
 const COUNT_ROWS: &str = "SELECT count(*) FROM item";
@@ -180,4 +180,78 @@ async fn invalid_configuration_and_foreign_credential_are_reported() {
     table["nodes"] = other_table["nodes"].clone();
     let error = Host::connect(load_config(table.to_string()).unwrap()).await.unwrap_err();
     assert!(matches!(error, Error::Connect(_)), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_behind_a_close_has_one_timeout() {
+    let cluster = TestCluster::start().await;
+    let host = cluster
+        .connect_host_with(|config| {
+            (config.open_timeout, config.durability_timeout) = (Duration::from_secs(5), TIMEOUT);
+        })
+        .await;
+    let mut db = host.open_or_create("room").await.unwrap();
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    let gated = try_sql(&mut db, &build_seed_sql(1)).await.unwrap();
+    drop(db);
+    let error = host.open("room").await.unwrap_err();
+    assert!(error.is_retryable() && error.to_string().contains("close"), "{error}");
+    cluster.inject_fault(None, Fault::Clear).await;
+    gated.durable().await.unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_that_fails_for_its_epoch_has_not_created_the_database() {
+    let cluster = TestCluster::start_with(|it| it.latency = "2ms..10ms".parse().unwrap()).await;
+    let hosts = [cluster.connect_host().await, cluster.connect_host().await];
+    let race_opens = async |index: u64| {
+        let name = format!("room-{index}");
+        let create = hosts[0].open_with(&name, OpenOptions { create: true, epoch: Some(1) });
+        let open = async {
+            tokio::time::sleep(Duration::from_millis(index % 16)).await;
+            hosts[1].open_with(&name, OpenOptions { create: false, epoch: Some(2) }).await
+        };
+        let (created, opened) = tokio::join!(create, open);
+        assert!(!matches!(created, Err(Error::StaleEpoch { .. })) || opened.is_err(), "{name}");
+    };
+    for first_index in (0..400).step_by(16) {
+        futures_util::future::join_all((first_index..first_index + 16).map(&race_opens)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commits_wait_beyond_the_timeout_in_a_backlog_that_drains() {
+    let cluster = TestCluster::start_with(|it| it.latency = "25ms".parse().unwrap()).await;
+    let host = cluster
+        .connect_host_with(|config| {
+            (config.host_backlog_mib, config.durability_timeout) = (1, Duration::from_secs(5));
+            config.flusher_thread_count = 1;
+        })
+        .await;
+    let mut databases = Vec::new();
+    for index in 0..24 {
+        databases.push(host.open_or_create(&format!("room-{index}")).await.unwrap());
+    }
+    let calls: Vec<_> = databases.iter().map(|db| submit_sql(db, &build_seed_sql(600))).collect();
+    for call in calls {
+        call.durable().await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pages_of_a_cancelled_call_are_installed() {
+    let cluster = TestCluster::start().await;
+    let mut owner = cluster.connect_host().await.open_or_create("room").await.unwrap();
+    run_durably(&mut owner, &build_seed_sql(4000)).await;
+    let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
+    let mut db = host.open("room").await.unwrap();
+    let fetched_count = host.get_statistics().fetched_page_count;
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    let sql = "SELECT sum(length(hex(payload))) FROM item";
+    let call = db.repeatable_transaction(|tx| tx.query_row(sql, [], |row| row.get::<_, i64>(0)));
+    assert!(tokio::time::timeout(Duration::from_secs(2), call).await.is_err());
+    cluster.inject_fault(None, Fault::Clear).await;
+    let has_pages = async || host.get_statistics().fetched_page_count > fetched_count;
+    wait_until("the pages are installed", has_pages).await;
+    assert_eq!(query_value::<i64>(&mut db, sql).await, 8_000_000);
 }

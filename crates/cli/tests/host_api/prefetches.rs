@@ -117,3 +117,17 @@ async fn prefetch_reports_why_it_failed() {
     cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
     assert!(matches!(successor.prefetch("room").await, Err(Error::Unavailable(_))));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prefetched_copy_is_used_instead_of_the_few_pages_of_an_earlier_open() {
+    let cluster = TestCluster::start().await;
+    let ((_host, owner), successor) =
+        (create_room(&cluster).await, connect_successor(&cluster).await);
+    owner.close().await.unwrap();
+    successor.open("room").await.unwrap().close().await.unwrap();
+    let _prefetch = successor.prefetch("room").await.unwrap();
+    let mut db = successor.open("room").await.unwrap();
+    let fetched_count = successor.get_statistics().fetched_page_count;
+    assert_eq!(load_items(&mut db).await.len(), ROW_COUNT);
+    assert_eq!(successor.get_statistics().fetched_page_count, fetched_count);
+}

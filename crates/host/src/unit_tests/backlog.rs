@@ -102,3 +102,27 @@ proptest! {
         prop_assert_eq!(host.get_free_bytes(), MIB);
     }
 }
+
+#[test]
+fn commit_of_the_largest_size_is_admitted_beside_quiet_databases() {
+    let host = HostBacklog::new(64 * MIB, 16 * MIB);
+    let [large, busy, quiet] = std::array::from_fn(|_| Account::new(host.clone()));
+    assert!(busy.try_reserve(0, 8 * MIB) && quiet.try_reserve(0, 1000));
+    assert!(host.try_charge_queue(1000, true));
+    let mut reservation = Box::pin(large.reserve(56 * MIB));
+    assert!(poll_once(&mut reservation).is_pending());
+    busy.release(8 * MIB);
+    assert!(poll_once(&mut reservation).is_ready());
+    assert!(quiet.try_reserve(0, 100_000) && host.try_charge_queue(MIB, true));
+}
+
+#[test]
+fn unused_grants_of_many_databases_leave_the_backlog_free() {
+    let host = HostBacklog::new(64 * MIB, 16 * MIB);
+    let accounts: Vec<_> = (0..40_000).map(|_| Account::new(host.clone())).collect();
+    for account in &accounts {
+        assert!(account.try_reserve(0, 1800));
+        account.release(1800);
+    }
+    assert!(64 * MIB - host.get_free_bytes() <= host.get_reserve_bytes() / 2);
+}

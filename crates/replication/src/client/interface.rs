@@ -83,8 +83,9 @@ pub enum OpenMode {
     Existing,
     /// Creates an empty database if none exists.
     ExistingOrCreate,
-    /// Fails if the database exists. It exists from the session's first commit on. The open fences
-    /// an owner even when it fails, so the caller queries first.
+    /// Fails if the database exists. It exists from the session's first commit on. The open would
+    /// fence an owner even when it fails, so the caller queries first, and it never retries above a
+    /// rival's promise.
     Import,
     /// Deletes the database; fails if it does not exist, or if `OpenRequest::epoch` is below its
     /// epoch. It also cancels an interrupted import, whose chunks hold disk space. The caller

@@ -183,8 +183,7 @@ impl Client {
         output: &mut impl ClientOutput,
     ) {
         self.update(id, output, |session, window, output| {
-            let deadline = now.saturating_add(window.options.durability_timeout);
-            session.reads.add_page_read(token, request, deadline);
+            session.reads.add_page_read(token, request);
             session.advance(false, window, now, output)
         });
         self.send_reads(now, output);

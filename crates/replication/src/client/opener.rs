@@ -79,6 +79,8 @@ pub(super) struct Opener {
     only_if_exists: bool,
     /// The first attempt that sent a record which deletes the database.
     first_delete: Option<Generation>,
+    /// Whether an attempt has sent a record which creates the database.
+    may_have_created: bool,
     phase: Phase,
     attempt_deadline: Duration,
     deadline: Duration,
@@ -108,6 +110,7 @@ impl Opener {
             attempt: 0,
             only_if_exists: matches!(request.mode, OpenMode::Existing | OpenMode::Delete),
             first_delete: None,
+            may_have_created: false,
             phase: Phase::Preparing {
                 votes: Box::new(route.create_votes()),
                 next_send: Duration::ZERO,
@@ -224,12 +227,20 @@ impl Opener {
                 (false, None)
             }
             (OpenMode::Existing | OpenMode::Delete | OpenMode::Recover { .. }, false) => {
-                (false, Some(OpenError::NotFound))
+                // `NotFound` means that nothing has changed, but the promises have raised the epoch.
+                let error = match self.request.epoch {
+                    Some(epoch) if epoch > state.head.generation.epoch => OpenError::Timeout(
+                        format!("it raised the epoch to {epoch}, and then found no database"),
+                    ),
+                    _ => OpenError::NotFound,
+                };
+                (false, Some(error))
             }
         };
         if self.request.mode == OpenMode::Delete && (state.exists || ends_with_chunk) {
             self.first_delete.get_or_insert(self.generation);
         }
+        self.may_have_created |= exists && !state.exists;
         self.only_if_exists = false;
         let head = state.head.position;
         let is_owner = !matches!(self.request.mode, OpenMode::Delete | OpenMode::Recover { .. });
@@ -336,11 +347,17 @@ impl Opener {
         now: Duration,
         output: &mut impl ClientOutput,
     ) -> OpenStep {
+        if self.request.mode == OpenMode::Import && promised > self.generation {
+            let reason = format!("the rival open {promised} replaced it");
+            return OpenStep::Finish(Event::OpenFailed(OpenError::Timeout(reason)));
+        }
         if let Some(requested) = self.request.epoch.filter(|epoch| *epoch < promised.epoch) {
             let mut error = OpenError::StaleEpoch { requested, current: promised.epoch };
             if self.first_delete.is_some() {
                 // The rival may have adopted the record that deletes the database.
                 error = OpenError::Timeout(format!("the delete's outcome is unknown: {error}"));
+            } else if self.may_have_created {
+                error = OpenError::Timeout(format!("it may have created the database: {error}"));
             }
             return OpenStep::Finish(Event::OpenFailed(error));
         }

@@ -7,7 +7,7 @@ use pagegate_protocol::{
     FetchedPage, Incarnations, PAGE_SIZE, PageSelection, Request, compute_checksum,
 };
 
-use super::flusher::Flusher;
+use super::flusher::{Flusher, Window};
 use super::read_scheduler::{ReadId, ReadScheduler};
 use super::route::Route;
 use super::{ClientOutput, Event, ReadRequest, TICK_INTERVAL};
@@ -29,23 +29,28 @@ struct PageRead {
     enqueue_time: Option<Duration>,
     /// The slots that have refused it since it last waited.
     refusal_mask: u8,
-    deadline: Duration,
+    /// `None` until the scheduler first releases it. Before that it waits only for the host: for
+    /// earlier reads or for the flush, which have their own timeouts.
+    deadline: Option<Duration>,
     last_problem: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Confirmation {
+    /// The later callers that it answers too. All of them asked before it was first sent.
+    shared_tokens: Vec<u64>,
     /// `None` until the request is sent in the route's epoch.
     votes: Option<Votes<()>>,
     next_send: Duration,
     deadline: Duration,
 }
 
-/// The requests in progress, by token.
+/// The requests in progress.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Reads {
     page_reads: BTreeMap<u64, PageRead>,
-    confirmations: BTreeMap<u64, Confirmation>,
+    /// The one in flight and the next, with their tokens, so that a stall cannot multiply the resends.
+    confirmations: Vec<(u64, Confirmation)>,
 }
 
 impl Reads {
@@ -53,16 +58,20 @@ impl Reads {
         self.page_reads.is_empty() && self.confirmations.is_empty()
     }
 
-    pub fn add_page_read(&mut self, token: u64, request: ReadRequest, deadline: Duration) {
-        let enqueue_time = Some(Duration::ZERO);
+    pub fn add_page_read(&mut self, token: u64, request: ReadRequest) {
+        let (enqueue_time, deadline) = (Some(Duration::ZERO), None);
         let read =
             PageRead { request, enqueue_time, refusal_mask: 0, deadline, last_problem: None };
         self.page_reads.insert(token, read);
     }
 
     pub fn add_confirmation(&mut self, token: u64, deadline: Duration) {
-        let confirmation = Confirmation { votes: None, next_send: Duration::ZERO, deadline };
-        self.confirmations.insert(token, confirmation);
+        if let Some((_, next)) = self.confirmations.get_mut(1) {
+            return next.shared_tokens.push(token);
+        }
+        let (shared_tokens, votes, next_send) = Default::default();
+        self.confirmations
+            .push((token, Confirmation { shared_tokens, votes, next_send, deadline }));
     }
 
     /// Forgets what refers to slots, after a change of the route. Any node answers a page read.
@@ -70,7 +79,7 @@ impl Reads {
         for read in self.page_reads.values_mut() {
             read.refusal_mask = 0;
         }
-        for confirmation in self.confirmations.values_mut() {
+        for (_, confirmation) in &mut self.confirmations {
             (confirmation.votes, confirmation.next_send) = (None, Duration::ZERO);
         }
     }
@@ -93,14 +102,14 @@ impl Reads {
                 scheduler.enqueue(ReadId { nonce: generation.nonce, token }, read.request.priority);
             }
         }
-        for (&token, confirmation) in &mut self.confirmations {
-            if now >= confirmation.next_send {
-                confirmation.next_send = now + RETRY_INTERVAL;
-                let votes = confirmation.votes.get_or_insert_with(|| route.create_votes());
-                let is_missing = |slot| votes.get_current(slot).is_none();
-                let request = Request::Confirm { database, config_epoch, generation, token };
-                route.send_where(is_missing, &request, output);
-            }
+        if let Some(&mut (token, ref mut confirmation)) = self.confirmations.first_mut()
+            && now >= confirmation.next_send
+        {
+            confirmation.next_send = now + RETRY_INTERVAL;
+            let votes = confirmation.votes.get_or_insert_with(|| route.create_votes());
+            let is_missing = |slot| votes.get_current(slot).is_none();
+            let request = Request::Confirm { database, config_epoch, generation, token };
+            route.send_where(is_missing, &request, output);
         }
     }
 
@@ -110,11 +119,12 @@ impl Reads {
         &mut self,
         id: ReadId,
         (route, flusher): (&Route, &Flusher),
-        scheduler: &mut ReadScheduler,
+        Window { reads: scheduler, options, .. }: &mut Window,
         now: Duration,
         output: &mut impl ClientOutput,
     ) {
         let Some(read) = self.page_reads.get_mut(&id.token) else { return };
+        read.deadline.get_or_insert(now.saturating_add(options.durability_timeout));
         let nodes = route.get_nodes();
         let first = ((id.nonce >> 12).wrapping_add(id.token) % nodes.len() as u64) as usize;
         let slots = (first..first + nodes.len()).map(|slot| slot % nodes.len());
@@ -160,23 +170,25 @@ impl Reads {
         slot: usize,
         token: u64,
         incarnations: Incarnations,
-    ) -> Option<Event> {
-        let votes = self.confirmations.get_mut(&token)?.votes.as_mut()?;
+    ) -> Option<impl Iterator<Item = Event> + use<>> {
+        let (_, confirmation) = self.confirmations.first_mut().filter(|(it, _)| *it == token)?;
+        let votes = confirmation.votes.as_mut()?;
         votes.insert(slot, (), incarnations);
         votes.iter_quorums().next()?;
-        self.confirmations.remove(&token);
-        Some(Event::Confirmed { token })
+        let tokens = [token].into_iter().chain(self.confirmations.remove(0).1.shared_tokens);
+        Some(tokens.map(|token| Event::Confirmed { token }))
     }
 
     /// Removes the page reads that are past their deadline, and returns their failures.
     pub fn remove_expired(&mut self, now: Duration) -> impl Iterator<Item = Event> {
-        self.page_reads.extract_if(.., move |_, read| now >= read.deadline).map(|(token, read)| {
+        let is_expired = move |read: &PageRead| read.deadline.is_some_and(|time| now >= time);
+        self.page_reads.extract_if(.., move |_, read| is_expired(read)).map(|(token, read)| {
             let reason = read.last_problem.unwrap_or_else(|| "no replica answered".to_owned());
             Event::FetchFailed { token, reason }
         })
     }
 
     pub fn has_expired_confirmation(&self, now: Duration) -> bool {
-        self.confirmations.values().any(|confirmation| now >= confirmation.deadline)
+        self.confirmations.iter().any(|(_, confirmation)| now >= confirmation.deadline)
     }
 }

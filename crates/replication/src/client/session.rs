@@ -270,9 +270,8 @@ impl Session {
                 }
             }
             (Reply::Confirmed { token, incarnations, .. }, ..) => {
-                if let Some(event) = self.reads.handle_confirmed(slot, token, incarnations) {
-                    output.emit(self.id, event);
-                }
+                let events = self.reads.handle_confirmed(slot, token, incarnations);
+                events.into_iter().flatten().for_each(|event| output.emit(self.id, event));
             }
             (Reply::Unavailable { token, reason, .. }, ..) => {
                 self.handle_failure(node, slot, Some(token), &reason);
@@ -308,13 +307,7 @@ impl Session {
                 return self.advance(false, window, now, output);
             }
             (true, None, Some(flusher)) => {
-                self.reads.send_page_read(
-                    id,
-                    (&self.route, flusher),
-                    &mut window.reads,
-                    now,
-                    output,
-                );
+                self.reads.send_page_read(id, (&self.route, flusher), window, now, output);
             }
             _ => {}
         }
