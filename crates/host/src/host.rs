@@ -12,6 +12,7 @@ use crate::cache::{LocalFiles, LocalPages, MemoryBudget, PageCache};
 use crate::catalog::{self, DatabaseInfo, DatabaseStatus};
 use crate::config::HostConfig;
 use crate::download::{self, PageIterator};
+use crate::epoch_open::{apply_deadline, open_in_epoch};
 use crate::error::Error;
 use crate::flusher_thread::build_open_request;
 use crate::generation::{GenerationContext, LocalGeneration};
@@ -111,8 +112,7 @@ impl Host {
         request.cached_head_hash = retained.as_ref().map(|(head_hash, _)| *head_hash);
         request.copy = copy.as_ref().map(PageCopy::get_version);
         let flusher = flusher.unwrap_or_else(|| store.select_flusher().clone());
-        let open = flusher.open(request, store.create_account());
-        let (writer, mut opened) = self.apply_deadline(deadline, open).await?;
+        let (writer, mut opened) = open_in_epoch(store, &flusher, request, deadline).await?;
 
         let local = match (retained, copy.zip(opened.changes.take())) {
             (Some((_, local)), _) if opened.is_cache_valid => local,
@@ -141,23 +141,10 @@ impl Host {
                     drop(generation.start_close().await);
                     Ok(())
                 };
-                self.apply_deadline(deadline, close).await?;
+                apply_deadline(&self.context.store, deadline, close).await?;
             }
         }
         Ok(deadline)
-    }
-
-    async fn apply_deadline<T>(
-        &self,
-        deadline: Option<Instant>,
-        future: impl Future<Output = Result<T, Error>>,
-    ) -> Result<T, Error> {
-        let Some(deadline) = deadline else { return future.await };
-        let timeout = deadline.saturating_duration_since(Instant::now());
-        self.get_runtime().apply_timeout(timeout, future).await.unwrap_or_else(|_| {
-            let reason = "open_timeout passed during or after this host's close of the database";
-            Err(Error::Unavailable(reason.into()))
-        })
     }
 
     /// Copies the pages of `name` to the local files, and keeps them current until an open on this
@@ -196,8 +183,7 @@ impl Host {
         self.discard_local_state(&name);
         let request = OpenRequest { epoch, ..build_open_request(name.clone(), OpenMode::Delete) };
         let flusher = store.select_flusher();
-        let open = flusher.open(request, store.create_account());
-        let (writer, _) = self.apply_deadline(deadline, open).await?;
+        let (writer, _) = open_in_epoch(store, flusher, request, deadline).await?;
         drop(writer);
         // The nodes free the space once the close has reached one of them. A reply on the same
         // connection shows that it has, so the process may exit. The delete is durable regardless.

@@ -10,6 +10,7 @@ mod call_failures;
 mod catalog;
 mod config;
 mod download;
+mod epoch_open;
 mod error;
 mod executor;
 mod fetch;

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_protocol::{DatabaseName, Incarnations, LogState, NodeId, Reply, Request, ShardId};
+use pagegate_protocol::{
+    DatabaseName, Generation, Incarnations, LogState, NodeId, Reply, Request, ShardId,
+};
 use pagegate_replication::Votes;
 use pagegate_replication::export::ReplicaState;
 
@@ -96,6 +98,21 @@ pub(crate) async fn query_latest_state(
     query_database(store, flusher, name, |votes, _| {
         let logs = votes.iter_quorums().next()?.map(|(_, state)| &state.log);
         logs.into_iter().max_by_key(|log| log.head.get_rank()).cloned()
+    })
+    .await
+}
+
+/// Returns whether `name` exists in the state of [`query_latest_state`], and the highest generation
+/// that a replica of that quorum has promised.
+pub(crate) async fn query_existence(
+    store: &StoreClient,
+    flusher: &Arc<FlusherThread>,
+    name: &DatabaseName,
+) -> Result<(bool, Generation), Error> {
+    query_database(store, flusher, name, |votes, _| {
+        let states = votes.iter_quorums().next()?.map(|(_, state)| state);
+        let latest = states.iter().max_by_key(|state| state.log.head.get_rank())?;
+        Some((latest.log.exists, states.iter().map(|state| state.promised).max()?))
     })
     .await
 }

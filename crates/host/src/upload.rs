@@ -15,7 +15,7 @@ use crate::download::query_existing_state;
 use crate::error::Error;
 use crate::flusher_thread::{FlusherThread, Writer, build_open_request};
 use crate::metrics::CallTiming;
-use crate::query::query_database;
+use crate::query::query_existence;
 use crate::store_client::StoreClient;
 use crate::ticket::Ticket;
 
@@ -75,13 +75,7 @@ async fn open_absent_database(
 ) -> Result<(Writer, Box<Opened>), Error> {
     let deadline = Instant::now() + store.config.open_timeout;
     loop {
-        let (may_exist, promised) = query_database(store, flusher, name, |votes, _| {
-            let states = votes.iter_quorums().next()?.map(|(_, state)| state);
-            let latest = states.iter().max_by_key(|state| state.log.head.get_rank())?;
-            let promised = votes.iter_quorums().flatten().map(|(_, state)| state.promised).max()?;
-            Some((latest.log.exists, promised))
-        })
-        .await?;
+        let (may_exist, promised) = query_existence(store, flusher, name).await?;
         // The latest log may end in the last record of an import that is later lost.
         if may_exist {
             match query_existing_state(store, name).await {

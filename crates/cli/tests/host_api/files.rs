@@ -376,3 +376,56 @@ async fn import_that_loses_to_a_create_leaves_its_owner_running() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_that_reached_one_replica_does_not_make_its_name_exist() {
+    let cluster = TestCluster::start().await;
+    let path = cluster.get_scratch_path("source.db");
+    let sql = "CREATE TABLE item (payload); INSERT INTO item VALUES (randomblob(45000))";
+    Connection::open(&path).unwrap().execute_batch(sql).unwrap();
+    let partition_node = async |index, hosts, peers: &[u32]| {
+        let nodes = peers.iter().copied().map(NodeId).collect();
+        let fault = Fault::Partition { hosts, nodes, duration: UNTIL_CLEARED };
+        cluster.inject_fault(Some(index), fault).await;
+    };
+    let connect = async || {
+        cluster
+            .connect_host_with(|config| {
+                (config.host_backlog_mib, config.flusher_thread_count) = (8, 1);
+                config.open_timeout = Duration::from_secs(5);
+            })
+            .await
+    };
+    let (mut round, host) = (0, connect().await);
+    wait_until("only node 0 has the commit of an import", async || {
+        round += 1;
+        cluster.inject_fault(None, Fault::Clear).await;
+        let (importer, name) = (connect().await, format!("room-{round}"));
+        // A waiter holds the import between its open and its commit, if the import counts as busy.
+        let mut quiet_databases = Vec::new();
+        for index in 0..60 {
+            quiet_databases.push(importer.open_or_create(&format!("quiet-{index}")).await.unwrap());
+        }
+        let options = OpenOptions { create: true, epoch: None };
+        let open = || SharedDatabase::open(&importer, "other".parse().unwrap(), options).unwrap();
+        let mut file = tokio::task::block_in_place(open).open_file();
+        file.write(4096, &vec![1; 6900 << 10]).unwrap();
+        file.sync(false, || false).unwrap();
+        drop(crate::submit_sql(&quiet_databases[0], &build_seed_sql(1000)));
+        tokio::time::sleep(Duration::from_secs(round)).await;
+        let cut_off = async {
+            tokio::time::sleep(Duration::from_secs(round)).await;
+            partition_node(0, false, &[1, 2]).await;
+            partition_node(1, true, &[]).await;
+            partition_node(2, true, &[]).await;
+            drop(file);
+            tokio::time::sleep(Duration::from_secs(round)).await;
+        };
+        tokio::select! { _ = importer.import(&path, &name) => {}, () = cut_off => {} }
+        partition_node(1, false, &[]).await;
+        host.get_database_status(&name).await.is_ok()
+    })
+    .await;
+    let result = host.import(&path, &format!("room-{round}")).await;
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+}

@@ -201,7 +201,7 @@ async fn open_behind_a_close_has_one_timeout() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn open_that_fails_for_its_epoch_has_not_created_the_database() {
+async fn rejected_open_neither_creates_the_database_nor_raises_its_epoch() {
     let cluster = TestCluster::start_with(|it| it.latency = "2ms..10ms".parse().unwrap()).await;
     let hosts = [cluster.connect_host().await, cluster.connect_host().await];
     let race_opens = async |index: u64| {
@@ -213,6 +213,9 @@ async fn open_that_fails_for_its_epoch_has_not_created_the_database() {
         };
         let (created, opened) = tokio::join!(create, open);
         assert!(!matches!(created, Err(Error::StaleEpoch { .. })) || opened.is_err(), "{name}");
+        if matches!(opened, Err(Error::NotFound(_))) {
+            hosts[0].open_with(&name, OpenOptions { create: true, epoch: Some(1) }).await.unwrap();
+        }
     };
     for first_index in (0..400).step_by(16) {
         futures_util::future::join_all((first_index..first_index + 16).map(&race_opens)).await;

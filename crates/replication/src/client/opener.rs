@@ -227,14 +227,7 @@ impl Opener {
                 (false, None)
             }
             (OpenMode::Existing | OpenMode::Delete | OpenMode::Recover { .. }, false) => {
-                // `NotFound` means that nothing has changed, but the promises have raised the epoch.
-                let error = match self.request.epoch {
-                    Some(epoch) if epoch > state.head.generation.epoch => OpenError::Timeout(
-                        format!("it raised the epoch to {epoch}, and then found no database"),
-                    ),
-                    _ => OpenError::NotFound,
-                };
-                (false, Some(error))
+                (false, Some(OpenError::NotFound))
             }
         };
         if self.request.mode == OpenMode::Delete && (state.exists || ends_with_chunk) {

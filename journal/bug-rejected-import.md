@@ -1,0 +1,12 @@
+# A rejected import is wrong, or fences the owner
+
+**Found by** the model tester of the `history` report, finds 2 and 4. An import got `AlreadyExists` for a database that then did not exist. Another got it rightly, and had fenced the owner.
+
+**Cause.** The answer came from the latest log of a quorum, whose last record may be lost. That query also preceded a wait of up to 5 s, and the open then took its counter from the clock, and retried above any rival.
+
+**Fix.** `AlreadyExists` needs a durable head, as an export finds it. The import queries after its wait, opens with the lowest generation above the promises that it saw, and queries again if it is
+rejected, so a rival's create outranks it. Letting the open decide, as suggested, would fence a busy owner. A conditional `Prepare` would change the wire and leave the race.
+
+**Cost.** One more round trip for each import. While the last record of an earlier import is undecided, an import waits, or fails as unavailable.
+
+**Tests.** `import_that_reached_one_replica_does_not_make_its_name_exist` and `import_that_loses_to_a_create_leaves_its_owner_running`. Both scripts pass.

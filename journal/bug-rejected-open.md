@@ -1,0 +1,14 @@
+# An open that fails as "not applied" creates the database or raises its epoch
+
+**Found by** the model tester of the `history` report, find 5, with a create in epoch 1 beside an open in epoch 2.
+
+**Cause.** `StaleEpoch` was also reported after a start record that creates. And a replica that had just received the create promised epoch 2, although the other two then answered `NotFound`.
+
+**Fix.** The first case is an unknown outcome, `Unavailable`. An open or delete with an epoch first queries, and decides a name that is absent in the epoch that it already has. If a database that the query or
+a prefetch found turns out to be absent, the outcome is unknown too.
+
+**Failed attempt.** Reporting an unknown outcome only after the opener had adopted a log left 24 of 300 names raised: the opener finishes on two replies, and never sees the third replica's promise.
+
+**Cost.** One more round trip for a delete with an epoch, and for an open with an epoch that neither may create nor follows a prefetch.
+
+**Test.** `rejected_open_neither_creates_the_database_nor_raises_its_epoch`. The tester's script passes.
