@@ -71,6 +71,58 @@ async fn failed_release_prints_no_row_and_names_its_cause() {
 }
 
 #[tokio::test]
+async fn transaction_on_two_attached_files_names_its_cause() {
+    let cluster = TestCluster::start().await;
+    let [first_path, second_path] = ["a.db", "b.db"].map(|name| cluster.get_scratch_path(name));
+    let input = format!(
+        "ATTACH {first_path:?} AS a; ATTACH {second_path:?} AS b;
+        BEGIN; CREATE TABLE a.t(x); CREATE TABLE b.t(x); COMMIT;"
+    );
+    let command = cluster.build_command(&["sql", "room", "--create"]).with_input(&input);
+    command.expect_failure("two databases").await;
+}
+
+#[tokio::test]
+async fn utf16_input_names_its_cause() {
+    let cluster = TestCluster::start().await;
+    let input: Vec<u8> = "\u{feff}SELECT 1;".encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let command = cluster.build_command(&["sql", "room", "--create"]).with_input(input);
+    command.expect_failure("UTF-16").await;
+}
+
+#[tokio::test]
+async fn row_without_columns_prints_no_line() {
+    let cluster = TestCluster::start().await;
+    let input = "PRAGMA auto_vacuum = INCREMENTAL; CREATE TABLE t AS SELECT zeroblob(50000);
+        DELETE FROM t; PRAGMA incremental_vacuum; PRAGMA freelist_count;";
+    assert_eq!(cluster.run_sql("room", input).await, "0\n");
+}
+
+/// The expected rows are those of the `sqlite3` shell 3.53.4.
+#[tokio::test]
+async fn series_equal_those_of_a_current_sqlite3_shell() {
+    let cluster = TestCluster::start().await;
+    let cases = [
+        ("(5, 1, -2)", "5 3 1"),
+        ("(5, 1, -2) ORDER BY value", "1 3 5"),
+        ("(1, 3) ORDER BY value DESC", "3 2 1"),
+        ("(1, 10, -3)", ""),
+        ("(1, NULL)", ""),
+        ("(7) ORDER BY value", "7 8 9 10"),
+        ("(1.5, ceil(5 / 2.0))", "1 2 3"),
+        ("('-1x', ' +1.9', 0.5)", "-1 0 1"),
+        ("(9223372036854775807, '9223372036854775808')", "9223372036854775807"),
+        ("(1, -9223372036854775808, -9223372036854775808)", "1 -9223372036854775807"),
+        ("(1, limits.n), (SELECT 1 AS n UNION SELECT 2) AS limits", "1 1 2"),
+    ];
+    for (source, expected) in cases {
+        let input = format!("SELECT value FROM generate_series{source} LIMIT 4");
+        let output = cluster.run_sql("room", &input).await;
+        assert_eq!(output.lines().collect::<Vec<_>>().join(" "), expected, "{source}");
+    }
+}
+
+#[tokio::test]
 async fn rows_wait_for_durability_but_statements_do_not() {
     let cluster = TestCluster::start().await;
     let mut shell = start_shell(&cluster).await;

@@ -6,6 +6,7 @@
 mod executor;
 mod printer;
 mod rows;
+mod series;
 mod splitter;
 
 use std::io::{self, IsTerminal};
@@ -24,7 +25,7 @@ pub async fn run_shell(config_path: &Path, name: &DatabaseName, create: bool) ->
     // These are the default and the table-valued function of the `sqlite3` shell.
     let setup = ConnectionSetup::new(|connection| {
         connection.pragma_update(None, "foreign_keys", false)?;
-        rusqlite::vtab::series::load_module(connection)
+        series::load_module(connection)
     });
     let options = OpenOptions { create, epoch: None }.connection_setup(&setup);
     let database = host.open_with(name, options).await;

@@ -8,7 +8,7 @@ use std::ptr::null_mut;
 
 use anyhow::{Result, anyhow};
 use pagegate::Transaction;
-use pagegate::binding::{explain_error, get_raw_handle};
+use pagegate::binding::{UNSUPPORTED_CODE, explain_error, get_raw_handle};
 use pagegate::rusqlite::{self, ffi};
 
 /// Runs the statements of `sql`, and appends one line for each row to `output`, with columns joined
@@ -32,7 +32,10 @@ pub fn execute_sql(
             if !statement.is_null() {
                 let (start, is_write) = (output.len(), ffi::sqlite3_stmt_readonly(statement) == 0);
                 while ffi::sqlite3_step(statement) == ffi::SQLITE_ROW {
-                    append_row(statement, output);
+                    // `PRAGMA incremental_vacuum` returns rows without columns.
+                    if ffi::sqlite3_column_count(statement) > 0 {
+                        append_row(statement, output);
+                    }
                 }
                 code = ffi::sqlite3_finalize(statement);
                 if code != ffi::SQLITE_OK && is_write {
@@ -40,7 +43,13 @@ pub fn execute_sql(
                 }
             }
             if code != ffi::SQLITE_OK {
-                let message = CStr::from_ptr(ffi::sqlite3_errmsg(handle)).to_string_lossy();
+                let message = match code {
+                    // The VFS has refused the super-journal of two attached files.
+                    UNSUPPORTED_CODE => {
+                        "a transaction that writes to two databases is not supported".into()
+                    }
+                    _ => CStr::from_ptr(ffi::sqlite3_errmsg(handle)).to_string_lossy(),
+                };
                 let error =
                     rusqlite::Error::SqliteFailure(ffi::Error::new(code), Some(message.into()));
                 return Err(anyhow!(explain_error(transaction, error).to_string()));

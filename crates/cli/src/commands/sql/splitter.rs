@@ -131,7 +131,10 @@ impl Splitter {
     fn take_statement(&mut self) -> Result<Option<Statement>> {
         let Some((start, line_number)) = self.start.take() else { return Ok(None) };
         let bytes = &self.buffer[start..self.offset];
-        ensure!(!bytes.contains(&0), "line {line_number}: the statement contains a NUL byte");
+        ensure!(
+            !bytes.contains(&0),
+            "line {line_number}: the statement contains a NUL byte, as UTF-16 text does; save the input as UTF-8"
+        );
         Ok(Some(Statement { line_number, text: bytes.to_vec() }))
     }
 }
