@@ -121,6 +121,8 @@ declare_routines! {
     55: fn exec(connection: *mut sqlite3, sql: *const c_char, callback: *const c_void,
         context: *const c_void, message: *const c_void) -> c_int;
     60: fn get_autocommit(connection: *mut sqlite3) -> c_int;
+    64: fn interrupt(connection: *mut sqlite3);
+    67: fn libversion_number() -> c_int;
     80: fn result_error(context: *mut sqlite3_context, message: *const c_char, length: c_int);
     82: fn result_int(context: *mut sqlite3_context, value: c_int);
     85: fn result_text(context: *mut sqlite3_context, text: *const c_char, length: c_int,

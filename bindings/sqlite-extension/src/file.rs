@@ -9,7 +9,7 @@ use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::ptr::{NonNull, null, null_mut};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use pagegate::Error;
 use pagegate::binding::{MainFile, SharedFile, SqliteHeader, finish_read};
@@ -17,6 +17,7 @@ use pagegate::rusqlite::ffi::{self, SQLITE_OK, sqlite3, sqlite3_file};
 
 use crate::error::SqlError;
 use crate::generation::SharedGeneration;
+use crate::process::run_blocking;
 use crate::registry::{self, ClusterId};
 use crate::target::Target;
 use crate::ticket::{GenerationToken, Ticket};
@@ -65,6 +66,8 @@ pub struct Binding {
     pub cluster_id: ClusterId,
     pub generation: Arc<SharedGeneration>,
     file: SharedFile,
+    /// See [`SharedGeneration::interrupt_lock_holders`].
+    pub is_locked: Arc<AtomicBool>,
     /// From the RESERVED lock until the commit or the rollback.
     write_transaction: Option<WriteTransaction>,
     /// Whether the generation counts `write_transaction` as an open deferred commit.
@@ -104,13 +107,17 @@ impl ConnectionFile {
         process::check_not_forked()?;
         let target = self.target.as_ref().map_err(SqlError::clone)?;
         let convert = |error| SqlError::from_error(&error, &target.name, ffi::SQLITE_CANTOPEN);
-        let (cluster_id, generation) = registry::open_generation(target).map_err(convert)?;
+        let (cluster_id, generation) =
+            run_blocking(|| registry::open_generation(target)).map_err(convert)?;
         let mut file = generation.database.open_file();
-        let header = file.read_header().map_err(convert)?;
+        let header = run_blocking(|| file.read_header()).map_err(convert)?;
+        // SAFETY: the pointer is set, and `drop` removes the connection before SQLite frees it.
+        let is_locked = unsafe { generation.add_connection(*self.connection) };
         self.initial_header = Some(header);
         self.binding = Some(Binding {
             cluster_id,
             file,
+            is_locked,
             generation,
             write_transaction: None,
             is_deferred_commit: false,
@@ -206,9 +213,11 @@ impl Binding {
         }
         // SAFETY: SQLite calls the file on the thread that holds the connection.
         unsafe {
+            let is_commit = |it: &WriteTransaction| it.is_explicit_commit(connection);
+            let is_explicit = api::get_autocommit(connection) == 0
+                || self.write_transaction.as_ref().is_some_and(is_commit);
             // Like stock SQLite on a full disk, a connection continues after the size limit.
-            let can_continue =
-                api::get_autocommit(connection) != 0 || matches!(error, Error::FileTooLarge);
+            let can_continue = !is_explicit || matches!(error, Error::FileTooLarge);
             let is_recoverable = can_continue && is_page_error_reported(connection);
             if !is_recoverable && !matches!(error, Error::Stopped(_)) {
                 self.failure = Some(sql_error.clone());
@@ -241,14 +250,15 @@ impl Binding {
         if !self.file.lock(level) {
             return Ok(ffi::SQLITE_BUSY);
         }
+        self.is_locked.store(true, SeqCst);
         if level == ffi::SQLITE_LOCK_SHARED
             && self.has_compiled_page_count.get()
             // SAFETY: SQLite calls the file on the thread that holds the connection.
             && unsafe { is_serializing(connection) }
         {
             let mut bytes = vec![0; self.file.get_size().saturating_sub(MIN_PAGE_SIZE) as usize];
-            let result = self.file.read(MIN_PAGE_SIZE, &mut bytes);
-            result.inspect_err(|_| self.file.unlock(ffi::SQLITE_LOCK_NONE))?;
+            let result = run_blocking(|| self.file.read(MIN_PAGE_SIZE, &mut bytes));
+            result.inspect_err(|_| self.unlock(ffi::SQLITE_LOCK_NONE))?;
             self.serialized_bytes = Some(bytes);
         }
         if level == ffi::SQLITE_LOCK_RESERVED && self.write_transaction.is_none() {
@@ -275,6 +285,12 @@ impl Binding {
             self.write_transaction = Some(transaction);
         }
         Ok(SQLITE_OK)
+    }
+
+    fn unlock(&mut self, level: c_int) {
+        self.serialized_bytes = None;
+        self.file.unlock(level);
+        self.is_locked.store(self.file.is_locked(), SeqCst);
     }
 
     fn begin_journal(&mut self, connection: *mut sqlite3) {
@@ -315,7 +331,7 @@ impl Binding {
             return Ok(SQLITE_OK);
         }
         self.generation.database.check_running()?;
-        let length = self.file.read(offset, buffer)?;
+        let length = run_blocking(|| self.file.read(offset, buffer))?;
         Ok(finish_read(buffer, length))
     }
 
@@ -325,7 +341,8 @@ impl Binding {
         busy_handler: Option<BusyHandler>,
         connection: *mut sqlite3,
     ) -> Result<c_int, Error> {
-        if !self.file.try_admit(writes_other_database)? && self.can_refuse_commit(connection)? {
+        let is_admitted = run_blocking(|| self.file.try_admit(writes_other_database))?;
+        if !is_admitted && self.can_refuse_commit(connection)? {
             self.file.sync(writes_other_database, || call_busy_handler(busy_handler))?;
         }
         Ok(SQLITE_OK)
@@ -334,7 +351,7 @@ impl Binding {
     /// Returns whether `SQLITE_BUSY` is safe now. Any other commit waits for the backlog.
     fn can_refuse_commit(&mut self, connection: *mut sqlite3) -> Result<bool, Error> {
         let Some(transaction) = &self.write_transaction else { return Ok(false) };
-        let header = self.file.read_header()?;
+        let header = run_blocking(|| self.file.read_header())?;
         // SAFETY: SQLite calls the file on the thread that holds the connection.
         unsafe {
             // A refusal of a returned result would stop the generation.
@@ -350,7 +367,8 @@ impl Binding {
             // The retry of a backup would miss the source's later changes. A statement that got
             // `SQLITE_BUSY` and was not reset looks like the one that commits, but every backup
             // changes the schema cookie. VACUUM does too, and cannot be left in that state.
-            let committed_header = self.generation.database.open_file().read_header()?;
+            let committed_header =
+                run_blocking(|| self.generation.database.open_file().read_header())?;
             let is_same_schema =
                 header[SCHEMA_COOKIE_RANGE] == committed_header[SCHEMA_COOKIE_RANGE];
             Ok(is_same_schema && has_running_write(connection)
@@ -411,8 +429,7 @@ impl MainFile for ConnectionFile {
         // SAFETY: the pointer of a bound file is valid until the file is closed.
         binding.record_rollback(unsafe { *connection });
         binding.end_write_transaction();
-        binding.serialized_bytes = None;
-        binding.file.unlock(level);
+        binding.unlock(level);
     }
 
     fn sync(&mut self, has_super_journal: bool) -> c_int {
@@ -428,7 +445,7 @@ impl MainFile for ConnectionFile {
         let code = self.run_operation(ffi::SQLITE_IOERR_COMMIT_ATOMIC, |binding, _| {
             // The connection's lock excludes other commits. One without a change has no sequence.
             let previous_sequence = binding.generation.database.get_committed();
-            binding.file.commit()?;
+            run_blocking(|| binding.file.commit())?;
             if binding.generation.database.get_committed() > previous_sequence {
                 binding.last_sequence = Some(previous_sequence + 1);
             }
@@ -489,6 +506,9 @@ impl Drop for ConnectionFile {
     fn drop(&mut self) {
         if process::is_forked() {
             std::mem::forget(self.binding.take());
+        } else if let Some(binding) = &self.binding {
+            // SAFETY: the pointer of a bound file is valid until the file is closed.
+            binding.generation.remove_connection(unsafe { *self.connection });
         }
     }
 }

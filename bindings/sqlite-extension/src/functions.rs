@@ -5,6 +5,7 @@ use std::ffi::{CStr, c_int};
 use std::ops::RangeInclusive;
 use std::ptr::null;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use pagegate::binding::SharedDatabase;
@@ -15,7 +16,11 @@ use crate::error::{SqlError, catch_panic};
 use crate::file::{Binding, ConnectionFile};
 use crate::registry::{self, Slot};
 use crate::ticket::{GenerationToken, Ticket};
+use crate::transaction::{has_running_keyword, has_running_write, has_several_running_statements};
 use crate::{api, process, target};
+
+/// From this version on, `SQLITE_DIRECTONLY` is known to apply to a `CHECK` constraint too.
+const GUARDED_CHECK_VERSION_NUMBER: c_int = 3_055_000;
 
 struct Function {
     name: &'static CStr,
@@ -192,6 +197,35 @@ impl Call<'_> {
         }
         Ok((name, slots.pop()))
     }
+
+    /// Runs `operation`, which may end a generation, on the slot of the first argument.
+    fn run_slot_operation(
+        &self,
+        operation: impl FnOnce(&Slot) -> Result<bool, Error> + Send,
+    ) -> Result<Value, SqlError> {
+        // SAFETY: the connection is open, and this thread holds it.
+        let (may_be_constraint, has_cursor) = unsafe {
+            let may_be_constraint = api::libversion_number() < GUARDED_CHECK_VERSION_NUMBER
+                && (has_running_write(self.connection)
+                    || has_running_keyword(self.connection, &["PRAGMA"]));
+            (may_be_constraint, has_several_running_statements(self.connection))
+        };
+        // Only a write or a pragma evaluates a constraint.
+        if may_be_constraint {
+            return Err(build_error(
+                "unsafe use of pagegate_reopen() or pagegate_close() while a write or a pragma is \
+                 running on the connection; call it in a SELECT of its own",
+            ));
+        }
+        let (name, slot) = self.resolve_name()?;
+        // An interrupt would fail this statement, although it has taken effect.
+        let own_flag = self.get_binding().map(|binding| &binding.is_locked);
+        let cleared_flag = own_flag.filter(|flag| !has_cursor && flag.swap(false, SeqCst));
+        let result = slot.map_or(Ok(false), |slot| process::run_blocking(|| operation(&slot)));
+        cleared_flag.inspect(|flag| flag.store(true, SeqCst));
+        registry::remove_unused_slots(&name);
+        result.map(Value::Boolean).map_err(convert_error(&name))
+    }
 }
 
 fn issue_ticket(call: &Call<'_>) -> Result<Value, SqlError> {
@@ -236,7 +270,7 @@ fn build_uri(call: &Call<'_>) -> Result<Value, SqlError> {
 fn wait_for_ticket(call: &Call<'_>) -> Result<Value, SqlError> {
     let (ticket, database) = call.resolve_ticket()?;
     let timeout = call.get_unsigned(1, "timeout_ms")?.map(Duration::from_millis);
-    let outcome = database.wait_for_outcome(ticket.id, timeout);
+    let outcome = process::run_blocking(|| database.wait_for_outcome(ticket.id, timeout));
     let convert_error = convert_error(database.get_name());
     let reason = match outcome.map_err(&convert_error)? {
         Outcome::Survived => return Ok(Value::Boolean(true)),
@@ -268,16 +302,10 @@ fn get_status(call: &Call<'_>) -> Result<Value, SqlError> {
 }
 
 fn reopen_database(call: &Call<'_>) -> Result<Value, SqlError> {
-    let (name, slot) = call.resolve_name()?;
     let epoch = call.get_unsigned(1, "epoch")?;
-    let result = slot.map_or(Ok(false), |slot| slot.reopen(epoch));
-    registry::remove_unused_slots(&name);
-    result.map(Value::Boolean).map_err(convert_error(&name))
+    call.run_slot_operation(|slot| slot.reopen(epoch))
 }
 
 fn close_database(call: &Call<'_>) -> Result<Value, SqlError> {
-    let (name, slot) = call.resolve_name()?;
-    let result = slot.map_or(Ok(false), |slot| slot.close());
-    registry::remove_unused_slots(&name);
-    result.map(Value::Boolean).map_err(convert_error(&name))
+    call.run_slot_operation(Slot::close)
 }

@@ -8,12 +8,16 @@
 //!    process has seen. After a loss no ticket can, so that form fails for the life of the process.
 //! 2. A ticket for a generation covers every such write since that generation began.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use pagegate::binding::SharedDatabase;
-use pagegate::rusqlite::ffi;
+use pagegate::rusqlite::ffi::{self, sqlite3};
 use pagegate::{Generation, Outcome, StopReason, TicketId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
+use crate::api;
 use crate::error::{STOPPED_CODE, SqlError};
 
 /// The number of earlier generations for which `pagegate_ticket(generation)` can succeed.
@@ -37,12 +41,41 @@ pub struct SharedGeneration {
     /// Whether the open deferred commit is provisional. It then waits for no reader.
     pub is_provisional: AtomicBool,
     has_discarded_result: AtomicBool,
+    /// Whether each connection, by its address, holds a lock.
+    connections: Mutex<FxHashMap<usize, Arc<AtomicBool>>>,
 }
 
 impl SharedGeneration {
     pub fn new(database: SharedDatabase, history: LossHistory) -> Self {
-        let (deferred_commit_counter, is_provisional, has_discarded_result) = Default::default();
-        Self { database, history, deferred_commit_counter, is_provisional, has_discarded_result }
+        Self {
+            database,
+            history,
+            deferred_commit_counter: AtomicU64::default(),
+            is_provisional: AtomicBool::default(),
+            has_discarded_result: AtomicBool::default(),
+            connections: Mutex::default(),
+        }
+    }
+
+    /// Returns the flag that `connection` sets while it holds a lock.
+    ///
+    /// # Safety
+    /// `connection` stays allocated until [`Self::remove_connection`].
+    pub unsafe fn add_connection(&self, connection: *mut sqlite3) -> Arc<AtomicBool> {
+        self.connections.lock().entry(connection.expose_provenance()).or_default().clone()
+    }
+
+    pub fn remove_connection(&self, connection: *mut sqlite3) {
+        self.connections.lock().remove(&connection.addr());
+    }
+
+    /// Under an open cursor a connection keeps its lock, and SQLite serves its statements from the
+    /// cache without a call. After an interrupt they fail until its last cursor is closed.
+    pub fn interrupt_lock_holders(&self) {
+        for (&address, _) in self.connections.lock().iter().filter(|(_, flag)| flag.load(SeqCst)) {
+            // SAFETY: the connection is still allocated, and any thread may make this call.
+            unsafe { api::interrupt(std::ptr::with_exposed_provenance_mut(address)) };
+        }
     }
 
     /// The caller then checks that the generation is running. Either that check fails, or

@@ -123,7 +123,8 @@ unsafe fn bind_main_database(connection: *mut sqlite3) -> Result<(), SqlError> {
             for sql in [c"SELECT 1", c""] {
                 api::exec(connection, sql.as_ptr(), null(), null(), null());
             }
-            return Ok(());
+            let file = ConnectionFile::find_main_file(connection).expect("it is still open");
+            return file.get_binding().expect("it is bound").check_usable();
         }
         let mut vfs: *mut sqlite3_vfs = null_mut();
         let argument = (&raw mut vfs).cast();

@@ -9,8 +9,9 @@
 //! Lock order: `Slot::state`, then any one other lock.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use pagegate::binding::{SharedDatabase, load_cluster_id, load_config};
 use pagegate::{DatabaseName, Error, Host, HostConfig, OpenOptions, TicketId, Timeline};
@@ -24,6 +25,8 @@ use crate::target::Target;
 pub type ClusterId = String;
 
 static HOSTS: Mutex<BTreeMap<(ClusterId, PathBuf), Host>> = Mutex::new(BTreeMap::new());
+/// The key in `HOSTS` of each absolute path. A link keeps its host when it gets a new target.
+static RESOLVED_PATHS: Mutex<BTreeMap<PathBuf, PathBuf>> = Mutex::new(BTreeMap::new());
 static SLOTS: Mutex<BTreeMap<DatabaseName, Vec<Arc<Slot>>>> = Mutex::new(BTreeMap::new());
 /// The latest generation of each slot, by the timelines of its generations' tickets.
 static GENERATIONS: RwLock<FxHashMap<Option<Timeline>, SharedDatabase>> =
@@ -44,6 +47,8 @@ struct SlotState {
     history: LossHistory,
     /// This slot's keys in `GENERATIONS`.
     keys: Vec<Option<Timeline>>,
+    /// When and why the store was last unavailable to an open.
+    last_failure: Option<(Instant, String)>,
 }
 
 /// Returns the running generation of `target`, and opens one if the name has none.
@@ -54,6 +59,12 @@ pub fn open_generation(target: &Target) -> Result<(ClusterId, Arc<SharedGenerati
     let result = find_or_create_slot(cluster_id.clone(), &target.name).open(target, config);
     remove_unused_slots(&target.name);
     Ok((cluster_id, result?))
+}
+
+fn resolve_path(path: &Path) -> PathBuf {
+    let absolute_path = std::path::absolute(path).unwrap_or(path.to_owned());
+    let resolved_path = path.canonicalize().unwrap_or(absolute_path.clone());
+    RESOLVED_PATHS.lock().entry(absolute_path).or_insert(resolved_path).clone()
 }
 
 fn find_or_start_host(key: (ClusterId, PathBuf), config: HostConfig) -> Result<Host, Error> {
@@ -105,6 +116,25 @@ pub fn find_database(ticket: TicketId) -> Option<SharedDatabase> {
 }
 
 impl SlotState {
+    /// Opens the database for a call that began at `start_time`. If an open has timed out since, the
+    /// call shares its error, so that concurrent calls do not wait one timeout after another.
+    fn open_database(
+        &mut self,
+        host: &Host,
+        name: &DatabaseName,
+        options: OpenOptions,
+        start_time: Instant,
+    ) -> Result<SharedDatabase, Error> {
+        if let Some((_, reason)) = self.last_failure.as_ref().filter(|it| it.0 > start_time) {
+            return Err(Error::Unavailable(reason.clone()));
+        }
+        SharedDatabase::open(host, name.clone(), options).inspect_err(|error| {
+            if let Error::Unavailable(reason) = error {
+                self.last_failure = Some((Instant::now(), reason.clone()));
+            }
+        })
+    }
+
     fn install_generation(
         &mut self,
         database: SharedDatabase,
@@ -123,6 +153,7 @@ impl SlotState {
 
     fn remove_generation(&mut self) {
         if let Some((previous, _)) = self.current.take() {
+            previous.interrupt_lock_holders();
             self.history = previous.extend_history(None);
         }
         for key in std::mem::take(&mut self.keys) {
@@ -131,10 +162,11 @@ impl SlotState {
     }
 
     /// Replaces the current generation, which has stopped. After an error it stays current.
-    fn replace_generation(&mut self, epoch: u64) -> Result<(), Error> {
+    fn replace_generation(&mut self, epoch: u64, start_time: Instant) -> Result<(), Error> {
         let Some((stopped, host)) = self.current.clone() else { return Ok(()) };
         let options = OpenOptions { create: false, epoch: Some(epoch) };
-        match SharedDatabase::open(&host, stopped.database.get_name().clone(), options) {
+        stopped.interrupt_lock_holders();
+        match self.open_database(&host, stopped.database.get_name(), options, start_time) {
             Ok(database) => drop(self.install_generation(database, host)),
             Err(Error::NotFound(_)) => self.remove_generation(),
             Err(error) => return Err(error),
@@ -144,13 +176,18 @@ impl SlotState {
 
     /// Flushes and replaces the running generation if `epoch` is above its own, because only an
     /// open records an epoch in the store. Returns whether it did.
-    fn raise_epoch(&mut self, running: &SharedDatabase, epoch: Option<u64>) -> Result<bool, Error> {
+    fn raise_epoch(
+        &mut self,
+        running: &SharedDatabase,
+        epoch: Option<u64>,
+        start_time: Instant,
+    ) -> Result<bool, Error> {
         let current = running.get_generation().epoch;
         match epoch {
             Some(requested) if requested < current => Err(Error::StaleEpoch { requested, current }),
             Some(requested) if requested > current => {
                 running.close()?;
-                self.replace_generation(requested).map(|()| true)
+                self.replace_generation(requested, start_time).map(|()| true)
             }
             _ => Ok(false),
         }
@@ -159,18 +196,17 @@ impl SlotState {
 
 impl Slot {
     fn open(&self, target: &Target, config: HostConfig) -> Result<Arc<SharedGeneration>, Error> {
-        let mut state = self.state.lock();
+        let (start_time, mut state) = (Instant::now(), self.state.lock());
         if let Some((generation, _)) = state.current.clone() {
             generation.database.check_running()?;
-            state.raise_epoch(&generation.database, target.options.epoch)?;
+            state.raise_epoch(&generation.database, target.options.epoch, start_time)?;
         }
         if let Some((generation, _)) = &state.current {
             return Ok(generation.clone());
         }
-        let path = target.cluster_path.canonicalize();
-        let key = (self.cluster_id.clone(), path.unwrap_or(target.cluster_path.clone()));
+        let key = (self.cluster_id.clone(), resolve_path(&target.cluster_path));
         let host = find_or_start_host(key, config)?;
-        let database = SharedDatabase::open(&host, target.name.clone(), target.options)?;
+        let database = state.open_database(&host, &target.name, target.options, start_time)?;
         Ok(state.install_generation(database, host))
     }
 
@@ -178,15 +214,17 @@ impl Slot {
     /// an error the name stays failed. `epoch` defaults to that of the stopped generation, so that a
     /// previous owner cannot fence the one that the scheduler has chosen since.
     pub fn reopen(&self, epoch: Option<u64>) -> Result<bool, Error> {
-        let mut state = self.state.lock();
+        let (start_time, mut state) = (Instant::now(), self.state.lock());
         let Some((generation, _)) = state.current.clone() else { return Ok(false) };
         let database = &generation.database;
         if database.check_running().is_ok() {
-            return state.raise_epoch(database, epoch);
+            return state.raise_epoch(database, epoch, start_time);
         }
         // This frees its pages, and fails with the reason of the stop.
         let _ = database.close();
-        state.replace_generation(epoch.unwrap_or(database.get_generation().epoch)).map(|()| true)
+        state
+            .replace_generation(epoch.unwrap_or(database.get_generation().epoch), start_time)
+            .map(|()| true)
     }
 
     /// Flushes and ends the generation. Returns false if there is none. After an error the name

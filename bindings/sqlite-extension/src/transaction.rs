@@ -141,9 +141,15 @@ pub unsafe fn is_page_error_reported(connection: *mut sqlite3) -> bool {
     unsafe {
         let mut statements = iter_running_statements(connection);
         let (Some(statement), None) = (statements.next(), statements.next()) else { return false };
-        // `sqlite3_serialize` reads under a pragma. The two checks return the error as a row.
         let text = get_text(statement);
-        !starts_with_keyword(text, "PRAGMA") || contains_word(text, "_check")
+        if starts_with_keyword(text, "PRAGMA") {
+            // `sqlite3_serialize` reads under a pragma. The two checks return the error as a row.
+            return contains_word(text, "_check");
+        }
+        // A virtual table runs statements while another is compiled, and R*Tree ignores an error
+        // there. Each is a blob handle or names its schema. SQLite's read of the schema is reported.
+        let names_schema = ["main.", "main'.", "main\"."].iter().any(|it| contains_word(text, it));
+        !text.is_empty() && !names_schema || text.starts_with(br#"SELECT*FROM"main"."#)
     }
 }
 

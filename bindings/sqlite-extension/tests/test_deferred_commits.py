@@ -337,3 +337,13 @@ def test_incremental_vacuum_beside_a_reader_is_only_busy(cluster: Cluster, name:
     db.executescript("PRAGMA incremental_vacuum")
     wait_for_durability(reader)
     assert cluster.recover_rows(name, "PRAGMA freelist_count") == ["0"]
+
+
+@pytest.mark.xfail(reason="a step looks like a reset", raises=AssertionError, strict=True)
+def test_reported_interrupt_after_the_first_row_stops_nothing(cluster: Cluster, name: str) -> None:
+    db = open_database(cluster, name)
+    cursor = start_insert(db)
+    db.interrupt()
+    with pytest.raises(sqlite3.OperationalError, match="interrupted"):
+        cursor.fetchall()
+    assert get_error_name(db, TICKET) is None

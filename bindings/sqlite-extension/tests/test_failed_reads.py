@@ -8,20 +8,24 @@ from support import STOPPED, Cluster, connect, get_error_name, query_value
 
 TICKET = "SELECT pagegate_ticket()"
 READ_ERROR = "SQLITE_IOERR_READ"
-# The pages of `sqlite_stat1` and of the R*Tree lie between two large tables.
+# The pages of `sqlite_stat1` and of the virtual tables lie between large tables.
 SCHEMA = """
 CREATE TABLE player (id INTEGER PRIMARY KEY, obsolete, gold); INSERT INTO player VALUES (1, 0, 100);
 CREATE TABLE replay AS SELECT randomblob(3000) AS v FROM generate_series(1, 1000);
 ANALYZE;
-CREATE VIRTUAL TABLE position USING rtree (id, x0, x1);
-INSERT INTO position SELECT value, value, value FROM generate_series(1, 1000);
+CREATE TABLE filler AS SELECT randomblob(500000);
+CREATE VIRTUAL TABLE position USING rtree (id, x0, x1, +owner);
+INSERT INTO position SELECT value, value, value, 'ada' FROM generate_series(1, 1000);
+CREATE VIRTUAL TABLE chat USING fts5 (v); INSERT INTO chat VALUES ('a');
 INSERT INTO replay SELECT randomblob(3000) FROM replay;
 """
 
 
-def open_evicted_database(cluster: Cluster, name: str) -> list[sqlite3.Connection]:
+def open_evicted_database(
+    cluster: Cluster, name: str, pragmas: str = ""
+) -> list[sqlite3.Connection]:
     """Returns two connections of a host that lacks most pages. The first has those of `player`."""
-    cluster.run_command("sql", name, "--create", stdin=SCHEMA)
+    cluster.run_command("sql", name, "--create", stdin=pragmas + SCHEMA)
     uri = cluster.build_uri(
         name,
         prefetch_mib_per_s=0,
@@ -30,8 +34,9 @@ def open_evicted_database(cluster: Cluster, name: str) -> list[sqlite3.Connectio
         durability_timeout="3s",
     )
     db, other = connect(uri), connect(uri)
+    other.execute("SELECT * FROM player").fetchall()
     db.executescript(
-        "SELECT * FROM position LIMIT 0; SELECT sum(length(hex(v))) FROM replay;"
+        "SELECT * FROM position, chat LIMIT 0; SELECT sum(length(hex(v))) FROM replay;"
         "SELECT * FROM player"
     )
     return [db, other]
@@ -42,6 +47,8 @@ def open_evicted_database(cluster: Cluster, name: str) -> list[sqlite3.Connectio
     [
         "ALTER TABLE player DROP COLUMN obsolete",
         "UPDATE player SET gold = (SELECT count(*) FROM position WHERE x0 > 0)",
+        # FTS5 would keep the totals of the failed read, and a retry would store them.
+        "INSERT INTO chat VALUES ('b')",
     ],
 )
 def test_failed_read_of_a_nested_statement_fails_every_ticket(
@@ -63,6 +70,35 @@ def test_failed_read_of_a_nested_query_fails_its_connection(cluster: Cluster, na
         assert get_error_name(db, "SELECT count(*) FROM position WHERE x0 > 0") is not None
     assert get_error_name(db, TICKET) == READ_ERROR
     assert get_error_name(other, TICKET) is None
+
+
+def test_failed_read_while_a_virtual_table_connects_fails_its_connection(
+    cluster: Cluster, name: str
+) -> None:
+    """R*Tree would ignore its failed query of `sqlite_stat1`, and later drop writes."""
+    db, other = open_evicted_database(cluster, name)
+    query = "SELECT owner FROM position WHERE id = 1"
+    db.execute(query).fetchall()
+    other.execute("PRAGMA shrink_memory")
+    with cluster.inject_fault("stall"):
+        assert get_error_name(other, query) == READ_ERROR
+    assert get_error_name(other, "UPDATE position SET owner = 1") == READ_ERROR
+
+
+@pytest.mark.parametrize(("begin", "commit"), [("BEGIN", "COMMIT"), ("SAVEPOINT s", "RELEASE s")])
+def test_failed_read_during_a_commit_fails_its_connection(
+    cluster: Cluster, name: str, begin: str, commit: str
+) -> None:
+    db, other = open_evicted_database(cluster, name, "PRAGMA auto_vacuum = FULL;")
+    # The commit moves the last pages, which are absent, to those of the deleted rows.
+    db.executescript(
+        f"SELECT length(hex(v)) FROM replay LIMIT 900; {begin}; DELETE FROM replay WHERE rowid < 9"
+    )
+    with cluster.inject_fault("stall"):
+        assert get_error_name(db, commit) == READ_ERROR
+    assert get_error_name(db, "DELETE FROM player") == READ_ERROR
+    assert get_error_name(other, TICKET) == (None if commit == "COMMIT" else STOPPED)
+    assert cluster.recover_rows(name, "SELECT count(*) FROM replay, player") == ["2000"]
 
 
 def test_reported_read_error_can_be_retried(cluster: Cluster, name: str) -> None:

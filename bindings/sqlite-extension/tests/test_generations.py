@@ -1,6 +1,9 @@
 """Tickets, shared generations, stops and reopens."""
 
+import itertools
+import socket
 import sqlite3
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -275,3 +278,87 @@ def test_reopen_keeps_the_scheduler_epoch(cluster: Cluster, name: str) -> None:
     cluster.recover_rows(name, "SELECT * FROM t")
     wait_until_stopped(db)
     assert query_value(db, "SELECT pagegate_reopen(?)", name) == 1
+
+
+@pytest.mark.parametrize(
+    "sql", ["INSERT INTO t VALUES (1)", "PRAGMA quick_check", "SELECT * FROM pragma_quick_check"]
+)
+@pytest.mark.parametrize("call", ["pagegate_reopen('{}', 9)", "pagegate_close('{}')"])
+def test_check_constraint_cannot_end_a_generation(
+    cluster: Cluster, name: str, call: str, sql: str
+) -> None:
+    db, author = connect(cluster.build_uri(name)), connect("local.db")
+    author.executescript("CREATE TABLE t AS SELECT 1 AS v; PRAGMA writable_schema = ON")
+    schema = f"CREATE TABLE t (v CHECK ({call.format(name)} NOT NULL))"
+    author.execute("UPDATE sqlite_schema SET sql = ?", [schema])
+    assert get_error_name(connect("local.db"), sql) is not None
+    wait_for_durability(db)
+
+
+def open_cursor(cluster: Cluster, name: str) -> sqlite3.Cursor:
+    db = connect(cluster.build_uri(name))
+    db.executescript("CREATE TABLE t (v); INSERT INTO t VALUES (1), (2)")
+    wait_for_durability(db)
+    return db.execute("SELECT v FROM t")
+
+
+@pytest.mark.parametrize("sql", ["SELECT pagegate_reopen(?, 2)", "SELECT pagegate_close(?)"])
+def test_open_cursor_serves_no_read_after_its_generation_is_replaced(
+    cluster: Cluster, name: str, sql: str
+) -> None:
+    cursor, control = open_cursor(cluster, name), connect(cluster.build_uri(name))
+    control.executescript("BEGIN; SELECT * FROM t")
+    assert query_value(control, sql, name) == 1
+    connect(cluster.build_uri(name)).execute("DELETE FROM t")
+    assert get_error_name(cursor.connection, "SELECT v FROM t") == "SQLITE_INTERRUPT"
+    cursor.close()
+    assert get_error_name(cursor.connection, "SELECT v FROM t") == STOPPED
+
+
+@pytest.mark.xfail(reason="SQLite makes no call of the VFS", raises=AssertionError, strict=True)
+def test_open_cursor_serves_no_read_after_a_stop(cluster: Cluster, name: str) -> None:
+    cursor = open_cursor(cluster, name)
+    cluster.run_command("sql", name, stdin="DELETE FROM t")
+    wait_until(lambda: get_error_name(cursor.connection, "SELECT pagegate_ticket()") is not None)
+    assert get_error_name(cursor.connection, "SELECT v FROM t") is not None
+
+
+@pytest.mark.parametrize("is_reopen", [False, True])
+def test_concurrent_opens_share_a_timeout(cluster: Cluster, name: str, is_reopen: bool) -> None:
+    thread_count, uri = 30, cluster.build_uri(name, open_timeout="2s")
+    wait_until(lambda: try_open(uri if is_reopen else uri.replace("room", "other", 1)))
+    if is_reopen:
+        cluster.run_command("sql", name)
+        wait_until(lambda: not try_open(uri))
+
+    def measure_failure_time(_: int) -> float:
+        if is_reopen:
+            assert get_error_name(connect(":memory:"), "SELECT pagegate_reopen(?)", name)
+        else:
+            assert not try_open(uri)
+        return time.monotonic()
+
+    with cluster.inject_fault("partition", "--hosts"), ThreadPoolExecutor(thread_count) as executor:
+        failure_times = sorted(executor.map(measure_failure_time, range(thread_count)))
+    # Two attempts end at least `open_timeout` apart.
+    assert any(later - earlier < 1 for earlier, later in itertools.pairwise(failure_times))
+
+
+def try_open(uri: str) -> bool:
+    try:
+        connect(uri).close()
+    except sqlite3.Error:
+        return False
+    return True
+
+
+def test_replaced_link_keeps_its_host(cluster: Cluster, name: str) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        table = f"[host]\nmetrics_listen = '127.0.0.1:{listener.getsockname()[1]}'\n"
+    link = cluster.config_path.with_name("link.toml")
+    for index in range(2):
+        target = link.with_name(f"target-{index}.toml")
+        target.write_text(f"{cluster.config_path.read_text()}\n{table}")
+        link.unlink(missing_ok=True)
+        link.symlink_to(target)
+        wait_for_durability(connect(f"file:{name}/{index}?vfs=pagegate&cluster={link}"))

@@ -77,6 +77,18 @@ db.execute("CREATE TABLE t (v)")
     assert f'"{name}" were not durable at exit' in result.stderr
 
 
+@pytest.mark.parametrize("command", ["", "kill -TERM $PPID"])
+def test_c_program_commits_in_exit_handlers(cluster: Cluster, name: str, command: str) -> None:
+    program, source = Path("program").resolve(), PACKAGE_DIRECTORY / "tests" / "c_program.c"
+    cluster.run_program(["cc", source, "-o", program, "-l:libsqlite3.so.0"])
+    uri = cluster.build_uri(name, database_backlog_mib=1, durability_timeout="300s")
+    result = cluster.run_program([program, uri, cluster.build_uri(f"{name}/2"), command])
+    assert result.stdout == result.stderr == ""
+    query = "SELECT name FROM event WHERE name <> 'filler'"
+    assert cluster.recover_rows(name, query) == ["main", "first", "last"]
+    assert cluster.recover_rows(f"{name}/2", query) == ["second"]
+
+
 def test_killed_process_keeps_a_prefix_with_every_durable_commit(
     cluster: Cluster, name: str
 ) -> None:
