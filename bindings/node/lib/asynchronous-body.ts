@@ -15,22 +15,16 @@ import { setImmediate } from "node:timers";
 import { Body } from "./body.js";
 import { createTerminationError, PagegateError, UsageError } from "./errors.js";
 import { RUN_STATEMENT, STATUS_OK } from "./native.js";
-import {
-  BEGIN_SAVEPOINT,
-  type Operation,
-  RELEASE_SAVEPOINT,
-  ROLL_BACK_SAVEPOINT,
-  writeSharedRequest,
-} from "./query.js";
+import { PromiseGraph } from "./promise-graph.js";
+import { getSavepointOperation, type Operation, writeSharedRequest } from "./query.js";
 import { Queue } from "./queue.js";
 import { addChangedBody, isTimeSliceOver } from "./scheduler.js";
 import {
   getCurrentScope,
-  installPromiseHooks,
+  getPromiseScope,
   resolveWithoutScope,
   runInScope,
   Scope,
-  subscribeWithoutScope,
 } from "./scope.js";
 import type { Session } from "./session.js";
 import { StatementFailure } from "./statement-failure.js";
@@ -55,11 +49,12 @@ interface PendingStatement {
 }
 
 export class AsynchronousBody extends Body {
+  graph: PromiseGraph | undefined;
   #innermostScope = this.scope;
   #hasUsedSavepoint = false;
   #pendingStatements: Queue<PendingStatement> | undefined;
   #failures: StatementFailure[] | undefined;
-  /** The value of `promiseCount` when the function began to wait for a library thread. */
+  /** The value of `graph.promiseCount` when the function began to wait for a library thread. */
   #waitingPromiseCount: number | undefined;
   /** Whether Node.js may have yet to report a delivered failure as unhandled. */
   #hasUnreportedFailure = false;
@@ -79,16 +74,18 @@ export class AsynchronousBody extends Body {
     private readonly timeoutMs: number,
   ) {
     super(session, "asynchronous", isRequired);
-    installPromiseHooks();
   }
 
   callFunction(): void {
+    const graph = (this.graph = new PromiseGraph());
     try {
       const { body } = this;
-      subscribeWithoutScope(
-        Promise.resolve(body(new Transaction(this, this.scope))),
-        (value) => this.#handleSettlement(false, value),
-        (error) => this.#handleSettlement(true, error),
+      const promise = (graph.root = Promise.resolve(body(new Transaction(this, this.scope))));
+      void runInScope(undefined, () =>
+        promise.then(
+          (value) => this.#handleSettlement(false, value),
+          (error: unknown) => this.#handleSettlement(true, error),
+        ),
       );
     } catch (error) {
       this.#handleSettlement(true, error);
@@ -116,12 +113,13 @@ export class AsynchronousBody extends Body {
   handleRound(): void {
     this.#isRoundRequested = false;
     if (this.state !== "open") return;
+    this.graph?.handleRound();
     const statement = this.#pendingStatements?.first;
     if (this.#isSubmitting) {
       this.abandon();
     } else if (statement) {
       if (statement.error === undefined) {
-        this.#waitingPromiseCount ??= this.promiseCount;
+        this.#waitingPromiseCount ??= this.graph?.promiseCount;
         return;
       }
       this.#pendingStatements?.shift();
@@ -154,6 +152,7 @@ export class AsynchronousBody extends Body {
     if (this.hasSettled && this.state === "open" && !scope.isRolledBack) this.recordFailure(error);
     promise.rejectSilently(error);
     if (this.state !== "open") return;
+    this.graph?.startTracing();
     (this.#failures ??= []).push(new StatementFailure(error, promise, scope, isAbandoned));
     this.#hasUnreportedFailure = true;
     addRejectionObserver(this);
@@ -163,12 +162,17 @@ export class AsynchronousBody extends Body {
     return this.#failures?.some((failure) => isReason(failure.error)) ?? false;
   }
 
+  hasCreatedPromise(promise: object): boolean {
+    return getPromiseScope(promise)?.owner === this;
+  }
+
   handleUnhandledRejection(error: unknown, isReason: (error: unknown) => boolean): void {
     const failure = this.#failures?.find((failure) => isReason(failure.error));
     this.recordFailure(failure ? failure.error : error);
   }
 
   #stopObserving(): void {
+    this.graph = undefined;
     if (this.#timer) clearTimeout(this.#timer);
     if (!this.#failures) return;
     removeRejectionObserver(this);
@@ -176,8 +180,11 @@ export class AsynchronousBody extends Body {
   }
 
   #finishTransaction(): void {
-    const unhandled = this.#failures?.find(({ isHandled }) => !isHandled);
-    if (unhandled && !this.hasFailed) this.recordFailure(unhandled.describeUnhandled());
+    let isComplete: boolean | undefined;
+    const isGraphComplete = () => (isComplete ??= this.graph?.isComplete() ?? false);
+    const unhandled =
+      !this.hasFailed && this.#failures?.find((it) => !it.isHandled(isGraphComplete));
+    if (unhandled) this.recordFailure(unhandled.describeUnhandled());
     if (this.#innermostScope !== this.scope)
       this.recordFailure(new UsageError("the body ended before its savepoint; await savepoint()"));
     this.#stopObserving();
@@ -221,8 +228,13 @@ export class AsynchronousBody extends Body {
 
   /** Returns the promise of a statement that could not be submitted through the `tx` of `scope`. */
   failStatement(error: unknown, scope: Scope): Promise<unknown> {
-    // eslint-disable-next-line @typescript-eslint/prefer-promise-reject-errors -- it is rethrown
-    if (this.state !== "open") return Promise.reject(error);
+    if (this.state !== "open") {
+      // eslint-disable-next-line @typescript-eslint/prefer-promise-reject-errors -- it is rethrown
+      const promise = Promise.reject(error);
+      // The call has reported that error, and a statement need not be awaited.
+      if (error === this.#abortError) promise.catch(() => undefined);
+      return promise;
+    }
     this.#requestRound();
     const reason = error ?? new UsageError("a parameter's getter threw undefined");
     // The rollback of a savepoint must not discard the failure of a statement beside it.
@@ -249,6 +261,7 @@ export class AsynchronousBody extends Body {
     writeSharedRequest(operation, parameters);
     this.#requestRound();
     this.#isSubmitting = true;
+    this.recordSubmission(operation);
     const promise = this.#submitStatement(operation);
     this.#isSubmitting = false;
     return promise;
@@ -263,7 +276,7 @@ export class AsynchronousBody extends Body {
       return this.#addPendingStatement(operation, sharedWords.copyWords(), undefined);
     const response = this.session.submitOperation(RUN_STATEMENT);
     const error = response && this.#readStatus(response);
-    if (response && !error) return resolveWithoutScope(operation.readResult(response));
+    if (response && !error) return resolveWithoutScope(this.readResult(operation, response));
     return this.#addPendingStatement(operation, undefined, error);
   }
 
@@ -278,7 +291,7 @@ export class AsynchronousBody extends Body {
       super.handleResponse(response);
       return;
     }
-    if ((this.#waitingPromiseCount ?? Infinity) < this.promiseCount)
+    if ((this.#waitingPromiseCount ?? Infinity) < (this.graph?.promiseCount ?? 0))
       for (const statement of this.#pendingStatements ?? []) statement.isAbandoned = true;
     this.#completeFirstStatement(response);
     this.#startQueuedStatements();
@@ -290,7 +303,9 @@ export class AsynchronousBody extends Body {
     statement.error = this.#readStatus(response);
     if (statement.error) return;
     this.#pendingStatements?.shift();
-    statement.promise.resolve(statement.operation?.readResult(response));
+    statement.promise.resolve(
+      statement.operation && this.readResult(statement.operation, response),
+    );
   }
 
   #startQueuedStatements(): void {
@@ -329,19 +344,19 @@ export class AsynchronousBody extends Body {
   }
 
   async #runInSavepoint(scope: Scope, body: TransactionBody<unknown>): Promise<unknown> {
-    const runOwnOperation = (operation: Operation) => {
-      this.checkScope(scope, operation === ROLL_BACK_SAVEPOINT);
-      return this.runOperation(operation);
+    const runOwnOperation = (verb: Parameters<typeof getSavepointOperation>[0]) => {
+      this.checkScope(scope, verb === "ROLLBACK");
+      return this.runOperation(getSavepointOperation(verb, scope.depth));
     };
-    await runOwnOperation(BEGIN_SAVEPOINT);
+    await runOwnOperation("SAVEPOINT");
     try {
       const value = await runInScope(scope, () => body(new Transaction(this, scope)));
-      await runOwnOperation(RELEASE_SAVEPOINT);
+      await runOwnOperation("RELEASE");
       return value;
     } catch (error) {
       scope.markRolledBack();
       try {
-        await runOwnOperation(ROLL_BACK_SAVEPOINT);
+        await runOwnOperation("ROLLBACK");
       } catch {
         // The savepoint's changes cannot be undone alone, so the whole call must fail.
         if (this.state === "open") this.recordFailure(error);

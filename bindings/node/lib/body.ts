@@ -8,7 +8,7 @@
 import { AsyncResource } from "node:async_hooks";
 import { performance } from "node:perf_hooks";
 import { Call, readError } from "./call.js";
-import { trackCallbackOrigins } from "./callback-origin.js";
+import type { Condition } from "./callback-origin.js";
 import { createTerminationError, type StoppedError, UsageError } from "./errors.js";
 import {
   ABANDON,
@@ -19,10 +19,22 @@ import {
   ROLL_BACK,
   STATUS_OK,
 } from "./native.js";
+import type { Operation } from "./query.js";
 import { isSchedulerOnStack, recordBodyStart, writeNextDatabaseIds } from "./scheduler.js";
-import { invokeOwner, Scope, type ScopeOwner } from "./scope.js";
+import { enableHook, getCurrentScope, invokeOwner, Scope, type ScopeOwner } from "./scope.js";
 import type { ActiveBody, Session, Task } from "./session.js";
+import { SqlSavepoints } from "./sql-savepoints.js";
 import { sharedWords, type WordBuffer } from "./words.js";
+
+const NO_CALLERS: readonly Condition[] = [];
+
+/** Returns the running body and those of its callers that are still open. */
+function listCallers(): readonly Condition[] {
+  const scope = getCurrentScope();
+  if (!scope) return NO_CALLERS;
+  const openCallers = scope.owner.callers.filter((caller) => !caller.scope.owner.hasEnded);
+  return [{ scope: scope.getOutputScope(), isIndirect: true }, ...openCallers];
+}
 
 export abstract class Body implements Task, ActiveBody, ScopeOwner {
   readonly call: Call<unknown>;
@@ -32,7 +44,8 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner {
   protected hasSettled = false;
   /** Set once the call has committed locally. */
   #sequence: number | undefined;
-  promiseCount = 0;
+  readonly callers = listCallers();
+  sqlSavepoints: SqlSavepoints | undefined;
   protected hasFailed = false;
   /** The function's value, or the error that rolls the call back. */
   protected result: unknown;
@@ -49,7 +62,7 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner {
     private readonly isRequired: boolean,
   ) {
     this.call = new Call(session, isRequired);
-    trackCallbackOrigins();
+    enableHook();
   }
 
   abstract callFunction(): void;
@@ -159,8 +172,26 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner {
     this.result = error;
   }
 
+  /** Called for each statement that is submitted or queued, in the order of the calls. */
+  protected recordSubmission({ savepointCommands }: Operation): void {
+    if (savepointCommands)
+      (this.sqlSavepoints ??= new SqlSavepoints()).applyCommands(savepointCommands);
+  }
+
+  /** Returns the result of a statement that has succeeded. */
+  protected readResult(operation: Operation, response: WordBuffer): unknown {
+    if (operation.savepointCommands) this.sqlSavepoints?.recordSuccess();
+    return operation.readResult(response);
+  }
+
   /** Commits, or rolls back after `recordFailure`. No statement is in flight. */
   protected endTransaction(): void {
+    if (this.state === "open" && this.sqlSavepoints?.isAmbiguous) {
+      const reason = "so it is unknown which messages its ROLLBACK TO has undone; use savepoint()";
+      this.recordFailure(
+        new UsageError(`SQL of the body that names a savepoint failed, ${reason}`),
+      );
+    }
     this.state = "ending";
     sharedWords.clear();
     this.#submitOperation(this.hasFailed ? ROLL_BACK : COMMIT);

@@ -1,5 +1,5 @@
 import { EncodedResult } from "./encoded-result.js";
-import { createError, createTerminationError, StoppedError } from "./errors.js";
+import { createError, createTerminationError, RetryableError, StoppedError } from "./errors.js";
 import { STATUS_FAILED } from "./native.js";
 import type { Waiter } from "./progress.js";
 import type { Session } from "./session.js";
@@ -147,17 +147,23 @@ export class Call<T> extends LazyPromise<Gated<T>> {
    */
   reject(error: unknown, isOwnError = false): void {
     const session = this.#session;
-    const isReportedElsewhere = this.#durable && !this.#local;
     this.hasEnded = true;
-    this.#durable?.reject(error);
-    (this.#local ??= new Deferred()).reject(error);
-    if (isReportedElsewhere) this.#local.promise.catch(() => undefined);
     const isStop = error instanceof StoppedError && (session.stopError ?? session.closingError);
     const calls =
       isStop && !isOwnError
         ? (session.stoppedCalls ??= new UnhandledCalls())
         : session.unhandledCalls;
-    const promises = [this.#local.promise, this.#durable?.promise];
-    calls.observeRejection(this.#index, error, promises, () => this.#isSubscribed);
+    // A caller that retries at once would otherwise keep the event loop from emptying the queue.
+    const isDelayed = !isOwnError && error instanceof RetryableError;
+    const reject = () => this.#rejectPromises(error);
+    calls.observeRejection(this.#index, error, reject, () => this.#isSubscribed, isDelayed);
+  }
+
+  #rejectPromises(error: unknown): (object | undefined)[] {
+    const isReportedElsewhere = this.#durable && !this.#local;
+    this.#durable?.reject(error);
+    (this.#local ??= new Deferred()).reject(error);
+    if (isReportedElsewhere) this.#local.promise.catch(() => undefined);
+    return [this.#local.promise, this.#durable?.promise];
   }
 }

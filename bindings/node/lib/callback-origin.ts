@@ -1,52 +1,36 @@
 /**
- * Tells which body scheduled the running callback, directly or through other callbacks. Sockets
- * and other handles that a body creates are not followed, because they serve later requests too.
+ * The commits on which the messages of a callback depend: those of the body that scheduled it,
+ * directly or through other callbacks.
  */
 
-import { AsyncResource, createHook, executionAsyncResource } from "node:async_hooks";
-import { getRunningScope, type Scope } from "./scope.js";
+import { AsyncResource } from "node:async_hooks";
+import type { Scope } from "./scope.js";
 
-const ORIGIN = Symbol("pagegate.origin");
-const CALLBACK_TYPES = /^(Timeout|Immediate|TickObject|Microtask|ZLIB)$|REQ/;
-
-interface Resource {
-  [ORIGIN]?: Scope | undefined;
+/** A message leaves only once `scope` is durable. */
+export interface Condition {
+  readonly scope: Scope;
+  /**
+   * Whether `scope` only opened the message's socket or process, or queued its body. The message may
+   * then be true although `scope` was rolled back, so the gate can neither send nor skip it.
+   */
+  readonly isIndirect: boolean;
 }
 
-const hook = createHook({
-  init(_asyncId, type, _triggerAsyncId, resource: Resource) {
-    const scope = getRunningScope();
-    const isPromise = type === "PROMISE";
-    // `scope.ts` follows the promises of an asynchronous body.
-    if (isPromise && scope) {
-      if (!scope.owner.isSynchronous) return;
-      scope.owner.promiseCount++;
-    }
-    const origin = scope ?? (executionAsyncResource() as Resource)[ORIGIN];
-    if (!origin || origin.isDurable) return;
-    // Libraries use an `AsyncResource` to give a queued callback the context of its caller.
-    if (isPromise || resource instanceof AsyncResource || CALLBACK_TYPES.test(type))
-      resource[ORIGIN] = origin;
-  },
-});
-let isEnabled = false;
+/** It is not empty. */
+export type Origin = readonly Condition[];
 
-/** Programs without a body do not pay for the hook. */
-export function trackCallbackOrigins(): void {
-  if (isEnabled) return;
-  isEnabled = true;
-  hook.enable();
+/** The resources that run one callback of their creator. Any other may serve later requests too. */
+const CALLBACK_TYPES = /^(PROMISE|Timeout|Immediate|TickObject|Microtask|ZLIB|QUERYWRAP)$|REQ/;
+
+/** Returns the conditions that have not been met, or `undefined` if there are none. */
+export function selectUnconfirmed(conditions: readonly Condition[]): Origin | undefined {
+  const unconfirmed = conditions.filter(({ scope }) => !scope.isDurable);
+  return unconfirmed.length > 0 ? unconfirmed : undefined;
 }
 
-/** Returns the scope that scheduled the running callback, unless that is durable. */
-export function getUnconfirmedOrigin(): Scope | undefined {
-  const origin = getRunningScope() ? undefined : (executionAsyncResource() as Resource)[ORIGIN];
-  return origin?.isDurable ? undefined : origin;
-}
-
-/** Called by a callback of this package that serves other calls than the one that scheduled it. */
-export function clearCallbackOrigin(): void {
-  if (!isEnabled) return;
-  const resource = executionAsyncResource() as Resource;
-  resource[ORIGIN] &&= undefined;
+/** Returns the origin of a resource that code with `origin` has created. */
+export function inheritOrigin(origin: Origin, type: string, resource: object): Origin {
+  // Libraries use an `AsyncResource` to give a queued callback the context of its caller.
+  const isCallback = CALLBACK_TYPES.test(type) || resource instanceof AsyncResource;
+  return isCallback ? origin : origin.map(({ scope }) => ({ scope, isIndirect: true }));
 }

@@ -57,6 +57,10 @@ function isAsynchronous(body: TransactionBody<unknown>): boolean {
 export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
   readonly #session: Session;
   #closing: Promise<void> | undefined;
+  /** Whether the application has called `close()`, which reports a loss to it. */
+  #isCloseRequested = false;
+  /** The drains that are waiting for this database, and will report a loss. */
+  #drainCount = 0;
   #hasDiscardedCall = false;
 
   /** @internal `recordUnnoticedLoss` is called if a commit or a call is lost and nothing is told. */
@@ -64,7 +68,8 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     super();
     this.#session = session;
     session.stopListeners.add((error) => {
-      const isUnnoticed = !this.#closing && this.listenerCount("stop") === 0;
+      const isUnnoticed =
+        !this.#isCloseRequested && this.#drainCount === 0 && this.listenerCount("stop") === 0;
       if (isUnnoticed && this.committed > this.flushed) {
         recordUnnoticedLoss();
         this.#warnOfLoss(error);
@@ -111,14 +116,21 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     return this.#session.stopError;
   }
 
-  /** @internal Set once `close()` has been called. */
+  /** @internal Set once `close()` or a drain has begun. */
   get closing(): Promise<void> | undefined {
     return this.#closing;
   }
 
-  /** @internal Whether a call that was made so far is queued, unflushed or lost. */
-  get hasUnflushedCalls(): boolean {
+  /** @internal Closes the database for a drain, which later calls `endDrain`. */
+  beginDrain(): Promise<void> {
+    this.#drainCount++;
+    return (this.#closing ??= this.#flushAndClose());
+  }
+
+  /** @internal Returns whether a call that was made so far is queued, unflushed or lost. */
+  endDrain(): boolean {
     const session = this.#session;
+    this.#drainCount--;
     const flushed = session.stopError ? session.flushed : session.native.getFlushed();
     const { unhandledCalls } = session;
     const hasLostCall =
@@ -315,6 +327,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
    */
   close(): Promise<void> {
     this.#admitBarrier("close()");
+    this.#isCloseRequested = true;
     return (this.#closing ??= this.#flushAndClose());
   }
 

@@ -135,3 +135,10 @@ export function checkInteger(name: string, value: number, min: number, max: numb
   if (Number.isInteger(value) && value >= min && value <= max) return value;
   throw new UsageError(`${name} is ${value}; it must be an integer from ${min} to ${max}`);
 }
+
+/** UTF-8 has no lone surrogate, and a conversion would replace it. Other types are checked later. */
+export function checkWellFormed(name: string, text: string): string {
+  if (typeof text !== "string" || text.isWellFormed()) return text;
+  const index = text.search(/\p{Surrogate}/u);
+  throw new UsageError(`${name} has a lone surrogate at index ${index}; use toWellFormed()`);
+}

@@ -3,6 +3,7 @@
 import { writeSync } from "node:fs";
 import { EVENT_BATCH_END, EVENT_POLL, EVENT_STOP } from "./native.js";
 import { recoverInterruptedStarts } from "./scheduler.js";
+import { clearCallbackOrigin } from "./scope.js";
 import { WordBuffer } from "./words.js";
 
 export interface ProgressListener {
@@ -33,6 +34,7 @@ export function removeListener(listener: ProgressListener): void {
 
 /** See `native/notifier.rs` for the format. */
 export function dispatchEvents(memory: ArrayBuffer): void {
+  clearCallbackOrigin();
   recoverInterruptedStarts();
   const events = new WordBuffer(memory);
   const length = memory.byteLength / Float64Array.BYTES_PER_ELEMENT;

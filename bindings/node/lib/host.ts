@@ -6,6 +6,7 @@ import {
   checkInteger,
   checkNativeResult,
   checkOptions,
+  checkWellFormed,
   MAX_TIMEOUT_MS,
   StoppedError,
   translateError,
@@ -15,7 +16,7 @@ import { dispatchEvents } from "./event-loop.js";
 import { connect, type NativeHost } from "./native.js";
 import { Prefetch } from "./prefetch.js";
 import { getCurrentScope } from "./scope.js";
-import { Session } from "./session.js";
+import { type QueuedCalls, Session } from "./session.js";
 import type { DatabaseInfo, HostStatistics, SlowCall } from "./types.js";
 
 export interface OpenOptions {
@@ -42,7 +43,7 @@ function convertEpoch(epoch: number | bigint | undefined): bigint | undefined {
 
 function convertPragmas(pragmas: Readonly<Record<string, unknown>>): string[][] {
   return Object.entries(pragmas).map(([name, value]) => {
-    if (typeof value === "string") return [name, value];
+    if (typeof value === "string") return [name, checkWellFormed(`pragma ${name}`, value)];
     if (typeof value === "boolean" || Number.isFinite(value)) return [name, String(Number(value))];
     throw new UsageError(`pragma ${name} must be a string, a finite number or a boolean`);
   });
@@ -79,6 +80,9 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
   readonly #unnoticedLossNames = new Set<string>();
   /** The prefetches that have not been closed, by name. */
   readonly #prefetches = new Map<string, Set<Prefetch>>();
+  /** The opens and prefetches in flight. */
+  readonly #revocableCalls = new Set<Promise<unknown>>();
+  readonly #queuedCalls: QueuedCalls = { excessCount: 0, refusalCount: 0 };
   #startedDrainCount = 0;
   #finishedDrainCount = 0;
 
@@ -100,6 +104,7 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
    * if it overlaps a `drain`.
    */
   async open(name: string, options: OpenOptions = {}): Promise<Database> {
+    checkWellFormed("name", name);
     checkOptions(options, ["create", "epoch", "pragmas"]);
     const { create = false } = options;
     const [epoch, pragmas] = [convertEpoch(options.epoch), convertPragmas(options.pragmas ?? {})];
@@ -108,7 +113,7 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
     if (this.#startedDrainCount !== drainCount) throw createDrainError();
     let id, native;
     try {
-      native = await awaitNative(() => this.#native.open(name, create, epoch, pragmas));
+      native = await this.#awaitRevocable(() => this.#native.open(name, create, epoch, pragmas));
       id = checkNativeResult(native.getId());
       if (this.#startedDrainCount !== drainCount) throw createDrainError();
     } catch (error) {
@@ -116,7 +121,7 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
       throw translateError(error);
     }
     this.#closePrefetches(name);
-    const session = new Session(id, name, native, this.#durabilityTimeoutMs);
+    const session = new Session(id, name, native, this.#durabilityTimeoutMs, this.#queuedCalls);
     const database = new Database(session, () => {
       if (this.#unnoticedLossNames.size < MAX_LOSS_NAME_COUNT) this.#unnoticedLossNames.add(name);
     });
@@ -130,14 +135,25 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
     return database;
   }
 
+  async #awaitRevocable<T>(start: () => Promise<T>): Promise<T> {
+    const promise = awaitNative(start);
+    this.#revocableCalls.add(promise);
+    try {
+      return await promise;
+    } finally {
+      this.#revocableCalls.delete(promise);
+    }
+  }
+
   /** An open or a delete would fence the calls that a closing generation has yet to finish. */
   async #waitForCloses(name: string): Promise<void> {
     const closes = [...(this.#databases.get(name) ?? [])].flatMap(({ closing }) => closing ?? []);
     await waitForSettlement(closes, this.#durabilityTimeoutMs);
   }
 
-  openOrCreate(name: string): Promise<Database> {
-    return this.open(name, { create: true });
+  async openOrCreate(name: string, options: Omit<OpenOptions, "create"> = {}): Promise<Database> {
+    checkOptions(options, ["epoch", "pragmas"]);
+    return this.open(name, { epoch: options.epoch, pragmas: options.pragmas, create: true });
   }
 
   /**
@@ -147,7 +163,9 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
    */
   async prefetch(name: string): Promise<Prefetch> {
     const drainCount = this.#finishedDrainCount;
-    const native = await awaitNative(() => this.#native.prefetch(name));
+    checkWellFormed("name", name);
+    if (this.#startedDrainCount !== drainCount) throw createDrainError("prefetch");
+    const native = await this.#awaitRevocable(() => this.#native.prefetch(name));
     if (this.#startedDrainCount !== drainCount) {
       native.release();
       throw createDrainError("prefetch");
@@ -176,6 +194,7 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
 
   /** Fences the owner and deletes the database. After `RetryableError` the outcome is unknown. */
   async delete(name: string, options: DeleteOptions = {}): Promise<void> {
+    checkWellFormed("name", name);
     checkOptions(options, ["epoch"]);
     const epoch = convertEpoch(options.epoch);
     await this.#waitForCloses(name);
@@ -188,7 +207,9 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
    */
   async import(path: string, name: string): Promise<void> {
     try {
-      await awaitNative(() => this.#native.import(path, name));
+      await awaitNative(() =>
+        this.#native.import(checkWellFormed("path", path), checkWellFormed("name", name)),
+      );
     } catch (error) {
       if (!(error instanceof StoppedError)) throw error;
       throw new StoppedError(error.code, error.message, "unknown");
@@ -197,7 +218,9 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
 
   /** Writes database `name` to an SQLite file, atomically and without fencing its owner. */
   export(name: string, path: string): Promise<void> {
-    return awaitNative(() => this.#native.export(name, path));
+    return awaitNative(() =>
+      this.#native.export(checkWellFormed("name", name), checkWellFormed("path", path)),
+    );
   }
 
   /**
@@ -211,21 +234,26 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
     if (getCurrentScope()) throw new UsageError("drain() cannot be called inside a body");
     const databases = [...this.#databases.values()].flatMap((generations) => [...generations]);
     this.#startedDrainCount++;
+    this.#native.revokeCalls();
+    const revocations = Promise.allSettled(this.#revocableCalls);
     for (const name of this.#prefetches.keys()) this.#closePrefetches(name);
     await waitForSettlement(
-      databases.map((database) => database.close()),
+      databases.map((database) => database.beginDrain()),
       timeoutMs,
     );
+    await revocations;
     // Node.js reports by then whether the rejections of this turn are handled.
     await setImmediate();
     this.#finishedDrainCount++;
     const names = new Set(this.#unnoticedLossNames);
     this.#unnoticedLossNames.clear();
-    for (const database of databases) if (database.hasUnflushedCalls) names.add(database.name);
+    for (const database of databases) if (database.endDrain()) names.add(database.name);
     return [...names].sort();
   }
 
   getStatistics(): HostStatistics {
-    return this.#native.getStatistics();
+    const statistics = this.#native.getStatistics();
+    statistics.refusalCount += this.#queuedCalls.refusalCount;
+    return statistics;
   }
 }

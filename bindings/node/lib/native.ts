@@ -68,6 +68,7 @@ export interface NativeHost {
     pragmas: string[][],
   ): Promise<NativeDatabase>;
   prefetch(name: string): Promise<NativePrefetch>;
+  revokeCalls(): void;
   list(): Promise<DatabaseInfo[]>;
   delete(name: string, epoch?: bigint): Promise<void>;
   import(path: string, name: string): Promise<void>;

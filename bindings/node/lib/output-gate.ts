@@ -1,14 +1,18 @@
 import { isUint8Array } from "node:util/types";
-import { getUnconfirmedOrigin } from "./callback-origin.js";
+import type { Condition, Origin } from "./callback-origin.js";
 import { checkInteger, checkOptions, UsageError } from "./errors.js";
 import { Queue } from "./queue.js";
-import { getUnconfirmedScope, type Scope } from "./scope.js";
+import { getUnconfirmedOrigin, getUnconfirmedScope } from "./scope.js";
 import type { Session } from "./session.js";
 
 /** The close code after a stop or an unhandled call: unanswered requests have unknown outcomes. */
 export const CLOSE_CODE_STOPPED = 4001;
 /** The close code after the gate's bound was exceeded or the socket failed to send. */
 export const CLOSE_CODE_OVERFLOW = 4002;
+
+const INDIRECT_ORIGIN_WARNING =
+  "a gate was closed: its message came from a socket, a process or a call that a body had started " +
+  "before it was rolled back; start those that are shared outside of a body";
 
 const SOCKET_CONNECTING = 0;
 const SOCKET_OPEN = 1;
@@ -36,10 +40,18 @@ interface Message {
   /** It is not sent if `UnhandledCalls.hasUnhandledCall` is true for these two. */
   readonly ignoredCallCount: number;
   readonly endCallIndex: number;
-  /** The body of another database whose callback sent it. It also waits for that body's commit. */
-  foreignOrigin: Scope | undefined;
+  /** The bodies for whose commits it also waits. */
+  readonly origin: Origin | undefined;
   /** A body whose commit was interrupted queues its messages again. */
   isReleased: boolean;
+}
+
+function hasFailed({ scope }: Condition): boolean {
+  return scope.owner.hasEnded && !scope.isApplied;
+}
+
+function isWithdrawn({ origin }: Message): boolean {
+  return origin?.some((condition) => !condition.isIndirect && hasFailed(condition)) ?? false;
 }
 
 /**
@@ -51,12 +63,10 @@ export class OutputGate {
   readonly #socket: GateSocket;
   readonly #maxMessageCount: number;
   readonly #maxBytes: number;
-  /** The unhandled calls that were known before this gate, and so do not close it. */
-  readonly #initialUnhandledCallCount: number;
   #messageCount = 0;
   #byteCount = 0;
   #isClosed = false;
-  /** A message that waits for its `foreignOrigin`, and the later ones that are otherwise ready. */
+  /** A message that waits for its `origin`, and the later ones that are otherwise ready. */
   #blockedMessages: Queue<Message> | undefined;
 
   /** @internal */
@@ -68,7 +78,6 @@ export class OutputGate {
     if (socket.readyState === SOCKET_CONNECTING) throw new UsageError("socket is not open yet");
     this.#session = session;
     this.#socket = socket;
-    this.#initialUnhandledCallCount = session.unhandledCalls.count;
     if (session.stopError || socket.readyState !== SOCKET_OPEN) {
       this.#handleStop();
       return;
@@ -110,40 +119,31 @@ export class OutputGate {
   #schedule(byteCount: number, release: () => void): void {
     const scope = getUnconfirmedScope();
     const isInBody = scope?.owner.session === this.#session && !scope.isApplied;
-    const { reportedCount, nextCallIndex } = this.#session.unhandledCalls;
-    const ignoredCallCount = Math.max(this.#initialUnhandledCallCount, reportedCount);
+    const { reportedCount: ignoredCallCount, nextCallIndex } = this.#session.unhandledCalls;
     const endCallIndex = isInBody ? 0 : nextCallIndex;
+    if (scope && scope.owner.session !== this.#session && scope.owner.isRunning)
+      throw new UsageError("a body cannot use the gate of another database");
+    const origin = getUnconfirmedOrigin();
     const message = {
       release,
       byteCount,
       ignoredCallCount,
       endCallIndex,
-      foreignOrigin: undefined,
+      origin,
       isReleased: false,
     };
-    if (scope && scope.owner.session !== this.#session && scope.owner.isRunning)
-      throw new UsageError("a body cannot use the gate of another database");
     if (isInBody) {
       scope.owner.addEffect(scope, () => {
-        if (this.#admitMessage(message)) this.#awaitCommits(message);
+        if (!isWithdrawn(message) && this.#admitMessage(message)) this.#awaitCommits(message);
       });
-    } else {
-      this.#queueMessage(message, scope ?? getUnconfirmedOrigin());
-    }
-  }
-
-  /** `origin` is the scope whose callback or branch sent the message, if that is not durable. */
-  #queueMessage(message: Message, origin?: Scope): void {
-    if (origin?.owner.hasEnded && !origin.isApplied) {
+    } else if (isWithdrawn(message)) {
       const warning =
         "a message was not sent: the body that scheduled its callback was rolled back";
       process.emitWarning(warning, "PagegateWarning");
     } else if (this.#admitMessage(message)) {
-      if (origin?.owner.session !== this.#session) message.foreignOrigin = origin;
       this.#session.runAfterCalls((isInterrupted) => {
-        if (origin && !message.foreignOrigin && !origin.isApplied) this.#removeMessage(message);
         // After an interrupted call the generation stops, which closes the socket.
-        else if (!isInterrupted) this.#awaitCommits(message);
+        if (!isInterrupted) this.#awaitCommits(message);
       });
     }
   }
@@ -173,7 +173,7 @@ export class OutputGate {
     this.#session.unhandledCalls.runWhenDecided(() => {
       if (this.#blockedMessages) {
         this.#blockedMessages.push(message);
-      } else if (message.foreignOrigin) {
+      } else if (message.origin?.some(({ scope }) => !scope.isDurable)) {
         (this.#blockedMessages = new Queue()).push(message);
         this.#releaseBlockedMessages();
       } else {
@@ -184,25 +184,30 @@ export class OutputGate {
 
   readonly #releaseBlockedMessages = (): void => {
     for (let message; (message = this.#blockedMessages?.first); this.#blockedMessages.shift()) {
-      const origin = message.foreignOrigin;
-      if (!origin || origin.isDurable) {
-        this.#releaseMessage(message);
-      } else if (origin.owner.hasEnded && !origin.isApplied) {
+      const unconfirmed = message.origin?.filter(({ scope }) => !scope.isDurable) ?? [];
+      const pending = unconfirmed.find((condition) => !hasFailed(condition));
+      if (isWithdrawn(message)) {
         this.#removeMessage(message);
-      } else {
-        origin.owner.addProgressWaiter(this.#releaseBlockedMessages, this.#handleStop);
+      } else if (pending) {
+        pending.scope.owner.addProgressWaiter(this.#releaseBlockedMessages, this.#handleStop);
         return;
+      } else if (unconfirmed.length === 0) {
+        this.#releaseMessage(message);
+      } else if (!this.#isClosed) {
+        process.emitWarning(INDIRECT_ORIGIN_WARNING, "PagegateWarning");
+        this.#abort(CLOSE_CODE_STOPPED, "a message may describe a call that failed");
       }
     }
     this.#blockedMessages = undefined;
   };
 
   #releaseMessage(message: Message): void {
-    if (
-      this.#session.unhandledCalls.hasUnhandledCall(message.ignoredCallCount, message.endCallIndex)
-    )
-      this.#abort(CLOSE_CODE_STOPPED, "an earlier call failed");
     if (this.#isClosed) return;
+    const { unhandledCalls } = this.#session;
+    if (unhandledCalls.hasUnhandledCall(message.ignoredCallCount, message.endCallIndex)) {
+      this.#abort(CLOSE_CODE_STOPPED, "an earlier call failed");
+      return;
+    }
     this.#removeMessage(message);
     if (message.isReleased) return;
     message.isReleased = true;

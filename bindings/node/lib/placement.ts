@@ -1,10 +1,10 @@
-import { checkInteger, translateError } from "./errors.js";
+import { checkInteger, checkWellFormed, translateError } from "./errors.js";
 import * as native from "./native.js";
 
 /** Returns a 32-bit key. Databases with adjacent keys are stored on the same nodes. */
 export function getPlacementKey(name: string): number {
   try {
-    return native.getPlacementKey(name);
+    return native.getPlacementKey(checkWellFormed("name", name));
   } catch (error) {
     throw translateError(error);
   }
@@ -17,7 +17,7 @@ export function getPlacementKey(name: string): number {
 export function selectHost(name: string, hostCount: number): number {
   checkInteger("hostCount", hostCount, 1, 2 ** 32 - 1);
   try {
-    return native.selectHost(name, hostCount);
+    return native.selectHost(checkWellFormed("name", name), hostCount);
   } catch (error) {
     throw translateError(error);
   }

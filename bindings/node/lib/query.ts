@@ -2,7 +2,14 @@
 
 import { UsageError } from "./errors.js";
 import { IS_SCRIPT, READS_ALL_ROWS, READS_FIRST_ROW } from "./native.js";
-import { checkSql, type Columns, getSqlText, type SqlText } from "./sql-text.js";
+import {
+  checkSql,
+  type Columns,
+  getSqlText,
+  parseSavepointCommands,
+  type SavepointCommand,
+  type SqlText,
+} from "./sql-text.js";
 import type { SqlValue } from "./types.js";
 import { sharedWords, type WordBuffer } from "./words.js";
 
@@ -22,6 +29,7 @@ export interface ResultReader {
 }
 
 export interface Operation extends ResultReader {
+  readonly savepointCommands: SavepointCommand[] | undefined;
   /** Appends the request. It runs no code of the application, which could reuse `words`. */
   writeRequest(words: WordBuffer, parameters?: unknown[]): void;
 }
@@ -33,12 +41,14 @@ export function writeSharedRequest(operation: Operation, parameters?: unknown[])
 
 /** Any number of statements without parameters. Their rows are discarded. */
 export class Script implements Operation {
+  readonly savepointCommands: SavepointCommand[] | undefined;
+
   /** `extraArguments` are those that a JavaScript caller passed after `sql`. */
   constructor(
     private readonly sql: string,
     extraArguments: unknown[] = [],
   ) {
-    checkSql(sql);
+    this.savepointCommands = parseSavepointCommands(checkSql(sql));
     if (extraArguments.length > 0) throw new UsageError("a script takes no parameters");
   }
 
@@ -62,6 +72,10 @@ export class Query implements Operation {
     readonly mode: number,
   ) {
     this.columns = text.columns;
+  }
+
+  get savepointCommands(): SavepointCommand[] | undefined {
+    return this.text.savepointCommands;
   }
 
   writeRequest(words: WordBuffer, parameters: unknown[] = [], expectedRowCount = -1): void {
@@ -122,6 +136,12 @@ function readRow(response: WordBuffer, mode: number, count: number, names: reado
 
 const DATA_PROPERTY = { enumerable: true, writable: true, configurable: true };
 
-export const BEGIN_SAVEPOINT = new Query(getSqlText("SAVEPOINT pagegate"), 0);
-export const RELEASE_SAVEPOINT = new Query(getSqlText("RELEASE pagegate"), 0);
-export const ROLL_BACK_SAVEPOINT = new Script("ROLLBACK TO pagegate; RELEASE pagegate");
+/** The name of a savepoint has its depth, so no operation hits a level that was not unwound. */
+export function getSavepointOperation(
+  verb: "SAVEPOINT" | "RELEASE" | "ROLLBACK",
+  depth: number,
+): Operation {
+  const name = `pagegate_${depth}`;
+  if (verb === "ROLLBACK") return new Script(`ROLLBACK TO ${name}; RELEASE ${name}`);
+  return getQuery(getSqlText(`${verb} ${name}`), 0);
+}

@@ -14,9 +14,8 @@
 
 import { performance } from "node:perf_hooks";
 import { setImmediate } from "node:timers";
-import { clearCallbackOrigin } from "./callback-origin.js";
 import { Queue } from "./queue.js";
-import { isBodyOnStack } from "./scope.js";
+import { clearCallbackOrigin, isBodyOnStack } from "./scope.js";
 import type { WordBuffer } from "./words.js";
 
 export interface RoundListener {
@@ -90,7 +89,7 @@ function runRound(): void {
 
 function startReadySessions(): void {
   isStartingBodies = true;
-  while (readyIndex < readySessions.length && canStartBody(false))
+  while (readyIndex < readySessions.length && canStartBody(false, true))
     readySessions[readyIndex++]?.handleRound();
   isStartingBodies = false;
   if (2 * readyIndex <= readySessions.length) return;
@@ -125,10 +124,10 @@ export function isTimeSliceOver(): boolean {
   return false;
 }
 
-export function canStartBody(isSynchronous: boolean): boolean {
+export function canStartBody(isSynchronous: boolean, isQueued: boolean): boolean {
   if (isBodyOnStack()) return false;
   // A caller that does not await would go on regardless, and fill its database's queue.
-  if (isSynchronous) return isInSynchronousSequence || !isTimeSliceOver();
+  if (isSynchronous) return (isInSynchronousSequence && !isQueued) || !isTimeSliceOver();
   return !hasStartedBody && !isTimeSliceOver();
 }
 

@@ -4,10 +4,22 @@
  * A scope follows its body through `await` and `then`, but not into a timer or another callback.
  * `AsyncLocalStorage` would also follow those, so a timer that a body had set would be refused its
  * own transaction whenever the body had to wait for a page. See journal/node-transactions.md.
+ * Such a callback has only an origin, which decides whether its messages leave.
+ *
+ * Node.js 20 ends the process at a stack overflow if it has two promise hooks. So one hook of
+ * `async_hooks`, which `AsyncLocalStorage` shares, follows promises and callbacks alike.
  */
 
-import { promiseHooks } from "node:v8";
+import { createHook, executionAsyncId, executionAsyncResource } from "node:async_hooks";
+import {
+  type Condition,
+  inheritOrigin,
+  type Origin,
+  selectUnconfirmed,
+} from "./callback-origin.js";
 import { invokeBody, isInsideBody } from "./native.js";
+import type { PromiseGraph, PromiseNode } from "./promise-graph.js";
+import type { SqlSavepoint, SqlSavepoints } from "./sql-savepoints.js";
 
 export interface ScopeOwner {
   readonly session: object;
@@ -18,8 +30,13 @@ export interface ScopeOwner {
   readonly isDurable: boolean;
   /** Whether its transaction has been committed or rolled back. */
   readonly hasEnded: boolean;
-  /** The number of promises that its code has created, which grows whenever that continues. */
-  promiseCount: number;
+  /** The bodies of other databases that queued this one, and were running then. */
+  readonly callers: readonly Condition[];
+  readonly sqlSavepoints: SqlSavepoints | undefined;
+  /** Set while the transaction of an asynchronous body is open. */
+  readonly graph?: PromiseGraph | undefined;
+  /** The promises that a synchronous body has created while its transaction was open. */
+  readonly promises?: object[] | undefined;
   /** Runs `apply` if the transaction commits and `scope` was not rolled back. */
   addEffect(scope: Scope, apply: () => void): void;
   /**
@@ -41,12 +58,17 @@ export class Scope {
   constructor(
     readonly owner: ScopeOwner,
     readonly parent?: Scope,
+    private readonly sqlSavepoint?: SqlSavepoint,
   ) {
     this.depth = parent ? parent.depth + 1 : 0;
   }
 
   get isRolledBack(): boolean {
-    return this.#isRolledBack || (this.parent?.isRolledBack ?? false);
+    return (
+      this.#isRolledBack ||
+      Boolean(this.sqlSavepoint?.isRolledBack) ||
+      Boolean(this.parent?.isRolledBack)
+    );
   }
 
   /** Whether its statements have been committed. */
@@ -62,67 +84,106 @@ export class Scope {
   markRolledBack(): void {
     this.#isRolledBack = true;
   }
+
+  /** Returns the scope of a message or a callback, which a later `ROLLBACK TO` may also undo. */
+  getOutputScope(): Scope {
+    const sqlSavepoint = this.owner.sqlSavepoints?.recordOutput();
+    return sqlSavepoint ? new Scope(this.owner, this, sqlSavepoint) : this;
+  }
 }
 
 let currentScope: Scope | undefined;
+/** The origin of the running callback. With a scope, that of a bound callback which the body has called. */
+let currentOrigin: Origin | undefined;
 /** The body whose function is on the stack, unless it was terminated. Bodies never nest there. */
 let invokedOwner: ScopeOwner | undefined;
 /** Whether a `vm` timeout could terminate `invokedOwner`. */
 let isTerminable = false;
-let hasPromiseHooks = false;
-/** Set from the start of an `await` until that creates its first promise. */
-let awaitedPromise: { receivers: Promise<unknown>[] } | undefined;
+/** The origin of the caller of `invokedOwner`. */
+let invokedOuterOrigin: Origin | undefined;
+/** The scope and the origin outside each callback on the stack. A `vm` script nests microtasks too. */
+const outerScopes: (Scope | undefined)[] = [];
+const outerOrigins: (Origin | undefined)[] = [];
 
-/** A constructor that returns its argument lets a subclass add a private field to that object. */
-const ReturnArgument = function (target: object) {
-  return target;
-} as unknown as new (target: object) => object;
+const CONTEXT = Symbol("pagegate.context");
 
-class ScopeField extends ReturnArgument {
-  readonly #scope = currentScope;
+interface Resource {
+  [CONTEXT]?: { scope?: Scope; origin: Origin | undefined; node?: PromiseNode | undefined };
+}
 
-  static getScope(promise: object): Scope | undefined {
-    return #scope in promise ? promise.#scope : undefined;
+function handleInit(asyncId: number, type: string, triggerId: number, resource: Resource): void {
+  const scope = currentScope;
+  const isPromise = type === "PROMISE";
+  if (isPromise && scope && !scope.owner.isSynchronous && !scope.isDurable) {
+    // The trigger of a promise is its parent, or else the running callback.
+    const parentId = triggerId === executionAsyncId() ? undefined : triggerId;
+    const node = scope.owner.graph?.addPromise(asyncId, parentId, resource);
+    resource[CONTEXT] = { scope, origin: currentOrigin, node };
+    return;
   }
+  const origin = (scope ?? currentOrigin) && getUnconfirmedOrigin();
+  if (!origin) return;
+  resource[CONTEXT] = { origin: inheritOrigin(origin, type, resource) };
+  if (!isPromise) return;
+  if (scope) scope.owner.promises?.push(resource);
+  else for (const { scope } of origin) scope.owner.promises?.push(resource);
 }
 
-/** If `promise` is being awaited, adds the promise of the async function to its receivers. */
-export function observeNextAwait(promise: NonNullable<typeof awaitedPromise>): void {
-  awaitedPromise = promise;
+/** A callback that a running body calls stays a part of it, in addition to its own origin. */
+function handleBefore(): void {
+  const context = (executionAsyncResource() as Resource)[CONTEXT];
+  const outerScope = currentScope && isScopeOnStack() ? currentScope : undefined;
+  outerScopes.push(outerScope);
+  outerOrigins.push(currentOrigin);
+  currentScope = context?.scope ?? (outerScope?.owner.hasEnded ? undefined : outerScope);
+  currentOrigin = context?.origin;
+  if (context?.node) context.scope?.owner.graph?.recordJobStart(context.node);
 }
 
-function recordAwait(parent: Promise<unknown> | undefined): void {
-  if (parent && parent !== (awaitedPromise as unknown)) awaitedPromise?.receivers.push(parent);
-  awaitedPromise = undefined;
+/** Returns false if `currentScope` is only that of a body which was terminated. */
+function isScopeOnStack(): boolean {
+  return !invokedOwner || !isTerminable || isInsideBody();
 }
 
-/** Programs without an asynchronous body do not pay for the hooks. */
-export function installPromiseHooks(): void {
-  if (hasPromiseHooks) return;
-  hasPromiseHooks = true;
-  promiseHooks.createHook({
-    init(promise, parent: Promise<unknown> | undefined) {
-      if (awaitedPromise) recordAwait(parent);
-      if (!currentScope || currentScope.owner.isSynchronous || currentScope.isDurable) return;
-      currentScope.owner.promiseCount++;
-      new ScopeField(promise);
-    },
-    before(promise) {
-      currentScope = ScopeField.getScope(promise);
-    },
-    after() {
-      currentScope = undefined;
-    },
-  });
+function handleAfter(): void {
+  currentScope = outerScopes.pop();
+  currentOrigin = outerOrigins.pop();
+}
+
+const hook = createHook({
+  init: handleInit,
+  before: handleBefore,
+  after: handleAfter,
+  promiseResolve: (asyncId) => currentScope?.owner.graph?.recordResolution(asyncId),
+});
+let isHookEnabled = false;
+
+/** Programs without a body do not pay for the hook. */
+export function enableHook(): void {
+  if (!isHookEnabled) hook.enable();
+  isHookEnabled = true;
+}
+
+/** Returns the commits on which a message of the running code depends, unless all are durable. */
+export function getUnconfirmedOrigin(): Origin | undefined {
+  if (!currentScope) return currentOrigin && selectUnconfirmed(currentOrigin);
+  const own = { scope: currentScope.getOutputScope(), isIndirect: false };
+  return selectUnconfirmed([own, ...currentScope.owner.callers, ...(currentOrigin ?? [])]);
+}
+
+/** Called by a callback of this package that serves other calls than the one that scheduled it. */
+export function clearCallbackOrigin(): void {
+  currentOrigin = undefined;
 }
 
 /** Returns whether a body's function is on the stack. It first fails one that was terminated. */
 export function isBodyOnStack(): boolean {
   const owner = invokedOwner;
   if (!owner) return false;
-  if (!isTerminable || isInsideBody()) return true;
+  if (isScopeOnStack()) return true;
   invokedOwner = undefined;
-  if (currentScope?.owner === owner) currentScope = undefined;
+  if (currentScope?.owner === owner)
+    [currentScope, currentOrigin] = [undefined, invokedOuterOrigin];
   owner.handleTermination();
   return false;
 }
@@ -139,13 +200,13 @@ export function getUnconfirmedScope(): Scope | undefined {
   return currentScope?.isDurable ? undefined : currentScope;
 }
 
-/** Returns the scope of the running code in any state, and has no side effect. */
-export function getRunningScope(): Scope | undefined {
-  return currentScope;
+export function getPromiseScope(promise: object): Scope | undefined {
+  return (promise as Resource)[CONTEXT]?.scope;
 }
 
-export function getPromiseScope(promise: object): Scope | undefined {
-  return ScopeField.getScope(promise);
+/** Returns `undefined` unless an open asynchronous body has created `promise`. */
+export function getPromiseNode(promise: object): PromiseNode | undefined {
+  return (promise as Resource)[CONTEXT]?.node;
 }
 
 function callInvokedFunction(): void {
@@ -155,13 +216,17 @@ function callInvokedFunction(): void {
 /** Calls the function of the body that owns `scope`. No other body is on the stack. */
 export function invokeOwner(scope: Scope, canBeTerminated: boolean): void {
   const outerScope = currentScope;
+  invokedOuterOrigin = currentOrigin;
   invokedOwner = scope.owner;
   currentScope = scope;
+  currentOrigin = undefined;
   isTerminable = canBeTerminated;
   if (canBeTerminated) invokeBody(callInvokedFunction);
   else scope.owner.callFunction();
   invokedOwner = undefined;
   currentScope = outerScope;
+  currentOrigin = invokedOuterOrigin;
+  invokedOuterOrigin = undefined;
 }
 
 /** Returns a resolved promise. It has no continuation of its own, so it needs no scope. */
@@ -173,19 +238,7 @@ export function resolveWithoutScope<T>(value: T): Promise<T> {
   return promise;
 }
 
-/** Subscribes with handlers that belong to no body. */
-export function subscribeWithoutScope(
-  promise: Promise<unknown>,
-  onFulfilled: (value: unknown) => void,
-  onRejected: (error: unknown) => void,
-): void {
-  const outerScope = currentScope;
-  currentScope = undefined;
-  void promise.then(onFulfilled, onRejected);
-  currentScope = outerScope;
-}
-
-export function runInScope<T>(scope: Scope, action: () => T): T {
+export function runInScope<T>(scope: Scope | undefined, action: () => T): T {
   const outerScope = currentScope;
   currentScope = scope;
   try {

@@ -22,8 +22,17 @@ import { addReadySession, canStartBody, recordStart, recordStartEnd } from "./sc
 import type { UnhandledCalls } from "./unhandled-calls.js";
 import { sharedWords, WordBuffer } from "./words.js";
 
-/** The bound of the library's own queue. */
+/** The bounds of the library's own queues: a database's, and the host's beyond the reserved calls. */
 const MAX_QUEUED_CALL_COUNT = 1 << 16;
+const RESERVED_CALL_COUNT = 64;
+const MAX_EXCESS_CALL_COUNT = 1 << 20;
+
+/** The counters of one host. */
+export interface QueuedCalls {
+  /** The sum, over its databases, of the calls beyond `RESERVED_CALL_COUNT`. */
+  excessCount: number;
+  refusalCount: number;
+}
 
 export interface Task {
   readonly kind: "synchronous" | "asynchronous" | "batch" | "barrier";
@@ -64,6 +73,8 @@ export class Session extends Progress {
   /** The responses that overtook that of an earlier batch, by the index of their batch. */
   #earlyResponses: Map<number, WordBuffer> | undefined;
   #queuedBarrierCount = 0;
+  /** This database's part of `hostCalls.excessCount`. */
+  #excessCount = 0;
   #activeBody: ActiveBody | undefined;
   #isReady = false;
   #isReleased = false;
@@ -73,6 +84,7 @@ export class Session extends Progress {
     readonly name: string,
     native: NativeDatabase,
     readonly durabilityTimeoutMs: number,
+    private readonly hostCalls: QueuedCalls,
   ) {
     super(native);
     addListener(this);
@@ -84,6 +96,10 @@ export class Session extends Progress {
 
   get hasCalls(): boolean {
     return this.#tasks.length > this.#queuedBarrierCount || !this.#isIdle;
+  }
+
+  get #queuedCallCount(): number {
+    return this.#tasks.length - this.#queuedBarrierCount + this.#batches.size;
   }
 
   get #isIdle(): boolean {
@@ -108,10 +124,14 @@ export class Session extends Progress {
       this.#hasRefusedCall = true;
       return this.describeStop(stopError, this.committed, false);
     }
-    const limit = MAX_QUEUED_CALL_COUNT;
-    if (this.#tasks.length - this.#queuedBarrierCount + this.#batches.size < limit)
-      return undefined;
-    const message = `the database has ${limit} queued calls, the limit; nothing was applied`;
+    const count = this.#queuedCallCount;
+    const isHostFull = this.hostCalls.excessCount >= MAX_EXCESS_CALL_COUNT;
+    if (count < (isHostFull ? RESERVED_CALL_COUNT : MAX_QUEUED_CALL_COUNT)) return undefined;
+    this.hostCalls.refusalCount++;
+    const [owner, limit] = isHostFull
+      ? ["host", MAX_EXCESS_CALL_COUNT]
+      : ["database", MAX_QUEUED_CALL_COUNT];
+    const message = `the ${owner} has ${limit} queued calls, the limit; nothing was applied`;
     return new RetryableError("REFUSED", message);
   }
 
@@ -130,7 +150,7 @@ export class Session extends Progress {
   enqueueTask(task: Task): void {
     const isFirst = this.#tasks.length === 0;
     recordStart(this);
-    if (isFirst && this.#isTurnOf(task) && this.#isSchedulable(task)) {
+    if (isFirst && this.#isTurnOf(task) && this.#isSchedulable(task, false)) {
       this.#startingTask = task;
       task.start();
       this.#startingTask = undefined;
@@ -166,9 +186,9 @@ export class Session extends Progress {
     return kind === "batch" ? !this.#activeBody && !this.#startingTask : this.#isIdle;
   }
 
-  #isSchedulable({ kind }: Task): boolean {
+  #isSchedulable({ kind }: Task, isQueued: boolean): boolean {
     if (kind === "batch" || kind === "barrier" || this.stopError) return true;
-    return canStartBody(kind === "synchronous");
+    return canStartBody(kind === "synchronous", isQueued);
   }
 
   #requestRound(): void {
@@ -185,7 +205,7 @@ export class Session extends Progress {
   /** `isScheduled` tells that the scheduler has just allowed a body to start. */
   #startTasks(isScheduled = false): void {
     for (let task; (task = this.#tasks.first) && this.#isTurnOf(task); isScheduled = false) {
-      if (!isScheduled && !this.#isSchedulable(task)) {
+      if (!isScheduled && !this.#isSchedulable(task, true)) {
         this.#requestRound();
         break;
       }
@@ -246,6 +266,9 @@ export class Session extends Progress {
   }
 
   #updateBusy(): void {
+    const excessCount = Math.max(0, this.#queuedCallCount - RESERVED_CALL_COUNT);
+    this.hostCalls.excessCount += excessCount - this.#excessCount;
+    this.#excessCount = excessCount;
     const hasWork = this.#tasks.length > 0 || !this.#isIdle;
     const isBusy = hasWork || (this.flushed < this.committed && !this.stopError);
     if (isBusy !== this.isBusy) setBusy(this, isBusy);

@@ -1,21 +1,17 @@
 /** Decides whether a body has handled the error of a statement or a savepoint. */
 
-import { inspect } from "node:util";
 import { PagegateError } from "./errors.js";
-import type { Scope } from "./scope.js";
+import { getPromiseState } from "./promise-graph.js";
+import { getPromiseNode, type Scope } from "./scope.js";
 import type { TrackedPromise } from "./tracked-promise.js";
 
 const UNHANDLED_HINT =
   " (the body did not handle this error: catch it where the statement is awaited, or read its code)";
 
-/** Only `inspect` reveals the state of a promise without counting as its handler. */
-function isPending(promise: Promise<unknown>): boolean {
-  const text = inspect(promise, { depth: 0, customInspect: false, colors: false });
-  return /^[^{]*\{\s*<pending>/.test(text);
-}
-
 export class StatementFailure {
   #isHandled = false;
+  /** Whether a receiver has caught the error and thrown another. */
+  #isReplaced = false;
   #removeCodeAccessor: (() => void) | undefined;
 
   /** `isAbandoned` tells that the body continued with other work while the statement ran. */
@@ -50,18 +46,26 @@ export class StatementFailure {
    * already have reported their unhandled rejections. A subscription to a pending one would hide its own.
    */
   checkReceivers(): void {
-    if (this.isAbandoned) return;
-    for (const receiver of this.promise.receivers.splice(0).filter((it) => !isPending(it)))
-      receiver.then(
+    for (const { promise, isCatch } of this.promise.receivers.splice(0)) {
+      // A hand-written timeout passes the error to a promise that has settled, and has no consumer.
+      if (this.isAbandoned && !isCatch && !getPromiseNode(promise)?.isConsumed) continue;
+      if (getPromiseState(promise) === "pending") continue;
+      promise.then(
         () => (this.#isHandled = true),
-        () => undefined,
+        (error: unknown) => (this.#isReplaced ||= error !== this.error),
       );
+    }
   }
 
-  get isHandled(): boolean {
+  /**
+   * An error that the application threw itself may be caught in any function above. It counts as
+   * handled if the body's graph, which sees only the body's own promises, has lost no rejection.
+   */
+  isHandled(isGraphComplete: () => boolean): boolean {
     if (this.#isHandled || this.scope.isRolledBack) return true;
-    // The application has seen an error that it threw itself.
-    return !(this.error instanceof PagegateError) && this.promise.isSubscribed;
+    const isOwnError = !(this.error instanceof PagegateError) && this.promise.isSubscribed;
+    if (!isOwnError && !this.#isReplaced) return false;
+    return getPromiseNode(this.promise) !== undefined && isGraphComplete();
   }
 
   /** Returns the error with which the call is rolled back. */

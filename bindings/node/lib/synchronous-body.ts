@@ -3,25 +3,29 @@
  *
  * An async function that the body calls turns a statement's error into a rejection. Node.js reports
  * an unhandled one after the microtasks, so a body that has created a promise commits in the next
- * phase of the event loop. It is rolled back if one of its errors was reported by then, or if such a
- * function has tried to run a further statement.
+ * phase of the event loop. It is rolled back if by then one of its errors or promises was reported, or
+ * such a function has tried to run a further statement, or a promise is pending and so still could.
  */
 
 import { setImmediate } from "node:timers";
 import { Body } from "./body.js";
-import { clearCallbackOrigin, getUnconfirmedOrigin } from "./callback-origin.js";
-import { UsageError } from "./errors.js";
+import { createTerminationError, UsageError } from "./errors.js";
 import { RUN_STATEMENT, STATUS_OK } from "./native.js";
+import { getPromiseState } from "./promise-graph.js";
+import { getSavepointOperation, type Operation, writeSharedRequest } from "./query.js";
 import {
-  BEGIN_SAVEPOINT,
-  type Operation,
-  RELEASE_SAVEPOINT,
-  ROLL_BACK_SAVEPOINT,
-  writeSharedRequest,
-} from "./query.js";
-import { getCurrentScope, runInScope, Scope } from "./scope.js";
+  clearCallbackOrigin,
+  getCurrentScope,
+  getUnconfirmedOrigin,
+  runInScope,
+  Scope,
+} from "./scope.js";
 import type { Session } from "./session.js";
 import { addRejectionObserver, removeRejectionObserver } from "./unhandled-rejections.js";
+
+const PENDING_PROMISE_MESSAGE =
+  "the synchronous body left a promise pending, whose code would run after the commit, and was " +
+  "rolled back; start that work after the call, or write db.transaction(async (tx) => ...)";
 
 function callSynchronously<T>(body: () => T): T {
   const value = body();
@@ -38,6 +42,9 @@ function callSynchronously<T>(body: () => T): T {
 export class SynchronousBody extends Body {
   /** The errors that statements and savepoints have thrown to the function. */
   #deliveredErrors: unknown[] | undefined;
+  promises: object[] | undefined;
+  /** A savepoint stays here if a `vm` timeout or a stack overflow skips its end. */
+  #innermostScope = this.scope;
 
   constructor(
     session: Session,
@@ -48,6 +55,7 @@ export class SynchronousBody extends Body {
   }
 
   callFunction(): void {
+    this.promises = [];
     try {
       this.recordValue(callSynchronously(this.body));
     } catch (error) {
@@ -57,18 +65,28 @@ export class SynchronousBody extends Body {
   }
 
   protected handleReturn(): void {
-    if (this.hasFailed || this.promiseCount === 0) {
-      this.#deliveredErrors = undefined;
-      this.endTransaction();
+    if (this.#innermostScope !== this.scope) this.recordFailure(createTerminationError());
+    if (this.hasFailed || !this.promises?.length) {
+      this.#finishTransaction();
       return;
     }
-    addRejectionObserver(this);
     setImmediate(() => {
       clearCallbackOrigin();
       removeRejectionObserver(this);
-      this.#deliveredErrors = undefined;
-      if (this.state === "open") this.endTransaction();
+      if (this.promises?.some((promise) => getPromiseState(promise) === "pending"))
+        this.recordFailure(new UsageError(PENDING_PROMISE_MESSAGE));
+      this.#finishTransaction();
     });
+    addRejectionObserver(this);
+  }
+
+  #finishTransaction(): void {
+    this.#deliveredErrors = this.promises = undefined;
+    if (this.state === "open") this.endTransaction();
+  }
+
+  hasCreatedPromise(promise: object): boolean {
+    return this.promises?.includes(promise) ?? false;
   }
 
   hasDeliveredError(isReason: (error: unknown) => boolean): boolean {
@@ -92,25 +110,30 @@ export class SynchronousBody extends Body {
 
   runOperation(operation: Operation, parameters?: unknown[]): unknown {
     writeSharedRequest(operation, parameters);
+    this.recordSubmission(operation);
     const response = this.session.submitOperation(RUN_STATEMENT);
     if (!response) throw new Error("a statement of a synchronous body left the event loop");
     const status = response.readNumber();
     response.readNumber();
     if (status !== STATUS_OK) throw this.readStatementError(response);
-    return operation.readResult(response);
+    return this.readResult(operation, response);
   }
 
   runSavepoint<T>(body: () => T): T {
-    const scope = new Scope(this, getCurrentScope());
-    this.runOperation(BEGIN_SAVEPOINT);
+    const parent = this.#innermostScope;
+    const scope = (this.#innermostScope = new Scope(this, parent));
+    this.runOperation(getSavepointOperation("SAVEPOINT", scope.depth));
     try {
       const value = runInScope(scope, () => callSynchronously(body));
-      this.runOperation(RELEASE_SAVEPOINT);
+      if (this.#innermostScope !== scope) throw createTerminationError();
+      this.runOperation(getSavepointOperation("RELEASE", scope.depth));
+      this.#innermostScope = parent;
       return value;
     } catch (error) {
       scope.markRolledBack();
       try {
-        this.runOperation(ROLL_BACK_SAVEPOINT);
+        this.runOperation(getSavepointOperation("ROLLBACK", scope.depth));
+        this.#innermostScope = parent;
       } catch {
         // The savepoint's changes cannot be undone alone, so the whole call must fail.
         this.recordFailure(error);
@@ -125,9 +148,10 @@ export function getSynchronousBody(session: Session, operation: string): Synchro
   const owner = getCurrentScope()?.owner;
   if (owner?.session !== session) {
     const message = `${operation} must be called inside a synchronous body of its database`;
-    const [error, origin] = [new UsageError(message), getUnconfirmedOrigin()?.owner];
-    if (origin instanceof SynchronousBody && origin.session === session)
-      origin.handleLateStatement(error);
+    const error = new UsageError(message);
+    for (const { scope } of getUnconfirmedOrigin() ?? [])
+      if (scope.owner instanceof SynchronousBody && scope.owner.session === session)
+        scope.owner.handleLateStatement(error);
     throw error;
   }
   if (owner instanceof SynchronousBody) return owner;

@@ -3,7 +3,34 @@
  * rejection. A subscription alone proves nothing, because `Promise.race` subscribes to its losers.
  */
 
-import { observeNextAwait } from "./scope.js";
+import { promiseHooks } from "node:v8";
+import { runInScope } from "./scope.js";
+
+export interface Receiver {
+  readonly promise: Promise<unknown>;
+  /** Whether it is the result of the statement's own `catch`, which need have no consumer. */
+  readonly isCatch: boolean;
+}
+
+/** Set from the start of an `await` until that creates its first promise. */
+let awaitedPromise: TrackedPromise | undefined;
+let isSubscribing = false;
+
+/**
+ * If `promise` is being awaited, adds the promise of the async function to its receivers. Only
+ * this hook names that promise; `scope.ts` tells why it must not stay installed.
+ */
+function observeNextAwait(promise: TrackedPromise): void {
+  if (!awaitedPromise) {
+    const removeHook = promiseHooks.onInit((_, parent: Promise<unknown> | undefined) => {
+      removeHook();
+      if (parent && parent !== awaitedPromise)
+        awaitedPromise?.receivers.push({ promise: parent, isCatch: false });
+      awaitedPromise = undefined;
+    }) as () => void;
+  }
+  awaitedPromise = promise;
+}
 
 /** The resolving functions of promises and of combinators are native and anonymous. */
 function isApplicationFunction(value: unknown): boolean {
@@ -13,11 +40,12 @@ function isApplicationFunction(value: unknown): boolean {
 
 export class TrackedPromise extends Promise<unknown> {
   isSubscribed = false;
+  isDerived = false;
   /**
    * The promise of each async function that awaits this one or one derived from it, and the result
    * of each rejection handler. If this one is rejected and a receiver is fulfilled, that has caught it.
    */
-  receivers: Promise<unknown>[] = [];
+  receivers: Receiver[] = [];
   resolve!: (value: unknown) => void;
   #reject!: (error: unknown) => void;
 
@@ -26,7 +54,8 @@ export class TrackedPromise extends Promise<unknown> {
     // hooks is that of the async function. The promise of `Promise.resolve` has no parent.
     void Object.defineProperty(this.prototype, "constructor", {
       get(this: TrackedPromise) {
-        observeNextAwait(this);
+        if (!isSubscribing) observeNextAwait(this);
+        isSubscribing = false;
         return TrackedPromise;
       },
     });
@@ -45,16 +74,18 @@ export class TrackedPromise extends Promise<unknown> {
     onFulfilled?: ((value: unknown) => Value | PromiseLike<Value>) | null,
     onRejected?: ((error: unknown) => Alternative | PromiseLike<Alternative>) | null,
   ): Promise<Value | Alternative> {
-    this.isSubscribed = true;
+    this.isSubscribed = isSubscribing = true;
     const derived = super.then(onFulfilled, onRejected);
-    if (!onRejected) void Object.assign(derived, { receivers: this.receivers });
-    else if (isApplicationFunction(onRejected)) this.receivers.push(derived);
+    if (!onRejected) void Object.assign(derived, { receivers: this.receivers, isDerived: true });
+    else if (isApplicationFunction(onRejected))
+      this.receivers.push({ promise: derived, isCatch: !onFulfilled && !this.isDerived });
     return derived;
   }
 
   /** Causes no unhandled rejection, because the statement's call reports an ignored error. */
   rejectSilently(error: unknown): void {
-    void super.then(undefined, () => undefined);
+    isSubscribing = true;
+    void runInScope(undefined, () => super.then(undefined, () => undefined));
     // eslint-disable-next-line @typescript-eslint/prefer-promise-reject-errors -- a body may throw any value
     this.#reject(error);
   }

@@ -4,9 +4,14 @@
  */
 
 import { setImmediate } from "node:timers";
-import { clearCallbackOrigin } from "./callback-origin.js";
 import { PagegateError } from "./errors.js";
-import { addRejectionObserver, removeRejectionObserver } from "./unhandled-rejections.js";
+import { Queue } from "./queue.js";
+import { clearCallbackOrigin } from "./scope.js";
+import {
+  addRejectionObserver,
+  observeLateRejection,
+  removeRejectionObserver,
+} from "./unhandled-rejections.js";
 
 export class UnhandledCalls {
   /** The index of the next call. */
@@ -14,19 +19,16 @@ export class UnhandledCalls {
   /** How many of the first unhandled calls have failed a ticket or a close. */
   reportedCount = 0;
   #lastError: unknown;
-  #deferredActionCount = 0;
+  /** Each runs in a later turn of the event loop, once it is due and the earlier ones have run. */
+  readonly #deferredActions = new Queue<{ action: () => void; isDue: boolean }>();
   /** The calls that have failed, and are not yet known to be handled or unhandled, by index. */
   readonly #undecidedCalls = new Map<number, () => boolean>();
   /** In ascending order. */
   readonly #unhandledCallIndexes: number[] = [];
 
-  get count(): number {
-    return this.#unhandledCallIndexes.length;
-  }
-
   /** Whether a call has been rejected, and Node.js may yet report that as unhandled. */
   get isUndecided(): boolean {
-    return this.#deferredActionCount > 0;
+    return this.#deferredActions.length > 0;
   }
 
   /** `isDelivered` tells whether a subscriber has been given the call's own error. */
@@ -58,42 +60,67 @@ export class UnhandledCalls {
     return this.#unhandledCallIndexes.findLastIndex((index) => index < endCallIndex) + 1;
   }
 
-  /** `isSubscribed` covers `--unhandled-rejections=warn`, under which no listener is called. */
+  /**
+   * Calls `reject`, now or with `isDelayed` in the next turn, and observes the promises that it returns.
+   * `isSubscribed` covers a rejection that Node.js reports to no listener of this package.
+   */
   observeRejection(
     callIndex: number,
     error: unknown,
-    promises: (object | undefined)[],
+    reject: () => (object | undefined)[],
     isSubscribed: () => boolean,
+    isDelayed: boolean,
   ): void {
-    this.recordFailure(callIndex, isSubscribed);
     let isUnhandled = false;
     const observer = {
       hasDeliveredError: (isReason: (error: unknown) => boolean) => isReason(error),
       handleUnhandledRejection: () => (isUnhandled = true),
     };
-    addRejectionObserver(observer, promises);
-    this.#deferAction(() => {
+    const decide = () => {
       removeRejectionObserver(observer);
       this.#undecidedCalls.delete(callIndex);
-      if (!isUnhandled && isSubscribed()) return;
-      this.#unhandledCallIndexes.splice(this.#countCallsBefore(callIndex), 0, callIndex);
-      this.#lastError = error;
-    });
+      const recordUnhandled = () => this.#recordUnhandledCall(callIndex, error);
+      if (isUnhandled || !isSubscribed()) recordUnhandled();
+      else observeLateRejection(error, recordUnhandled);
+    };
+    const entry = { action: decide, isDue: false };
+    const deliver = () => {
+      this.#scheduleAction(entry);
+      this.recordFailure(callIndex, isSubscribed);
+      addRejectionObserver(observer, reject());
+    };
+    if (isDelayed) setImmediate(deliver);
+    else deliver();
+    if (isDelayed) this.recordFailure(callIndex);
+    this.#deferredActions.push(entry);
   }
 
-  /** Runs `action` once `count` covers every call rejected so far. Actions keep their order. */
+  /** A call that is older than one which has been reported takes the next position after that. */
+  #recordUnhandledCall(callIndex: number, error: unknown): void {
+    const indexes = this.#unhandledCallIndexes;
+    const minIndex = indexes[this.reportedCount - 1] ?? 0;
+    const index = Math.max(callIndex, minIndex);
+    indexes.splice(this.#countCallsBefore(index + 1), 0, index);
+    this.#lastError = error;
+  }
+
+  /** Runs `action` once every call rejected so far is known to be handled or not, in order. */
   runWhenDecided(action: () => void): void {
-    if (this.isUndecided) this.#deferAction(action);
-    else action();
+    if (!this.isUndecided) {
+      action();
+      return;
+    }
+    const entry = { action, isDue: false };
+    this.#scheduleAction(entry);
+    this.#deferredActions.push(entry);
   }
 
-  #deferAction(action: () => void): void {
+  #scheduleAction(entry: { isDue: boolean }): void {
     setImmediate(() => {
       clearCallbackOrigin();
-      this.#deferredActionCount--;
-      action();
+      entry.isDue = true;
+      while (this.#deferredActions.first?.isDue) this.#deferredActions.shift()?.action();
     });
-    this.#deferredActionCount++;
   }
 
   /** Returns the error of a ticket or a close that began when `reportedCount` was `initialCount`. */

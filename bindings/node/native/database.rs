@@ -10,6 +10,7 @@ use napi_derive::napi;
 use pagegate::{Database, Error, Outcome, StopReason, TicketId, Timeline, binding};
 
 use crate::error::{CodedError, CodedResult, Failure, convert_error, spawn_promise};
+use crate::exit_warning::record_abandoned_database;
 use crate::notifier::Notifier;
 use crate::runner::Runner;
 use crate::words::Word;
@@ -120,7 +121,9 @@ impl NativeDatabase {
 
 impl Drop for NativeDatabase {
     fn drop(&mut self) {
-        self.release();
+        if let Some(runner) = self.database_id.take().and_then(remove_runner) {
+            record_abandoned_database(&runner.database);
+        }
     }
 }
 

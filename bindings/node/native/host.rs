@@ -9,7 +9,10 @@ use napi::bindgen_prelude::{BigInt, Function, PromiseRaw};
 use napi::{Env, Result};
 use napi_derive::napi;
 use pagegate::rusqlite::{self, Connection, ffi};
-use pagegate::{ConnectionSetup, DatabaseInfo, Host, HostConfig, OpenOptions, Prefetch};
+use pagegate::{
+    ConnectionSetup, DatabaseInfo, Error, Host, HostConfig, OpenOptions, Prefetch, StopReason,
+};
+use tokio::sync::watch;
 
 use crate::database::NativeDatabase;
 use crate::error::spawn_promise;
@@ -31,6 +34,8 @@ pub struct NativeHost {
     host: Host,
     notifier: Arc<Notifier>,
     durability_timeout: Duration,
+    /// Each value ends the opens and prefetches that began before it.
+    revocations: watch::Sender<()>,
     /// Only databases with the same setup object share connections, so each list has one.
     setups: RefCell<HashMap<Pragmas, ConnectionSetup>>,
 }
@@ -82,6 +87,7 @@ pub fn connect<'env>(
         host,
         notifier,
         durability_timeout,
+        revocations: watch::Sender::default(),
         setups: RefCell::default(),
     })
 }
@@ -108,6 +114,21 @@ fn convert_epoch(epoch: Option<BigInt>) -> Option<u64> {
 }
 
 impl NativeHost {
+    /// Returns a future that drops `future`, and so ends its retries, at the next `revoke_calls`.
+    fn make_revocable<T, F: Future<Output = std::result::Result<T, Error>>>(
+        &self,
+        future: F,
+    ) -> impl Future<Output = F::Output> + use<T, F> {
+        let mut revocations = self.revocations.subscribe();
+        async move {
+            tokio::select! {
+                biased;
+                Ok(()) = revocations.changed() => Err(StopReason::Closed.into()),
+                result = future => result,
+            }
+        }
+    }
+
     fn get_setup(&self, pragmas: Pragmas) -> ConnectionSetup {
         let mut setups = self.setups.borrow_mut();
         if setups.len() >= MAX_SETUP_COUNT {
@@ -141,7 +162,9 @@ impl NativeHost {
                 None => host.open_with(&name, options).await,
             }
         };
-        spawn_promise(env, future, move |database| NativeDatabase::new(database, notifier))
+        spawn_promise(env, self.make_revocable(future), move |database| {
+            NativeDatabase::new(database, notifier)
+        })
     }
 
     #[napi]
@@ -152,7 +175,13 @@ impl NativeHost {
     ) -> Result<PromiseRaw<'env, NativePrefetch>> {
         let host = self.host.clone();
         let convert = |prefetch| NativePrefetch { prefetch: RefCell::new(Some(prefetch)) };
-        spawn_promise(env, async move { host.prefetch(&name).await }, convert)
+        spawn_promise(env, self.make_revocable(async move { host.prefetch(&name).await }), convert)
+    }
+
+    /// Fails the opens and prefetches in flight, for a drain.
+    #[napi]
+    pub fn revoke_calls(&self) {
+        self.revocations.send_replace(());
     }
 
     #[napi]

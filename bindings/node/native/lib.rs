@@ -4,6 +4,7 @@
 mod batch;
 mod database;
 mod error;
+mod exit_warning;
 mod exports;
 mod host;
 #[cfg(target_os = "linux")]

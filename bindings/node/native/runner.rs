@@ -5,7 +5,7 @@
 //!
 //! Invariants, which `lib/session.ts` keeps and this module checks:
 //! 1. Between `BEGIN` and `COMMIT` or `ROLL_BACK`, a body holds the lease. It is in `body` or in `step`.
-//! 2. A statement runs on this thread only if the lease has pinned every page.
+//! 2. A statement runs on this thread only if every page is on this host when it starts.
 //! 3. Batches arrive in the order of the indexes that JavaScript has given them.
 //!
 //! V8 can terminate JavaScript before it has read a response. It then repeats `COMMIT` or
@@ -44,11 +44,20 @@ pub const OPERATION_MASK: u32 = 7;
 struct BodyLease {
     lease: Lease,
     is_local: bool,
+    /// Its statements cannot move to a library thread.
+    is_synchronous: bool,
     /// On a database that is not local, `BEGIN` travels with the first statement.
     has_begun: bool,
 }
 
 impl BodyLease {
+    /// Returns whether the next step runs on the event loop. The cache gives up pinned pages that
+    /// exceed its limits, as it may have while the body awaited.
+    fn check_local(&mut self) -> bool {
+        self.is_local = self.is_local && (self.is_synchronous || self.lease.pin_if_local());
+        self.is_local
+    }
+
     fn begin_once(&mut self) -> Result<(), Error> {
         if !self.has_begun {
             self.lease.begin(CallMode::Transaction)?;
@@ -70,8 +79,11 @@ impl BodyLease {
         self,
         action: F,
     ) -> impl Future<Output = Result<T, Failure>> + use<T, F> {
-        let (Self { lease, is_local, has_begun }, (sender, receiver)) = (self, oneshot::channel());
-        lease.spawn(move |lease| drop(sender.send(action(Self { lease, is_local, has_begun }))));
+        let Self { lease, is_local, is_synchronous, has_begun } = self;
+        let (sender, receiver) = oneshot::channel();
+        lease.spawn(move |lease| {
+            drop(sender.send(action(Self { lease, is_local, is_synchronous, has_begun })))
+        });
         async { receiver.await.map_err(|_| Failure::new("INTERNAL", "a library thread panicked")) }
     }
 }
@@ -189,7 +201,12 @@ impl Runner {
             if is_required {
                 lease.set_required();
             }
-            BodyLease { is_local: lease.pin_if_local(), lease, has_begun: false }
+            BodyLease {
+                is_local: lease.pin_if_local(),
+                lease,
+                is_synchronous: needs_local,
+                has_begun: false,
+            }
         };
         let lease = match binding::try_lease(&self.database)?.map(prepare_lease) {
             Some(body) if body.is_local || !needs_local => {
@@ -205,9 +222,9 @@ impl Runner {
                 Ok(body) => body,
                 Err(request) => prepare_lease(request.await?),
             };
-            if needs_local && !body.is_local {
+            while needs_local && !body.is_local {
                 body.lease.make_local().await?;
-                body.is_local = true;
+                body.is_local = body.lease.pin_if_local();
             }
             Ok((create_response(), Some(body)))
         };
@@ -215,7 +232,9 @@ impl Runner {
     }
 
     fn run_statement(&mut self, request: &[Word], response: &mut Writer) -> Result<(), Failure> {
-        if let Some(body) = self.body.as_mut().filter(|body| body.is_local) {
+        if let Some(body) = self.body.as_mut()
+            && body.check_local()
+        {
             body.run_statement(request, response);
             return Ok(());
         }
@@ -230,8 +249,8 @@ impl Runner {
 
     fn commit_body(&mut self, response: &mut Writer) -> Result<(), Failure> {
         let start_commit = |mut body: BodyLease| body.begin_once().map(|()| body.lease.commit());
-        let body = self.take_body()?;
-        if !body.is_local {
+        let mut body = self.take_body()?;
+        if !body.check_local() {
             let action = body.spawn_action(start_commit);
             return self.start_step(async { finish_commit(action.await??).await }, response);
         }

@@ -3,43 +3,21 @@
 import assert from "node:assert/strict";
 import { AsyncLocalStorage, AsyncResource } from "node:async_hooks";
 import { stat } from "node:fs";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { setImmediate as waitForImmediate, setTimeout as sleep } from "node:timers/promises";
 import { runInNewContext } from "node:vm";
 import { type Database, type PagegateError, type Transaction, UsageError } from "pagegate";
-import { Cluster, isPending, PADDING_SQL, RecordingSocket, waitUntil } from "./cluster.js";
-
-const cluster = await Cluster.start();
-const host = await cluster.connectHost();
-after(() => cluster.stop());
-
-const INSERT = "INSERT INTO log VALUES (?)";
-const FAILING_INSERT = "INSERT INTO log VALUES (-1)";
-const CHECK_ERROR = { code: "SQLITE_CONSTRAINT_CHECK" };
-let databaseCount = 0;
-
-async function createDatabase(isLocal = true): Promise<Database> {
-  const db = await host.openOrCreate(`bodies/${databaseCount++}`);
-  const schema = `CREATE TABLE log (n CHECK (n >= 0)); ${isLocal ? "" : PADDING_SQL}`;
-  await db.transaction(() => db.exec(schema));
-  if (isLocal) return db;
-  await db.close();
-  return cluster.openRemote(db.name);
-}
-
-function testBothPaths(name: string, runCase: (db: Database) => Promise<void>): void {
-  for (const isLocal of [true, false]) {
-    test(`${name} (${isLocal ? "local" : "remote"})`, async () => {
-      const db = await createDatabase(isLocal);
-      await runCase(db);
-      await db.close();
-    });
-  }
-}
-
-function readLog(db: Database): Promise<number[]> {
-  return db.execute(db.prepare("SELECT n FROM log").pluck<number>()).durable();
-}
+import { isPending, RecordingSocket, waitUntil } from "./cluster.js";
+import {
+  CHECK_ERROR,
+  cluster,
+  createDatabase,
+  FAILING_INSERT,
+  host,
+  INSERT,
+  readLog,
+  testBothPaths,
+} from "./paths.js";
 
 /** Forgets to await `promise`. */
 function discard(promise: Promise<unknown>): void {

@@ -118,3 +118,8 @@ export class RecordingSocket implements GateSocket {
     // Only the gate closes this socket.
   }
 }
+
+/** An expected failure: the check against `expected` must fail, and with `knownResult`. */
+export function assertKnownIssue(actual: unknown, expected: unknown, knownResult: unknown): void {
+  assert.throws(() => assert.deepEqual(actual, expected), { actual: knownResult, expected });
+}

@@ -5,7 +5,7 @@ import { mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { fileURLToPath } from "node:url";
-import { Cluster, isPending, runProgram } from "./cluster.js";
+import { assertKnownIssue, Cluster, isPending, runProgram } from "./cluster.js";
 
 const packageDirectory = fileURLToPath(new URL("../..", import.meta.url));
 const cluster = await Cluster.start("25ms");
@@ -221,7 +221,7 @@ test("a message does not follow an unhandled call that failed in an earlier turn
     await recordResult(db.ticket());
     idleGate.send("after the ticket");
     await recordResult(db.ticket());`;
-  const expected = [4001, "new gate", "DISCARDED_CALL", "after the ticket", "ok"];
+  const expected = [4001, 4001, "DISCARDED_CALL", "after the ticket", "ok"];
   assert.deepEqual(await collectResults("unhandled-earlier", statements), expected);
 });
 
@@ -370,6 +370,138 @@ test("a worker can load the addon after the only other one has ended", async () 
   assert.equal((await runNode("successive.js")).stderr, "");
   await checkStoredRow("first");
   await checkStoredRow("second");
+});
+
+test("process.exit() reports the unflushed commits of a worker thread", async () => {
+  const pause = `
+    const { parentPort } = await import("node:worker_threads");
+    console.log("opened");
+    await new Promise((resolve) => parentPort.once("message", resolve));`;
+  const source = `
+    import { once } from "node:events";
+    import { Worker } from "node:worker_threads";
+    const worker = new Worker("./${writeProgram("exiting", "parentPort.postMessage(0);", pause)}");
+    for await (const _ of process.stdin);
+    worker.postMessage(0);
+    await once(worker, "message");
+    process.exit();`;
+  writeFileSync(join(cwd, "exiting-main.js"), source);
+  const program = runNode("exiting-main.js");
+  await new Promise((resolve) => program.child.stdout?.once("data", resolve));
+  const { stderr } = await cluster.runStalled(() => (program.child.stdin?.end(), program));
+  assert.match(stderr, /may be lost in 1 database\(s\) of worker threads: \["exiting"\]/);
+});
+
+test("an unhandled call fails the next ticket in each mode that is not fatal", async () => {
+  const ending = `
+    (async () => { await db.execute("SELECT missing"); })();
+    console.log(await db.ticket().catch((error) => error.code));`;
+  const path = writeProgram("modes", ending, 'db.executeScript("DROP TABLE IF EXISTS saved");');
+  for (const mode of ["warn", "none"])
+    assert.equal((await runNode("--unhandled-rejections", mode, path)).stdout, "DISCARDED_CALL\n");
+  const expected = { code: 1, stdout: "DISCARDED_CALL\n", stderr: /no such column: missing/ };
+  await assert.rejects(runNode("--unhandled-rejections=warn-with-error-code", path), expected);
+});
+
+test("an unhandled rejection is fatal again once the application's listener is gone", async () => {
+  const ending = `
+    const reported = new Promise((resolve) => process.once("unhandledRejection", resolve));
+    db.execute("SELECT missing");
+    await reported;
+    Promise.reject(new Error("second"));`;
+  await assert.rejects(runNode(writeProgram("listener", ending)), { code: 1, stderr: /second/ });
+});
+
+const SAVE_WITH_CLEANUP = `
+  let endCleanup;
+  await new Promise((reportCleanup) => (async () => {
+    try {
+      await db.execute("SELECT missing");
+    } finally {
+      await new Promise((resolve) => reportCleanup(endCleanup = resolve));
+    }
+  })());
+  await waitForTimer().then(waitForTimer);`;
+
+test("a failure that is reported as unhandled in a later turn fails the next ticket", async () => {
+  for (const eventName of ["unhandledRejection", "uncaughtException"]) {
+    const statements = `${SAVE_WITH_CLEANUP}
+      endCleanup();
+      await waitForReport();
+      db.gate(socket).send("saved");
+      await recordResult(db.ticket());
+      await recordResult(db.ticket());`;
+    const results = await collectResults(`late-${eventName}`, statements, eventName);
+    assert.deepEqual(results, [4001, "DISCARDED_CALL", "ok"]);
+  }
+});
+
+test("expected failure: a ticket fails while a finally block holds an unhandled error", async () => {
+  const statements = `${SAVE_WITH_CLEANUP} await recordResult(db.ticket());`;
+  assertKnownIssue(await collectResults("finally", statements), ["DISCARDED_CALL"], ["ok"]);
+});
+
+test("expected failure: a ticket fails behind a call whose error Promise.all discarded", async () => {
+  const statements = `
+    const first = Promise.reject(new Error("first"));
+    await Promise.all([first, db.execute("SELECT missing")]).catch(() => undefined);
+    await recordResult(db.ticket());`;
+  assertKnownIssue(await collectResults("combinator", statements), ["DISCARDED_CALL"], ["ok"]);
+});
+
+test("a required call stops the generation even if nothing receives its error", async () => {
+  const statements = `
+    db.on("stop", () => undefined).gate(socket);
+    await Promise.race([0, db.batch([["SELECT missing"]], { required: true })]);
+    await recordResult(db.ticket());`;
+  const results = await collectResults("required-race", statements);
+  assert(results.includes("STOPPED_REQUIRED_CALL"), String(results));
+});
+
+test("a synchronous body is rolled back if it leaves a promise pending or unhandled", async () => {
+  for (const eventName of ["unhandledRejection", "uncaughtException"]) {
+    const statements = `
+      const helpers = [
+        async () => { await new Promise(() => undefined); db.exec("DELETE FROM saved"); },
+        async () => { try { db.exec("SELECT missing"); } catch { throw new Error("wrapped"); } },
+      ];
+      for (const helper of helpers) {
+        const call = db.transaction(() => { db.exec("UPDATE saved SET n = 0"); helper(); });
+        results.push(await call.then(() => "ok", (error) => error.code ?? error.message));
+      }
+      results.push(await db.execute("SELECT n FROM saved").durable());`;
+    const results = await collectResults(`pending-${eventName}`, statements, eventName);
+    assert.deepEqual(results, ["USAGE", "wrapped", [{ n: 42 }]]);
+  }
+});
+
+test("a stack overflow in an async function can be caught after a body has run", async () => {
+  const ending = `
+    const validate = async (value) => { for (const child of value) await validate(child); };
+    const message = JSON.parse("[".repeat(20000) + "]".repeat(20000));
+    console.log(await db.transaction((tx) => validate(message)).catch((error) => error.name));
+    console.log(await validate(message).catch((error) => error.name));`;
+  assert.equal(
+    (await runNode(writeProgram("overflow", ending))).stdout,
+    "RangeError\nRangeError\n",
+  );
+});
+
+test("expected failure: the process survives a vm timeout inside a script's microtask", async () => {
+  const ending = `
+    await db.ticket();
+    const { runInNewContext } = await import("node:vm");
+    const options = { microtaskMode: "afterEvaluate", timeout: 1000 };
+    setImmediate(() => {
+      try {
+        runInNewContext("(async () => { await 0; for (;;); })()", {}, options);
+      } catch {}
+    });`;
+  const result = await runNode(writeProgram("microtask", ending)).then(
+    () => "survived",
+    (error: unknown) => /async hook stack has become corrupted/.exec(String(error))?.[0],
+  );
+  assertKnownIssue(result, "survived", "async hook stack has become corrupted");
 });
 
 test("two instances of the package that share the addon keep their databases apart", async () => {

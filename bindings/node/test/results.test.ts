@@ -291,3 +291,51 @@ test("an open waits for the queued calls of a database that is closing", async (
   const [, successor] = await Promise.all([db.close(), host.open("reopen"), call]);
   assert.deepEqual(await readLog(successor), [1]);
 });
+
+test("drain ends an open and a prefetch that no node answers", async () => {
+  const drainedHost = await cluster.connectHost('open_timeout = "10m"');
+  await cluster.runStalled(async () => {
+    const codes: string[] = [];
+    for (const promise of [drainedHost.openOrCreate("stalled"), drainedHost.prefetch("stalled")])
+      promise.catch((error: unknown) => codes.push((error as StoppedError).code));
+    await drainedHost.drain(0);
+    assert.deepEqual(codes, ["STOPPED_CLOSED", "STOPPED_CLOSED"]);
+  });
+});
+
+test("drain lists a database that lost a commit after an earlier drain timed out", async () => {
+  const drainedHost = await cluster.connectHost(SHORT_TIMEOUT_HOST_TABLE);
+  const db = await createDatabase(drainedHost, "drain/twice");
+  await cluster.runStalled(async () => {
+    await appendRow(db, 1);
+    assert.deepEqual(await drainedHost.drain(0), [db.name]);
+    await waitUntil(() => db.stopError !== undefined);
+  });
+  assert.deepEqual(await drainedHost.drain(0), [db.name]);
+});
+
+test("openOrCreate applies its options, and refuses others", async () => {
+  const owner = await host.openOrCreate("epoch", { epoch: 5 });
+  await assert.rejects(host.openOrCreate("epoch", { epoch: 1 }), { code: "STALE_EPOCH" });
+  await assert.rejects(host.openOrCreate("epoch", { create: false } as never), { code: "USAGE" });
+  await owner.confirmOwnership();
+});
+
+test("a string with a lone surrogate is refused", async () => {
+  const db = await createDatabase(host, "surrogate");
+  const text = "room 😀".slice(0, -1);
+  const actions = [
+    () => db.execute("SELECT ?", text),
+    () => db.execute(`SELECT '${text}'`),
+    () => db.transaction((tx) => tx.exec(`SELECT '${text}'`)),
+    () => host.openOrCreate(text),
+    () => host.openOrCreate("surrogate", { pragmas: { encoding: text } }),
+    () => host.prefetch(text),
+    () => host.delete(text),
+    () => host.import("absent.db", text),
+    () => host.export("surrogate", `${cluster.directory}/${text}`),
+  ];
+  for (const action of actions)
+    await assert.rejects(action, { code: "USAGE", message: /lone surrogate/ });
+  assert.deepEqual(await db.execute("SELECT ? AS text", "😀").durable(), [{ text: "😀" }]);
+});

@@ -78,3 +78,29 @@ test("a statement on a library thread never gets the result of a terminated one"
     );
   }
 });
+
+test("a savepoint that a vm timeout has interrupted keeps no write", async () => {
+  const db = await createDatabase("savepoint");
+  const runScript = () => {
+    let hasBegun = false;
+    const action = () =>
+      db.savepoint(() => {
+        db.prepare(INSERT).run(2);
+        for (hasBegun = true; ;);
+      });
+    repeatUntilTimeout(action, 1000);
+    assert(hasBegun);
+  };
+  await db.transaction(() => {
+    const writeAndFail = () => {
+      db.prepare(INSERT).run(1);
+      runScript();
+      throw new Error("undone");
+    };
+    assert.throws(() => db.savepoint(writeAndFail), /undone/);
+    db.prepare(INSERT).run(3);
+  });
+  for (const body of [runScript, () => db.savepoint(runScript)])
+    await assert.rejects(db.synchronousTransaction(body), { code: "INTERRUPTED" });
+  assert.deepEqual(await readLog(db), [3]);
+});

@@ -1,0 +1,148 @@
+/** Whether a body has handled an error must not depend on the thread that runs its statements. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { test } from "node:test";
+import { setImmediate as waitForImmediate } from "node:timers/promises";
+import type { Transaction } from "pagegate";
+import { waitUntil } from "./cluster.js";
+import {
+  CHECK_ERROR,
+  cluster,
+  createDatabase,
+  FAILING_INSERT,
+  host,
+  INSERT,
+  readLog,
+  testBothPaths,
+} from "./paths.js";
+
+type Action = (tx: Transaction) => Promise<unknown>;
+
+const SLOW_FAILING_INSERT = "INSERT INTO log SELECT -sum(length(data)) FROM padding";
+const ignoreError = () => undefined;
+
+async function catchError(start: () => Promise<unknown>): Promise<void> {
+  try {
+    await start();
+  } catch {
+    // It reads nothing of the error.
+  }
+}
+
+async function translateError(tx: Transaction): Promise<void> {
+  try {
+    await tx.run(FAILING_INSERT);
+  } catch {
+    throw new Error("refused");
+  }
+}
+
+async function failSavepoint(tx: Transaction): Promise<void> {
+  await tx.savepoint(async (inner) => {
+    await inner.run(INSERT, 99);
+    throw new Error("refused");
+  });
+}
+
+testBothPaths("an error of the application may be caught in any function above", async (db) => {
+  const handlers: ((start: () => Promise<unknown>) => Promise<unknown>)[] = [
+    catchError,
+    (start) => start().catch(ignoreError),
+    (start) => catchError(async () => start().finally(waitForImmediate)),
+    (start) =>
+      catchError(() => Promise.all([start(), waitForImmediate()])).then(() => waitForImmediate()),
+  ];
+  let count = 0;
+  for (const action of [translateError, failSavepoint]) {
+    for (const handle of handlers) {
+      await db.transaction(async (tx) => {
+        await handle(() => action(tx));
+        await Promise.all([tx.run(INSERT, count++), tx.get("SELECT 1")]);
+      });
+    }
+  }
+  assert.deepEqual(await readLog(db), [...Array(count).keys()]);
+});
+
+testBothPaths("an error of the application that loses a race rolls the body back", async (db) => {
+  const actions: Action[] = [
+    translateError,
+    failSavepoint,
+    (tx) => tx.savepoint(() => Promise.reject(new Error("refused"))),
+  ];
+  const races: ((loser: Promise<unknown>) => Promise<unknown>)[] = [
+    (loser) => Promise.race([Promise.resolve(), loser]),
+    (loser) => Promise.race([Promise.resolve(), loser.finally(() => new Promise(ignoreError))]),
+    (loser) => new Promise((resolve, reject) => resolve(void loser.catch(reject))),
+    (loser) => new Promise((resolve) => resolve(void catchError(() => loser))),
+  ];
+  for (const action of actions) {
+    for (const race of action === actions[2] ? races.slice(0, 2) : races) {
+      const call = db.transaction(async (tx) => {
+        await tx.run(INSERT, 1);
+        const loser = action(tx);
+        await race(loser);
+        await Promise.allSettled([loser]);
+      });
+      await assert.rejects(call, /refused|CHECK/, `${String(action)}; ${String(race)}`);
+    }
+  }
+  assert.deepEqual(await readLog(db), []);
+});
+
+test("a handler counts although another branch continued while its statement was remote", async () => {
+  const actions: Action[] = [
+    (tx) => tx.run(SLOW_FAILING_INSERT).catch(ignoreError),
+    (tx) => catchError(() => tx.run(SLOW_FAILING_INSERT)),
+  ];
+  for (const action of actions) {
+    const db = await createDatabase(false);
+    const { call } = await cluster.runStalled(async () => {
+      let hasContinued = false;
+      const runBranch = async () => {
+        for (let count = 0; count < 3; count++) await waitForImmediate();
+        hasContinued = true;
+      };
+      const call = db.transaction((tx) => Promise.all([runBranch(), action(tx)]));
+      await waitUntil(() => hasContinued);
+      return { call };
+    });
+    await call.durable();
+    await assert.rejects(db.execute(SLOW_FAILING_INSERT), CHECK_ERROR);
+  }
+});
+
+test("the handler of a hand-written timeout that has expired does not count", async () => {
+  const db = await createDatabase(false);
+  const { call } = await cluster.runStalled(async () => {
+    let hasTimedOut = false;
+    const call = db.transaction(async (tx) => {
+      await new Promise((resolve, reject) => {
+        tx.run(SLOW_FAILING_INSERT).then(resolve).catch((error: unknown) => reject(error as Error));
+        setTimeout(resolve, 1);
+      });
+      hasTimedOut = true;
+      await tx.run(INSERT, 1);
+    });
+    await waitUntil(() => hasTimedOut);
+    return { call };
+  });
+  await assert.rejects(call, CHECK_ERROR);
+});
+
+test("a statement that is not awaited has no effect after a stop or a timeout", async () => {
+  for (const code of ["STOPPED_FENCED", "BODY_TIMEOUT"]) {
+    const db = await createDatabase();
+    let savedTx: Transaction | undefined;
+    const body = (tx: Transaction) => new Promise(() => (savedTx = tx));
+    const call = db.transaction(body, { idleTimeoutMs: code === "BODY_TIMEOUT" ? 1 : 600_000 });
+    const failure = assert.rejects(call, { code });
+    await waitUntil(() => savedTx !== undefined);
+    if (code === "STOPPED_FENCED") await Promise.all([once(db, "stop"), host.open(db.name)]);
+    await failure;
+    // The test runner fails on an unhandled rejection.
+    void savedTx?.run(INSERT, 1);
+    await waitForImmediate();
+  }
+});

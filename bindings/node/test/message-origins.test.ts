@@ -1,0 +1,174 @@
+/** A message leaves only if every commit that it may describe is durable. */
+
+import assert from "node:assert/strict";
+import { AsyncResource } from "node:async_hooks";
+import { execFile } from "node:child_process";
+import { EventEmitter, on } from "node:events";
+import { test } from "node:test";
+import { setImmediate as waitForImmediate } from "node:timers/promises";
+import { runInNewContext } from "node:vm";
+import { CLOSE_CODE_STOPPED, type Database, type Transaction } from "pagegate";
+import { assertKnownIssue, RecordingSocket, waitUntil } from "./cluster.js";
+import { cluster, createDatabase, INSERT, readLog, testBothPaths } from "./paths.js";
+
+const ignoreError = () => undefined;
+
+function createGate(db: Database) {
+  const socket = new RecordingSocket();
+  return { socket, gate: db.gate(socket) };
+}
+
+/** Runs `action` in a body that then inserts `n`, and so is rolled back if that is negative. */
+function runBody(db: Database, n: number, action: () => unknown): Promise<unknown> {
+  const body = async (tx: Transaction) => {
+    await action();
+    await tx.run(INSERT, n);
+  };
+  return db.transaction(body).catch(ignoreError);
+}
+
+test("a bound job belongs to its own body, whichever body started the queue", async () => {
+  for (const values of [
+    [1, -2],
+    [-1, 2],
+  ]) {
+    const db = await createDatabase();
+    const { socket, gate } = createGate(db);
+    const jobs: (() => void)[] = [];
+    let [start, queue] = [ignoreError as () => void, undefined as Promise<void> | undefined];
+    const runJobs = async () => {
+      await new Promise<void>((resolve) => (start = resolve));
+      for (const job of jobs) job();
+    };
+    await cluster.runStalled(async () => {
+      for (const n of values) {
+        void runBody(db, n, () => {
+          jobs.push(AsyncResource.bind(() => gate.send(String(n))));
+          queue ??= runJobs();
+        });
+      }
+      await db.batch([]);
+      start();
+      await queue;
+    });
+    await db.ticket();
+    assert.deepEqual(socket.messages, [String(Math.max(...values))]);
+  }
+});
+
+test("a bound callback that a running body calls depends on both bodies", async () => {
+  const db = await createDatabase();
+  const { socket, gate } = createGate(db);
+  const bindMessage = (text: string) => AsyncResource.bind(() => gate.send(text));
+  const callbacks = [bindMessage("no body")];
+  for (const n of [1, -1]) await runBody(db, n, () => callbacks.push(bindMessage(String(n))));
+  const runCallbacks = () => callbacks.forEach((callback) => callback());
+  await runBody(db, -2, runCallbacks);
+  await db.transaction(runCallbacks);
+  await db.ticket();
+  assert.deepEqual(socket.messages, ["no body", "1"]);
+});
+
+test("the microtasks of a vm script do not detach the rest of its body", async () => {
+  const db = await createDatabase();
+  const { socket, gate } = createGate(db);
+  for (const n of [-1, 1]) {
+    await runBody(db, n, () => {
+      runInNewContext("(async () => { await 0; })()", {}, { microtaskMode: "afterEvaluate" });
+      gate.send(String(n));
+    });
+  }
+  await db.ticket();
+  assert.deepEqual(socket.messages, ["1"]);
+});
+
+test("a message from a process or a call that a rolled-back body started closes the gate", async () => {
+  const [db, other] = [await createDatabase(), await createDatabase()];
+  const starters: ((send: () => void) => unknown)[] = [
+    (send) => execFile("true", send),
+    (send) => other.transaction(send),
+    (send) => other.transaction(() => void setTimeout(send)),
+  ];
+  for (const start of starters) {
+    for (const n of [-1, 1]) {
+      const { socket, gate } = createGate(other);
+      await runBody(db, n, () => void start(() => gate.send("saved")));
+      await waitUntil(() => gate.isClosed || socket.messages.length > 0);
+      const expected = n < 0 ? [[], CLOSE_CODE_STOPPED] : [["saved"], undefined];
+      assert.deepEqual([socket.messages, socket.closeCode], expected, String(start));
+    }
+  }
+});
+
+testBothPaths("ROLLBACK TO withdraws the messages whose rows it undoes", async (db) => {
+  const { socket, gate } = createGate(db);
+  const names = ["a", '"A"', "[b]", "'b'", "`c;`", '"c;"'];
+  let [state, count] = [1, 0];
+  const pickIndex = (length: number) => (state = (state * 48271) % 2147483647) % length;
+  for (let round = 0; round < 20; round++) {
+    await db.transaction(async (tx) => {
+      const openIndexes: number[] = [];
+      for (let step = 0; step < 20; step++) {
+        const [index, kind, n] = [pickIndex(names.length), pickIndex(3), count++];
+        const depth = openIndexes.lastIndexOf(index >> 1);
+        const name = names[index] ?? "";
+        if (kind === 0 || depth < 0) {
+          openIndexes.push(index >> 1);
+          await tx.run(`savepoint ${name} -- RELEASE a`);
+        } else {
+          openIndexes.length = kind === 1 ? depth : depth + 1;
+          const verb = kind === 1 ? "RELEASE" : "ROLLBACK TRANSACTION TO SAVEPOINT";
+          await tx.exec(`SELECT '; RELEASE b'; ${verb} /* ; */ ${name};`);
+        }
+        await tx.run(INSERT, n);
+        if (n % 2 === 0) gate.send(String(n));
+        else await waitForImmediate(setImmediate(() => gate.send(String(n))));
+      }
+    });
+  }
+  const storedValues = await readLog(db);
+  await db.ticket();
+  assert(storedValues.length > 0 && storedValues.length < count);
+  assert.deepEqual(
+    socket.messages.map(Number).sort((a, b) => a - b),
+    storedValues,
+  );
+});
+
+test("a body fails if a failed script hides which messages its ROLLBACK TO undoes", async () => {
+  const db = await createDatabase();
+  const { socket, gate } = createGate(db);
+  const call = db.transaction(async (tx) => {
+    await tx.exec("SAVEPOINT a");
+    gate.send("undone");
+    await tx.exec("SELECT missing; SAVEPOINT a").catch(ignoreError);
+    await tx.exec("ROLLBACK TO a");
+  });
+  await assert.rejects(call, { code: "USAGE" });
+  await db.ticket();
+  assert.deepEqual(socket.messages, []);
+});
+
+test("expected failure: a job of a rolled-back body in a shared queue sends nothing", async () => {
+  const db = await createDatabase();
+  const { socket, gate } = createGate(db);
+  const jobs: (() => void)[] = [];
+  await runBody(db, -1, () => jobs.push(() => gate.send("saved")));
+  for (const job of jobs) job();
+  await db.ticket();
+  assertKnownIssue(socket.messages, [], ["saved"]);
+});
+
+test("expected failure: a loop that consumes a rolled-back body's event sends nothing", async () => {
+  const db = await createDatabase();
+  const { socket, gate } = createGate(db);
+  const emitter = new EventEmitter();
+  const consumer = on(emitter, "saved")
+    .next()
+    .then(() => gate.send("saved"));
+  await waitForImmediate();
+  await runBody(db, -1, () => emitter.emit("saved"));
+  await consumer;
+  await db.ticket();
+  assertKnownIssue(socket.messages, [], ["saved"]);
+});
