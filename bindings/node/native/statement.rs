@@ -84,6 +84,10 @@ impl Connection<'_> {
             return self.run_script(request.read_bytes()?);
         }
         let (expected_row_count, sql) = (request.read_integer()?, request.read_bytes()?);
+        // SQLite does not check the schema in a cached statement that opens no table.
+        if self.transaction.has_dropped_view() {
+            *cache = StatementCache::default();
+        }
         let row_count = if let Some(statement) = cache.find_statement(sql) {
             self.run_compiled(statement, flags, request, response)?
         } else {

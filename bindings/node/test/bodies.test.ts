@@ -613,3 +613,17 @@ testBothPaths(
     assert.deepEqual(await readLog(db), [1, 2, 3, 4, 5]);
   },
 );
+
+testBothPaths("a statement reads the view that its body has replaced", async (db) => {
+  const replaceView = (n: number) =>
+    `DROP VIEW IF EXISTS price; CREATE VIEW price AS WITH list(n) AS (VALUES (${n}), (9)) SELECT * FROM list`;
+  await db.executeScript(replaceView(0));
+  const readPrice = (tx: Transaction) => tx.get("SELECT n FROM price WHERE n < 9");
+  await db.transaction(readPrice);
+  await db.transaction(async (tx) => {
+    for (const n of [1, 2]) {
+      await tx.exec(replaceView(n));
+      assert.deepEqual(await readPrice(tx), { n });
+    }
+  });
+});

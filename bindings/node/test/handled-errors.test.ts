@@ -119,7 +119,9 @@ test("the handler of a hand-written timeout that has expired does not count", as
     let hasTimedOut = false;
     const call = db.transaction(async (tx) => {
       await new Promise((resolve, reject) => {
-        tx.run(SLOW_FAILING_INSERT).then(resolve).catch((error: unknown) => reject(error as Error));
+        tx.run(SLOW_FAILING_INSERT)
+          .then(resolve)
+          .catch((cause: unknown) => reject(new Error("failed", { cause })));
         setTimeout(resolve, 1);
       });
       hasTimedOut = true;

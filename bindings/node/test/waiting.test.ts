@@ -228,3 +228,15 @@ test("no wake-up is lost among many databases", async () => {
   await Promise.all(listIntegers(100).map(runActor));
   assert.deepEqual(await readStoredRows("many/99"), listIntegers(60));
 });
+
+test("a synchronous body whose pages do not arrive stops the generation", async () => {
+  const writer = await createDatabase(host, "unreachable");
+  for (const n of listIntegers(8)) await appendRow(writer, n, 1_000_000);
+  await writer.close();
+  const coldHost = await cluster.connectHost('prefetch_mib_per_s = 0\ndurability_timeout = "1s"');
+  const db = await coldHost.open("unreachable");
+  const expected = { code: "STOPPED_DURABILITY_TIMEOUT", outcome: "not-applied" };
+  await cluster.runStalled(() =>
+    Promise.all([0, 1].map((n) => assert.rejects(appendRow(db, n), expected))),
+  );
+});
