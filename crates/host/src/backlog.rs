@@ -5,7 +5,8 @@
 //!
 //! 1. `Account::used_bytes <= Account::granted_bytes`.
 //! 2. The host's `used_bytes` is the sum of all grants and of the send queues.
-//! 3. It never exceeds the limit. Busy databases and long send queues stop at seven eighths of it.
+//! 3. It never exceeds the limit. Busy databases and long send queues stop at seven eighths of it,
+//!    not counting the databases that are within their share of the reserve.
 //!    Of the rest, quiet databases share one half, and short send queues have the other, so a full
 //!    backlog can always be sent. A commit of up to seven eighths is also admitted once all other
 //!    grants would fit the quiet databases' half, which they never leave while they commit.
@@ -38,6 +39,8 @@ pub(crate) struct HostBacklog {
     /// It follows `account_count`.
     granule_bytes: AtomicUsize,
     account_count: AtomicUsize,
+    /// The sum of the grants that are within their account's share of the reserve.
+    quiet_bytes: AtomicUsize,
     pub refusal_count: AtomicU64,
     state: Mutex<HostState>,
 }
@@ -78,6 +81,7 @@ impl HostBacklog {
             database_limit_bytes,
             granule_bytes: AtomicUsize::new(1),
             account_count: AtomicUsize::new(0),
+            quiet_bytes: AtomicUsize::new(0),
             refusal_count: AtomicU64::new(0),
             state: Mutex::default(),
         })
@@ -103,7 +107,7 @@ impl HostBacklog {
 
     /// Charges `bytes` that are about to enter a send queue. Returns false if there is no space.
     pub fn try_charge_queue(&self, bytes: usize, is_queue_short: bool) -> bool {
-        let limit_bytes = if is_queue_short { self.limit_bytes } else { self.busy_limit_bytes };
+        let limit_bytes = if is_queue_short { self.limit_bytes } else { self.get_busy_limit() };
         let mut state = self.state.lock();
         let has_space = state.used_bytes + bytes <= limit_bytes
             && (is_queue_short || state.queued_bytes + bytes <= self.limit_bytes / 2);
@@ -142,11 +146,22 @@ impl HostBacklog {
         self.granule_bytes.store(granule_bytes.clamp(1, max_bytes), Relaxed);
     }
 
+    /// Returns the `used_bytes` at which busy databases and long send queues stop.
+    fn get_busy_limit(&self) -> usize {
+        self.busy_limit_bytes + self.quiet_bytes.load(Relaxed).min(self.get_reserve_bytes())
+    }
+
+    fn get_share_bytes(&self) -> usize {
+        self.get_reserve_bytes() / self.account_count.load(Relaxed).max(1)
+    }
+
     fn get_priority(&self, backlog_bytes: usize) -> Priority {
-        let share_bytes = self.get_reserve_bytes() / self.account_count.load(Relaxed).max(1);
+        let share_bytes = self.get_share_bytes();
         let is_half_free = || {
             let state = self.state.lock();
-            state.used_bytes - state.queued_bytes
+            // Borrowers must not take the space that the first busy waiter needs.
+            let waiter = state.waiters[Priority::Busy as usize].front();
+            state.used_bytes - state.queued_bytes + waiter.map_or(0, |(bytes, _)| *bytes)
                 <= self.busy_limit_bytes + self.get_reserve_bytes() / 2
         };
         let is_quiet = backlog_bytes <= share_bytes
@@ -158,7 +173,7 @@ impl HostBacklog {
         let used_bytes = state.used_bytes + bytes;
         match priority {
             Priority::Busy => {
-                used_bytes <= self.busy_limit_bytes
+                used_bytes <= self.get_busy_limit()
                     || (state.used_bytes - state.queued_bytes <= self.get_reserve_bytes()
                         && used_bytes <= self.limit_bytes)
             }
@@ -245,6 +260,8 @@ pub(crate) struct Account {
 struct AccountState {
     used_bytes: usize,
     granted_bytes: usize,
+    /// Its part of the host's `quiet_bytes`.
+    quiet_bytes: usize,
     has_waiter: bool,
     is_closed: bool,
 }
@@ -288,6 +305,7 @@ impl Account {
                 return false;
             }
             state.granted_bytes += grant_bytes;
+            self.update_quiet_bytes(&mut state);
         }
         state.used_bytes = used_bytes;
         true
@@ -312,6 +330,7 @@ impl Account {
         if !state.is_closed {
             state.used_bytes += bytes;
             state.granted_bytes += std::mem::take(&mut grant.bytes);
+            self.update_quiet_bytes(&mut state);
         }
     }
 
@@ -351,10 +370,18 @@ impl Account {
         }
     }
 
+    fn update_quiet_bytes(&self, state: &mut AccountState) {
+        let is_quiet = state.granted_bytes <= self.host.get_share_bytes();
+        let quiet_bytes = if is_quiet { state.granted_bytes } else { 0 };
+        let previous_bytes = std::mem::replace(&mut state.quiet_bytes, quiet_bytes);
+        self.host.quiet_bytes.fetch_add(quiet_bytes.wrapping_sub(previous_bytes), Relaxed);
+    }
+
     fn return_grants(&self, mut state: MutexGuard<'_, AccountState>, kept_bytes: usize) {
         assert!(state.used_bytes <= state.granted_bytes, "a database's backlog exceeds its grant");
         let returned_bytes = state.granted_bytes - state.used_bytes - kept_bytes;
         state.granted_bytes -= returned_bytes;
+        self.update_quiet_bytes(&mut state);
         drop(state);
         self.host.release(returned_bytes);
     }

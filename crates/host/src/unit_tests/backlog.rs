@@ -126,3 +126,22 @@ fn unused_grants_of_many_databases_leave_the_backlog_free() {
     }
     assert!(64 * MIB - host.get_free_bytes() <= host.get_reserve_bytes() / 2);
 }
+
+#[test]
+fn databases_do_not_exceed_their_share_ahead_of_a_large_waiter() {
+    let host = HostBacklog::new(64 * MIB, 16 * MIB);
+    let [large, busy, borrower] = std::array::from_fn(|_| Account::new(host.clone()));
+    assert!(busy.try_reserve(0, 8 * MIB));
+    let mut reservation = Box::pin(large.reserve(56 * MIB));
+    assert!(poll_once(&mut reservation).is_pending());
+    let share_bytes = host.get_reserve_bytes() / 3;
+    assert!(!borrower.try_reserve(0, share_bytes + 1) && borrower.try_reserve(0, share_bytes));
+}
+
+#[test]
+fn grants_within_a_share_leave_seven_eighths_to_busy_databases() {
+    let host = HostBacklog::new(64 * MIB, 16 * MIB);
+    let [large, busy, quiet] = std::array::from_fn(|_| Account::new(host.clone()));
+    assert!(quiet.try_reserve(0, MIB) && large.try_reserve(0, 50 * MIB));
+    assert!(!busy.try_reserve(0, 6 * MIB + 1) && busy.try_reserve(0, 6 * MIB));
+}
