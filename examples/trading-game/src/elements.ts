@@ -49,6 +49,15 @@ export function createButton(text: string, label: string, handleClick: () => voi
 }
 
 /** Uses `aria-disabled`, because the `disabled` attribute would remove the keyboard focus. */
+function setDisablingClass(button: HTMLElement, name: string, isSet: boolean): void {
+  button.classList.toggle(name, isSet);
+  button.ariaDisabled = String(button.matches(".unavailable, .settling"));
+}
+
 export function setButtonEnabled(button: HTMLElement, isEnabled: boolean): void {
-  button.ariaDisabled = String(!isEnabled);
+  setDisablingClass(button, "unavailable", !isEnabled);
+}
+
+export function setButtonSettling(button: HTMLElement, isSettling: boolean): void {
+  setDisablingClass(button, "settling", isSettling);
 }

@@ -7,6 +7,9 @@ import { type WebSocket, WebSocketServer } from "ws";
 import { NAME_PATTERN } from "./protocol.js";
 import { Room } from "./room.js";
 
+const HEARTBEAT_INTERVAL_MS = 500;
+const PAGE_ORIGINS = process.argv.slice(2);
+
 const host = await Host.connect();
 const rooms = new Map<string, Promise<Room>>();
 
@@ -30,11 +33,26 @@ async function acceptPlayer(socket: WebSocket, request: IncomingMessage): Promis
   }
   const room = rooms.get(roomName) ?? openRoom(roomName);
   rooms.set(roomName, room);
-  (await room).addPlayer(player, socket);
+  (await room).addPlayer(player, query.get("token") ?? "", socket);
 }
 
-const server = new WebSocketServer({ host: "127.0.0.1", port: 0, maxPayload: 1024 });
-server.on("listening", () => process.send?.((server.address() as AddressInfo).port));
+/** A browser lets any site connect, and names that site. Other clients name none. */
+function isAllowedClient({ origin }: { origin: string | undefined }): boolean {
+  return origin === undefined || PAGE_ORIGINS.includes(origin);
+}
+
+const server = new WebSocketServer({
+  host: "127.0.0.1",
+  port: 0,
+  maxPayload: 1024,
+  verifyClient: isAllowedClient,
+});
+server.on("listening", () => {
+  const reportPort = () =>
+    process.connected && process.send?.((server.address() as AddressInfo).port);
+  reportPort();
+  setInterval(reportPort, HEARTBEAT_INTERVAL_MS);
+});
 server.on("connection", (socket, request) => {
   socket.on("error", () => socket.terminate());
   acceptPlayer(socket, request).catch((error: unknown) => {
@@ -44,6 +62,8 @@ server.on("connection", (socket, request) => {
 });
 
 // The launcher has exited or is stopping.
-process.on("disconnect", () => void host.drain(5000).then(() => process.exit()));
+const stopHost = () => void host.drain(5000).then(() => process.exit());
+process.on("disconnect", stopHost);
+if (process.send && !process.connected) stopHost();
 // Ctrl-C reaches the whole process group; the launcher decides the order of the shutdown.
 process.on("SIGINT", () => undefined);

@@ -1,7 +1,14 @@
 /** The rules of the game. Every function that takes `tx` runs inside a transaction's body. */
 
 import type { Transaction } from "pagegate";
-import type { Action, Offer, Request, Result, RoomState } from "./protocol.js";
+import {
+  type Action,
+  MAX_PRICE,
+  type Offer,
+  type Request,
+  type Result,
+  type RoomState,
+} from "./protocol.js";
 
 const ITEMS = ["wheat", "timber", "iron", "gems"];
 const STARTING_GOLD = 100;
@@ -9,6 +16,7 @@ const STARTING_ITEM_COUNT = 3;
 
 const SCHEMA = `
   CREATE TABLE IF NOT EXISTS player (name TEXT PRIMARY KEY, gold INTEGER CHECK (gold >= 0));
+  CREATE TABLE IF NOT EXISTS credential (player TEXT PRIMARY KEY, token TEXT);
   CREATE TABLE IF NOT EXISTS holding (
     player TEXT, item TEXT, count INTEGER CHECK (count >= 0), PRIMARY KEY (player, item));
   CREATE TABLE IF NOT EXISTS offer (
@@ -20,8 +28,15 @@ const SCHEMA = `
 /** A move that the rules forbid. */
 class RuleError extends Error {}
 
-export async function addPlayer(tx: Transaction, name: string): Promise<void> {
+/** A name belongs to the token with which it first joined. */
+export async function claimName(tx: Transaction, name: string, token: string): Promise<boolean> {
   await tx.exec(SCHEMA);
+  await tx.run("INSERT OR IGNORE INTO credential VALUES (?, ?)", name, token);
+  const select = "SELECT token FROM credential WHERE player = ?";
+  return (await tx.get<{ token: string }>(select, name))?.token === token;
+}
+
+export async function addPlayer(tx: Transaction, name: string): Promise<void> {
   const { changes } = await tx.run(
     "INSERT OR IGNORE INTO player VALUES (?, ?)",
     name,
@@ -123,7 +138,10 @@ export function parseRequest(text: string): Request | undefined {
     const fields = JSON.parse(text) as Record<string, unknown>;
     const hasItem = ITEMS.includes(fields.item as string);
     const isValid =
-      (fields.type === "sell" && hasItem && isAmount(fields.price)) ||
+      (fields.type === "sell" &&
+        hasItem &&
+        isAmount(fields.price) &&
+        Number(fields.price) <= MAX_PRICE) ||
       ((fields.type === "buy" || fields.type === "cancel") && isAmount(fields.offerId));
     return isValid && typeof fields.id === "string" ? (fields as Request) : undefined;
   } catch {

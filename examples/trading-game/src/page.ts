@@ -1,25 +1,40 @@
 /** The browser's side. It shows only what the host sends, and repeats unanswered requests. */
 
 import { createButton, createPrice, createRow, getElement, setButtonEnabled } from "./elements.js";
+import { startLayoutGuard } from "./layout-guard.js";
 import { OfferList } from "./offer-list.js";
 import {
   type Action,
+  CLOSE_CODE_NAME_IN_USE,
+  MAX_PRICE,
   NAME_PATTERN,
+  PING,
   type Request,
   type RoomState,
   type ServerMessage,
 } from "./protocol.js";
 
 const RECONNECT_DELAY_MS = 300;
+const PING_INTERVAL_MS = 1000;
+/** The intervals without a pong after which the page shows that the room does not respond. */
+const MAX_SILENT_COUNT = 3;
 
 const query = new URLSearchParams(location.search);
-const [room, player] = [query.get("room") ?? "harbor", query.get("player") ?? ""];
+const [room, player] = [
+  (query.get("room") ?? "harbor").normalize(),
+  (query.get("player") ?? "").normalize(),
+];
+
+/** Shows the host that this browser is the one which chose the player's name. */
+const token = localStorage.getItem("token") ?? crypto.randomUUID();
+localStorage.setItem("token", token);
 
 /** The requests without a reply. They survive a reload, because their outcome is still unknown. */
 const storageKey = `pending/${room}/${player}`;
 let pendingRequests = JSON.parse(sessionStorage.getItem(storageKey) ?? "[]") as Request[];
 /** Set once the room has accepted this connection. */
 let roomSocket: WebSocket | undefined;
+let silentCount = 0;
 let roomState: RoomState = { players: [], offers: [], trades: [] };
 
 /** Rows with controls are created once, because replacing one would lose a click or the focus. */
@@ -47,7 +62,7 @@ function appendHoldingRow(item: string) {
   const input = Object.assign(document.createElement("input"), {
     type: "number",
     min: "1",
-    max: "9999",
+    max: String(MAX_PRICE),
     value: "10",
     required: true,
     ariaLabel: `Price of ${item}`,
@@ -61,11 +76,21 @@ function appendHoldingRow(item: string) {
   return row;
 }
 
+function renderPendingBadge(): void {
+  const [pendingCount, isSilent] = [pendingRequests.length, silentCount >= MAX_SILENT_COUNT];
+  const idleText = isSilent ? "No response…" : "All saved";
+  getElement("pending").textContent = pendingCount > 0 ? `Saving ${pendingCount}…` : idleText;
+  getElement("pending").classList.toggle("waiting", pendingCount > 0 || isSilent);
+}
+
+function sendPing(): void {
+  if (++silentCount === MAX_SILENT_COUNT) renderPendingBadge();
+  roomSocket?.send(PING);
+}
+
 function renderPage(): void {
   const { players, offers, trades } = roomState;
-  const pendingCount = pendingRequests.length;
-  getElement("pending").textContent = pendingCount > 0 ? `Saving ${pendingCount}…` : "All saved";
-  getElement("pending").classList.toggle("waiting", pendingCount > 0);
+  renderPendingBadge();
   const ownPlayer = players.find(({ name }) => name === player);
   if (!ownPlayer) return;
   getElement("gold").textContent = `${ownPlayer.gold} gold`;
@@ -89,16 +114,22 @@ function renderPage(): void {
   );
 }
 
-/** Plays on the room's current host until the connection closes. */
-async function runConnection(): Promise<void> {
+/** Plays on the room's current host until the connection closes, and returns its close code. */
+async function runConnection(): Promise<number | undefined> {
   const response = await fetch(`/host?${new URLSearchParams({ room })}`);
-  if (!response.ok) return;
+  if (!response.ok) return undefined;
   const host = (await response.json()) as { name: string; port: number };
   const socket = new WebSocket(
-    `ws://${location.hostname}:${host.port}/?${new URLSearchParams({ room, player })}`,
+    `ws://${location.hostname}:${host.port}/?${new URLSearchParams({ room, player, token })}`,
   );
   socket.onmessage = ({ data }) => {
     const message = JSON.parse(data as string) as ServerMessage;
+    const wasSilent = silentCount >= MAX_SILENT_COUNT;
+    silentCount = 0;
+    if (message.type === "pong") {
+      if (wasSilent) renderPendingBadge();
+      return;
+    }
     if (message.type === "reply") {
       setPendingRequests(pendingRequests.filter(({ id }) => id !== message.id));
       getElement("message").textContent = message.text;
@@ -114,17 +145,23 @@ async function runConnection(): Promise<void> {
     // Their outcome is unknown. The same identifiers make the retry safe.
     for (const request of pendingRequests) socket.send(JSON.stringify(request));
   };
-  await new Promise((resolve) => (socket.onclose = resolve));
+  return new Promise((resolve) => (socket.onclose = ({ code }) => resolve(code)));
 }
+
+for (const input of document.querySelectorAll<HTMLInputElement>("form input"))
+  input.value = input.name === "room" ? room : player;
 
 if (NAME_PATTERN.test(player) && NAME_PATTERN.test(room)) {
   document.body.classList.add("playing");
   getElement("identity").textContent = `${player} in ${room}`;
   renderPage();
-  for (;;) {
-    await runConnection().catch(console.warn);
+  startLayoutGuard();
+  setInterval(sendPing, PING_INTERVAL_MS);
+  while ((await runConnection().catch(console.warn)) !== CLOSE_CODE_NAME_IN_USE) {
     roomSocket = undefined;
     setConnectionStatus("Reconnecting…", true);
     await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));
   }
+  document.body.classList.remove("playing");
+  getElement("refusal").textContent = `Another player in ${room} has the name ${player}.`;
 }

@@ -26,6 +26,10 @@ export interface Result {
 }
 
 export type ServerMessage =
-  { type: "state"; state: RoomState } | ({ type: "reply"; id: string } & Result);
+  { type: "pong" } | { type: "state"; state: RoomState } | ({ type: "reply"; id: string } & Result);
 
-export const NAME_PATTERN = /^[\p{L}\p{N}_-]{1,24}$/u;
+/** The host answers it with `pong` once the storage nodes have answered too. */
+export const PING = "ping";
+export const CLOSE_CODE_NAME_IN_USE = 4003;
+export const MAX_PRICE = 9999;
+export const NAME_PATTERN = /^[\p{L}\p{M}\p{N}_-]{1,24}$/u;

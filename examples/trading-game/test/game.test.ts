@@ -1,103 +1,24 @@
 /** Plays the game in headless Chromium while a storage node and the room's host are killed. */
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync } from "node:child_process";
 import { on, once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { delimiter, join } from "node:path";
-import { createInterface } from "node:readline";
-import { after, test } from "node:test";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
-import { chromium, type Page } from "playwright-core";
+import type { Page } from "playwright-core";
 import { WebSocket } from "ws";
-
-const TIMEOUT_MS = 120_000;
-const dataDirectory = mkdtempSync(join(tmpdir(), "trading-game-test-"));
-const hostPids = new Map<string, number>();
-
-const launcherPath = fileURLToPath(new URL("../src/launcher.js", import.meta.url));
-const launcher = spawn(
-  process.execPath,
-  [launcherPath, "--port", "0", "--data-dir", dataDirectory],
-  {
-    stdio: ["ignore", "pipe", "inherit"],
-  },
-);
-process.on("exit", () => launcher.kill());
-const pageUrl = await new Promise<string>((resolve, reject) => {
-  launcher.on("exit", () => reject(new Error("the launcher exited")));
-  createInterface(launcher.stdout).on("line", (line) => {
-    const [, name, pid] = /^host (\w) has pid (\d+)/.exec(line) ?? [];
-    if (name) hostPids.set(name, Number(pid));
-    const [url] = /http:\S+/.exec(line) ?? [];
-    if (url) resolve(url);
-  });
-});
-
-function findChromium(): string {
-  const paths = (process.env.PATH ?? "")
-    .split(delimiter)
-    .map((directory) => join(directory, "chromium"));
-  const path = process.env.CHROMIUM ?? paths.find(existsSync);
-  assert(path, "install chromium, or set CHROMIUM to a browser's path");
-  return path;
-}
-
-const browser = await chromium.launch({ executablePath: findChromium() });
-
-after(async () => {
-  await browser.close();
-  launcher.kill();
-  assert.deepEqual(await once(launcher, "exit"), [0, null]);
-  rmSync(dataDirectory, { recursive: true });
-});
-
-function runCommand(...commandArguments: string[]): string {
-  const env = { ...process.env, PAGEGATE_CLUSTER: join(dataDirectory, "cluster.toml") };
-  return execFileSync(process.env.PAGEGATE_BINARY ?? "pagegate", commandArguments, {
-    env,
-    encoding: "utf8",
-  });
-}
-
-async function waitUntil(description: string, condition: () => boolean | Promise<boolean>) {
-  const deadline = Date.now() + TIMEOUT_MS;
-  while (!(await condition())) {
-    assert(Date.now() < deadline, `timed out waiting until ${description}`);
-    await sleep(25);
-  }
-}
-
-async function waitForText(page: Page, selector: string, text: string | RegExp): Promise<void> {
-  await page.locator(selector).filter({ hasText: text }).waitFor();
-}
-
-async function joinRoom(player: string, room = "harbor"): Promise<Page> {
-  const page = await browser.newPage({ viewport: { width: 980, height: 760 } });
-  page.setDefaultTimeout(TIMEOUT_MS);
-  page.on("pageerror", (error) => assert.fail(error));
-  await page.goto(pageUrl);
-  await page.getByLabel("Your name").fill(player);
-  await page.getByLabel("Room").fill(room);
-  await page.getByRole("button", { name: "Join" }).click();
-  await waitForText(page, "#gold", "100 gold");
-  return page;
-}
-
-async function sellItem(page: Page, item: string, price: number): Promise<void> {
-  await page.getByLabel(`Price of ${item}`).fill(String(price));
-  await page.getByLabel(`Sell ${item}`).click();
-  await waitForText(page, "#pending", "All saved");
-}
-
-async function killHost(page: Page): Promise<void> {
-  const name = (await page.locator("#connection").innerText()).replace("Host ", "");
-  const pid = hostPids.get(name);
-  assert(pid, `host ${name} has no pid`);
-  process.kill(pid, "SIGKILL");
-}
+import {
+  dataDirectory,
+  joinRoom,
+  killHost,
+  pageUrl,
+  runCommand,
+  sellItem,
+  waitForText,
+  waitUntil,
+} from "./game.js";
 
 /** Checks both pages after `count` purchases of wheat at 10 gold each. */
 async function checkPurchases(buyer: Page, seller: Page, count: number): Promise<void> {
