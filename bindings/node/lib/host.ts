@@ -8,6 +8,7 @@ import {
   checkOptions,
   checkWellFormed,
   MAX_TIMEOUT_MS,
+  RetryableError,
   StoppedError,
   translateError,
   UsageError,
@@ -49,10 +50,18 @@ function convertPragmas(pragmas: Readonly<Record<string, unknown>>): string[][] 
   });
 }
 
-async function waitForSettlement(promises: Promise<unknown>[], timeoutMs: number): Promise<void> {
+/** Returns false after `timeoutMs`. */
+async function waitForSettlement(
+  promises: Promise<unknown>[],
+  timeoutMs: number,
+): Promise<boolean> {
   const timer = new AbortController();
-  await Promise.race([Promise.allSettled(promises), sleep(timeoutMs, undefined, timer)]);
+  const results = await Promise.race([
+    Promise.allSettled(promises),
+    sleep(timeoutMs, undefined, timer),
+  ]);
   timer.abort();
+  return results !== undefined;
 }
 
 function createDrainError(operation = "open"): StoppedError {
@@ -109,11 +118,13 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
     const { create = false } = options;
     const [epoch, pragmas] = [convertEpoch(options.epoch), convertPragmas(options.pragmas ?? {})];
     const drainCount = this.#finishedDrainCount;
-    if (this.#databases.has(name)) await this.#waitForCloses(name);
+    const timeoutMs = this.#databases.has(name) ? await this.#waitForCloses(name) : undefined;
     if (this.#startedDrainCount !== drainCount) throw createDrainError();
     let id, native;
     try {
-      native = await this.#awaitRevocable(() => this.#native.open(name, create, epoch, pragmas));
+      native = await this.#awaitRevocable(() =>
+        this.#native.open(name, create, epoch, pragmas, timeoutMs),
+      );
       id = checkNativeResult(native.getId());
       if (this.#startedDrainCount !== drainCount) throw createDrainError();
     } catch (error) {
@@ -145,10 +156,21 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
     }
   }
 
-  /** An open or a delete would fence the calls that a closing generation has yet to finish. */
-  async #waitForCloses(name: string): Promise<void> {
+  /**
+   * An open or a delete would fence the calls that a closing generation has yet to finish. If there
+   * is one, returns what remains of `open_timeout` after it has closed.
+   */
+  async #waitForCloses(name: string): Promise<number | undefined> {
     const closes = [...(this.#databases.get(name) ?? [])].flatMap(({ closing }) => closing ?? []);
-    await waitForSettlement(closes, this.#durabilityTimeoutMs);
+    if (closes.length === 0) return undefined;
+    const timeoutMs = this.#native.getOpenTimeoutMs();
+    const endMs = performance.now() + timeoutMs;
+    if (await waitForSettlement(closes, timeoutMs))
+      return Math.max(0, Math.ceil(endMs - performance.now()));
+    throw new RetryableError(
+      "UNAVAILABLE",
+      "the previous generation did not close within open_timeout",
+    );
   }
 
   async openOrCreate(name: string, options: Omit<OpenOptions, "create"> = {}): Promise<Database> {
@@ -197,8 +219,8 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
     checkWellFormed("name", name);
     checkOptions(options, ["epoch"]);
     const epoch = convertEpoch(options.epoch);
-    await this.#waitForCloses(name);
-    await awaitNative(() => this.#native.delete(name, epoch));
+    const timeoutMs = await this.#waitForCloses(name);
+    await awaitNative(() => this.#native.delete(name, epoch, timeoutMs));
   }
 
   /**

@@ -66,14 +66,16 @@ export interface NativeHost {
     create: boolean,
     epoch: bigint | undefined,
     pragmas: string[][],
+    timeoutMs: number | undefined,
   ): Promise<NativeDatabase>;
   prefetch(name: string): Promise<NativePrefetch>;
   revokeCalls(): void;
   list(): Promise<DatabaseInfo[]>;
-  delete(name: string, epoch?: bigint): Promise<void>;
+  delete(name: string, epoch: bigint | undefined, timeoutMs: number | undefined): Promise<void>;
   import(path: string, name: string): Promise<void>;
   export(name: string, path: string): Promise<void>;
   getDurabilityTimeoutMs(): number;
+  getOpenTimeoutMs(): number;
   observeSlowCalls(listener: (call: SlowCall) => void): void;
   renderMetrics(): string;
   getStatistics(): HostStatistics;

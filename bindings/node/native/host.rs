@@ -34,6 +34,7 @@ pub struct NativeHost {
     host: Host,
     notifier: Arc<Notifier>,
     durability_timeout: Duration,
+    open_timeout: Duration,
     /// Each value ends the opens and prefetches that began before it.
     revocations: watch::Sender<()>,
     /// Only databases with the same setup object share connections, so each list has one.
@@ -80,13 +81,14 @@ pub fn connect<'env>(
     let notifier = Notifier::new(handle_events)?;
     let future = async move {
         let config = HostConfig::from_file_with_defaults(config_path.as_ref(), &CONFIG_DEFAULTS)?;
-        let durability_timeout = config.durability_timeout;
-        Ok((Host::connect(config).await?, durability_timeout))
+        let timeouts = (config.durability_timeout, config.open_timeout);
+        Ok((Host::connect(config).await?, timeouts))
     };
-    spawn_promise(env, future, |(host, durability_timeout)| NativeHost {
+    spawn_promise(env, future, |(host, (durability_timeout, open_timeout))| NativeHost {
         host,
         notifier,
         durability_timeout,
+        open_timeout,
         revocations: watch::Sender::default(),
         setups: RefCell::default(),
     })
@@ -107,6 +109,22 @@ fn apply_pragmas(connection: &Connection, pragmas: &Pragmas) -> rusqlite::Result
         connection.pragma_update(None, name, value)?;
     }
     Ok(())
+}
+
+/// Returns a delay that `setTimeout` accepts.
+fn convert_timeout(timeout: Duration) -> f64 {
+    timeout.as_millis().clamp(1, i32::MAX as u128) as f64
+}
+
+/// `timeout_ms` is what remains of `open_timeout`, if JavaScript has waited for a close.
+async fn apply_timeout<T>(
+    timeout_ms: Option<u32>,
+    future: impl Future<Output = std::result::Result<T, Error>>,
+) -> std::result::Result<T, Error> {
+    let Some(timeout_ms) = timeout_ms else { return future.await };
+    let result = tokio::time::timeout(Duration::from_millis(timeout_ms.into()), future).await;
+    result
+        .map_err(|_| Error::Unavailable("open_timeout ended after the wait for a close".into()))?
 }
 
 fn convert_epoch(epoch: Option<BigInt>) -> Option<u64> {
@@ -152,6 +170,7 @@ impl NativeHost {
         create: bool,
         epoch: Option<BigInt>,
         pragmas: Pragmas,
+        timeout_ms: Option<u32>,
     ) -> Result<PromiseRaw<'env, NativeDatabase>> {
         let (host, notifier) = (self.host.clone(), self.notifier.clone());
         let options = OpenOptions { create, epoch: convert_epoch(epoch) };
@@ -162,9 +181,11 @@ impl NativeHost {
                 None => host.open_with(&name, options).await,
             }
         };
-        spawn_promise(env, self.make_revocable(future), move |database| {
-            NativeDatabase::new(database, notifier)
-        })
+        spawn_promise(
+            env,
+            self.make_revocable(apply_timeout(timeout_ms, future)),
+            move |database| NativeDatabase::new(database, notifier),
+        )
     }
 
     #[napi]
@@ -201,6 +222,7 @@ impl NativeHost {
         env: &'env Env,
         name: String,
         epoch: Option<BigInt>,
+        timeout_ms: Option<u32>,
     ) -> Result<PromiseRaw<'env, ()>> {
         let (host, epoch) = (self.host.clone(), convert_epoch(epoch));
         let future = async move {
@@ -209,7 +231,7 @@ impl NativeHost {
                 None => host.delete(&name).await,
             }
         };
-        spawn_promise(env, future, drop)
+        spawn_promise(env, apply_timeout(timeout_ms, future), drop)
     }
 
     #[napi]
@@ -236,7 +258,12 @@ impl NativeHost {
 
     #[napi]
     pub fn get_durability_timeout_ms(&self) -> f64 {
-        self.durability_timeout.as_millis().clamp(1, i32::MAX as u128) as f64
+        convert_timeout(self.durability_timeout)
+    }
+
+    #[napi]
+    pub fn get_open_timeout_ms(&self) -> f64 {
+        convert_timeout(self.open_timeout)
     }
 
     #[napi]

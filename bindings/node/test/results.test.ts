@@ -339,3 +339,17 @@ test("a string with a lone surrogate is refused", async () => {
     await assert.rejects(action, { code: "USAGE", message: /lone surrogate/ });
   assert.deepEqual(await db.execute("SELECT ? AS text", "😀").durable(), [{ text: "😀" }]);
 });
+
+test("an open or a delete behind a close that outlasts open_timeout fences nothing", async () => {
+  const owner = await cluster.connectHost('open_timeout = "3s"\ndurability_timeout = "10m"');
+  const db = await createDatabase(owner, "slow-close");
+  let resume!: () => void;
+  const signal = new Promise<void>((resolve) => (resume = resolve));
+  void db.transaction((tx) => signal.then(() => tx.run(INSERT, 1, 0)));
+  const closing = db.close();
+  const attempts = [owner.open(db.name), owner.delete(db.name)];
+  await Promise.all(attempts.map((attempt) => assert.rejects(attempt, { code: "UNAVAILABLE" })));
+  resume();
+  await closing;
+  assert.deepEqual(await readLog(await host.open(db.name)), [1]);
+});
