@@ -13,3 +13,7 @@
 **Tests.** `test_lock_of_a_failed_compilation_hides_no_rollback`, `test_write_behind_a_statement_that_an_attached_file_suspended`, `test_failed_begin_exclusive_in_a_transaction_keeps_no_write_lock`, and against needless stops `test_reported_failure_beside_a_cursor_and_an_attached_file_stops_nothing`.
 
 **Rejected.** Classifying only at the journal misses a contentless FTS5 write, which changes no page before its commit. SQLite 3.55 ends a statement at `SQLITE_BUSY`, so the tests expect an immediate commit there.
+
+**Checked.** `node-sqlite3` 5 does not reset a prepared statement after `SQLITE_BUSY`, so a write behind one is plain use there. In a run with it, tickets failed while that write was open, and the generation stopped at its rollback. JDBC was not run. The seeded load of C API calls found no false ticket in 599 seeds on 3.40.1 and 600 on 3.55.
+
+**Side effect.** The journal is opened early to observe it. A build with `SQLITE_DEBUG` then fails an assertion in `writeJournalHdr` under `journal_mode = MEMORY`, as with the library.

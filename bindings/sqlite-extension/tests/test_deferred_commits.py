@@ -245,10 +245,10 @@ def test_lock_of_a_failed_compilation_hides_no_rollback(
 ) -> None:
     db, other = open_database(cluster, name), connect(cluster.build_uri(name), 0)
     db.executescript("CREATE TABLE audit (message)")
-    db.execute("INSERT INTO audit VALUES (1)")
-    db.execute("ALTER TABLE audit ADD COLUMN time")
+    db.execute("DELETE FROM audit")
+    db.execute("DROP TABLE audit")
     cursors = [it.execute("SELECT * FROM t") for it in [db, other]]
-    assert get_error_name(db, "INSERT INTO audit VALUES (1)") == "SQLITE_ERROR"
+    assert get_error_name(db, "DELETE FROM audit") == "SQLITE_ERROR"
     if error_name == "SQLITE_BUSY":
         insert = start_insert(db)
         assert get_error_name(connect(cluster.build_uri(name), 0), TICKET) == error_name
