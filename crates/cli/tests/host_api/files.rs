@@ -308,14 +308,16 @@ async fn export_refuses_a_target_that_this_process_has_open_and_keeps_its_lock()
     let (host, path) = (cluster.connect_host().await, cluster.get_scratch_path("target.db"));
     let mut db = host.open_or_create("room").await.unwrap();
     run_durably(&mut db, &build_seed_sql(1)).await;
-    let reader = create_source(&path, "PRAGMA page_size = 4096");
-    let expected = read_items(&reader).unwrap();
-    reader.execute_batch("BEGIN EXCLUSIVE").unwrap();
+    drop(create_source(&path, "PRAGMA page_size = 4096"));
+    let expected = fs::read(&path).unwrap();
+    // The lock of another SQLite library in this process.
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    rustix::fs::fcntl_lock(&file, rustix::fs::FlockOperation::LockExclusive).unwrap();
     let result = host.export("room", &path).await;
     assert!(matches!(result, Err(Error::InvalidFile { .. })), "{result:?}");
     let shell = std::process::Command::new("sqlite3").arg(&path).arg("DELETE FROM item").output();
     assert!(String::from_utf8(shell.unwrap().stderr).unwrap().contains("locked"));
-    assert!(read_items(&reader).unwrap() == expected);
+    assert!(fs::read(&path).unwrap() == expected);
 }
 
 #[tokio::test(flavor = "multi_thread")]
