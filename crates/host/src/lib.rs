@@ -49,6 +49,7 @@ pub use handover::Prefetch;
 pub use host::Host;
 pub use metrics::{CallTiming, SlowCall, SlowCallObserver};
 pub use pagegate_replication::client::{StopReason, compute_commit_charge};
+pub use pagegate_transport::defer_log;
 pub use progress::{Progress, ProgressObserver};
 pub use runtime::BackgroundRuntime;
 pub use statistics::HostStatistics;

@@ -18,12 +18,13 @@ pub struct BackgroundRuntime {
 
 impl BackgroundRuntime {
     pub(crate) fn start(thread_count: usize) -> std::io::Result<Self> {
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .thread_name("pagegate-work")
-            .worker_threads(thread_count)
-            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-            .enable_all()
-            .build()?;
+        let runtime = pagegate_transport::build_runtime(
+            tokio::runtime::Builder::new_multi_thread()
+                .thread_name("pagegate-work")
+                .worker_threads(thread_count)
+                .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+                .enable_all(),
+        )?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
 

@@ -52,7 +52,9 @@ pub async fn serve_pages<F>(
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
             Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection on metrics_listen");
+                pagegate_transport::defer_log(move || {
+                    tracing::warn!(%error, "cannot accept a connection on metrics_listen");
+                });
                 tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
                 continue;
             }

@@ -9,7 +9,7 @@ use pagegate_protocol::{NodeId, NodeInfo, Role, WireVersion};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use rustls::{AlertDescription, ClientConfig, ServerConfig};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -20,11 +20,12 @@ use crate::frame_rate::FrameRate;
 use crate::handshake_rate::HandshakeRate;
 use crate::path_probe::PathProbes;
 use crate::reload::ReloadingConfig;
+use crate::resolve::Resolver;
 use crate::socket::{Socket, configure_socket};
 use crate::tls::{build_client_config, build_server_config};
-use crate::{FrameReader, FrameWriter};
+use crate::{FrameReader, FrameWriter, defer_log};
 
-/// Covers name resolution, the TCP and TLS handshakes and the greeting.
+/// Covers the TCP and TLS handshakes and the greeting.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A client of another wire version retries twice in each second, so its warning is limited.
@@ -136,13 +137,14 @@ impl Connection {
 #[derive(Clone)]
 pub struct Connector {
     config: Arc<ReloadingConfig<ClientConfig>>,
+    resolver: Arc<Resolver>,
     pub(crate) path_probes: Arc<PathProbes>,
 }
 
 impl Connector {
     pub fn new(credential: &Credential) -> Result<Self, CredentialError> {
         let config = Arc::new(ReloadingConfig::new(credential, build_client_config)?);
-        Ok(Self { config, path_probes: Arc::default() })
+        Ok(Self { config, resolver: Arc::default(), path_probes: Arc::default() })
     }
 
     /// Returns when the certificate for new connections expires. It waits at most 1 s for the file.
@@ -157,10 +159,11 @@ impl Connector {
 
     /// Connects to `node`. Succeeds only if the server is that node and accepts the credential.
     pub async fn connect(&self, node: &NodeInfo) -> Result<Connection, ConnectError> {
+        let describe = |error| ConnectError::new(node, error);
+        let addresses = self.resolver.resolve_address(&node.address).await.map_err(describe)?;
         let handshake = async {
             let server_name = ServerName::try_from(format_dns_name(Role::Node(node.id)))
                 .expect("a role is a valid DNS name");
-            let addresses = lookup_host(&node.address).await?.collect();
             let stream = connect_tcp(addresses).await?;
             let (address, mut socket) = (stream.peer_addr()?, configure_socket(stream)?);
             socket.get_mut().congestion = Some(CongestionSampler::default());
@@ -171,7 +174,7 @@ impl Connector {
             connection.reader.expect_frame().await?;
             Ok(connection)
         };
-        run_handshake(handshake).await.map_err(|error| ConnectError::new(node, error))
+        run_handshake(handshake).await.map_err(describe)
     }
 }
 
@@ -206,7 +209,9 @@ impl Acceptor {
         let mut last_mismatch = self.last_mismatch.lock();
         if last_mismatch.is_none_or(|time| time.elapsed() >= MISMATCH_WARNING_INTERVAL) {
             *last_mismatch = Some(Instant::now());
-            tracing::warn!(%address, "a client {}", describe_protocol_mismatch());
+            defer_log(
+                move || tracing::warn!(%address, "a client {}", describe_protocol_mismatch()),
+            );
         }
     }
 
@@ -216,12 +221,14 @@ impl Acceptor {
             self.handshake_rate.admit_handshake(&stream).await?;
             let acceptor = TlsAcceptor::from(self.config.load_config().await);
             let address = stream.peer_addr()?;
-            let stream = acceptor.accept(configure_socket(stream)?).await.inspect_err(|error| {
-                let cause = error.get_ref().and_then(|inner| inner.downcast_ref());
-                if cause == Some(&rustls::Error::NoApplicationProtocol) {
-                    self.report_protocol_mismatch(address);
-                }
-            })?;
+            let handshake = acceptor.accept(configure_socket(stream)?);
+            let stream =
+                self.handshake_rate.measure_handshake(handshake).await.inspect_err(|error| {
+                    let cause = error.get_ref().and_then(|inner| inner.downcast_ref());
+                    if cause == Some(&rustls::Error::NoApplicationProtocol) {
+                        self.report_protocol_mismatch(address);
+                    }
+                })?;
             let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
             let role = certificate
                 .and_then(parse_role)

@@ -106,7 +106,8 @@ impl<T: Send + Sync + 'static> ReloadingConfig<T> {
             self.refresh_state().await;
             let expiry = self.state.lock().expiry;
             if let Some(warning) = format_expiry_warning(expiry) {
-                tracing::warn!(path = ?self.path, "{warning}");
+                let path = self.path.clone();
+                crate::defer_log(move || tracing::warn!(?path, "{warning}"));
             }
             tokio::time::sleep(WARNING_INTERVAL).await;
         }

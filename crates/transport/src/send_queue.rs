@@ -54,7 +54,10 @@ impl SendQueue {
     /// queue accepts a push above its limit.
     pub fn push(&self, messages: &[u8]) -> bool {
         if messages.len() > MAX_FRAME_BYTES {
-            tracing::error!(byte_count = messages.len(), "dropped a push above MAX_FRAME_BYTES");
+            let byte_count = messages.len();
+            crate::defer_log(move || {
+                tracing::error!(byte_count, "dropped a push above MAX_FRAME_BYTES")
+            });
             return false;
         }
         let mut state = self.0.state.lock();

@@ -150,8 +150,10 @@ impl LocalFiles {
 
     fn record_write_failure(&self, error: &std::io::Error) {
         if !self.is_failing() {
-            let directory = self.directory.display();
-            tracing::warn!(%directory, %error, "cannot write to cache_directory; pages are fetched on demand");
+            let (directory, error) = (self.directory.display().to_string(), error.to_string());
+            crate::defer_log(move || {
+                tracing::warn!(%directory, %error, "cannot write to cache_directory; pages are fetched on demand");
+            });
         }
         *self.last_write_failure.lock() = Some(Instant::now());
     }

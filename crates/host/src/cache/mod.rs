@@ -220,7 +220,12 @@ impl PageCache {
         if self.local.read(page_index, &mut slot.page) {
             return Some(slot_index);
         }
-        tracing::warn!(page_index, "the local copy of a page is damaged and will be fetched again");
+        crate::defer_log(move || {
+            tracing::warn!(
+                page_index,
+                "the local copy of a page is damaged and will be fetched again"
+            );
+        });
         // Damage is rarely confined to a page, and each page found alone would cost a round trip.
         self.local.remove_damaged_extents(page_index);
         self.copy_index = Some(0);

@@ -38,7 +38,8 @@ impl ClusterView {
         self.map.send_if_modified(|current| {
             let is_adopted = map.version > current.version && current.check_successor(map).is_ok();
             if is_adopted {
-                tracing::debug!(version = map.version, "adopted a cluster map");
+                let version = map.version;
+                crate::defer_log(move || tracing::debug!(version, "adopted a cluster map"));
                 map.retain_overrides(&mut self.overrides.lock());
                 *current = map.clone();
             }

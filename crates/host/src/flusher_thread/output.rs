@@ -9,6 +9,7 @@ use pagegate_protocol::{
     Ack, ClusterMap, DatabaseName, FetchedPage, NodeId, Position, Request, SessionId,
 };
 use pagegate_replication::client::{ClientOutput, Event, Opened, StopReason};
+use pagegate_transport::defer_log;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -199,9 +200,10 @@ impl ClientOutput for Output {
             Event::Stopped(reason) => {
                 if reason == StopReason::DurabilityTimeout {
                     let error = self.flusher.explain_timeout(reason.to_string());
-                    tracing::warn!(?session, %error, "a generation stopped");
+                    defer_log(move || tracing::warn!(?session, %error, "a generation stopped"));
                 } else {
-                    tracing::info!(?session, %reason, "a generation stopped");
+                    let reason = reason.clone();
+                    defer_log(move || tracing::info!(?session, %reason, "a generation stopped"));
                 }
                 self.stop_session(session, reason);
             }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use pagegate_protocol::{ClusterMap, NodeId, Reply, Request, codec};
 use pagegate_replication::client::{Client, PREFETCH_COUNT, StopReason, TICK_INTERVAL};
-use pagegate_transport::{LinkEvent, PreciseTimer};
+use pagegate_transport::{LinkEvent, PreciseTimer, defer_log};
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Runtime;
@@ -289,7 +289,9 @@ impl Worker {
     ) {
         let reply = match reply {
             Ok(reply) => reply,
-            Err(error) => return tracing::warn!(%node, %error, "a malformed reply"),
+            Err(error) => {
+                return defer_log(move || tracing::warn!(%node, %error, "a malformed reply"));
+            }
         };
         if let Reply::Unavailable { nonce: 1.., token: 0, reason } = &reply {
             *self.flusher.last_refusal.lock() = Some((Instant::now(), node, reason.clone()));

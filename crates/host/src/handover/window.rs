@@ -97,7 +97,6 @@ impl Controller {
         };
         self.window_page_count = window.clamp(MIN_WINDOW_PAGE_COUNT, MAX_WINDOW_PAGE_COUNT);
         self.round_start = now;
-        tracing::trace!(?low, ?mean, ?base, self.window_page_count, "a round of prefetches ended");
     }
 }
 

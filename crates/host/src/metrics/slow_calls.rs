@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use pagegate_metrics::{Counter, Family};
 use pagegate_protocol::{DatabaseName, NodeId};
+use pagegate_transport::LogQueue;
 use parking_lot::Mutex;
 use tracing::Span;
 
@@ -14,8 +15,6 @@ use super::call_timing::{CallTiming, Timestamp};
 const CAUSES: [&str; 5] = ["queue", "pages", "backlog", "sql", "replication"];
 /// A stall makes every call slow, so only this many in each second get an event.
 const MAX_EVENTS_PER_S: usize = 20;
-/// Bounds the events that wait for a blocked subscriber.
-const MAX_QUEUED_EVENT_COUNT: usize = 256;
 
 /// The fields of the event of a slow call.
 #[derive(Clone, Debug)]
@@ -49,8 +48,6 @@ struct EventQueue {
     window_start: Instant,
     window_event_count: usize,
     suppressed_count: u64,
-    events: Vec<AdmittedEvent>,
-    is_emitting: bool,
 }
 
 pub(crate) struct SlowCalls {
@@ -60,6 +57,7 @@ pub(crate) struct SlowCalls {
     counters: [Counter; 5],
     pub observer: OnceLock<SlowCallObserver>,
     queue: Mutex<EventQueue>,
+    log_queue: Arc<LogQueue>,
 }
 
 impl SlowCalls {
@@ -70,10 +68,15 @@ impl SlowCalls {
             window_start: Instant::now(),
             window_event_count: 0,
             suppressed_count: 0,
-            events: Vec::new(),
-            is_emitting: false,
         });
-        Self { threshold, counts, counters, observer: OnceLock::new(), queue }
+        Self {
+            threshold,
+            counts,
+            counters,
+            observer: OnceLock::new(),
+            queue,
+            log_queue: Arc::default(),
+        }
     }
 
     /// Counts a slow call that ended at `end`, and returns its event if the rate limit admits one.
@@ -92,9 +95,7 @@ impl SlowCalls {
         if queue.window_start.elapsed() >= Duration::from_secs(1) {
             (queue.window_start, queue.window_event_count) = (Instant::now(), 0);
         }
-        if queue.window_event_count >= MAX_EVENTS_PER_S
-            || queue.events.len() >= MAX_QUEUED_EVENT_COUNT
-        {
+        if queue.window_event_count >= MAX_EVENTS_PER_S {
             queue.suppressed_count += 1;
             return None;
         }
@@ -111,7 +112,7 @@ impl SlowCalls {
         Some(AdmittedEvent { call, span: timing.into_span() })
     }
 
-    /// Emits `event` on another thread, because a subscriber may block. If no thread can be started,
+    /// Emits `event` on another thread, because a subscriber may block. If too many wait for it,
     /// the event counts as suppressed. `replicas` tells for each node whether it was late.
     pub fn queue_event(
         self: &Arc<Self>,
@@ -127,39 +128,17 @@ impl SlowCalls {
         }
         event.call.nodes.sort_unstable();
         event.call.late_nodes.sort_unstable();
-        let mut queue = self.queue.lock();
-        queue.events.push(event);
-        if !std::mem::replace(&mut queue.is_emitting, true) {
-            drop(queue);
-            let slow_calls = self.clone();
-            // `spawn_blocking` would panic instead, and so end the flusher thread and its generations.
-            let builder = std::thread::Builder::new().name("pagegate-events".into());
-            if builder.spawn(move || slow_calls.emit_events()).is_err() {
-                let mut queue = self.queue.lock();
-                let events = std::mem::take(&mut queue.events);
-                queue.suppressed_count +=
-                    events.iter().map(|it| it.call.suppressed_count + 1).sum::<u64>();
-                queue.is_emitting = false;
-            }
-        }
-    }
-
-    fn emit_events(&self) {
-        loop {
-            let mut queue = self.queue.lock();
-            let events = std::mem::take(&mut queue.events);
-            queue.is_emitting = !events.is_empty();
-            drop(queue);
-            if events.is_empty() {
-                return;
-            }
-            for AdmittedEvent { call, span } in events {
-                self.observer.get().inspect(|observer| observer(&call));
-                // The span's subscriber may be the default of its caller's thread only.
-                let emit = || emit_event(&call, &span);
-                span.with_subscriber(|(_, it)| tracing::dispatcher::with_default(it, emit))
-                    .unwrap_or_else(emit);
-            }
+        let (slow_calls, call_count) = (self.clone(), event.call.suppressed_count + 1);
+        let is_queued = self.log_queue.push_entry(move || {
+            let AdmittedEvent { call, span } = event;
+            slow_calls.observer.get().inspect(|observer| observer(&call));
+            // The span's subscriber may be the default of its caller's thread only.
+            let emit = || emit_event(&call, &span);
+            span.with_subscriber(|(_, it)| tracing::dispatcher::with_default(it, emit))
+                .unwrap_or_else(emit);
+        });
+        if !is_queued {
+            self.queue.lock().suppressed_count += call_count;
         }
     }
 }
