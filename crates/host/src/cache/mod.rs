@@ -147,6 +147,12 @@ impl PageCache {
         }
     }
 
+    /// The caller that pinned the cache has found every page, and may now run on a thread that must
+    /// not wait for the store. So the cache keeps what it has, even beyond its share.
+    fn is_pinned_as_local(&self) -> bool {
+        self.pin_count > 0 && self.local_page_count >= count_pages(self.file_size)
+    }
+
     fn return_overdraft(&mut self) {
         if std::mem::take(&mut self.has_overdraft) {
             self.budget.return_overdraft();
@@ -368,7 +374,7 @@ impl PageCache {
             }
         }
         if !self.save_slot(self.clock_hand) {
-            if self.can_keep_pinned_page() {
+            if self.is_pinned_as_local() || self.can_keep_pinned_page() {
                 return None;
             }
             self.record_loss();
