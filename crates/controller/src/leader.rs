@@ -14,13 +14,13 @@ use tokio::time::{Instant, MissedTickBehavior, timeout};
 
 use crate::message::{LeaderStatus, Message};
 use crate::planner::{self, Observations};
-use crate::raft::{Proposal, Raft};
+use crate::raft::{Membership, Proposal, Raft};
 use crate::{Controller, voters};
 
 /// Also the interval at which a node is polled while it joins a shard.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+pub const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A leader that no quorum has acknowledged for this long may be isolated, and does nothing.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -82,6 +82,8 @@ struct Leader<'a> {
     changes: FuturesUnordered<BoxFuture<'a, ()>>,
     /// The map of the previous step, whose nodes all receive the next one.
     previous_map: Arc<ClusterMap>,
+    /// The version of the newest map that a node has reported.
+    max_served_version: u64,
     last_round: Option<Instant>,
     is_changing_voters: bool,
     last_voter_change: Option<Instant>,
@@ -98,6 +100,7 @@ impl<'a> Leader<'a> {
             polled_ids: BTreeSet::new(),
             changes: FuturesUnordered::new(),
             previous_map: controller.storage.expect_state().machine.map.clone(),
+            max_served_version: 0,
             last_round: None,
             is_changing_voters: false,
             last_voter_change: None,
@@ -113,6 +116,8 @@ impl<'a> Leader<'a> {
             tokio::select! {
                 Some((id, status)) = self.polls.next() => {
                     self.polled_ids.remove(&id);
+                    let version = status.as_ref().map_or(0, |status| status.map_version);
+                    self.max_served_version = self.max_served_version.max(version);
                     self.observations.record_poll(id, status);
                     needs_step = true;
                 }
@@ -164,21 +169,28 @@ impl<'a> Leader<'a> {
         }
     }
 
-    fn has_quorum(&self) -> bool {
+    fn has_quorum(&self, membership: &Membership) -> bool {
+        // `openraft` records an acknowledgement only when a follower replies.
+        if membership.voter_ids().eq([self.controller.setup.own_id]) {
+            return true;
+        }
         let acknowledged_at = self.raft.metrics().borrow_watched().last_quorum_acked;
         acknowledged_at.is_some_and(|instant| instant.elapsed() < QUORUM_TIMEOUT)
     }
 
     fn run_step(&mut self, elapsed: Duration) {
         let controller = self.controller;
-        if !self.has_quorum() {
+        let state = controller.storage.expect_state();
+        let (map, membership) =
+            (state.machine.map.clone(), state.get_effective_membership().clone());
+        // A leader's log holds every committed map, unless a reset has replaced its group.
+        let is_replaced = self.max_served_version > map.version
+            && self.max_served_version > state.build_last_machine().map.version;
+        if is_replaced || !self.has_quorum(&membership) {
             self.observations = Observations::new(&controller.setup.options);
             *controller.leader_status.lock() = None;
             return;
         }
-        let state = controller.storage.expect_state();
-        let (map, membership) =
-            (state.machine.map.clone(), state.get_effective_membership().clone());
         self.observations.advance_time(&map, elapsed);
         let members = membership.nodes().map(|(id, _)| *id).collect();
         let plan =
@@ -209,7 +221,16 @@ impl<'a> Leader<'a> {
         if is_writing {
             return;
         }
-        if !has_chosen_voters && is_due(self.last_voter_change) {
+        let is_voter_change_due = is_due(self.last_voter_change);
+        let better_leader = self.observations.find_better_leader(&map, current);
+        if let Some(id) = better_leader.filter(|id| *id != controller.setup.own_id)
+            && is_voter_change_due
+        {
+            self.is_changing_voters = true;
+            self.start_change(async move {
+                raft.trigger().transfer_leader(id).await.map_err(|error| error.to_string())
+            });
+        } else if !has_chosen_voters && is_voter_change_due {
             let is_successor = |id: &NodeId| {
                 *id != controller.setup.own_id && health.get(id).is_some_and(|it| it.is_reachable())
             };

@@ -59,6 +59,8 @@ impl Controller {
             let is_exceeded =
                 |reports: &Reports| reports.merge_incarnations().get(own_id) > incarnation;
             let is_complete = |reports: &Reports| {
+                // The declaration does not replace the report of a node that may still answer.
+                let is_intact = is_intact && !reports.may_lack_quorum_log(own_id);
                 let result = reports.merge_states(own_id, is_intact);
                 result.map_err(|reason| *self.phase.lock() = Phase::Recovering(reason)).is_ok()
                     || is_exceeded(reports)
@@ -85,6 +87,15 @@ impl Controller {
     pub(crate) async fn build_reset_state(&self, lost_ids: &[NodeId]) -> Result<Recovered, String> {
         let (own_id, reports) = (self.setup.own_id, self.collect_reports(None, |_| false).await);
         let state = reports.build_reset_state(own_id, lost_ids)?;
+        // A working group can commit and distribute a map between two reports, which looks like
+        // the loss of that entry. A later report of its voters has the entry.
+        if reports.has_voter_majority() {
+            let later_reports = self.collect_reports(None, |_| false).await;
+            later_reports.build_reset_state(own_id, lost_ids)?;
+            if later_reports.get_newest_map() != reports.get_newest_map() {
+                return Err("the cluster map changed while the nodes reported it".to_owned());
+            }
+        }
         let mut incarnations = reports.merge_incarnations();
         let incarnation = incarnations.build_next(own_id, self.setup.process_nonce);
         incarnations.merge(&Incarnations::from_entry(own_id, incarnation));

@@ -100,7 +100,7 @@ pub enum Phase {
 pub enum WaitReason {
     /// These nodes have not reported their state.
     Peers(Vec<NodeId>),
-    /// A node serves a newer map than any voter's log holds.
+    /// A node serves a map that no voter's log holds.
     LostLog { log_version: u64, served_version: u64 },
     /// The configuration files of these nodes give another first map than this node's.
     DifferentInitialMap(Vec<NodeId>),

@@ -4,7 +4,7 @@ use pagegate_protocol::{ClusterMap, NodeId, NodeInfo};
 use pagegate_transport::config::validate_address;
 
 use crate::Controller;
-use crate::leader::commit_map;
+use crate::leader::{CHANGE_TIMEOUT, commit_map};
 use crate::message::Refusal;
 use crate::planner::{Health, check_removal};
 
@@ -85,7 +85,10 @@ async fn update_map<T>(
     let (raft, _) = controller.get_raft()?;
     let _guard = controller.proposal_lock.lock().await;
     // A refusal, or a success without a change, must not come from a deposed leader's map.
-    let read = raft.ensure_linearizable(openraft::ReadPolicy::ReadIndex).await;
+    let read = raft.ensure_linearizable(openraft::ReadPolicy::ReadIndex);
+    let read = tokio::time::timeout(CHANGE_TIMEOUT, read).await.map_err(|_| {
+        Refusal::Unavailable(format!("the leadership was not confirmed within {CHANGE_TIMEOUT:?}"))
+    })?;
     read.map_err(|error| Refusal::Unavailable(error.to_string()))?;
     let state = controller.storage.expect_state();
     let mut map = ClusterMap::clone(&state.machine.map);

@@ -4,6 +4,9 @@
 //!
 //! A seed fixes the faults. It does not fix `openraft`'s election timeouts or the order of tasks.
 
+mod operator_commands;
+mod storage_faults;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
@@ -12,6 +15,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
+use openraft::EntryPayload;
 use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, Role, codec};
 use parking_lot::Mutex;
@@ -43,6 +47,8 @@ struct Disk {
 struct History {
     maps: BTreeMap<u64, Arc<ClusterMap>>,
     applied_entries: BTreeMap<u64, (LogId, u64)>,
+    /// Every proposal that a log has held, committed or not.
+    proposals: BTreeMap<LogId, Proposal>,
     voter_sets: BTreeSet<Vec<NodeId>>,
     violations: Vec<String>,
 }
@@ -56,6 +62,11 @@ impl History {
 
     fn record_state(&mut self, state: &State) {
         self.record_map(&state.machine.map);
+        for entry in &state.entries {
+            if let EntryPayload::Normal(proposal) = &entry.payload {
+                self.proposals.insert(entry.log_id, proposal.clone());
+            }
+        }
         self.voter_sets.insert(state.machine.meta.last_membership.voter_ids().collect());
         let log_id = state.get_last_applied().expect("the initial entry is applied");
         let entry = (log_id, state.machine.map.version);
@@ -80,6 +91,10 @@ struct Cluster {
     processes: Mutex<BTreeMap<NodeId, RunningProcess>>,
     /// The nodes on one side of the partition.
     isolated_ids: Mutex<BTreeSet<NodeId>>,
+    /// Pairs of nodes that exchange no message, and report each other as silent.
+    cut_links: Mutex<BTreeSet<(NodeId, NodeId)>>,
+    /// A node whose writes hang from its next applied map on, until the token is dropped.
+    hung_disk: Mutex<Option<(NodeId, Weak<()>)>>,
     has_slow_messages: AtomicBool,
     history: Mutex<History>,
 }
@@ -130,7 +145,12 @@ impl LocalNode for Process {
             (config.replacement?.joining == self.id).then_some((shard, config.epoch))
         });
         let copied_shards = joined_shards.collect();
-        NodeStatus { map_version: map.version, copied_shards, ..NodeStatus::default() }
+        let cluster = self.cluster.upgrade().expect("the test holds the cluster");
+        let shards = map.shards.iter().filter(|config| config.contains(self.id));
+        let peers: BTreeSet<_> = shards.flat_map(|config| config.members).collect();
+        let silent_peers = peers.into_iter().filter(|peer| cluster.is_cut(self.id, *peer));
+        let silent_peers = silent_peers.map(|peer| (peer, RECOVERY_TIMEOUT)).collect();
+        NodeStatus { map_version: map.version, copied_shards, silent_peers, ..Default::default() }
     }
 
     fn is_partitioned(&self, _peer: NodeId) -> bool {
@@ -138,8 +158,16 @@ impl LocalNode for Process {
     }
 
     fn write_state_file(&self, bytes: &[u8]) -> io::Result<()> {
+        let file = StateFile::decode(bytes).expect("the file is intact");
+        let hung_disk = self.get_cluster().and_then(|cluster| cluster.hung_disk.lock().clone());
+        if let Some((_, token)) = hung_disk.filter(|(id, _)| *id == self.id)
+            && file.state.as_ref().is_some_and(|it| it.machine.map.version > self.get_map().version)
+        {
+            while token.strong_count() > 0 {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        }
         self.update_disk(|disk, history| {
-            let file = StateFile::decode(bytes).expect("the file is intact");
             file.state.iter().for_each(|state| history.record_state(state));
             disk.state_file = Some(bytes.to_vec());
         })
@@ -175,11 +203,18 @@ impl Transport for Arc<Process> {
 
 impl Cluster {
     fn new(seed: u64) -> Arc<Self> {
-        let node_count = [3, 4, 6][seed as usize % 3];
-        let build_node =
-            |id| NodeInfo { id: NodeId(id), address: format!("node:{id}"), zone: id.to_string() };
-        let map =
-            Arc::new(ClusterMap::build((0..node_count).map(build_node).collect(), 4).unwrap());
+        Self::with_zones(seed, ["012", "0123", "012345"][seed as usize % 3])
+    }
+
+    /// Each character of `zones` is the zone of one node.
+    fn with_zones(seed: u64, zones: &str) -> Arc<Self> {
+        let build_node = |(id, zone): (u32, char)| NodeInfo {
+            id: NodeId(id),
+            address: format!("node:{id}"),
+            zone: zone.to_string(),
+        };
+        let nodes = (0..).zip(zones.chars()).map(build_node).collect();
+        let map = Arc::new(ClusterMap::build(nodes, 4).unwrap());
         let empty_disk = Disk {
             state_file: None,
             map: Arc::new(ClusterMap::from_seeds(map.nodes.clone(), 4).unwrap()),
@@ -187,16 +222,23 @@ impl Cluster {
         Arc::new(Self {
             initial_map: map,
             random: Mutex::new(StdRng::seed_from_u64(seed)),
-            disks: Mutex::new(vec![vec![empty_disk]; node_count as usize]),
+            disks: Mutex::new(vec![vec![empty_disk]; zones.len()]),
             processes: Mutex::default(),
             isolated_ids: Mutex::default(),
+            cut_links: Mutex::default(),
+            hung_disk: Mutex::default(),
             has_slow_messages: AtomicBool::new(false),
             history: Mutex::default(),
         })
     }
 
     fn list_ids(&self) -> Vec<NodeId> {
-        self.initial_map.nodes.iter().map(|node| node.id).collect()
+        (0..self.disks.lock().len() as u32).map(NodeId).collect()
+    }
+
+    fn is_cut(&self, first: NodeId, second: NodeId) -> bool {
+        let links = self.cut_links.lock();
+        links.contains(&(first, second)) || links.contains(&(second, first))
     }
 
     fn draw_number(&self, range: Range<usize>) -> usize {
@@ -213,7 +255,8 @@ impl Cluster {
         let delay_ms = self.draw_number(1..if is_slow { 4000 } else { 40 });
         sleep(Duration::from_millis(delay_ms as u64)).await;
         let isolated_ids = self.isolated_ids.lock();
-        (isolated_ids.contains(&sender) == isolated_ids.contains(&receiver)).then_some(())
+        let is_same_side = isolated_ids.contains(&sender) == isolated_ids.contains(&receiver);
+        (is_same_side && !self.is_cut(sender, receiver)).then_some(())
     }
 
     async fn handle_request(&self, id: NodeId, role: Role, payload: &[u8]) -> Option<Vec<u8>> {
@@ -384,13 +427,19 @@ async fn run_seed(cluster: &Arc<Cluster>, seed: u64) -> (usize, usize) {
 }
 
 /// `FIRST_SEED` and `SEED_COUNT` in the environment select another run.
-#[test]
-fn maps_form_one_history_under_crashes_partitions_and_disk_rollbacks() {
+fn get_seeds(default_count: u64) -> Range<u64> {
     let read_variable =
         |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
-    let (first_seed, seed_count) = (read_variable("FIRST_SEED", 0), read_variable("SEED_COUNT", 6));
+    let first_seed = read_variable("FIRST_SEED", 0);
+    first_seed..first_seed + read_variable("SEED_COUNT", default_count)
+}
+
+#[test]
+fn maps_form_one_history_under_crashes_partitions_and_disk_rollbacks() {
+    let seeds = get_seeds(6);
+    let seed_count = seeds.end - seeds.start;
     let (mut map_count, mut voter_change_count) = (0, 0);
-    for seed in first_seed..first_seed + seed_count {
+    for seed in seeds {
         // The runtime is dropped first, and its tasks with it.
         let cluster = Cluster::new(seed);
         let (maps, voter_sets) = build_runtime().block_on(run_seed(&cluster, seed));

@@ -18,7 +18,7 @@ pub fn get_target_voters(membership: &Membership) -> &BTreeSet<NodeId> {
 }
 
 /// Takes the next step from `membership` to `voters`, if any. `successor` is a reachable voter of
-/// both. Any leader can continue after a step that was interrupted.
+/// `membership`, and of `voters` if possible. Any leader can continue after a step that was interrupted.
 pub async fn change_voters(
     controller: &Controller,
     raft: &Raft,
@@ -29,8 +29,13 @@ pub async fn change_voters(
     let current = get_target_voters(membership);
     let learners: BTreeSet<_> = membership.non_write_voter_ids().collect();
     let is_joint = membership.get_joint_config().len() > 1;
-    let voters = if is_joint { current.clone() } else { voters };
-    if !voters.contains(&controller.setup.own_id) {
+    let mut voters = if is_joint { current.clone() } else { voters };
+    let own_id = controller.setup.own_id;
+    if !is_joint && !successor.is_some_and(|id| voters.contains(&id)) {
+        // A successor that must leave too would only pass the leadership on.
+        voters.insert(own_id);
+    }
+    if !voters.contains(&own_id) {
         // Recovery asks only members for their state, so a leader never removes itself.
         let successor = successor.ok_or("no reachable voter can take over the leadership")?;
         return Ok(raft.trigger().transfer_leader(successor).await?);

@@ -23,6 +23,9 @@ const HUNG_DISK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a joining node may get no reply from a staying member that answers the leader. It
 /// exceeds the timeout of a poll, so that a paused member does not count against the joining node.
 const JOIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a leader that reaches no majority keeps leading although another voter reaches more
+/// nodes. Within it, each voter has noticed which of its peers are silent.
+const MINORITY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the leader knows about the nodes.
 #[derive(Clone, Debug)]
@@ -32,17 +35,31 @@ pub struct Observations {
     statuses: BTreeMap<NodeId, NodeStatus>,
     /// The nodes that answer the leader, but make no progress with their peers.
     isolated_ids: BTreeSet<NodeId>,
+    /// The nodes that answer, but whose WAL write has lasted for `HUNG_DISK_TIMEOUT`.
+    hung_ids: BTreeSet<NodeId>,
+    /// How long the leader has reached no majority.
+    minority_duration: Duration,
 }
 
 impl Observations {
     pub fn new(options: &ControllerOptions) -> Self {
-        let detector = FailureDetector::new(options.failure_timeout);
-        Self { detector, statuses: BTreeMap::new(), isolated_ids: BTreeSet::new() }
+        Self {
+            detector: FailureDetector::new(options.failure_timeout),
+            statuses: BTreeMap::new(),
+            isolated_ids: BTreeSet::new(),
+            hung_ids: BTreeSet::new(),
+            minority_duration: Duration::ZERO,
+        }
     }
 
     /// `status` is `None` if the node did not answer.
     pub fn record_poll(&mut self, id: NodeId, status: Option<NodeStatus>) {
-        let status = status.filter(|status| status.wal_wait < HUNG_DISK_TIMEOUT);
+        let is_hung = status.as_ref().is_some_and(|status| status.wal_wait >= HUNG_DISK_TIMEOUT);
+        match is_hung {
+            true => self.hung_ids.insert(id),
+            false => self.hung_ids.remove(&id),
+        };
+        let status = status.filter(|_| !is_hung);
         let has_working_disk = status.as_ref().is_some_and(|it| it.disk_error.is_none());
         self.detector.record_poll(id, has_working_disk && !self.isolated_ids.contains(&id));
         match status {
@@ -54,8 +71,10 @@ impl Observations {
     pub fn advance_time(&mut self, map: &ClusterMap, elapsed: Duration) {
         self.isolated_ids = self.find_isolated_ids(map);
         if self.is_majority_reachable(map) {
+            self.minority_duration = Duration::ZERO;
             self.detector.advance_time(elapsed);
         } else {
+            self.minority_duration += elapsed;
             self.detector.reset_downtime();
         }
     }
@@ -107,10 +126,39 @@ impl Observations {
         map.nodes.iter().all(|node| self.detector.has_result(node.id))
     }
 
-    /// Nodes without shards do not count: they were lost long ago, or have not been started yet.
+    /// Returns whether most nodes answer, or most members of each shard. A silent node does not count
+    /// if it is being removed or has no shard: it was lost, or has not been started yet.
     fn is_majority_reachable(&self, map: &ClusterMap) -> bool {
-        let members: BTreeSet<_> = map.shards.iter().flat_map(|config| config.members).collect();
-        2 * members.iter().filter(|id| self.statuses.contains_key(id)).count() > members.len()
+        let is_answering = |id: &NodeId| self.statuses.contains_key(id);
+        let members = map.shards.iter().flat_map(|config| config.members);
+        let silent_ids: BTreeSet<_> =
+            members.filter(|id| !is_answering(id) && !map.draining_nodes.contains(id)).collect();
+        let has_majority = |config: &ShardConfig| {
+            2 * config.members.into_iter().filter(is_answering).count() > REPLICA_COUNT
+        };
+        map.nodes.iter().filter(|node| is_answering(&node.id)).count() > silent_ids.len()
+            || map.shards.iter().all(has_majority)
+    }
+
+    /// Returns the one of `voters` that reaches the most nodes, if the leader has long reached no
+    /// majority and that voter reaches more. Only its peers in shards count, so that the leadership
+    /// does not circulate among voters that have not tried to reach the silent nodes.
+    pub fn find_better_leader(
+        &self,
+        map: &ClusterMap,
+        voters: &BTreeSet<NodeId>,
+    ) -> Option<NodeId> {
+        (self.minority_duration >= MINORITY_TIMEOUT).then_some(())?;
+        let count_reached_nodes = |voter: &NodeId| {
+            let status = self.get_status(*voter).filter(|it| it.find_disk_problem().is_none())?;
+            let shards = map.shards.iter().filter(|config| config.members.contains(voter));
+            let mut ids: BTreeSet<_> = shards.flat_map(|config| config.members).collect();
+            ids.extend(self.statuses.keys());
+            ids.retain(|id| status.silent_peers.iter().all(|entry| entry.0 != *id));
+            Some((ids.len(), *voter))
+        };
+        let (node_count, voter) = voters.iter().filter_map(count_reached_nodes).max()?;
+        (node_count > self.statuses.len()).then_some(voter)
     }
 
     /// Returns whether the node answers both the leader and its peers.
@@ -234,22 +282,32 @@ fn must_abort(
     // A learner continues its copy from the other members while a staying one restarts.
     let is_blocked_by =
         |id| !is_reachable(id) && (is_dead(id) || config.is_joint() && is_reachable(leaving));
-    !is_reachable(joining)
+    // One large copy is one long WAL write, which an abort would only make the learner repeat.
+    let is_writing_copy = !config.is_joint() && observations.hung_ids.contains(&joining);
+    !is_reachable(joining) && !is_writing_copy
         || is_dead(joining)
         || map.draining_nodes.contains(&joining)
         || config.members.into_iter().filter(|id| *id != leaving).any(is_blocked_by)
 }
 
 /// A member that has not adopted the last change would wait for `id` after a restart. The node
-/// itself keeps the logs of a shard that it left until all of the new members are complete.
+/// itself keeps the logs of a shard that it left until all of the new members are complete. If it
+/// cannot reach them, the leader's view of every shard replaces its own.
 fn is_removal_safe(map: &ClusterMap, observations: &Observations, id: NodeId) -> bool {
     let is_current = |id| {
         !observations.get_health(id).is_reachable()
             || observations.get_status(id).is_some_and(|status| status.map_version >= map.version)
     };
+    let is_complete = |shard| {
+        map.get_members(shard).into_iter().all(|member| {
+            observations.get_status(member).is_some_and(|it| it.map_version >= map.version)
+                && observations.has_complete_replica(member, shard)
+        })
+    };
     !map.shards.iter().any(|config| config.contains(id))
         && map.nodes.iter().all(|node| is_current(node.id))
-        && observations.get_status(id).is_none_or(|status| status.retired_shard_count == 0)
+        && (observations.get_status(id).is_none_or(|status| status.retired_shard_count == 0)
+            || map.iter_shards().all(is_complete))
 }
 
 /// Returns why draining `id` could not finish, given the nodes that the leader considers dead.

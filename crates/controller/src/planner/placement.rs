@@ -99,9 +99,13 @@ impl<'a> Placement<'a> {
                 has_work |= leaving_ids.next().is_some();
                 continue;
             }
-            // Of several members that must leave, one that does not answer cannot be a source.
-            let is_reachable = |id: &NodeId| self.observations.is_reachable(*id);
-            let Some(leaving) = leaving_ids.min_by_key(is_reachable) else { continue };
+            // Of several members that must leave, one that can goes first. One that does not answer
+            // or is incomplete cannot be a source for the others.
+            let rank_member = |id: &NodeId| {
+                let lacks_target = self.find_lowest_cost(shard, *id).is_none();
+                (!self.has_sources(shard, *id), self.observations.is_reachable(*id), lacks_target)
+            };
+            let Some(leaving) = leaving_ids.min_by_key(rank_member) else { continue };
             let Some(lowest_cost) = self.find_lowest_cost(shard, leaving) else {
                 let counts = match self.has_unstable_target(shard, leaving) {
                     true => &mut unstable_counts,

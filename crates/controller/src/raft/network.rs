@@ -4,6 +4,7 @@
 //! one in `RPCOption` is a fraction of a heartbeat and would not cover a handshake and an fsync.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -23,6 +24,10 @@ use super::storage::Storage;
 use super::{Raft, Types, Vote};
 use crate::message::Message;
 use crate::peers::Peers;
+
+/// A member whose write of the state file lasts this long sends nothing. `openraft` would keep
+/// sending the heartbeats of a leader that cannot apply its entries, so no other would be elected.
+const HUNG_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The response to `Message::Raft`. A refusal has a stamp too, so its receiver learns the reason.
 pub type StampedResponse = (Stamp, Result<RaftResponse, String>);
@@ -142,6 +147,9 @@ fn reject_response(response: RaftResponse) -> Unreachable<Types> {
 impl Client {
     async fn call(&self, request: RaftRequest) -> Result<RaftResponse, Unreachable<Types>> {
         let Network { peers, storage, .. } = &self.network;
+        if storage.get_write_duration() >= HUNG_WRITE_TIMEOUT {
+            return Err(Unreachable::from_string("a write of the state file has not finished"));
+        }
         peers.add_addresses(&storage.expect_state().machine.map);
         let message = Message::Raft(self.network.build_stamp(), request);
         let (stamp, response): StampedResponse =
@@ -225,6 +233,11 @@ impl RaftNetworkV2<Types> for Client {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        // The snapshot is the live state machine, which a later leader may have advanced since this
+        // call was scheduled. Its receiver would panic.
+        if snapshot.meta.last_log_id.is_some_and(|log_id| log_id.leader_id > vote.leader_id) {
+            return Err(Unreachable::from_string("the snapshot is of a later leader").into());
+        }
         let request =
             RaftRequest::Snapshot { vote: vote.into(), machine: snapshot.snapshot.into() };
         tokio::select! {

@@ -11,6 +11,9 @@
 //! A node that a majority shows to be no member has promised nothing that still counts, since a
 //! voter is first committed as a learner.
 //!
+//! That fails if the recovering node and the voters without a state are a quorum, as a sole voter
+//! is. The successor of the view can then be on any node, so every node of the map must report.
+//!
 //! No node trusts its own configuration file. The first state is built only if every initial node
 //! has none, and all of them derive the same first map from their files.
 
@@ -29,9 +32,9 @@ use crate::planner::choose_initial_voters;
 
 /// Puts a group that an operator restarts ahead of whatever unreachable members hold: its term, its
 /// log index and the version of its map.
-const RESET_DISTANCE: u64 = 1 << 20;
+pub const RESET_DISTANCE: u64 = 1 << 20;
 /// The same for the epoch of each shard. A shard's epochs advance only with its members' help.
-const RESET_EPOCH_DISTANCE: u32 = 1 << 10;
+pub const RESET_EPOCH_DISTANCE: u32 = 1 << 10;
 
 /// What one node holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,8 +64,10 @@ impl Reports {
         self.iter_states().max_by_key(|state| (state.get_last_log_id(), state.get_last_applied()))
     }
 
-    fn get_newest_map(&self) -> &Arc<ClusterMap> {
-        let maps = self.0.values().map(|report| &report.map);
+    /// Returns the newest map that a node serves or has applied. It is committed.
+    pub fn get_newest_map(&self) -> &Arc<ClusterMap> {
+        let applied = self.iter_states().map(|state| &state.machine.map);
+        let maps = self.0.values().map(|report| &report.map).chain(applied);
         maps.max_by_key(|map| map.version).expect("a node has its own report")
     }
 
@@ -79,11 +84,27 @@ impl Reports {
         self.get_memberships().iter().flat_map(|each| each.nodes()).map(|(id, _)| *id).collect()
     }
 
+    fn has_initial_log(&self) -> bool {
+        self.get_best_state().and_then(State::get_last_log_id).is_some_and(|it| it.index == 0)
+    }
+
+    /// Returns whether `own_id` and the nodes that report no state could have committed an entry
+    /// that no other member holds.
+    pub fn may_lack_quorum_log(&self, own_id: NodeId) -> bool {
+        let may_have_lost_log = |id: &&NodeId| {
+            **id == own_id || self.0.get(id).is_some_and(|report| report.file.state.is_none())
+        };
+        let is_quorum =
+            |ids: &BTreeSet<NodeId>| 2 * ids.iter().filter(may_have_lost_log).count() > ids.len();
+        !self.has_initial_log()
+            && self.get_memberships().iter().any(|it| it.get_joint_config().iter().all(is_quorum))
+    }
+
     fn has_majority(&self, ids: &BTreeSet<NodeId>) -> bool {
         2 * ids.iter().filter(|id| self.0.contains_key(id)).count() > ids.len()
     }
 
-    fn has_voter_majority(&self) -> bool {
+    pub fn has_voter_majority(&self) -> bool {
         let memberships = self.get_memberships();
         let mut voter_sets = memberships.iter().flat_map(|each| each.get_joint_config());
         voter_sets.all(|voters| self.has_majority(voters))
@@ -99,7 +120,10 @@ impl Reports {
         let newest_map = self.get_newest_map();
         let all_nodes: BTreeSet<_> = newest_map.nodes.iter().map(|node| node.id).collect();
         let Some(best) = self.get_best_state() else { return self.build_initial_state(own_id) };
-        let members = self.get_members();
+        let mut members = self.get_members();
+        if self.may_lack_quorum_log(own_id) {
+            members.extend(&all_nodes);
+        }
         let has_enough_reports = if members.contains(&own_id) && !is_intact {
             members.iter().all(|id| self.0.contains_key(id))
         } else {
@@ -109,12 +133,11 @@ impl Reports {
             return Err(self.build_wait_reason(members));
         }
         // The remaining checks detect the loss of every voter's disk.
-        let is_initial = best.get_last_log_id().is_some_and(|log_id| log_id.index == 0);
-        if is_initial && !self.has_majority(&all_nodes) {
+        if self.has_initial_log() && !self.has_majority(&all_nodes) {
             return Err(self.build_wait_reason(all_nodes));
         }
-        let log_version = best.build_last_machine().map.version;
-        if log_version < newest_map.version {
+        if best.find_last_map_after(newest_map).is_none() {
+            let log_version = best.machine.map.version;
             return Err(WaitReason::LostLog { log_version, served_version: newest_map.version });
         }
         let votes = self.iter_states().map(|state| state.vote);
@@ -147,26 +170,28 @@ impl Reports {
         Ok(State::build(map.clone(), choose_initial_voters(map), 0, 0))
     }
 
-    /// Returns the state of a new group whose only voter is `own_id`, with the newest map that any
-    /// node reported. Refuses if the existing group can still work.
+    /// Returns the state of a new group whose only voter is `own_id`, with the newest committed map
+    /// that any node reported. Refuses if the existing group can still work.
+    ///
+    /// It keeps a later entry of the best log, which a lost leader may have acknowledged, only if that
+    /// descends from the committed map.
     ///
     /// A node that has not reported may hold a newer map, so the operator must name it in `lost_ids`.
     /// The new map outranks such a map in its version and in every epoch. No two configurations then
     /// share an epoch, and a process that holds the older history adopts the new one.
     pub fn build_reset_state(&self, own_id: NodeId, lost_ids: &[NodeId]) -> Result<State, String> {
         let last_machine = self.get_best_state().map(State::build_last_machine);
-        let mut map = self.get_newest_map().clone();
-        if let Some(machine) = last_machine.as_ref().filter(|it| it.map.version >= map.version) {
-            if self.has_voter_majority() {
-                return Err("a majority of the controller's voters is reachable".to_owned());
-            }
-            map = machine.map.clone();
+        let committed = self.get_newest_map();
+        let last_map = self.get_best_state().and_then(|best| best.find_last_map_after(committed));
+        if last_map.is_some() && self.has_voter_majority() {
+            return Err("a majority of the controller's voters is reachable".to_owned());
         }
+        let mut map = last_map.unwrap_or_else(|| committed.clone());
         if map.version == 0 || map.get_node(own_id).is_none() {
             return Err(format!("node {own_id} is not in a committed cluster map"));
         }
-        let ids = map.nodes.iter().map(|node| node.id);
-        let missing_ids: Vec<_> = ids.filter(|id| !self.0.contains_key(id)).collect();
+        let ids: BTreeSet<_> = map.nodes.iter().chain(&committed.nodes).map(|it| it.id).collect();
+        let missing_ids: Vec<_> = ids.into_iter().filter(|id| !self.0.contains_key(id)).collect();
         if !missing_ids.iter().all(|id| lost_ids.contains(id)) {
             let names: Vec<_> = missing_ids.iter().map(NodeId::to_string).collect();
             return Err(format!(

@@ -230,3 +230,25 @@ fn format_1_file_migrates_with_its_vote_log_and_map() {
     let index = old.iter().zip(new).position(|(old, new)| old != new).unwrap();
     assert_eq!((old[index], &old[index + 1..]), (0, &new[index..]));
 }
+
+#[test]
+fn entry_that_another_map_replaced_is_neither_recovered_nor_kept_by_a_reset() {
+    let deposed = append_map(&build_initial_state(), 1, 1, 9);
+    let mut reports = build_reports(&[(0, &deposed)]);
+    reports.0.insert(NodeId(3), build_stateless_report(build_map(4, 8)));
+    let state = reports.build_reset_state(NodeId(0), &[1, 2].map(NodeId)).unwrap();
+    assert_eq!(state.machine.map.version, 8 + (1 << 20));
+
+    reports.0.extend([1, 2].map(|id| (NodeId(id), build_stateless_report(build_map(4, 0)))));
+    let expected = WaitReason::LostLog { log_version: 1, served_version: 8 };
+    assert_eq!(reports.merge_states(NodeId(1), false).err(), Some(expected));
+    reports.0.remove(&NodeId(3));
+    assert_waits(&reports, 1, &[3]);
+}
+
+#[test]
+fn sole_voter_needs_every_node_although_its_learner_has_reported() {
+    let reset = State::build(build_map(4, 2), build_ids(&[0]), 1, 5);
+    let with_learner = apply_entries(&append_membership(&reset, &[&[0]], &[1]));
+    assert_waits(&build_reports(&[(0, &with_learner), (1, &with_learner)]), 0, &[2, 3]);
+}

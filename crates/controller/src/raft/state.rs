@@ -43,6 +43,13 @@ impl Machine {
         false
     }
 
+    /// Like an entry, a snapshot that is not ahead of this machine has no effect.
+    pub fn install_snapshot(&mut self, snapshot: Self) {
+        if snapshot.meta.last_log_id > self.meta.last_log_id {
+            *self = snapshot;
+        }
+    }
+
     fn set_map(&mut self, map: Arc<ClusterMap>) {
         let next_ids = map.nodes.iter().map(|node| node.id.0.saturating_add(1));
         self.next_node_id = next_ids.fold(self.next_node_id, u32::max);
@@ -98,6 +105,18 @@ impl State {
     pub fn get_effective_membership(&self) -> &Membership {
         let applied = self.machine.meta.last_membership.membership();
         self.iter_memberships_after(self.get_last_applied()).last().unwrap_or(applied)
+    }
+
+    /// Returns the last map of the log, if that is `committed` or descends from it. A higher version
+    /// does not show that: another leader may have replaced the entries that are not applied.
+    pub fn find_last_map_after(&self, committed: &ClusterMap) -> Option<Arc<ClusterMap>> {
+        let mut machine = self.machine.clone();
+        let mut has_committed =
+            machine.map.version > committed.version || *machine.map == *committed;
+        for entry in &self.entries {
+            has_committed |= machine.apply_entry(entry) && *machine.map == *committed;
+        }
+        has_committed.then_some(machine.map)
     }
 
     /// Returns the state machine after every entry, committed or not.

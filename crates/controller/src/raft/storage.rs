@@ -7,12 +7,14 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{Stream, TryStreamExt};
 use openraft::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::storage::{EntryResponder, IOFlushed, RaftLogStorage, RaftStateMachine};
 use openraft::{LogState, RaftLogReader, RaftSnapshotBuilder};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::file::StateFile;
 use super::incarnations::Incarnations;
@@ -29,11 +31,20 @@ struct Shared {
     node: Arc<dyn LocalNode>,
     durable_file: Mutex<StateFile>,
     write_lock: Mutex<()>,
+    /// When the write that is in progress began.
+    write_start: Mutex<Option<Instant>>,
 }
 
 impl Storage {
     pub fn new(node: Arc<dyn LocalNode>, file: StateFile) -> Self {
-        Self(Arc::new(Shared { node, durable_file: Mutex::new(file), write_lock: Mutex::new(()) }))
+        let (durable_file, write_lock, write_start) =
+            (Mutex::new(file), Mutex::new(()), Mutex::new(None));
+        Self(Arc::new(Shared { node, durable_file, write_lock, write_start }))
+    }
+
+    /// Returns how long the write that is in progress has lasted, or zero.
+    pub fn get_write_duration(&self) -> Duration {
+        self.0.write_start.lock().map_or(Duration::ZERO, |start| start.elapsed())
     }
 
     pub fn get_file(&self) -> StateFile {
@@ -88,7 +99,10 @@ impl Storage {
             let _guard = storage.0.write_lock.lock();
             let mut file = storage.get_file();
             let result = update(&mut file);
-            storage.0.node.write_state_file(&file.encode())?;
+            *storage.0.write_start.lock() = Some(Instant::now());
+            let written = storage.0.node.write_state_file(&file.encode());
+            *storage.0.write_start.lock() = None;
+            written?;
             *storage.0.durable_file.lock() = file;
             Ok(result)
         };
@@ -196,7 +210,7 @@ impl RaftStateMachine<Types> for Storage {
         _meta: &SnapshotMetaOf<Types>,
         machine: Machine,
     ) -> io::Result<()> {
-        self.update_state(|state| state.machine = machine).await
+        self.update_state(|state| state.machine.install_snapshot(machine)).await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Machine>>> {

@@ -8,7 +8,8 @@ use std::time::Duration;
 use fleet::{EditStatus, Fleet, build_node};
 use pagegate_controller::ControllerOptions;
 use pagegate_controller::planner::{BlockReason, FailureDetector, Health, check_removal};
-use pagegate_protocol::NodeId;
+use pagegate_protocol::admin::ShardCondition;
+use pagegate_protocol::{NodeId, ShardId};
 use rand::RngExt;
 
 #[test]
@@ -250,4 +251,65 @@ fn invalid_options_are_refused() {
     assert!(parse("failure_timeout = '0s'").unwrap_err().contains("at least 1s"));
     assert!(parse("max_changes_per_node = 0").is_err());
     assert!(parse("timeout = '1s'").unwrap_err().contains("unknown field"));
+}
+
+#[test]
+fn zone_with_half_of_the_nodes_is_replaced() {
+    let mut fleet = Fleet::new(3, 3, 16, 1);
+    for (id, zone) in [(3, 0), (4, 0), (5, 3)] {
+        fleet.map.add_node(build_node(id, zone)).unwrap();
+    }
+    fleet.run_until_stable();
+    fleet.down_ids = [0, 3, 4].map(NodeId).into();
+    fleet.run_until_stable();
+    assert_eq!([1, 2, 5].map(|id| fleet.get_load(NodeId(id))), [16; 3]);
+}
+
+#[test]
+fn lagging_one_of_two_full_members_is_replaced_first() {
+    let mut fleet = Fleet::new(3, 3, 8, 1);
+    fleet.edit_status = |id, status| {
+        status.disk_error = (id.0 < 2).then(|| "full".to_owned());
+        let lagging = (0..8).map(|shard| (ShardId(shard), ShardCondition::CatchingUp(1)));
+        status.incomplete_shards.extend(lagging.filter(|_| id.0 == 1));
+    };
+    fleet.run_seconds(30);
+    (3..5).for_each(|id| fleet.map.add_node(build_node(id, id - 3)).unwrap());
+    fleet.run_until_stable();
+    assert_eq!([0, 1].map(|id| fleet.get_load(NodeId(id))), [0; 2]);
+}
+
+#[test]
+fn node_that_keeps_retired_logs_is_removed_once_every_member_is_complete() {
+    let mut fleet = Fleet::new(4, 4, 4, 1);
+    fleet.map.set_draining(NodeId(3), true).unwrap();
+    while fleet.get_load(NodeId(3)) > 0 {
+        fleet.run_seconds(1);
+    }
+    fleet.edit_status = |id, status| {
+        status.retired_shard_count = u32::from(id.0 == 3);
+        status
+            .incomplete_shards
+            .extend((id.0 == 0).then_some((ShardId(0), ShardCondition::SYNCING)));
+    };
+    fleet.run_until_stable();
+    assert!(fleet.map.get_node(NodeId(3)).is_some());
+    fleet.edit_status = |id, status| status.retired_shard_count = u32::from(id.0 == 3);
+    fleet.run_until_stable();
+    assert!(fleet.map.get_node(NodeId(3)).is_none());
+}
+
+#[test]
+fn learner_keeps_its_copy_during_a_long_write_until_it_is_dead() {
+    let mut fleet = Fleet::new(3, 3, 1, 1);
+    fleet.copy_probability = 0.0;
+    fleet.map.add_node(build_node(3, 2)).unwrap();
+    fleet.map.set_draining(NodeId(2), true).unwrap();
+    fleet.run_seconds(1);
+    fleet.edit_status =
+        |id, status| status.wal_wait = Duration::from_secs(5 * u64::from(id.0 == 3));
+    fleet.run_seconds(29);
+    assert!(fleet.map.shards[0].replacement.is_some());
+    fleet.run_seconds(1);
+    assert!(fleet.map.shards[0].replacement.is_none());
 }

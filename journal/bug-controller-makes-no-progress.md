@@ -1,0 +1,20 @@
+# The controller never replaced or removed a node
+
+**Found by** the model testers of the `replication` report (finds 5, 6, 9 and 10), the `operator1` report (finds 4 and 5) and the `core1`
+report (find 1). The simulation had ended every fault before it checked for progress, and had issued no operator's command.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| After the loss of a zone with half of the nodes, nothing moved. | The guard against a leader's own network failure counted only nodes with shards, so an added node never counted. | Every answering node counts, and a silent one that is being removed does not. Two answering members of each shard also suffice. | `nodes_of_a_lost_zone_are_removed_…`, `zone_with_half_of_the_nodes_is_replaced` |
+| Removing all voters at once left no leader. | Each leader passed the leadership to a voter that also had to leave. | Without a successor that stays, the leader first changes to the chosen voters plus itself. | `all_voters_are_removed_at_once` |
+| Of two full members, neither was replaced. | Only the first was tried, and the second was no source. | The member whose peers are complete goes first. | `lagging_one_of_two_full_members_…` |
+| An isolated leader kept its shards. | Without a majority it changed nothing, and kept leading. | After 10 s it hands over to a voter that reaches more nodes. | `leader_that_reaches_only_one_voter_…` |
+| A leader whose disk hung kept leading. | Raft's heartbeats continue while an entry waits to be applied. | A member sends nothing once a write of its state file has lasted 5 s. | `leader_whose_write_of_an_applied_map_hangs_…` |
+| `remove-node` waited for a node that was cut from its peers. | The node deletes its retired logs only after it hears from the new members. | The leader's view that every member is complete also suffices. | `node_that_keeps_retired_logs_…` |
+| A move was aborted after each large copy. | One copy is one WAL write, and a write of 5 s counts as a hung disk. | A learner that answers keeps its copy until `failure_timeout`. | `learner_keeps_its_copy_during_a_long_write_…` |
+
+**Rejected.** Handing over to any reachable voter would circulate the leadership while no voter reaches a majority, so a voter counts only
+the nodes that it shares a shard with or that answer the leader. Transferring the leadership on a hung disk needs a working Raft core,
+which going silent does not.
+
+**Cost.** A learner whose disk really hangs blocks its moves for `failure_timeout` instead of 5 s. No commit waits for a learner.
