@@ -21,7 +21,9 @@ responses with steps by position. The same mistake was in every other form: a lo
 Stopping the generation at any interruption would have been simpler, but a runaway script spends most of its time inside the package, so it would
 nearly always stop its room.
 
-**Cost.** A map entry for each batch, and one round of the scheduler in each turn that makes a call. Not measured.
+**Cost.** A map entry for each batch, and one round of the scheduler in each turn that makes a call. With the [changes to the hooks](bug-node-message-origins.md), the event loop's CPU for a call of three statements
+went from 4.5-5.3 to 6.2-7.7 µs for a batch, from 14-15 to 18-21 for a synchronous body, and from 24-25 to 23-27 for an asynchronous one. Those are three alternating runs
+of 80,000 calls on 200 databases, on a machine at a load average above 100.
 
 **Test.** `termination.test.ts` ends 150 loops of each form with a timeout of 1 ms, and compares results, counters and messages with the stored rows.
 On `f4ccd7a` the batches get wrong results and the synchronous bodies hang. The tester's script passes.

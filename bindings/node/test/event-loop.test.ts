@@ -87,6 +87,23 @@ async function checkBlockingScan(owner: Host, tx: Transaction): Promise<boolean>
   return hasFetched && isSettled === true;
 }
 
+test("a body on the event loop waits for no page while another database fills the cache", async () => {
+  await createLargeDatabase("evicted", 3);
+  await createLargeDatabase("evicting", 3);
+  const owner = await cluster.connectHost(
+    "page_cache_mib = 32\nlocal_file_limit_mib = 0\nprefetch_mib_per_s = 0",
+  );
+  const db = await owner.open("evicted");
+  await db.execute(SCAN);
+  const body = async (tx: Transaction) => {
+    await (await owner.open("evicting")).execute(SCAN);
+    // The host trims each cache once a second.
+    for (const endMs = Date.now() + 2500; Date.now() < endMs;)
+      assert.equal(await checkBlockingScan(owner, tx), false);
+  };
+  await db.transaction(body, { idleTimeoutMs: 600_000 });
+});
+
 test(
   "expected failure: the event loop does not fetch a page whose local file is damaged",
   { skip: process.platform !== "linux" },
