@@ -8,7 +8,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use pagegate_transport::NodeConfig;
+use pagegate_transport::{NodeConfig, build_runtime};
+use tokio::runtime::Builder;
 
 use crate::cluster_files::get_pid_path;
 use crate::lock::lock_pid_file;
@@ -43,10 +44,9 @@ fn serve_until_shutdown(config: NodeConfig) -> Result<()> {
     let id = config.id;
     let core_count = thread::available_parallelism().map_or(1, usize::from);
     let (min_count, max_count) = RUNTIME_THREAD_COUNTS.into_inner();
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads((core_count / CORES_PER_RUNTIME_THREAD).clamp(min_count, max_count))
-        .enable_all()
-        .build()?;
+    let thread_count = (core_count / CORES_PER_RUNTIME_THREAD).clamp(min_count, max_count);
+    let runtime =
+        build_runtime(Builder::new_multi_thread().worker_threads(thread_count).enable_all())?;
     let result = runtime.block_on(async {
         let shutdown = listen_for_shutdown()?;
         anyhow::Ok(pagegate_store::run_node(config, shutdown).await?)

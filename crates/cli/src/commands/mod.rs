@@ -12,6 +12,7 @@ mod output;
 mod placement;
 mod sql;
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -20,11 +21,13 @@ use clap::Parser;
 use pagegate::{Host, HostConfig};
 use pagegate_protocol::NodeId;
 use pagegate_protocol::admin::Fault;
+use pagegate_transport::build_runtime;
+use tokio::runtime::Builder;
 
 use self::arguments::{Arguments, ClusterCommand, Command, FaultCommand};
 use self::output::{print_diagnostic, print_line};
 use crate::admin::AdminClient;
-use crate::process::{LogFormat, initialize_logging};
+use crate::process::{LogFormat, QueuedStderr, initialize_logging};
 
 /// The threads of every command except `store`.
 const WORKER_THREAD_COUNT: usize = 2;
@@ -32,6 +35,7 @@ const WORKER_THREAD_COUNT: usize = 2;
 /// Runs the command in the process's arguments. A usage error exits with 2, and any other with 1.
 pub fn run_command_line() -> ExitCode {
     let arguments = Arguments::parse();
+    let is_node = matches!(arguments.command, Command::Store { .. });
     let (result, log_format) = match &arguments.command {
         Command::Store { config, log_format } => {
             initialize_logging("info", *log_format);
@@ -45,6 +49,12 @@ pub fn run_command_line() -> ExitCode {
             tracing::error!("{}", output::format_error(&error));
             ExitCode::FAILURE
         }
+        // A node must exit even if nothing reads its log.
+        Err(error) if is_node => {
+            let line = format!("error: {}\n", output::format_error(&error));
+            drop(QueuedStderr.write_all(line.as_bytes()));
+            ExitCode::FAILURE
+        }
         Err(error) => {
             print_diagnostic(format_args!("error: {}", output::format_error(&error)));
             ExitCode::FAILURE
@@ -54,10 +64,9 @@ pub fn run_command_line() -> ExitCode {
 
 fn run_in_runtime(arguments: Arguments) -> Result<()> {
     initialize_logging("warn", LogFormat::Text);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(WORKER_THREAD_COUNT)
-        .enable_all()
-        .build()?;
+    let runtime = build_runtime(
+        Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all(),
+    )?;
     let result = runtime.block_on(run_command(arguments.command, arguments.cluster));
     // A thread may still be blocked on standard input.
     runtime.shutdown_background();

@@ -83,9 +83,7 @@ impl Model {
         self.anchor.advance(start_lsn, self.next_lsn);
         self.expected.retain(|(lsn, _)| *lsn >= start_lsn);
         self.writer.trim(start_lsn).unwrap();
-        while self.writer.needs_trim(start_lsn, false) {
-            self.writer.remove_surplus_segments(false).unwrap();
-        }
+        self.writer.remove_surplus_segments(false).unwrap();
     }
 
     /// Restarts after `change` to the files. Returns whether it found damage, and the lost LSNs.
@@ -293,6 +291,9 @@ fn a_checkpoint_frees_the_space_of_frames_that_exceed_a_segment() {
     for _ in 0..3 {
         (0..4).for_each(|_| model.append_frame(&[4 * CHECKPOINT_WAL_BYTES as usize]));
         model.run_checkpoint(model.next_lsn);
+        while model.writer.needs_trim(model.next_lsn, false) {
+            model.writer.remove_surplus_segments(false).unwrap();
+        }
         let byte_count: usize = model.disk.copy_files().values().map(Vec::len).sum();
         assert!(byte_count as u64 <= 3 * CHECKPOINT_WAL_BYTES, "the WAL has {byte_count} bytes");
     }
