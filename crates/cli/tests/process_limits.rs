@@ -145,7 +145,7 @@ async fn host_that_can_start_no_thread_reconnects_trims_logs_and_closes() {
 }
 
 #[tokio::test]
-#[expect(clippy::await_holding_lock, reason = "the lock is the fault")]
+#[expect(clippy::await_holding_lock, clippy::readonly_write_lock, reason = "the lock is the fault")]
 async fn blocked_subscriber_delays_no_ticket() {
     let _guard = begin_test().await;
     let cluster = TestCluster::start().await;
@@ -167,7 +167,7 @@ async fn node_with_a_full_log_pipe_serves_and_exits_at_sigterm() {
     cluster.kill_node(0).unwrap();
     let (_reader, mut writer) = io::pipe().unwrap();
     rustix::io::ioctl_fionbio(&writer, true).unwrap();
-    while writer.write(&[b'\n']).is_ok() {}
+    while writer.write(b"\n").is_ok() {}
     rustix::io::ioctl_fionbio(&writer, false).unwrap();
     let mut command = tokio::process::Command::new(EXECUTABLE);
     command.args(["store", "--config"]).arg(cluster.get_node_config_path(0));
