@@ -144,17 +144,23 @@ impl AdminClient {
         Ok(replica_count)
     }
 
-    /// Waits until every database is available after a recovery command. Fails at once if a shard
-    /// needs an operator's acceptance of a loss.
+    /// Waits until each shard has two complete replicas after a recovery command, however long their
+    /// copies take. Fails at once if a shard needs an operator's acceptance of a loss.
     pub async fn wait_until_available(&self) -> Result<()> {
-        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        let mut deadline = Instant::now() + RECOVERY_TIMEOUT;
+        let mut pending_shards: Vec<_> = self.get_map().iter_shards().collect();
         crate::membership::wait_for_status(self, |status| {
             let count = status.unavailable_shards;
+            if count == 0 {
+                deadline = Instant::now() + RECOVERY_TIMEOUT;
+            }
             ensure!(
-                count == 0 || Instant::now() < deadline && !status.has_unaccepted_loss(),
+                Instant::now() < deadline && !status.has_unaccepted_loss(),
                 "{count} shards are still unavailable; see `pagegate status`"
             );
-            Ok(count == 0)
+            // Under load some replica always lags, so the shards need not be complete at one time.
+            pending_shards.retain(|shard| status.count_complete_replicas(*shard) < 2);
+            Ok(count == 0 && pending_shards.is_empty())
         })
         .await
     }

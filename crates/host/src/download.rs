@@ -36,11 +36,15 @@ pub(crate) async fn download_database<T: Send + 'static>(
     write_image: impl Fn(PageIterator<'_>, u64, u64) -> Result<T, Error> + Send + Sync + 'static,
 ) -> Result<T, Error> {
     let write_image = Arc::new(write_image);
-    let (mut node, mut state) = query_existing_state(&store, &name).await?;
+    let (mut nodes, mut state) = query_existing_state(&store, &name).await?;
     let _memory = store.reserve_file_memory(state.file_size.max(MIN_RESERVED_BYTES)).await;
     let deadline = Instant::now() + store.config.open_timeout;
     let mut silence_timeout = INITIAL_SILENCE_TIMEOUT.min(store.config.open_timeout / 2);
+    let mut failed_nodes = Vec::new();
     loop {
+        // Any node may have the head, and the copy is verified. Those that have failed come last.
+        nodes.sort_by_key(|node| failed_nodes.iter().rposition(|failed| failed == node));
+        let node = nodes[0];
         let reason = match pull_log(&store, node, &name, silence_timeout).await {
             Ok(transfer) => {
                 let (name, write_image) = (name.clone(), write_image.clone());
@@ -58,17 +62,18 @@ pub(crate) async fn download_database<T: Send + 'static>(
         if Instant::now() >= deadline {
             return Err(Error::Unavailable(format!("cannot copy from node {node}: {reason}")));
         }
+        failed_nodes.push(node);
         tokio::time::sleep(RETRY_INTERVAL).await;
         silence_timeout = (silence_timeout * 2).min(store.config.open_timeout);
-        (node, state) = query_existing_state(&store, &name).await?;
+        (nodes, state) = query_existing_state(&store, &name).await?;
     }
 }
 
-/// Returns the state of `name` at a durable head, and a node that holds it.
+/// Returns the state of `name` at a durable head, and its shard's nodes, of which the first holds it.
 pub(crate) async fn query_existing_state(
     store: &StoreClient,
     name: &DatabaseName,
-) -> Result<(NodeId, LogState), Error> {
+) -> Result<(Vec<NodeId>, LogState), Error> {
     let (flusher, start) = (store.select_flusher(), Instant::now());
     let mut search = HeadSearch::default();
     while start.elapsed() < store.config.open_timeout + MAX_ABANDONMENT_DELAY {
@@ -80,7 +85,10 @@ pub(crate) async fn query_existing_state(
             Ok((SearchStep::Copy { state, .. }, _)) if !state.exists => {
                 return Err(Error::NotFound(name.clone()));
             }
-            Ok((SearchStep::Copy { slot, state }, nodes)) => return Ok((nodes[slot], *state)),
+            Ok((SearchStep::Copy { slot, state }, mut nodes)) => {
+                nodes.rotate_left(slot);
+                return Ok((nodes, *state));
+            }
             Ok((SearchStep::Recover { abandoned }, _)) => {
                 let request = build_open_request(name.clone(), OpenMode::Recover { abandoned });
                 // The next query shows whether this open or a rival has decided the log.

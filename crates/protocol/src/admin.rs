@@ -113,7 +113,8 @@ pub enum AdminReply {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ShardCondition {
-    /// The node restarted or is joining, and needs an answer from each of these members before it votes.
+    /// The node restarted or is joining, and needs an answer from each of these members before it
+    /// votes on every database.
     WaitingForPeers(Vec<NodeId>),
     /// These members lost state, which is more than the failure model covers.
     WaitingForOperator(Vec<NodeId>),
@@ -154,9 +155,8 @@ impl fmt::Display for ShardCondition {
             Self::CatchingUp(count) => write!(formatter, "catching up on {count} databases"),
             Self::NoIntactCopy(count) => write!(
                 formatter,
-                "no peer has supplied an intact copy of {count} damaged or missing databases; if \
-                 their pages are damaged on two members, restore a disk, or empty both \
-                 disks and run `pagegate cluster accept-loss`"
+                "no peer has supplied an intact copy of {count} damaged or missing databases; \
+                 start every node that is down, and erase no disk"
             ),
         }
     }

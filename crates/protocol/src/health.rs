@@ -18,7 +18,7 @@ pub type NodeStatuses = BTreeMap<NodeId, Result<NodeStatus, String>>;
 pub struct ClusterHealth {
     /// The number of shards with a member that is incomplete, or makes no progress for someone.
     pub under_replicated_shard_count: usize,
-    /// The shards in which no quorum of members acknowledges commits.
+    /// The shards in which no quorum of members acknowledges commits and has every database.
     pub unavailable_shards: Vec<ShardId>,
     /// Why stopping one node could stop a shard. `None` means that any one node may restart.
     pub not_ready_reason: Option<String>,
@@ -54,7 +54,10 @@ impl ClusterHealth {
                 !status.is_refusing_writes
                     && !status.is_disk_stalled()
                     && !silent_for_hosts.contains(*node)
-                    && find_condition(status, shard).is_none_or(ShardCondition::is_voting)
+                    && find_condition(status, shard).is_none_or(|condition| {
+                        condition.is_voting()
+                            && !matches!(condition, ShardCondition::NoIntactCopy(_))
+                    })
             };
             let has_quorum =
                 |set: [NodeId; REPLICA_COUNT]| set.iter().filter(is_voting).count() >= QUORUM_SIZE;
@@ -86,7 +89,13 @@ fn describe_silent_nodes(
     silent_for_hosts: &BTreeSet<&NodeId>,
 ) -> BTreeMap<NodeId, String> {
     let mut reporters = BTreeMap::<NodeId, Vec<String>>::new();
-    reporters.extend(silent_for_hosts.iter().map(|id| (**id, vec!["a host".to_owned()])));
+    for id in silent_for_hosts {
+        let status = statuses.get(*id).and_then(|status| status.as_ref().ok());
+        // A node withholds the acknowledgements of the databases that it has not recovered.
+        let is_complete = status.is_some_and(|it| it.incomplete_shards.is_empty());
+        let host = if is_complete { "a host" } else { "a host, or only after its catch-up" };
+        reporters.insert(**id, vec![host.to_owned()]);
+    }
     for (id, status) in statuses {
         for status in status.iter().filter(|status| !status.is_disk_stalled()) {
             for (peer, _) in &status.silent_peers {

@@ -113,17 +113,20 @@ impl LogState {
         let is_retry = SessionId::from_nonce(self.head.generation.nonce)
             == SessionId::from_nonce(start.generation.nonce);
         if is_continued && !lineage.is_closed && !is_retry {
-            lineage.last_expired = self.add_history_entry().unwrap_or(lineage.last_expired);
+            lineage.last_expired =
+                self.add_history_entry(previous.is_some()).unwrap_or(lineage.last_expired);
         }
         lineage.is_closed = !issues_tickets;
         **self.lineage.get_or_insert_with(|| Box::new(lineage)) = lineage;
     }
 
     /// Records that the head's generation ends here. Returns the generation that expires for it.
-    fn add_history_entry(&mut self) -> Option<Generation> {
+    /// A ticket of format 1 matches only the ends of an entry, so its generation begins one.
+    fn add_history_entry(&mut self, is_format_2: bool) -> Option<Generation> {
         let (generation, commit_sequence) = (self.head.generation, self.commit_sequence);
         if let Some(entry) = self.history.last_mut()
             && entry.commit_sequence == commit_sequence
+            && is_format_2
         {
             entry.last = generation;
             return None;

@@ -13,7 +13,7 @@ fn shard_is_unavailable_only_if_two_replicas_do_not_vote() {
     let map = ClusterMap::build((0..3).map(build_node).collect(), 1).unwrap();
     for (condition, is_available) in [
         (ShardCondition::CatchingUp(1), true),
-        (ShardCondition::NoIntactCopy(1), true),
+        (ShardCondition::NoIntactCopy(1), false),
         (ShardCondition::WaitingForPeers(vec![NodeId(0)]), false),
         (ShardCondition::WaitingForOperator(vec![NodeId(1), NodeId(2)]), false),
     ] {
@@ -60,4 +60,19 @@ fn member_counts_only_if_it_makes_progress_for_its_disk_peers_and_hosts() {
         assert_eq!(health.under_replicated_shard_count, 1, "{health:?}");
         assert_eq!(health.unavailable_shards.is_empty(), is_available, "{health:?}");
     }
+}
+
+#[test]
+fn missing_acknowledgements_of_a_recovering_node_are_not_blamed_on_the_network_alone() {
+    let build_node =
+        |id| NodeInfo { id: NodeId(id), address: format!("node-{id}:1"), zone: id.to_string() };
+    let map = ClusterMap::build((0..3).map(build_node).collect(), 1).unwrap();
+    let incomplete_shards = vec![(ShardId(0), ShardCondition::CatchingUp(1))];
+    let statuses = [
+        NodeStatus { incomplete_shards, ..NodeStatus::default() },
+        NodeStatus { nodes_silent_for_hosts: vec![NodeId(0)], ..NodeStatus::default() },
+    ];
+    let statuses = (0..).map(NodeId).zip(statuses.map(Ok)).collect();
+    let health = ClusterHealth::from_statuses(&map, &statuses, |_, _, _| true);
+    assert!(health.silent_nodes[&NodeId(0)].ends_with("only after its catch-up"), "{health:?}");
 }

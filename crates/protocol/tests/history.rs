@@ -201,6 +201,19 @@ fn tickets_of_format_1_keep_their_outcomes() {
     }
 }
 
+#[test]
+fn a_ticket_of_format_1_keeps_its_outcome_among_generations_without_a_commit() {
+    let mut log = Log::new("room");
+    log.start(true, StartFormat::Version1);
+    log.commit();
+    log.start(true, StartFormat::Version1);
+    let ticket = log.issue_next_ticket();
+    for _ in 0..3 {
+        log.open();
+        assert_eq!(log.get_outcome(ticket), Outcome::Lost);
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig {
         rng_seed: proptest::test_runner::RngSeed::Fixed(1),

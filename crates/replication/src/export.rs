@@ -105,14 +105,12 @@ impl HeadSearch {
         if let Some((slot, state)) = self.find_head(votes) {
             return Some(SearchStep::Copy { slot, state: Box::new(state.clone()) });
         }
-        let states = || votes.iter_quorums().flatten().map(|(_, state)| state);
-        let generation = states().map(|state| state.promised).max()?;
-        let rank = states().map(ReplicaState::get_rank).max()?;
+        let generation = votes.iter_quorums().flatten().map(|(_, state)| state.promised).max()?;
+        // The start record may be on one replica, from which the others cannot copy.
+        let ranks = votes.iter_quorums().filter_map(|it| it.iter().map(|it| it.1.get_rank()).max());
+        let rank = ranks.filter(|rank| rank.0 < generation).max()?;
         // Lower values are no progress: the replica with the highest ones may not have replied yet.
         self.unfinished_open.take_if(|open| generation > open.generation || rank > open.rank);
-        if generation <= rank.0 {
-            return None;
-        }
         let expiry = now + add_clock_margin(get_attempt_timeout(generation));
         let open = *self.unfinished_open.get_or_insert(UnfinishedOpen { generation, rank, expiry });
         if query_time >= open.expiry || has_bug(Bug::RecoverBeforeAttemptTimeout) {

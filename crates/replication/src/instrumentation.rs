@@ -67,6 +67,7 @@ pub enum Bug {
     AnnounceDuringDoubleLoss,
     KeepAbandonedLogs,
     AcceptLossWithoutLearner,
+    RetryOpenWithSameSource,
 }
 
 impl Bug {
@@ -133,6 +134,7 @@ impl Bug {
         Self::AnnounceDuringDoubleLoss,
         Self::KeepAbandonedLogs,
         Self::AcceptLossWithoutLearner,
+        Self::RetryOpenWithSameSource,
     ];
 
     /// Returns the defect with the variant name `name`.

@@ -15,6 +15,8 @@ use crate::{Endpoint, LinkMode, SessionState, Simulation, Termination, Write};
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a node must report that no intact copy exists before the operator replaces its disk.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
+/// Longer than a round trip with an fsync, in any profile.
+const SLOW_LINK_DELAY: Duration = Duration::from_millis(200);
 /// A scheduler epoch above those of every workload.
 const FINAL_EPOCH: u64 = 1 << 32;
 
@@ -55,6 +57,8 @@ impl Simulation {
         let sessions = (0..self.names.len()).map(|index| self.reopen_database(index)).collect();
         self.oracles.iter().for_each(|oracle| oracle.check_existence_claims());
         self.check_writes_without_one_node(sessions);
+        self.wait_until_complete();
+        self.check_open_beside_isolated_node();
         self.wait_until_complete();
         self.check_replicas();
     }
@@ -245,6 +249,27 @@ impl Simulation {
             self.check_replacement_of_stopped_node(stopped);
         }
         self.start_node(stopped);
+    }
+
+    /// Gives one member a record that no other has, and cuts it off from its peers but not from the
+    /// hosts, which it answers first. An open must succeed while that lasts.
+    fn check_open_beside_isolated_node(&mut self) {
+        let session = self.open_database(0, 0);
+        let isolated = self.random.draw_item(&self.get_members(0));
+        let peers: Vec<_> = (0..self.nodes.len()).filter(|node| *node != isolated).collect();
+        for peer in peers.into_iter().map(Endpoint::Node) {
+            self.set_link_mode(peer, Endpoint::Node(isolated), LinkMode::Drop);
+            self.set_link_mode(Endpoint::Node(isolated), peer, LinkMode::Drop);
+            self.set_link_mode(Endpoint::Host(0), peer, LinkMode::Drop);
+            self.set_link_mode(Endpoint::Host(1), peer, LinkMode::Delay(SLOW_LINK_DELAY));
+        }
+        self.send_write(session, Write::Small);
+        self.run_for(SLOW_LINK_DELAY);
+        self.crash_host(0);
+        let session = self.open_database(1, 0);
+        self.write_durably(session, Write::Small);
+        self.close_session(session);
+        self.network.clear_faults();
     }
 
     /// Replaces a stopped node in every shard. No restart may wait for it afterwards.

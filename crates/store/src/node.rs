@@ -19,6 +19,7 @@ use crate::outbox::{Group, Outbox};
 use crate::{Completion, Job, StorageOptions};
 
 const DISK_LOW: &str = "its disk is nearly full; delete databases or add space";
+const SUCCESSOR_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A storage node without I/O. After any call, the driver takes the jobs and wakes the
 /// [`CommitLoop`](crate::CommitLoop).
@@ -34,6 +35,8 @@ pub struct Node {
     /// Whether a record was refused for disk space, and the space has not clearly returned since.
     /// Near the limit, each checkpoint frees enough for a few more records.
     has_refused_record: bool,
+    next_successor_probe: Duration,
+    has_found_successor: bool,
 }
 
 impl Node {
@@ -53,6 +56,8 @@ impl Node {
             free_disk_bytes: u64::MAX,
             wal_error: None,
             has_refused_record: false,
+            next_successor_probe: SUCCESSOR_PROBE_INTERVAL,
+            has_found_successor: false,
         }
     }
 
@@ -180,6 +185,7 @@ impl Node {
     }
 
     pub fn handle_reply(&mut self, peer: NodeId, reply: Reply, now: Duration) {
+        self.has_found_successor |= self.replica.is_superseded(&reply);
         match reply {
             Reply::Map(map) => self.install_map_or_log(map, now),
             // Each step of a restart writes to the WAL. The replica asks its peers again.
@@ -204,7 +210,17 @@ impl Node {
         }
         if !self.outbox.is_group_full() {
             self.replica.tick(now, &mut self.outbox);
+            if now >= self.next_successor_probe {
+                self.next_successor_probe = now + SUCCESSOR_PROBE_INTERVAL;
+                self.replica.probe_for_successor(&mut self.outbox);
+            }
         }
+    }
+
+    /// Returns whether a peer has reported a later process of this node since the last call. The
+    /// driver then closes its accepted connections, so that their clients reach that process.
+    pub fn take_successor_report(&mut self) -> bool {
+        std::mem::take(&mut self.has_found_successor)
     }
 
     pub fn has_group(&self) -> bool {

@@ -152,6 +152,15 @@ impl ClusterStatus {
         self.controller.as_ref().is_some_and(|it| it.is_idle && it.map_version == self.map_version)
     }
 
+    /// Counts the members of `shard` that answer, and neither wait nor catch up.
+    pub fn count_complete_replicas(&self, shard: ShardId) -> usize {
+        let members = self.shards[shard.0 as usize].into_iter();
+        let statuses = members.filter_map(|id| self.get_node(id)?.status.as_ref());
+        statuses
+            .filter(|status| status.incomplete_shards.iter().all(|(id, _)| *id != shard))
+            .count()
+    }
+
     /// Returns whether an unavailable shard waits for `accept-loss`.
     pub fn has_unaccepted_loss(&self) -> bool {
         let statuses = self.nodes.iter().flat_map(|node| &node.status);

@@ -1,11 +1,12 @@
 //! Files that disappear or are replaced, under a running node or between two starts.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use pagegate::{Error, OpenOptions};
-use pagegate_protocol::DatabaseName;
-use pagegate_protocol::admin::ShardCondition;
+use pagegate_protocol::admin::{Fault, ShardCondition};
+use pagegate_protocol::{DatabaseName, NodeId};
 
 use crate::support::command::Invocation;
 use crate::support::ledger::Ledger;
@@ -79,6 +80,12 @@ fn swap_directory(cluster: &mut TestCluster, index: usize, unmount: &str, mount:
     cluster.start_node(index).unwrap();
 }
 
+async fn find_members(cluster: &TestCluster, name: &str) -> [NodeId; 3] {
+    let shards = cluster.get_admin().get_cluster_status().await.shards;
+    let id = name.parse::<DatabaseName>().unwrap().to_id();
+    shards[cluster.get_admin().get_map().get_shard(id).0 as usize]
+}
+
 async fn wait_for_operator(cluster: &TestCluster, index: usize, shard_count: usize) {
     wait_for_status(cluster, index, "the shards report lost state", |status| {
         let conditions = status.incomplete_shards.iter().map(|(_, condition)| condition);
@@ -94,9 +101,7 @@ async fn a_shard_on_three_missing_mounts_is_unavailable_until_they_return_in_tur
     let mut room = Ledger::create(&cluster.connect_host().await, "room").await;
     room.commit_durably(10).await;
     let counts = close_ledgers(vec![room]).await;
-    let map = cluster.get_admin().get_map();
-    let shard = map.get_shard("room".parse::<DatabaseName>().unwrap().to_id());
-    let members = map.get_members(shard).map(|node| node.0 as usize);
+    let members = find_members(&cluster, "room").await.map(|node| node.0 as usize);
     let host = cluster.connect_host_with(|c| c.open_timeout = Duration::from_secs(2)).await;
     members.iter().for_each(|index| cluster.kill_node(*index).unwrap());
     members.iter().for_each(|index| swap_directory(&mut cluster, *index, "data", "empty"));
@@ -190,4 +195,65 @@ async fn a_later_root_of_a_peer_in_one_copy_is_replaced() {
     cluster.wait_until_ready().await.unwrap();
     cluster.kill_node(2).unwrap();
     verify_counts(&cluster, &close_ledgers(vec![room]).await).await;
+}
+
+/// Returns a cluster in which every node has the pages of the closed database `room` in segments.
+async fn start_cluster_with_segments() -> TestCluster {
+    let storage = toml::toml! { checkpoint_interval = "100ms" };
+    let cluster = TestCluster::start_with(|options| options.storage = Some(storage)).await;
+    cluster.run_sql("room", "CREATE TABLE t AS SELECT randomblob(1500000) AS x;").await;
+    wait_until("every node has folded the commit", async || {
+        (0..3).all(|index| list_segments(&cluster, index).iter().any(|(_, size)| *size > 1_500_000))
+    })
+    .await;
+    for index in 0..3 {
+        wait_for_status(&cluster, index, "the WAL is empty", |status| status.wal_bytes == 0).await;
+    }
+    cluster
+}
+
+fn list_segments(cluster: &TestCluster, index: usize) -> Vec<(PathBuf, u64)> {
+    let entries = fs::read_dir(cluster.get_node_directory(index)).unwrap().flatten();
+    let segments = entries.filter(|it| it.file_name().to_string_lossy().starts_with("segment-"));
+    segments.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?.len()))).collect()
+}
+
+#[tokio::test]
+async fn an_export_leaves_a_node_that_cannot_open_its_segments() {
+    let mut cluster = start_cluster_with_segments().await;
+    let members = find_members(&cluster, "room").await;
+    let index = members[0].0 as usize;
+    cluster.kill_node(index).unwrap();
+    for (path, _) in list_segments(&cluster, index) {
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+    }
+    cluster.start_node(index).unwrap();
+    wait_for_status(&cluster, index, "the node votes, and cannot read", |status| {
+        status.disk_error.is_some() && status.incomplete_shards.is_empty()
+    })
+    .await;
+    // The first quorum then has the first two slots, and the export prefers the first.
+    let latency = Fault::SetLatency("300ms".parse().unwrap());
+    cluster.inject_fault(Some(members[2].0), latency).await;
+    let host = cluster.connect_host_with(|c| c.open_timeout = Duration::from_secs(10)).await;
+    host.export("room", cluster.get_scratch_path("room.db")).await.unwrap();
+}
+
+#[tokio::test]
+async fn status_fails_for_a_database_that_no_member_has_intact() {
+    let mut cluster = start_cluster_with_segments().await;
+    (0..3).for_each(|index| cluster.kill_node(index).unwrap());
+    for index in 0..3 {
+        list_segments(&cluster, index).iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+        cluster.start_node(index).unwrap();
+    }
+    wait_until("no node has a copy", async || {
+        let report = cluster.get_admin().get_cluster_status().await.to_string();
+        report.matches("an intact copy").count() == 3
+    })
+    .await;
+    cluster.build_command(&["status", "room"]).expect_failure("unavailable").await;
+    let report = cluster.build_command(&["status"]).run().await;
+    assert!(!report.status.success() && report.stdout.contains("erase no disk"), "{report:?}");
 }

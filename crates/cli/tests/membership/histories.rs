@@ -5,6 +5,8 @@ use std::net::TcpListener;
 use std::path::Path;
 
 use pagegate_controller::message::WaitReason;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 use super::support::command::{Invocation, RunningCommand, format_path};
 use super::voters::copy_directory;
@@ -141,5 +143,47 @@ async fn running_copy_of_the_leader_is_refused_until_the_address_leads_to_it() {
     wait_until_healthy(&cluster).await;
     cluster.build_command(&["cluster", "add-node"]).expect_success().await;
     wait_for_status(&cluster, "the map has both nodes", |status| status.nodes.len() == 5).await;
+    load.verify(&cluster).await;
+}
+
+/// Forwards each connection of `listener` to the address that `target` has when it is accepted.
+async fn run_proxy(listener: tokio::net::TcpListener, target: watch::Receiver<String>) {
+    let mut connections = JoinSet::new();
+    loop {
+        let (mut client, _) = listener.accept().await.unwrap();
+        let address = target.borrow().clone();
+        connections.spawn(async move {
+            let mut server = tokio::net::TcpStream::connect(address).await?;
+            tokio::io::copy_bidirectional(&mut client, &mut server).await
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn host_leaves_a_running_process_whose_address_leads_to_a_copy() {
+    let mut cluster = start_cluster_with_timeout(3, "10m").await;
+    let address = cluster.get_admin().get_map().nodes[2].address.clone();
+    let host = address.rsplit_once(':').unwrap().0;
+    let original = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string();
+    let path = cluster.get_node_config_path(2);
+    edit_config(&path, &path, |config| config["listen"] = original.clone().into());
+    cluster.kill_node(2).unwrap();
+    let (target, receiver) = watch::channel(original);
+    tokio::spawn(run_proxy(tokio::net::TcpListener::bind(&address).await.unwrap(), receiver));
+    cluster.start_node(2).unwrap();
+    wait_until_healthy(&cluster).await;
+    let load = Load::start(&cluster).await;
+    load.expect_progress().await;
+
+    let (_copy, copy_address) = start_copy(&mut cluster, 2).await;
+    let nonce = cluster.get_admin().get_node_status(NodeId(2)).await.unwrap().process_nonce;
+    target.send_replace(copy_address);
+    wait_for_status(&cluster, "the copy is a complete replica for the host", |status| {
+        status.nodes[2].status.as_ref().is_some_and(|own| own.process_nonce != nonce)
+            && status.not_ready_reason.is_none()
+    })
+    .await;
+    cluster.kill_node(0).unwrap();
+    load.expect_progress().await;
     load.verify(&cluster).await;
 }

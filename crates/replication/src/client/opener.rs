@@ -24,6 +24,10 @@ const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(24);
 /// The attempts that follow a rejection at once. Later ones back off, to let a rival finish.
 const IMMEDIATE_ATTEMPT_COUNT: u64 = 3;
+/// What a backoff takes beyond its jitter, for the next tick and a round trip.
+const BACKOFF_MARGIN_MS: u64 = 100;
+/// How long an attempt waits for a quorum without the node whose log could not be copied.
+const AVOIDANCE_DURATION: Duration = Duration::from_secs(1);
 /// Later opens need counters above the hint, so half of the range is reserved for them.
 const MAX_COUNTER_HINT: u64 = u64::MAX / 2;
 
@@ -54,6 +58,8 @@ enum Phase {
     },
     Starting {
         result: Result<Box<Opened>, OpenError>,
+        /// The node whose log was adopted, if the rest of its quorum must copy that log.
+        source: Option<NodeId>,
         /// `None` once it has been answered or given up.
         read: Option<OpenRead>,
         is_durable: bool,
@@ -82,6 +88,9 @@ pub(super) struct Opener {
     /// Whether an attempt has sent a record which creates the database.
     may_have_created: bool,
     phase: Phase,
+    /// A node that its peers may be unable to copy from, and the time until which this attempt
+    /// does not adopt a log that only it holds.
+    avoided: Option<(NodeId, Duration)>,
     attempt_deadline: Duration,
     deadline: Duration,
     /// The latest failure, for the error message.
@@ -111,6 +120,7 @@ impl Opener {
             only_if_exists: matches!(request.mode, OpenMode::Existing | OpenMode::Delete),
             first_delete: None,
             may_have_created: false,
+            avoided: None,
             phase: Phase::Preparing {
                 votes: Box::new(route.create_votes()),
                 next_send: Duration::ZERO,
@@ -136,7 +146,10 @@ impl Opener {
             generation: self.generation,
             only_if_exists: self.only_if_exists,
         };
-        let is_missing = |slot| votes.get_current(slot).is_none_or(|vote| !vote.is_promised);
+        // Once an avoidance has ended, any repeated promise completes the quorum with its node.
+        let is_repeated = self.avoided.is_some_and(|(_, end)| now >= end);
+        let is_missing =
+            |slot| is_repeated || votes.get_current(slot).is_none_or(|vote| !vote.is_promised);
         self.route.send_where(is_missing, &request, output);
     }
 
@@ -172,7 +185,7 @@ impl Opener {
             }
         });
         let mut has_disagreement = false;
-        let (mut adopted, mut loss_marker) = (None, 0);
+        let (mut adopted, mut loss_marker, mut source) = (None, 0, None);
         for quorum in votes.iter_quorums() {
             let [(_, first), ..] = quorum;
             let is_missing = |(_, vote): &(usize, &PromiseVote)| {
@@ -181,13 +194,27 @@ impl Opener {
                     && !(vote.ends_with_chunk && self.request.mode == OpenMode::Delete)
             };
             if quorum.iter().all(|(_, vote)| vote.is_promised) {
-                loss_marker = quorum.iter().fold(0, |max, (_, vote)| vote.loss_marker.max(max));
-                adopted = quorum.into_iter().max_by_key(|(voter, vote)| {
+                let best = quorum.into_iter().max_by_key(|(voter, vote)| {
                     let (generation, index) = vote.state.head.get_rank();
                     let generation = (!has_bug(Bug::AdoptLongestLog)).then_some(generation);
                     // Of equal logs, the one that answered first is likely the least loaded.
                     (generation, index, *voter != slot)
                 });
+                let needs_copy = quorum.iter().any(|(_, vote)| vote.state.head != first.state.head);
+                let holder =
+                    best.filter(|_| needs_copy).map(|(slot, _)| self.route.get_nodes()[slot]);
+                if let (OpenMode::Recover { .. }, Some(node)) = (self.request.mode, holder) {
+                    // This mode has no second attempt.
+                    self.avoided.get_or_insert((node, now + AVOIDANCE_DURATION));
+                }
+                if self.avoided.is_some_and(|(node, end)| holder == Some(node) && now < end)
+                    && !has_bug(Bug::RetryOpenWithSameSource)
+                {
+                    count_branch("open: log of an avoided node skipped");
+                    continue;
+                }
+                loss_marker = quorum.iter().fold(0, |max, (_, vote)| vote.loss_marker.max(max));
+                (adopted, source) = (best, holder);
             } else if quorum.iter().all(is_missing) && self.only_if_exists {
                 return OpenStep::Finish(Event::OpenFailed(OpenError::NotFound));
             } else {
@@ -196,7 +223,7 @@ impl Opener {
         }
         if let Some((slot, vote)) = adopted {
             let vote = PromiseVote { loss_marker, ..vote.clone() };
-            return self.adopt_log(slot, vote);
+            return self.adopt_log(slot, source, vote);
         }
         if has_disagreement && std::mem::take(&mut self.only_if_exists) {
             count_branch("open: replicas disagree on existence");
@@ -210,6 +237,7 @@ impl Opener {
     fn adopt_log(
         &mut self,
         slot: usize,
+        source: Option<NodeId>,
         PromiseVote { mut state, ends_with_chunk, loss_marker, .. }: PromiseVote,
     ) -> OpenStep {
         // A database that was created after this call's first delete belongs to a rival.
@@ -260,6 +288,7 @@ impl Opener {
         let opened = Opened { state, is_cache_valid, hot_pages: Vec::new(), changes: None };
         self.phase = Phase::Starting {
             result: error.map_or(Ok(opened.into()), Err),
+            source,
             read,
             is_durable: false,
         };
@@ -360,14 +389,19 @@ impl Opener {
         }
         count_branch("open: retried with a higher generation");
         self.attempt += 1;
+        let jitter_ms = (self.generation.nonce >> 12).wrapping_mul(self.attempt) % 251;
+        // A rival that opens during the backoff has its clock, in milliseconds, as its counter. An
+        // import outranks no rival.
+        let is_delayed =
+            self.attempt >= IMMEDIATE_ATTEMPT_COUNT && self.request.mode != OpenMode::Import;
+        let increment = 2 + if is_delayed { jitter_ms + BACKOFF_MARGIN_MS } else { 0 };
         self.generation = Generation {
             epoch: promised.epoch,
             // The counter in between belongs to `OpenMode::Recover`.
-            counter: promised.counter.saturating_add(2).max(self.generation.counter),
+            counter: promised.counter.saturating_add(increment).max(self.generation.counter),
             nonce: SessionId::from_nonce(self.generation.nonce).to_nonce(self.attempt),
         };
         self.attempt_deadline = now + get_attempt_timeout(self.generation);
-        let jitter_ms = (self.generation.nonce >> 12).wrapping_mul(self.attempt) % 251;
         let next_send = now + Duration::from_millis(jitter_ms);
         self.phase = Phase::Preparing { votes: Box::new(self.route.create_votes()), next_send };
         if self.attempt < IMMEDIATE_ATTEMPT_COUNT {
@@ -386,6 +420,12 @@ impl Opener {
                 Phase::Preparing { .. } => "open: promises timed out",
                 Phase::Starting { .. } => "open: start record timed out",
             });
+            self.avoided = match self.phase {
+                Phase::Starting { source, .. } => {
+                    source.map(|node| (node, now + AVOIDANCE_DURATION))
+                }
+                Phase::Preparing { .. } => None,
+            };
             return self.retry_above(self.generation, now, output);
         }
         if matches!(self.phase, Phase::Preparing { next_send, .. } if now >= next_send) {

@@ -3,7 +3,7 @@
 //! While a copy is in progress, the host's newer records wait in a buffer, so one copy suffices
 //! however fast the head moves.
 //!
-//! Full copies for a joining, empty or damaged replica are *paced*, unless a peer is down and hosts
+//! Full copies are *paced*, unless a peer is down and hosts
 //! therefore depend on this replica. The source limits the rate of the other copies; see
 //! [`Pace`](super::Pace).
 
@@ -20,6 +20,8 @@ use super::database::{Database, Placement};
 use super::{LogChange, ReplicaOutput};
 use crate::instrumentation::count_branch;
 
+/// The estimated bytes of the paced copies in progress, and those of all others.
+const PULL_BUDGET_BYTES: u64 = 128 << 20;
 /// The limits of buffered records, for the node and for one database.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_BUFFERED_RECORDS: usize = 1024;
@@ -33,7 +35,14 @@ pub(super) struct Pull {
     pub cost_bytes: u64,
     pub assembler: TransferAssembler,
     pub last_part: Duration,
+    /// The newest token of this node when the copy was requested, or last received a part.
+    pub last_part_token: u64,
+    /// When the source was first found to have delivered a copy with a newer token than that.
+    pub overtaken_since: Option<Duration>,
+    pub has_parts: bool,
     pub is_paced: bool,
+    /// Whether the copy's size is unknown, because it applies on stored pages.
+    pub is_partial: bool,
     /// The whole transfer, while the node is too overloaded to write it.
     pub deferred: Option<Transfer>,
 }
@@ -63,6 +72,8 @@ pub(super) struct CatchUp {
     pub is_queued: bool,
     pub next_pull: Duration,
     pub failure_count: u32,
+    /// The copies that were given up after their first part.
+    pub interruption_count: u32,
 }
 
 /// The node-wide state of catch-up.
@@ -79,7 +90,13 @@ pub(super) struct Pulls {
     pub next_paced_pull: Duration,
     pub repair_bytes_per_s: Option<NonZeroU64>,
     pub by_token: BTreeMap<u64, DatabaseId>,
-    pub cost_bytes: u64,
+    /// The estimated bytes of the copies in progress, by `Pull::is_paced`. A slow paced copy thus
+    /// delays none for which a host waits.
+    pub cost_bytes: [u64; 2],
+    /// What recent partial copies took, while any log lags.
+    pub partial_copy_bytes: Option<u64>,
+    /// The large copies that were given up and that their sources may still send, by token.
+    pub abandoned: BTreeMap<u64, DatabaseId>,
     buffered_bytes: usize,
 }
 
@@ -224,12 +241,15 @@ impl Pulls {
         self.queue.append(&mut self.paced_queue);
     }
 
-    /// Removes the next copy to consider. The flag is whether it has waited in the paced queue.
+    /// Removes the next copy to consider, if its budget allows. The flag is whether it has waited in
+    /// the paced queue.
     pub fn pop_queued(&mut self, now: Duration) -> Option<(DatabaseId, bool)> {
-        if let Some(id) = self.queue.pop_front() {
+        let [has_budget, has_paced_budget] = self.cost_bytes.map(|bytes| bytes < PULL_BUDGET_BYTES);
+        if let Some(id) = self.queue.pop_front_if(|_| has_budget) {
             return Some((id, false));
         }
-        (now >= self.next_paced_pull).then(|| Some((self.paced_queue.pop_front()?, true)))?
+        let is_due = has_budget && has_paced_budget && now >= self.next_paced_pull;
+        self.paced_queue.pop_front_if(|_| is_due).map(|id| (id, true))
     }
 
     pub fn clear_buffer(&mut self, catch_up: &mut CatchUp) {
@@ -241,7 +261,7 @@ impl Pulls {
     pub fn end_pull(&mut self, catch_up: &mut CatchUp) -> Option<Pull> {
         let pull = catch_up.pull.take()?;
         self.by_token.remove(&pull.token);
-        self.cost_bytes -= pull.cost_bytes;
+        self.cost_bytes[usize::from(pull.is_paced)] -= pull.cost_bytes;
         self.sources.remove_owed_bytes(pull.node, pull.cost_bytes);
         Some(pull)
     }

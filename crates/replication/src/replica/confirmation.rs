@@ -203,11 +203,20 @@ impl Replica {
         }
     }
 
-    /// Returns what the unconfirmed databases of `shard` mean for it, if it has any.
-    pub(super) fn find_confirmation_condition(&self, shard: ShardId) -> Option<ShardCondition> {
+    /// Iterates over the undecided comparisons of each unconfirmed database of `shard`.
+    fn iter_failure_counts(&self, shard: ShardId) -> impl Iterator<Item = u32> + Clone {
         let listed = self.confirmations.unconfirmed.range(self.map.get_id_range(shard));
         let is_unconfirmed = |id| self.get_log(id).is_some_and(|log| log.pages.is_unconfirmed);
-        let failure_counts = listed.filter(|(id, _)| is_unconfirmed(**id)).map(|(_, count)| *count);
+        listed.filter(move |(id, _)| is_unconfirmed(**id)).map(|(_, count)| *count)
+    }
+
+    pub(super) fn has_undecided_pages(&self, shard: ShardId) -> bool {
+        self.iter_failure_counts(shard).any(|count| count > 0)
+    }
+
+    /// Returns what the unconfirmed databases of `shard` mean for it, if it has any.
+    pub(super) fn find_confirmation_condition(&self, shard: ShardId) -> Option<ShardCondition> {
+        let failure_counts = self.iter_failure_counts(shard);
         let undecided = failure_counts.clone().filter(|count| *count == MAX_FAILURE_COUNT);
         match (undecided.count(), failure_counts.count()) {
             (_, 0) => None,

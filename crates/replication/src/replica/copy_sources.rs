@@ -20,6 +20,8 @@ struct Source {
     next_ping: Duration,
     /// When it last delivered a part of any copy.
     last_part: Duration,
+    /// The highest token of which it has delivered a part, by whether that copy was paced.
+    newest_tokens: [u64; 2],
     /// The estimated bytes of the copies that it has been asked for.
     owed_bytes: u64,
 }
@@ -33,10 +35,17 @@ impl CopySources {
         self.0.entry(node).and_modify(|source| source.unanswered_since = None);
     }
 
-    pub fn record_part(&mut self, node: NodeId, now: Duration) {
-        if now > self.get_last_part(node) {
-            self.0.entry(node).or_default().last_part = now;
+    pub fn record_part(&mut self, node: NodeId, (token, is_paced): (u64, bool), now: Duration) {
+        // Before the first tick, an entry would only be another state for the model check.
+        if !now.is_zero() {
+            let source = self.0.entry(node).or_default();
+            let newest_token = &mut source.newest_tokens[usize::from(is_paced)];
+            (source.last_part, *newest_token) = (now, token.max(*newest_token));
         }
+    }
+
+    pub fn get_newest_token(&self, node: NodeId, is_paced: bool) -> u64 {
+        self.0.get(&node).map_or(0, |source| source.newest_tokens[usize::from(is_paced)])
     }
 
     /// Returns whether to ping `node`, which has sent nothing for a copy since `waiting_since`.

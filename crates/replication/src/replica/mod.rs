@@ -192,7 +192,10 @@ impl Replica {
             Reply::Compared { shard, token, logs, incarnations } => {
                 self.handle_compared(node, (shard, token), (logs, incarnations), now, output);
             }
-            Reply::Transfer { token, part } => self.handle_transfer(token, Some(part), now, output),
+            Reply::Transfer { token, part } => {
+                self.cancel_abandoned_copy(node, token, output);
+                self.handle_transfer(token, Some(part), now, output);
+            }
             Reply::Unavailable { token, .. } => self.handle_transfer(token, None, now, output),
             Reply::PageDigest { token, answer } => {
                 self.handle_page_digest(node, token, answer, now)
@@ -258,6 +261,7 @@ impl Replica {
                 *id,
                 shard
                     .get_wait()
+                    .or_else(|| self.find_awaited_peers(shard))
                     .or_else(|| self.find_catch_up_condition(*id))
                     .or_else(|| self.find_confirmation_condition(*id))
                     .or_else(|| (!shard.is_recovered()).then_some(ShardCondition::SYNCING))?,

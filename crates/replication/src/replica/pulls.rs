@@ -5,16 +5,15 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    DatabaseId, NodeId, PullRequest, Rank, Request, Role, ShardId, Transfer, TransferAssembler,
-    TransferPart,
+    DatabaseId, Generation, NodeId, PullRequest, Rank, Request, Role, ShardId, Transfer,
+    TransferAssembler, TransferPart,
 };
 
 use super::catch_up::{Pull, Pulls};
 use super::{Pace, Replica, ReplicaOutput, TICK_INTERVAL};
 use crate::instrumentation::count_branch;
 
-/// The estimated bytes of all copies in progress, and the least that one is assumed to take.
-const PULL_BUDGET_BYTES: u64 = 128 << 20;
+/// The least that a copy is assumed to take.
 const MIN_PULL_BYTES: u64 = 2 << 20;
 /// The same for the first copy of a log without pages, such as that of a deleted database.
 const EMPTY_PULL_BYTES: u64 = 128 << 10;
@@ -24,8 +23,12 @@ const LOSS_TIMEOUT: Duration = Duration::from_secs(1);
 /// What a paced copy may wait in addition. A source divides the repair rate among its receivers, and
 /// at the lowest rate, 1 MiB/s, this is the time of 16 parts.
 const PACING_DELAY: Duration = Duration::from_secs(4);
-/// How long a copy may receive no part from a peer that delivers others.
+/// How long a copy may receive no part from a peer that delivers those which were requested later.
 const PART_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a copy that was interrupted before waits for its next part, whatever its source does.
+/// It doubles with each further interruption, so that repeated pauses cannot undo every attempt.
+const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_ABANDONED_COUNT: usize = 256;
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 const DISK_SPACE_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The failed copies after which a target is dropped. Its records may have reached no peer.
@@ -94,8 +97,7 @@ impl Replica {
 
     /// Starts the queued copies that fit the budget.
     pub(super) fn start_pulls(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
-        while self.pulls.cost_bytes < PULL_BUDGET_BYTES
-            && !output.is_overloaded()
+        while !output.is_overloaded()
             && let Some((id, has_waited)) = self.pulls.pop_queued(now)
         {
             let Some(database) = self.databases.get_mut(&id) else { continue };
@@ -141,7 +143,8 @@ impl Replica {
                 request = log.build_pull_request();
             }
             let file_size = catch_up.file_size.max(log.get_base().file_size);
-            let is_repair = log.pages.is_damaged() || !shard.is_recovered();
+            // The size is unknown if only a host's record has shown the lag.
+            let is_repair = log.pages.is_damaged() || !shard.is_recovered() || file_size > 0;
             if let Some(rate) = self.pulls.repair_bytes_per_s
                 && is_repair
                 && request.head.position.index == 0
@@ -164,7 +167,10 @@ impl Replica {
                 // Only a summary, which sets `required`, proves that the size is 0.
                 (0, 0, Some(_)) => EMPTY_PULL_BYTES,
                 (0, ..) => MIN_PULL_BYTES.max(file_size),
-                _ => MIN_PULL_BYTES,
+                _ => {
+                    let estimate = self.pulls.partial_copy_bytes.unwrap_or(u64::MAX);
+                    MIN_PULL_BYTES.max(estimate.min(file_size))
+                }
             };
             self.last_token += 1;
             let (token, assembler) = (self.last_token, TransferAssembler::default());
@@ -174,12 +180,16 @@ impl Replica {
                 cost_bytes,
                 assembler,
                 last_part: now,
+                last_part_token: token,
+                overtaken_since: None,
+                has_parts: false,
                 is_paced: request.is_paced,
+                is_partial: request.base_index > 0,
                 deferred: None,
             });
             self.pulls.waiting.remove(&id);
             self.pulls.by_token.insert(token, id);
-            self.pulls.cost_bytes += cost_bytes;
+            self.pulls.cost_bytes[usize::from(request.is_paced)] += cost_bytes;
             self.pulls.sources.add_owed_bytes(node, cost_bytes);
             output.send_request(node, &Request::Pull { database: id, token, request });
         }
@@ -193,11 +203,14 @@ impl Replica {
         now: Duration,
         output: &mut impl ReplicaOutput,
     ) {
+        let last_token = self.last_token;
         let Some(pull) = self.find_pull(token).filter(|pull| pull.deferred.is_none()) else {
             return;
         };
         let (node, result) = (pull.node, part.map(|part| pull.assembler.add_part(part)));
-        pull.last_part = now;
+        let is_paced = pull.is_paced;
+        (pull.last_part, pull.last_part_token, pull.overtaken_since) = (now, last_token, None);
+        pull.has_parts |= result.is_some();
         match result {
             Some(None) => {}
             Some(transfer) if output.is_overloaded() => {
@@ -206,8 +219,27 @@ impl Replica {
             }
             transfer => self.finish_pull(token, transfer.flatten(), now, output),
         }
-        self.pulls.sources.record_part(node, now);
+        self.pulls.sources.record_part(node, (token, is_paced), now);
         self.start_pulls(now, output);
+    }
+
+    /// Tells `node` to stop sending the copy `token`, if that was given up. A source serves only the
+    /// newest request for a database, so one for nothing cancels it.
+    pub(super) fn cancel_abandoned_copy(
+        &mut self,
+        node: NodeId,
+        token: u64,
+        output: &mut impl ReplicaOutput,
+    ) {
+        let Some(database) = self.pulls.abandoned.remove(&token) else { return };
+        let catch_up = self.databases.get(&database).and_then(|state| state.catch_up.as_ref());
+        if catch_up.and_then(|it| it.pull.as_ref()).is_none_or(|pull| pull.node != node) {
+            let mut request = PullRequest::default();
+            request.head.generation =
+                Generation { epoch: u64::MAX, counter: u64::MAX, nonce: u64::MAX };
+            self.last_token += 1;
+            output.send_request(node, &Request::Pull { database, token: self.last_token, request });
+        }
     }
 
     fn find_pull(&mut self, token: u64) -> Option<&mut Pull> {
@@ -235,7 +267,11 @@ impl Replica {
         });
         self.pulls.waiting.insert(id);
         let catch_up = database.catch_up.as_mut().expect("a pull has a catch-up");
-        let node = self.pulls.end_pull(catch_up).expect("found above").node;
+        let Pull { node, is_partial, .. } = self.pulls.end_pull(catch_up).expect("found above");
+        if let Some(bytes) = transfer_bytes.filter(|_| is_partial && has_progressed) {
+            let earlier_bytes = self.pulls.partial_copy_bytes.unwrap_or(0);
+            self.pulls.partial_copy_bytes = Some(MIN_PULL_BYTES.max(bytes).max(earlier_bytes / 2));
+        }
         catch_up.awaited_disk_bytes =
             dropped_bytes.or(catch_up.awaited_disk_bytes).filter(|_| !has_progressed);
         if has_progressed {
@@ -256,6 +292,7 @@ impl Replica {
             }
         }
         self.pulls.resume(database, output);
+        self.pulls.partial_copy_bytes.take_if(|_| self.pulls.lagging.is_empty());
         if has_progressed {
             output.report_repair(shard.id);
             self.changed_logs.add(database);
@@ -305,17 +342,35 @@ impl Replica {
         let last_heard = self.last_heard.get(&node).copied();
         let pacing_delay = if pull.is_paced { PACING_DELAY } else { Duration::ZERO };
         let loss_timeout = pacing_delay + LOSS_TIMEOUT * (1 << catch_up.failure_count.min(4));
-        if last_heard.is_none() || !is_working(node) && peers.any(is_working) {
-            // The peer has failed, and not this copy, so it continues without a backoff.
-            count_branch("catch-up: copy moved from a failed peer");
-            self.pulls.end_pull(catch_up);
-            catch_up.is_queued = true;
-            self.pulls.queue.push_front(id);
-        } else if now >= last_part + PART_TIMEOUT
-            || now >= last_part.max(sources.get_last_part(node)) + loss_timeout
-        {
-            count_branch("catch-up: copy timed out");
-            self.finish_pull(token, None, now, output);
+        let may_give_up = !pull.has_parts
+            || catch_up.interruption_count.checked_sub(1).is_none_or(|exponent| {
+                now >= last_part + INTERRUPTION_TIMEOUT * (1 << exponent.min(4))
+            });
+        let has_failed_source = last_heard.is_none() || !is_working(node) && peers.any(is_working);
+        // A source serves its copies in turn, and a turn on a slow link can take any time.
+        if sources.get_newest_token(node, pull.is_paced) > pull.last_part_token {
+            pull.overtaken_since.get_or_insert(now);
+        }
+        let has_timed_out = pull.overtaken_since.is_some_and(|time| now >= time + PART_TIMEOUT)
+            || now >= last_part.max(sources.get_last_part(node)) + loss_timeout;
+        if may_give_up && (has_failed_source || has_timed_out) {
+            catch_up.interruption_count += u32::from(pull.has_parts);
+            if pull.cost_bytes > MIN_PULL_BYTES {
+                self.pulls.abandoned.insert(token, id);
+                if self.pulls.abandoned.len() > MAX_ABANDONED_COUNT {
+                    self.pulls.abandoned.pop_first();
+                }
+            }
+            if has_failed_source {
+                // The peer has failed, and not this copy, so it continues without a backoff.
+                count_branch("catch-up: copy moved from a failed peer");
+                self.pulls.end_pull(catch_up);
+                catch_up.is_queued = true;
+                self.pulls.queue.push_front(id);
+            } else {
+                count_branch("catch-up: copy timed out");
+                self.finish_pull(token, None, now, output);
+            }
         } else if self.pulls.sources.take_ping(node, last_part.max(last_heard.unwrap_or(now)), now)
         {
             self.request_map(node, output);

@@ -21,9 +21,10 @@
 
 use std::time::Duration;
 
+use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    DatabaseId, Incarnations, ListPage, NodeId, ProcessNonces, Reply, ShardConfig, ShardId,
-    ShardSummary,
+    DatabaseId, Incarnations, ListPage, NodeId, ProcessNonces, Reply, Request, ShardConfig,
+    ShardId, ShardSummary,
 };
 
 use super::joining::BestLogs;
@@ -330,6 +331,51 @@ impl Replica {
         recovering.into_iter().for_each(|id| self.finish_recovery(id, output));
     }
 
+    /// Returns the unreachable peers of `shard` if a database does not vote or serve without them:
+    /// the others could not supply its log, or did not confirm its pages.
+    pub(super) fn find_awaited_peers(&self, shard: &Shard) -> Option<ShardCondition> {
+        let is_unreachable = |peer: &NodeId| {
+            !self.last_heard.contains_key(peer) || self.silent_nodes.is_silent(*peer)
+        };
+        let mut peers: Vec<_> = shard.iter_required_peers().filter(is_unreachable).collect();
+        peers.sort_unstable();
+        let lacks_source = |id: &DatabaseId| {
+            let catch_up = self.databases[id].catch_up.as_ref();
+            catch_up.is_some_and(|it| it.required.is_some() && it.failure_count > 0)
+        };
+        let mut lagging = self.pulls.lagging.range(self.map.get_id_range(shard.id));
+        (!peers.is_empty() && (lagging.any(lacks_source) || self.has_undecided_pages(shard.id)))
+            .then_some(ShardCondition::WaitingForPeers(peers))
+    }
+
+    /// Asks the peers of one shard for this node's incarnation. They drop the announcements of a
+    /// process that has lost the node's address to another, but answer its probes.
+    pub fn probe_for_successor(&self, output: &mut impl ReplicaOutput) {
+        let Some(shard) = self.shards.values().find(|shard| shard.get_vote().is_some()) else {
+            return;
+        };
+        let (config, token) = (shard.record.config, self.start_token);
+        for peer in shard.iter_required_peers().filter(|peer| self.last_heard.contains_key(peer)) {
+            output.send_request(peer, &Request::Probe { shard: shard.id, config, token });
+        }
+    }
+
+    /// Returns whether a peer's `reply` shows that this process votes with an incarnation which
+    /// another process of its node has exceeded.
+    pub fn is_superseded(&self, reply: &Reply) -> bool {
+        let (id, known) = match reply {
+            Reply::Probed { shard, incarnations, .. } => (shard, incarnations),
+            Reply::Summary { shard, summary, .. } => (shard, &summary.incarnations),
+            _ => return false,
+        };
+        self.shards.get(id).is_some_and(|shard| {
+            let slot = shard.get_own_slot();
+            shard.get_vote().is_some_and(|own| {
+                own.config_epoch == known.config_epoch && own.slots[slot] < known.slots[slot]
+            })
+        })
+    }
+
     /// Reports that the connection to the peer `node` came up or went down.
     pub fn handle_link(
         &mut self,
@@ -353,15 +399,18 @@ impl Replica {
     }
 
     /// Accepts the operator's word that this disk lost nothing: each shard that waits for its
-    /// peers then needs only one. Returns the number of such shards.
+    /// peers, for their logs or for their digests then needs only one. Returns the number of such shards.
     pub fn declare_intact(&mut self, now: Duration, output: &mut impl ReplicaOutput) -> u32 {
         let is_eligible = |shard: &&Shard| {
-            shard.get_vote().is_none() && !shard.record.has_lost_state && !shard.is_joining()
+            (!shard.is_recovered() || self.find_confirmation_condition(shard.id).is_some())
+                && !shard.record.has_lost_state
+                && !shard.is_joining()
         };
         let ids: Vec<_> = self.shards.values().filter(is_eligible).map(|shard| shard.id).collect();
         for id in &ids {
             let shard = self.shards.get_mut(id).expect("listed above");
             shard.is_declared_intact = true;
+            shard.next_poll = shard.next_poll.min(now + RESTART_INTERVAL);
             shard.finish_probe(self.start_token, output);
             self.merge_summaries(*id, now, output);
         }

@@ -32,6 +32,11 @@ impl SilentNodes {
         self.interval_counts.remove(&peer);
     }
 
+    /// Returns whether [`Replica::list_silent_peers`] lists `peer`.
+    pub fn is_silent(&self, peer: NodeId) -> bool {
+        self.interval_counts.get(&peer).is_some_and(|count| *count >= 2 + MIN_SILENT_COUNT)
+    }
+
     /// Returns whether `peer` has left a probe unanswered, or a host has reported it.
     pub fn is_suspected(&self, peer: NodeId) -> bool {
         self.interval_counts.get(&peer).is_some_and(|count| *count > 2)
@@ -70,7 +75,7 @@ impl Replica {
     /// Lists the peers of this node's shards that do not reply, each with the time since its last.
     pub fn list_silent_peers(&self) -> Vec<(NodeId, Duration)> {
         let counts = self.silent_nodes.interval_counts.iter();
-        let silent = counts.filter(|(_, count)| **count >= 2 + MIN_SILENT_COUNT);
+        let silent = counts.filter(|(peer, _)| self.silent_nodes.is_silent(**peer));
         silent.map(|(peer, count)| (*peer, PROBE_INTERVAL * (count - 1))).collect()
     }
 

@@ -64,6 +64,7 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::AcceptLossWithoutLearner => {
             (LOST_WRITE, Some(losses::an_accepted_loss_keeps_the_commits_of_a_learner))
         }
+        Bug::RetryOpenWithSameSource => ("no progress", None),
         Bug::ResolveAfterStop => ("event in state Stopped", None),
         Bug::PromiseOnlyOnOpen => ("generation order", None),
         Bug::ServeReadsAtAnyHead => ("wrong read", None),

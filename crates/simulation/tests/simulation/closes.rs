@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagegate_protocol::{HISTORY_LENGTH, Outcome};
 use pagegate_replication::client::{OpenError, OpenMode, StopReason};
 use pagegate_simulation::Endpoint::{Host, Node};
 use pagegate_simulation::{LinkMode, SessionState, Simulation, Write};
@@ -83,4 +84,27 @@ fn a_delete_cancels_the_chunks_of_an_interrupted_import() {
     assert_eq!(simulation.get_session(delete).state, SessionState::Closed);
     assert!(!ends_with_chunk(&simulation));
     simulation.check_recovery();
+}
+
+/// Known issue: a close whose record does not arrive within a second succeeds, but is not clean.
+#[test]
+#[should_panic(expected = "a successful close used a history entry")]
+fn a_ticket_keeps_its_outcome_across_closes_that_succeed_without_a_store() {
+    let (mut simulation, first) = start_cluster();
+    let generation = simulation.get_session(first).generation;
+    for _ in 0..=HISTORY_LENGTH {
+        let session = simulation.open_database(1, 0);
+        simulation.write_durably(session, Write::Small);
+        set_host_links(&mut simulation, 1, &[A, B, C], LinkMode::Drop);
+        simulation.start_clean_close(session);
+        simulation.run_for(Duration::from_millis(1500));
+        set_host_links(&mut simulation, 1, &[A, B, C], LinkMode::Deliver);
+        simulation.wait_until("the close is complete", |simulation| {
+            simulation.get_session(session).state == SessionState::Closed
+        });
+        simulation.crash_host(1);
+    }
+    let state = simulation.get_log(A, 0).unwrap().compute_state();
+    let outcome = state.get_outcome(state.get_timeline(), generation, 1);
+    assert!(outcome == Outcome::Survived, "a successful close used a history entry: {outcome:?}");
 }

@@ -37,6 +37,30 @@ fn an_export_decides_the_last_commit_after_an_abandoned_open() {
 }
 
 #[test]
+fn an_export_decides_the_last_commit_although_the_nearest_node_is_cut_off_from_its_peers() {
+    let (mut simulation, session) = start_cluster();
+    for peer in [B, C] {
+        simulation.set_link_mode(Node(A), Node(peer), LinkMode::Drop);
+        simulation.set_link_mode(Node(peer), Node(A), LinkMode::Drop);
+    }
+    set_host_links(&mut simulation, 0, &[B, C], LinkMode::Drop);
+    simulation.send_write(session, Write::Small);
+    simulation.run_for(SETTLE_TIME);
+    simulation.crash_host(0);
+    // This open is abandoned with promises on every node, and its start record on A alone.
+    for host in [OPENER, EXPORTER] {
+        set_host_links(&mut simulation, host, &[B, C], LinkMode::Delay(SETTLE_TIME));
+    }
+    let open = simulation.start_open(OPENER, 0, OpenMode::Existing);
+    simulation.run_for(Duration::from_millis(500));
+    assert_eq!(simulation.get_session(open).state, SessionState::Opening);
+    simulation.crash_host(OPENER);
+    simulation.start_export(EXPORTER, 0, None);
+    simulation.wait_until_drained();
+    simulation.check_recovery();
+}
+
+#[test]
 pub fn an_export_does_not_fence_an_open_in_progress() {
     let (mut simulation, session) = start_unfinished_open();
     set_host_links(&mut simulation, EXPORTER, &[A, B], LinkMode::Hold);

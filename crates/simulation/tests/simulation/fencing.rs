@@ -147,3 +147,20 @@ pub fn a_copy_is_discarded_if_a_late_start_record_replaced_its_base() {
     assert_eq!(get_head(&simulation, C), replaced_head);
     simulation.check_recovery();
 }
+
+/// A rival opens every 100 ms with its clock in milliseconds, and each attempt takes about 45 ms.
+#[test]
+fn an_open_that_backs_off_is_not_starved_by_a_series_of_rival_opens() {
+    for seed in 0..100 {
+        let (mut simulation, _) = start_cluster_with(Profile::default(), seed);
+        set_host_links(&mut simulation, 1, &[A, B, C], LinkMode::Delay(Duration::from_millis(20)));
+        let open = simulation.start_open_with(1, 0, OpenMode::Existing, None, 1);
+        // The first rivals outrank the attempts that follow at once.
+        for interval_ms in [10; 10].into_iter().chain([100; 30]) {
+            let clock_ms = simulation.get_time().as_millis() as u64;
+            simulation.start_open_with(0, 0, OpenMode::Existing, None, clock_ms);
+            simulation.run_for(Duration::from_millis(interval_ms));
+        }
+        assert_ne!(simulation.get_session(open).state, SessionState::Opening, "seed {seed}");
+    }
+}

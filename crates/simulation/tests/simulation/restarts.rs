@@ -158,6 +158,27 @@ fn a_disk_that_is_declared_intact_needs_one_peer() {
 }
 
 #[test]
+fn a_disk_that_is_declared_intact_gives_up_a_record_of_a_peer_that_was_lost_after_its_summary() {
+    let (mut simulation, session) = start_cluster();
+    set_host_links(&mut simulation, 0, &[B, C], LinkMode::Drop);
+    simulation.send_write(session, Write::Small);
+    simulation.run_for(SETTLE_TIME);
+    simulation.crash_host(0);
+    simulation.stop_node(B, Termination::Crash);
+    simulation.start_node(B);
+    hold_copies(&mut simulation, B);
+    simulation.stop_node(A, Termination::Crash);
+    simulation.take_held_frames(Node(A), Node(B));
+    set_peer_links(&mut simulation, B, LinkMode::Deliver);
+    simulation.run_for(Duration::from_secs(10));
+    let expected = ShardCondition::WaitingForPeers(vec![NodeId(A as u32)]);
+    assert_eq!(find_condition(&simulation, B), Some(expected));
+    assert_eq!(simulation.update_node(B, |node, now| node.declare_intact(now)), Some(1));
+    assert_eq!(recover_sequence(&mut simulation, 1), 1);
+    simulation.check_recovery();
+}
+
+#[test]
 fn two_wiped_disks_wait_for_the_operator() {
     let (mut simulation, session) = start_cluster();
     set_host_links(&mut simulation, 0, &[C], LinkMode::Drop);

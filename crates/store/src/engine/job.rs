@@ -80,6 +80,8 @@ pub struct Job {
 pub struct TransferInfo {
     pub connection: ConnectionId,
     pub database: DatabaseId,
+    /// The token of the request.
+    pub token: u64,
     pub pace: Pace,
     /// The memory that the job holds while it waits.
     pub held_bytes: usize,
@@ -183,10 +185,11 @@ impl Job {
     /// Returns `None` unless the job reads a slice of a transfer.
     pub fn describe_transfer(&self) -> Option<TransferInfo> {
         let Task::Transfer(task) = &self.task else { return None };
-        let Recipient { connection, pace, .. } = task.recipient;
+        let Recipient { connection, token, pace } = task.recipient;
         Some(TransferInfo {
             database: task.view.database,
             connection,
+            token,
             pace,
             held_bytes: task.splitter.count_record_bytes(),
         })

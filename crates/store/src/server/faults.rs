@@ -70,6 +70,11 @@ impl Faults {
         Ok(())
     }
 
+    /// Closes the accepted connections of hosts and peers once, even without `fault_injection`.
+    pub fn close_connections(&self) {
+        self.state.send_modify(|state| state.disconnect_count += 1);
+    }
+
     pub fn get_latency(&self, role: Role) -> LatencyControl {
         if role == Role::Admin {
             LatencyControl::new(Latency::default())

@@ -110,7 +110,10 @@ impl Server {
 
     /// Returns the core's status. A node whose files are gone stops, and does not report ready.
     fn get_node_status(&self) -> NodeStatus {
-        let mut status = self.node.lock().get_status();
+        let node = self.node.lock();
+        let mut status = node.get_status();
+        status.damage_count += node.count_damaged_copies();
+        drop(node);
         self.start_marker.record_map_version(status.map_version);
         status.wal_wait = self.group_start.lock().map_or(Duration::ZERO, |start| start.elapsed());
         let (total, longest) = self.read_pauses.get_durations();

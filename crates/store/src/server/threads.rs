@@ -68,6 +68,9 @@ fn run_ticks(server: &Server, reserve_bytes: u64) -> Result<(), StorageError> {
             node.set_drops_acks(server.faults.drops_acks());
             node.tick(free_disk_bytes, now);
             *server.urgency.lock() = node.get_urgency();
+            if node.take_successor_report() {
+                server.faults.close_connections();
+            }
             node.get_durable_map_version()
         });
         server.start_marker.record_map_version(map_version);

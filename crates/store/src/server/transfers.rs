@@ -6,17 +6,21 @@
 //! queues in front of the acknowledgements of a node that every quorum depends on. A copy stops
 //! waiting as soon as another member of its shard fails.
 
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::num::NonZeroU64;
+use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_replication::replica::Pace;
+use pagegate_protocol::DatabaseId;
+use pagegate_replication::replica::{ConnectionId, Pace};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{SemaphorePermit, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Server;
-use super::replies::ReplyQueue;
+use super::replies::{ReplyQueue, Reservation};
 use crate::{Completion, Job, TransferInfo};
 
 /// The rate of all copies of [`Pace::CatchUp`]; see `journal/catch-up.md`.
@@ -26,8 +30,9 @@ const MAX_QUEUED_BYTES: usize = 2 << 20;
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const URGENCY_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A transfer whose slice cannot start for this long is dropped. Its receiver has timed out by then.
+/// The transfers of a connection that takes no reply for this long are dropped.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
+const STALL_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// What a waiting job counts beside its records.
 const JOB_OVERHEAD_BYTES: usize = 4 << 10;
 
@@ -62,10 +67,18 @@ impl RateLimiter {
     }
 }
 
+/// The transfers of one database on one connection.
+#[derive(Default)]
+struct Copies {
+    slice_count: usize,
+    newest_token: u64,
+}
+
 pub(super) struct Transfers {
     runtime: Handle,
     catch_up_limiter: RateLimiter,
     repair_limiter: RateLimiter,
+    copies: Mutex<HashMap<(ConnectionId, DatabaseId), Copies>>,
 }
 
 impl Transfers {
@@ -75,7 +88,31 @@ impl Transfers {
             runtime: Handle::current(),
             catch_up_limiter: RateLimiter::new(CATCH_UP_BYTES_PER_S),
             repair_limiter: RateLimiter::new(repair_bytes_per_s),
+            copies: Mutex::default(),
         }
+    }
+
+    fn add_slice(&self, info: &TransferInfo) {
+        let mut copies = self.copies.lock();
+        let entry = copies.entry((info.connection, info.database)).or_default();
+        (entry.slice_count, entry.newest_token) =
+            (entry.slice_count + 1, info.token.max(entry.newest_token));
+    }
+
+    fn remove_slice(&self, info: &TransferInfo) {
+        if let Entry::Occupied(mut entry) =
+            self.copies.lock().entry((info.connection, info.database))
+        {
+            entry.get_mut().slice_count -= 1;
+            if entry.get().slice_count == 0 {
+                entry.remove();
+            }
+        }
+    }
+
+    /// Returns whether the receiver has since asked for the same database again.
+    fn is_superseded(&self, info: &TransferInfo) -> bool {
+        self.copies.lock()[&(info.connection, info.database)].newest_token > info.token
     }
 
     fn find_limiter(&self, pace: Pace) -> Option<&RateLimiter> {
@@ -92,21 +129,49 @@ pub(super) fn spawn_slice(server: &Server, job: Job, info: TransferInfo) {
     let Some(queue) = server.replies.find(info.connection) else { return };
     let reservation = server.replies.reserve_bytes(&queue, JOB_OVERHEAD_BYTES + info.held_bytes);
     let owner = server.this.upgrade().expect("the caller holds the server");
+    server.transfers.add_slice(&info);
     server.transfers.runtime.spawn(async move {
-        let server = owner;
-        let is_urgent =
-            || server.node.lock().get_replica().is_copy_urgent(queue.role, info.database);
-        let (pace, _permit) =
-            timeout(START_TIMEOUT, wait_for_start(&queue, info.pace, is_urgent)).await.ok()?;
-        let (sender, receiver) = oneshot::channel();
-        server.queue_slice(job, pace, sender);
-        let (frames, completion) = receiver.await.ok()?;
-        drop(reservation);
-        let _reservation = server.replies.reserve_bytes(&queue, frames.iter().map(Vec::len).sum());
-        push_frames(&queue, frames, server.transfers.find_limiter(pace), is_urgent).await;
-        server.update_node(|node, now| node.complete_job(completion, now));
-        Some(())
+        send_slice(&owner, &queue, (job, info), reservation).await;
+        owner.transfers.remove_slice(&info);
     });
+}
+
+async fn send_slice(
+    server: &Server,
+    queue: &Arc<ReplyQueue>,
+    (job, info): (Job, TransferInfo),
+    reservation: Reservation,
+) -> Option<()> {
+    let is_urgent = || server.node.lock().get_replica().is_copy_urgent(queue.role, info.database);
+    let (pace, _permit) = tokio::select! {
+        biased;
+        start = wait_for_start(queue, info.pace, is_urgent) => start,
+        () = wait_for_stall(queue) => return None,
+    };
+    if server.transfers.is_superseded(&info) || server.replies.find(info.connection).is_none() {
+        return None;
+    }
+    let (sender, receiver) = oneshot::channel();
+    server.queue_slice(job, pace, sender);
+    let (frames, completion) = receiver.await.ok()?;
+    drop(reservation);
+    let _reservation = server.replies.reserve_bytes(queue, frames.iter().map(Vec::len).sum());
+    push_frames(queue, frames, server.transfers.find_limiter(pace), is_urgent).await;
+    server.update_node(|node, now| node.complete_job(completion, now));
+    Some(())
+}
+
+/// Resolves once `queue` has been full and unchanged for `START_TIMEOUT`. A slice that only waits
+/// for its turn has no timeout, since its receiver would ask for the whole copy again.
+async fn wait_for_stall(queue: &ReplyQueue) {
+    let (mut queued_bytes, mut last_change) = (0, Instant::now());
+    while last_change.elapsed() < START_TIMEOUT {
+        sleep(STALL_POLL_INTERVAL).await;
+        let previous_bytes = std::mem::replace(&mut queued_bytes, queue.frames.get_queued_bytes());
+        if queued_bytes != previous_bytes || queued_bytes < MAX_QUEUED_BYTES {
+            last_change = Instant::now();
+        }
+    }
 }
 
 async fn wait_for_urgency(is_urgent: impl Fn() -> bool) {
@@ -165,6 +230,7 @@ async fn push_frames(
 #[cfg(test)]
 mod tests {
     use pagegate_protocol::Role;
+    use tokio::time::timeout;
 
     use super::*;
 
@@ -213,5 +279,32 @@ mod tests {
         assert!(start_slice(Pace::Urgent).await.is_ok());
         queue.frames.push(&vec![0; MAX_QUEUED_BYTES]);
         assert!(start_slice(Pace::Urgent).await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_waiting_slice_is_dropped_only_if_its_connection_takes_no_reply() {
+        let queue = ReplyQueue::new(Role::Host);
+        assert!(timeout(10 * START_TIMEOUT, wait_for_stall(&queue)).await.is_err());
+        queue.frames.push(&vec![0; MAX_QUEUED_BYTES]);
+        assert!(timeout(2 * START_TIMEOUT, wait_for_stall(&queue)).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_later_request_for_a_database_cancels_its_copy_on_that_connection() {
+        let transfers = Transfers::new(NonZeroU64::MIN);
+        let [first, other_connection, second] =
+            [(1, 5), (2, 6), (1, 7)].map(|(connection, token)| {
+                let (connection, database) = (ConnectionId(connection), DatabaseId::default());
+                TransferInfo { connection, database, token, pace: Pace::Repair, held_bytes: 0 }
+            });
+        transfers.add_slice(&first);
+        transfers.add_slice(&other_connection);
+        assert!(!transfers.is_superseded(&first));
+        transfers.add_slice(&second);
+        assert!(!transfers.is_superseded(&second));
+        transfers.remove_slice(&second);
+        assert!(transfers.is_superseded(&first));
+        [first, other_connection].iter().for_each(|info| transfers.remove_slice(info));
+        assert!(transfers.copies.lock().is_empty());
     }
 }

@@ -1,0 +1,242 @@
+//! The copies that a restarted replica requests from peers which are slow, pause, or have much to send.
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagegate_protocol::admin::ShardCondition;
+use pagegate_protocol::{
+    ClusterMap, DatabaseName, DigestAnswer, Generation, Head, Incarnations, ListPage, LogState,
+    LogSummary, NodeId, NodeInfo, PAGE_SIZE, Position, PullRequest, Reply, Request, Role, ShardId,
+    ShardSummary, Snapshot, Transfer, TransferSplitter, patch,
+};
+use pagegate_replication::replica::{
+    BasePages, Change, ConnectionId, Log, ReadTask, Replica, ReplicaOutput, TICK_INTERVAL,
+};
+
+const NONCE: u64 = 1 << 20;
+const PEERS: [NodeId; 2] = [NodeId(1), NodeId(2)];
+const SHARD: ShardId = ShardId(0);
+const SECOND: Duration = Duration::from_secs(1);
+const MIB: u64 = 1 << 20;
+
+struct Pull {
+    node: NodeId,
+    token: u64,
+    request: PullRequest,
+    splitter: TransferSplitter,
+}
+
+#[derive(Default)]
+struct Output {
+    pulls: Vec<Pull>,
+}
+
+impl ReplicaOutput for Output {
+    fn persist(&mut self, _: &Change) -> u64 {
+        0
+    }
+
+    fn send_reply(&mut self, _: ConnectionId, _: &Reply) {}
+
+    fn send_request(&mut self, node: NodeId, request: &Request) {
+        if let Request::Pull { token, request, .. } = *request {
+            let transfer = Transfer { snapshot: Some(Snapshot::default()), ..Transfer::default() };
+            self.pulls.push(Pull {
+                node,
+                token,
+                request,
+                splitter: TransferSplitter::new(transfer),
+            });
+        }
+    }
+
+    fn start_read(&mut self, _: ReadTask) {}
+
+    fn is_overloaded(&self) -> bool {
+        false
+    }
+}
+
+fn build_head(index: u64) -> Head {
+    let generation = Generation { epoch: 0, counter: 1, nonce: 1 };
+    Head { generation, position: Position { index, hash: index } }
+}
+
+fn build_summary(number: u64, file_size: u64) -> LogSummary {
+    let name: DatabaseName = format!("room/{number}").parse().unwrap();
+    let (database, head) = (name.to_id(), build_head(9));
+    LogSummary { database, promised: head.generation, head, file_size, durable_index: 9 }
+}
+
+/// Node 0, with its peers' messages in the hands of the test.
+struct Receiver {
+    replica: Replica,
+    output: Output,
+    now: Duration,
+}
+
+impl Receiver {
+    /// Restarts the node beside peers that have `logs`. It has earlier pages of those in `stored`.
+    fn start(logs: &[LogSummary], stored: &[LogSummary]) -> Self {
+        Self::start_with(logs, stored, BasePages::default())
+    }
+
+    fn start_with(logs: &[LogSummary], stored: &[LogSummary], pages: BasePages) -> Self {
+        let build_node =
+            |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
+        let map = Arc::new(ClusterMap::build((0..3).map(build_node).collect(), 1).unwrap());
+        let slot = map.get_config(SHARD).find_slot(NodeId(0)).unwrap();
+        let (mut replica, mut output) = (Replica::new(map, NodeId(0), NONCE), Output::default());
+        replica.set_repair_rate(NonZeroU64::MAX);
+        for log in stored {
+            let mut base = LogState::default();
+            (base.head, base.file_size) = (build_head(1), log.file_size);
+            let restored = Log::restore(log.promised, base, pages.clone(), Vec::new(), 1);
+            replica.restore_log(log.database, restored);
+        }
+        let (shard, token, now) = (SHARD, NONCE, Duration::ZERO);
+        let (mut incarnations, mut nonces) =
+            (Incarnations { config_epoch: 1, slots: [0; 4] }, [0; 4]);
+        for peer in PEERS {
+            replica.handle_link(peer, true, now, &mut output);
+            let reply = Reply::Probed { shard, token, is_complete: true, incarnations, nonces };
+            replica.handle_reply(peer, reply, now, &mut output);
+        }
+        (incarnations.slots[slot], nonces[slot]) = (1, NONCE);
+        for peer in PEERS {
+            let (loss_marker, has_lost_state, mut logs) = (0, false, logs.to_vec());
+            logs.sort_by_key(|log| log.database);
+            let summary = ShardSummary {
+                incarnations,
+                nonces,
+                loss_marker,
+                has_lost_state,
+                is_recovered: true,
+                logs,
+            };
+            let reply =
+                Reply::Summary { shard, token, summary, page: Some(ListPage::First), next: None };
+            replica.handle_reply(peer, reply, now, &mut output);
+        }
+        let mut receiver = Self { replica, output, now };
+        receiver.run_for(TICK_INTERVAL, None);
+        receiver
+    }
+
+    /// Ticks for `duration`. Each peer but `paused` replies to pings.
+    fn run_for(&mut self, duration: Duration, paused: Option<NodeId>) {
+        for _ in 0..duration.div_duration_f64(TICK_INTERVAL).round() as u32 {
+            self.now += TICK_INTERVAL;
+            for peer in PEERS.into_iter().filter(|peer| Some(*peer) != paused) {
+                self.replica.handle_reply(peer, Reply::MapVersion(1), self.now, &mut self.output);
+            }
+            self.replica.tick(self.now, &mut self.output);
+        }
+    }
+
+    /// Delivers a further page of the copy that `output.pulls[index]` requested.
+    fn deliver_part(&mut self, index: usize) {
+        let mut list = Vec::new();
+        patch::encode_difference(0, None, &[1; PAGE_SIZE], &mut list);
+        let Pull { node, token, ref mut splitter, .. } = self.output.pulls[index];
+        for part in splitter.take_parts(vec![list.into()], false) {
+            self.replica.handle_reply(
+                node,
+                Reply::Transfer { token, part },
+                self.now,
+                &mut self.output,
+            );
+        }
+    }
+
+    /// Reports `log` as a peer's comparison does.
+    fn compare_log(&mut self, log: LogSummary) {
+        let request = Request::Compare { shard: SHARD, config_epoch: 1, token: 1, logs: vec![log] };
+        let role = Role::Node(PEERS[0]);
+        self.replica.handle_request(ConnectionId(1), role, request, self.now, &mut self.output);
+    }
+}
+
+#[test]
+fn copies_that_a_slow_source_serves_in_turn_are_requested_once() {
+    let logs: Vec<_> = (0..40).map(|number| build_summary(number, MIB)).collect();
+    let mut receiver = Receiver::start(&logs, &logs);
+    assert_eq!(receiver.output.pulls.len(), 40);
+    // A turn takes 32 s, and neighbouring copies arrive in either order.
+    for index in (0..120).map(|step| (step % 40) ^ 1) {
+        receiver.deliver_part(index);
+        receiver.run_for(SECOND * 4 / 5, None);
+    }
+    assert_eq!(receiver.output.pulls.len(), 40);
+}
+
+#[test]
+fn a_lost_request_is_repeated_while_its_source_delivers_later_ones() {
+    let logs = [build_summary(0, MIB), build_summary(1, MIB)];
+    let mut receiver = Receiver::start(&logs, &logs);
+    for _ in 0..42 {
+        receiver.deliver_part(1);
+        receiver.run_for(SECOND / 2, None);
+    }
+    assert_eq!(receiver.output.pulls.len(), 3);
+}
+
+#[test]
+fn a_copy_that_a_pause_has_interrupted_outlasts_the_next_pause_and_cancels_its_predecessor() {
+    let mut receiver = Receiver::start(&[build_summary(0, 300 * MIB)], &[]);
+    for _ in 0..5 {
+        let index = receiver.output.pulls.len() - 1;
+        receiver.deliver_part(index);
+        receiver.run_for(SECOND, Some(receiver.output.pulls[index].node));
+    }
+    assert_eq!(receiver.output.pulls.len(), 2);
+    receiver.deliver_part(0);
+    let [first, _, cancellation] = &receiver.output.pulls[..] else { panic!("no cancellation") };
+    assert_eq!(cancellation.node, first.node);
+    assert!(cancellation.token > first.token);
+    assert!(cancellation.request.head.get_rank() > build_head(u64::MAX).get_rank());
+}
+
+#[test]
+fn partial_copies_of_an_unknown_size_count_as_whole_files() {
+    let logs: Vec<_> = (0..40).map(|number| build_summary(number, 64 * MIB)).collect();
+    assert_eq!(Receiver::start(&logs, &logs).output.pulls.len(), 2);
+}
+
+#[test]
+fn a_large_paced_copy_does_not_block_the_catch_up_of_another_database() {
+    let lagging = build_summary(1, MIB);
+    let mut receiver = Receiver::start(&[build_summary(0, 140 * MIB)], &[lagging]);
+    receiver.compare_log(lagging);
+    receiver.run_for(SECOND * 3 / 2, None);
+    let paces: Vec<_> = receiver.output.pulls.iter().map(|pull| pull.request.is_paced).collect();
+    assert_eq!(paces, [true, false]);
+}
+
+#[test]
+fn a_full_copy_for_a_recovered_replica_is_paced() {
+    let mut receiver = Receiver::start(&[], &[]);
+    receiver.compare_log(build_summary(0, 10 * MIB));
+    receiver.run_for(SECOND * 3 / 2, None);
+    assert!(receiver.output.pulls[0].request.is_paced);
+}
+
+#[test]
+fn migrated_pages_wait_for_a_peer_that_is_down_until_the_disk_is_declared_intact() {
+    let pages = BasePages { is_unconfirmed: true, ..BasePages::default() };
+    let Receiver { mut replica, mut output, now } =
+        Receiver::start_with(&[], &[build_summary(0, MIB)], pages);
+    replica.handle_link(PEERS[0], false, now, &mut output);
+    let compare_pages = |replica: &mut Replica, output: &mut Output, now| {
+        let (token, _) = replica.start_comparison(now).unwrap();
+        replica.handle_own_digest(token, Some(1), now, output);
+        let reply = Reply::PageDigest { token, answer: DigestAnswer::Damaged };
+        replica.handle_reply(PEERS[1], reply, now, output);
+        replica.list_incomplete_shards()
+    };
+    let expected = [(SHARD, ShardCondition::WaitingForPeers(vec![PEERS[0]]))];
+    assert_eq!(compare_pages(&mut replica, &mut output, now), expected);
+    assert_eq!(replica.declare_intact(now, &mut output), 1);
+    assert_eq!(compare_pages(&mut replica, &mut output, now + SECOND), []);
+}
