@@ -24,6 +24,7 @@ const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(24);
 /// The attempts that follow a rejection at once. Later ones back off, to let a rival finish.
 const IMMEDIATE_ATTEMPT_COUNT: u64 = 3;
+const MAX_BACKOFF_FACTOR: u64 = 12;
 /// What a backoff takes beyond its jitter, for the next tick and a round trip.
 const BACKOFF_MARGIN_MS: u64 = 100;
 /// How long an attempt waits for a quorum without the node whose log could not be copied.
@@ -389,7 +390,9 @@ impl Opener {
         }
         count_branch("open: retried with a higher generation");
         self.attempt += 1;
-        let jitter_ms = (self.generation.nonce >> 12).wrapping_mul(self.attempt) % 251;
+        // The range grows, so that any number of opens that replace each other finish in turn.
+        let range_ms = 251 * (self.attempt / IMMEDIATE_ATTEMPT_COUNT).clamp(1, MAX_BACKOFF_FACTOR);
+        let jitter_ms = (self.generation.nonce >> 12).wrapping_mul(self.attempt) % range_ms;
         // A rival that opens during the backoff has its clock, in milliseconds, as its counter. An
         // import outranks no rival.
         let is_delayed =

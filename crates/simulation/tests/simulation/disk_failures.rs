@@ -149,3 +149,25 @@ fn deleting_a_database_frees_the_disks_that_it_filled() {
     simulation.write_durably(other, Write::Fill(4));
     simulation.check_recovery();
 }
+
+/// Known issue: a restarted member cannot tell a commit that it has refused from one that it has lost.
+#[test]
+#[should_panic(expected = "the delete waits for disk space")]
+fn two_full_nodes_that_restart_can_delete_a_database_whose_last_commit_they_refused() {
+    let mut profile = Profile::default();
+    profile.storage.reserved_disk_bytes = 1 << 20;
+    let (mut simulation, session) = start_cluster_with(profile, 0);
+    [B, C].into_iter().for_each(|node| simulation.get_disk(node).limit_free_bytes(Some(128 << 10)));
+    simulation.run_for(Duration::from_millis(200));
+    simulation.send_write(session, Write::Append(14));
+    simulation.run_for(SETTLE_TIME);
+    simulation.crash_host(0);
+    for node in [B, C] {
+        simulation.stop_node(node, Termination::Crash);
+        simulation.start_node(node);
+    }
+    let delete = simulation.start_open(1, 0, OpenMode::Delete);
+    simulation.run_for(Duration::from_secs(20));
+    let state = &simulation.get_session(delete).state;
+    assert!(*state == SessionState::Closed, "the delete waits for disk space: {state:?}");
+}
