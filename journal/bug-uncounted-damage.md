@@ -12,4 +12,4 @@ the two counts apart, because the simulator's power losses tear roots, and its c
 **Cost.** A power loss that tears a root also raises `DiskDamage` once; the bytes do not tell the two apart. A running node rewrites these
 files without reading them, so it repairs such damage without counting it.
 
-**Test.** `a_start_counts_each_damaged_copy`.
+**Test.** `a_start_counts_each_damaged_copy`. The tests of one damaged manifest or catalog in `disk_faults` now wait for the count too.

@@ -147,8 +147,7 @@ async fn assert_repair(damage: Damage) {
     cluster.start_node(2).unwrap();
     run_under_load(&mut busy, async {
         let expected_damage_count = match damage {
-            Damage::OldCopy | Damage::Empty | Damage::LastFrame | Damage::Manifests([_]) => 0,
-            Damage::Catalogs("catalog-a" | "catalog-b") => 0,
+            Damage::OldCopy | Damage::Empty | Damage::LastFrame => 0,
             Damage::MisdirectedBlocks | Damage::MissingSegments => 6,
             _ => 1,
         };
