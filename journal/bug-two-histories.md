@@ -29,12 +29,17 @@ every higher marker makes the survivor, which has the only copy, discard it.
 - With a marker alone, an old disk after a total loss knew higher incarnations of its peers, and made both report lost state.
 - A lost peer with a higher marker was taken as proof of a pending acceptance. An empty disk adopts its peer's marker, so an old disk
   beside it kept its logs: 16 of 12,000 seeds lost a commit. A node that has not lost state now needs two lost peers, or no intact one with the marker.
+- Among the ordinary seeds, 2 of 8,000 had one lost member raise the marker late, after the other had recovered. The waiting survivor then took its own disk for an old one.
+  A process that has compared markers now takes part in any later acceptance, unless a peer has reconnected and the set of lost members has changed.
 
 **Cost.** `accept-loss` takes up to 5 s longer, until the survivor's next announcement. It waits for a learner that is down, until the controller
 aborts that move. An intact member that restarts within those seconds of a repeated `accept-loss` can take its own disk for an old one, and the
 shard then needs the command again. While a node of the previous release is in the shard, its old disks are not detected.
 
-**Not covered.** An old disk whose rollback no incarnation reveals counts as the survivor, if both other disks are damaged when it returns.
+**Not covered.** The model tester of the `operator1` report (find 3) followed the manual's way to start over, which deleted the start markers. The second founding has the identity and the
+marker of the first, so an old disk is still mixed with it. The manual now prescribes `cluster init`, whose nodes refuse the old directories. A founding time as the marker was rejected:
+three members that have lost their markers would then erase their intact disks. The expected failure is `an_old_disk_does_not_replace_the_history_of_members_that_lost_their_start_markers`.
+An old disk whose rollback no incarnation reveals counts as the survivor, if both other disks are damaged when it returns.
 
 **Tests.** `crates/simulation/tests/simulation/losses.rs`: before the fix, its scenarios failed with `durable write lost`, a contradiction or a
 fenced owner. The deliberate bugs `KeepAbandonedLogs` and `AcceptLossWithoutLearner` keep that shown.

@@ -10,7 +10,9 @@ use futures_util::future::join_all;
 use pagegate_controller::message::{ControllerStatus, OperatorRequest};
 use pagegate_controller::{CallError, call_controller};
 use pagegate_protocol::admin::{AdminReply, AdminRequest, Fault, NodeStatus};
-use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, Role};
+use pagegate_protocol::{
+    ClusterMap, DatabaseId, NodeId, NodeInfo, PullRequest, Reply, Request, Role,
+};
 use pagegate_transport::{ClusterConfig, Connector, RpcClient, fetch_status};
 
 use crate::cluster_status::{ClusterStatus, NodeAnswer};
@@ -163,6 +165,28 @@ impl AdminClient {
             Ok(count == 0 && pending_shards.is_empty())
         })
         .await
+    }
+
+    /// Returns whether the database `id` can be used. Its shard is also reported as unavailable if
+    /// only other databases have no intact copy.
+    pub async fn is_database_available(&self, status: &ClusterStatus, id: DatabaseId) -> bool {
+        let shard = self.get_map().get_shard(id);
+        if !status.unavailable_shard_ids.contains(&shard) {
+            return true;
+        } else if !status.damaged_shard_ids.contains(&shard) {
+            return false;
+        }
+        let start_copy = async |node: NodeId| {
+            let mut client =
+                RpcClient::connect(&self.status_connector, &self.get_node(node)?).await?;
+            let request = Request::Pull { database: id, token: 1, request: PullRequest::default() };
+            client.send(&request).await?;
+            anyhow::Ok(client.receive().await?)
+        };
+        let members = status.shards[shard.0 as usize];
+        let replies =
+            join_all(members.map(|node| tokio::time::timeout(STATUS_TIMEOUT, start_copy(node))));
+        replies.await.iter().filter(|it| matches!(it, Ok(Ok(Reply::Transfer { .. })))).count() >= 2
     }
 
     /// Sends `request` and sums the replies' shard counts. A node that fails does not prevent the

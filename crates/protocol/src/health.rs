@@ -20,6 +20,8 @@ pub struct ClusterHealth {
     pub under_replicated_shard_count: usize,
     /// The shards in which no quorum of members acknowledges commits and has every database.
     pub unavailable_shards: Vec<ShardId>,
+    /// Those of them that have a quorum for every database with an intact copy.
+    pub damaged_shards: Vec<ShardId>,
     /// Why stopping one node could stop a shard. `None` means that any one node may restart.
     pub not_ready_reason: Option<String>,
     /// The nodes that answered, but that hosts or peers report as silent, each with that report.
@@ -54,15 +56,19 @@ impl ClusterHealth {
                 !status.is_refusing_writes
                     && !status.is_disk_stalled()
                     && !silent_for_hosts.contains(*node)
-                    && find_condition(status, shard).is_none_or(|condition| {
-                        condition.is_voting()
-                            && !matches!(condition, ShardCondition::NoIntactCopy(_))
-                    })
+                    && find_condition(status, shard).is_none_or(ShardCondition::is_voting)
             };
-            let has_quorum =
-                |set: [NodeId; REPLICA_COUNT]| set.iter().filter(is_voting).count() >= QUORUM_SIZE;
-            if !config.iter_member_sets().all(has_quorum) {
+            let is_intact = |node: &&NodeId| {
+                let condition = get_status(**node).ok().and_then(|it| find_condition(it, shard));
+                is_voting(node) && !matches!(condition, Some(ShardCondition::NoIntactCopy(_)))
+            };
+            let has_quorum = |is_counted: &dyn Fn(&&NodeId) -> bool| {
+                let mut sets = config.iter_member_sets();
+                sets.all(|set| set.iter().filter(is_counted).count() >= QUORUM_SIZE)
+            };
+            if !has_quorum(&is_intact) {
                 health.unavailable_shards.push(shard);
+                health.damaged_shards.extend(has_quorum(&is_voting).then_some(shard));
             }
             let own_problem = config.members.into_iter().find_map(|node| match get_status(node) {
                 Ok(status) => find_problem(node, status, shard),

@@ -24,6 +24,9 @@ pub struct ClusterStatus {
     /// The number of shards in which no quorum of members acknowledges commits.
     pub unavailable_shards: usize,
     pub unavailable_shard_ids: Vec<ShardId>,
+    /// Those of them that are unavailable only for the databases without an intact copy.
+    #[serde(skip)]
+    pub damaged_shard_ids: Vec<ShardId>,
     /// Why stopping one node could stop a shard.
     pub not_ready_reason: Option<String>,
     /// What the operator can do about shards that wait for an unreachable node.
@@ -133,6 +136,7 @@ impl ClusterStatus {
             under_replicated_shards: health.under_replicated_shard_count,
             unavailable_shards: health.unavailable_shards.len(),
             unavailable_shard_ids: health.unavailable_shards,
+            damaged_shard_ids: health.damaged_shards,
             not_ready_reason: divergence.or(health.not_ready_reason),
             next_step: find_next_step(&nodes),
             waiting_shards: nodes.iter().flat_map(group_waiting_shards).collect(),

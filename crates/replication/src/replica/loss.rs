@@ -25,6 +25,8 @@ pub(super) type Summaries = BTreeMap<NodeId, ShardSummary>;
 pub(super) struct LossState {
     /// The nodes that had lost state when this node's marker was last found current.
     checked_lost_nodes: Option<Vec<NodeId>>,
+    /// Whether a peer has connected since then, and so may have another disk.
+    has_new_peer: bool,
     /// Once the operator has accepted the loss, the lowest marker of the new history.
     min_marker: Option<u32>,
     /// Whether this node has taken part in raising the marker since its last merge.
@@ -46,6 +48,7 @@ impl LossState {
 
     pub fn record_merge(&mut self) {
         (self.checked_lost_nodes, self.is_marker_raised) = (Some(Vec::new()), false);
+        self.has_new_peer = false;
     }
 
     pub fn record_recovery(&mut self) {
@@ -54,6 +57,14 @@ impl LossState {
 }
 
 impl Shard {
+    /// Records a new connection to `peer`, whose earlier summary may be of another disk.
+    pub fn record_connection(&mut self, peer: NodeId) {
+        if self.get_vote().is_none() && self.record.config.contains(peer) {
+            self.summaries.remove(&peer);
+            self.loss.has_new_peer = self.loss.checked_lost_nodes.is_some();
+        }
+    }
+
     /// Adopts a higher `loss_marker` as a node that takes part in its acceptance.
     pub fn raise_marker(&mut self, loss_marker: u32, output: &mut impl ReplicaOutput) {
         if loss_marker > self.record.loss_marker {
@@ -107,7 +118,11 @@ impl Replica {
         let has_lost_peer = !lost_nodes.is_empty();
         lost_nodes.extend(record.has_lost_state.then_some(self.node));
 
-        if has_lost_peer && shard.loss.checked_lost_nodes.as_ref() == Some(&lost_nodes) {
+        // No acceptance ends without this node, so only another disk can bring a finished one.
+        let is_same_loss = shard.loss.checked_lost_nodes.as_ref().is_some_and(|checked| {
+            has_lost_peer && (!shard.loss.has_new_peer || *checked == lost_nodes)
+        });
+        if is_same_loss {
             shard.raise_marker(loss_marker, output);
         } else if loss_marker > record.loss_marker
             && !shard.is_acceptance_pending(summaries)
@@ -139,7 +154,7 @@ impl Replica {
             });
         }
         shard.write_record(ShardRecord { loss_marker, ..shard.record }, output);
-        shard.loss.checked_lost_nodes = Some(lost_nodes);
+        (shard.loss.checked_lost_nodes, shard.loss.has_new_peer) = (Some(lost_nodes), false);
         true
     }
 

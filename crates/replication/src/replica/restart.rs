@@ -393,7 +393,8 @@ impl Replica {
         self.last_heard.insert(node, now);
         self.pulls.sources.record_reply(node);
         self.request_map(node, output);
-        for shard in self.shards.values() {
+        for shard in self.shards.values_mut() {
+            shard.record_connection(node);
             shard.poll_peers(self.start_token, |peer| *peer == node, output);
         }
     }

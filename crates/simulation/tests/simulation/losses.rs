@@ -182,6 +182,18 @@ pub fn two_old_disks_wait_for_the_operator_and_then_yield_to_the_third() {
     }
 }
 
+/// Known issue: three members that lose their start markers with their disks look like founders.
+#[test]
+#[should_panic(expected = "durable write lost")]
+fn an_old_disk_does_not_replace_the_history_of_members_that_lost_their_start_markers() {
+    let (mut simulation, _) = start_cluster_with(Profile::default(), 0);
+    simulation.crash_host(0);
+    let [disk, ..] = [A, B, C].map(|node| swap_disk(&mut simulation, node, None));
+    let session = commit_after_loss(&mut simulation, 2);
+    swap_disk(&mut simulation, A, Some(disk));
+    check_commits_after_loss(simulation, session);
+}
+
 /// Returns a cluster in which only the learner D has the returned commit, and A and B have lost it.
 fn lose_staying_members(restarts_learner: bool) -> (Simulation, u64) {
     let profile = Profile { spare_node_count: 1, ..build_profile() };

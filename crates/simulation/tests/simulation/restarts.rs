@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pagegate_protocol::NodeId;
 use pagegate_protocol::admin::ShardCondition;
+use pagegate_protocol::health::ClusterHealth;
 use pagegate_replication::client::{OpenError, OpenMode};
 use pagegate_simulation::Endpoint::{Host, Node};
 use pagegate_simulation::{LinkMode, Profile, SessionState, Simulation, Termination, Write};
@@ -98,6 +99,20 @@ pub fn a_node_does_not_vote_between_its_summaries_and_its_copy() {
     simulation.wait_for_session(open);
     assert_eq!(simulation.get_session(open).flushed, sequence);
     simulation.check_recovery();
+}
+
+/// Known issue: a status does not tell a recovery from a lag.
+#[test]
+#[should_panic(expected = "the shard is reported as available")]
+fn a_shard_is_unavailable_while_its_second_member_copies_a_database() {
+    let (mut simulation, _) = start_cluster();
+    simulation.replace_disk(B, None);
+    simulation.start_node(B);
+    hold_copies(&mut simulation, B);
+    let get_status = |node: usize| simulation.get_status(node).ok_or_else(String::new);
+    let statuses = [B, C].map(|node| (NodeId(node as u32), get_status(node))).into();
+    let health = ClusterHealth::from_statuses(simulation.get_map(), &statuses, |_, _, _| true);
+    assert!(!health.unavailable_shards.is_empty(), "the shard is reported as available");
 }
 
 #[test]

@@ -24,6 +24,15 @@ fn late_reports_of_injected_damage_are_explained() {
     }
 }
 
+/// In each, a lost member raises the loss marker again after the other one has recovered.
+#[test]
+fn a_late_acceptance_does_not_make_the_survivor_report_lost_state() {
+    for seed in [2172, 5858] {
+        let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
+        assert!(report.failures.is_empty(), "{report}");
+    }
+}
+
 #[test]
 fn a_seed_determines_every_frame_and_branch() {
     let options = RunOptions::default();

@@ -294,7 +294,8 @@ mod tests {
         let transfers = Transfers::new(NonZeroU64::MIN);
         let [first, other_connection, second] =
             [(1, 5), (2, 6), (1, 7)].map(|(connection, token)| {
-                let (connection, database) = (ConnectionId(connection), DatabaseId::from_bytes([0; 16]));
+                let (connection, database) =
+                    (ConnectionId(connection), DatabaseId::from_bytes([0; 16]));
                 TransferInfo { connection, database, token, pace: Pace::Repair, held_bytes: 0 }
             });
         transfers.add_slice(&first);

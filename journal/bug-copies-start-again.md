@@ -1,0 +1,23 @@
+# Copies between nodes timed out and started again for ever
+
+**Found by** the model testers of the `replication` report (find 4), the `leads` report (find 4) and the `core1` report (finds 2, 5 and 6).
+
+**How it showed.** Behind a link of 40 Mbit/s, a returning node received three times its 40 databases and completed none. A copy of 300 MB started again at each pause of
+1 s of its source. A returning node held 800 MiB of partial copies. One slow move blocked the few records that another shard's commits waited for. Full
+copies after a partition ignored `repair_mib_per_s`.
+
+**Causes.** The source serves copies in turn, and both sides gave up a copy whose turn took 20 or 30 s. A silent source always lost its copy, and kept sending it.
+A partial copy counted as 2 MiB whatever its size. All copies shared one budget.
+
+**Fix.**
+- A copy times out only 20 s after its source has delivered one that was requested later, or when the source delivers nothing. The source drops waiting
+  slices only if the connection takes no reply for 30 s.
+- The first interruption still moves a copy at once. After that it waits 2 s for its next part, and twice as long each further time.
+- A source serves only the newest request for a database on a connection. A receiver cancels an abandoned copy with a request for nothing, which the previous release answers harmlessly.
+- A partial copy counts as the size of its file, until recent ones have given an estimate.
+- Paced copies have a budget of their own, and every full copy of a known size is paced.
+
+**Cost.** A catch-up of large databases starts with few copies for one round trip. If two sources fail in turn during one copy, commits that wait for it wait
+2 s longer. A node can hold two budgets of copies. The estimate is no bound: 64 large copies can follow a series of small ones.
+
+**Tests.** `crates/replication/tests/copies.rs` drives a replica against slow and pausing sources, and `store/src/server/transfers.rs` tests the source's side. All five scripts pass.

@@ -1,0 +1,32 @@
+# `status` and `declare-intact` reported success while databases were unavailable
+
+**Found by** the model testers of the `replication` report (finds 7 and 12) and the `operator` report (finds 8 and 17). The misleading
+`no reply reaches a host` was seen in a chaos run (`chaos.md`).
+
+**How it showed.** A node was lost after it had sent its summary, or just after an upgrade. `declare-intact` printed `every shard is available`, opens failed, and `status`
+advised emptying the two good disks. `status NAME` exited with 0 for a database that was damaged on every member. After a copy took over a node's address,
+a host kept its connection to the original, and the next failure stopped its generation.
+
+**Causes.** `declare-intact` skipped a shard that already voted on some databases. A member without an intact copy counted as voting. The peers drop the
+announcements of a process that has lost its address, so it never learned that its votes no longer counted.
+
+**Fix.**
+- `declare-intact` also applies to a recovering shard, and to one with unconfirmed pages. An intact disk has forgotten no vote.
+- A member that lacks a log or a digest while a peer is unreachable reports that it waits for that peer, so `status` names `declare-intact`.
+- A member without an intact copy does not count towards a shard's availability. No message advises erasing a disk.
+- `declare-intact` and `accept-loss` return only once each shard has had two complete replicas.
+- Every 2 s a node probes the peers of one shard. If they know a higher incarnation, it closes its accepted connections, and their clients reach the address's process.
+- A host's report about a node that is catching up says that the catch-up may explain it.
+
+**Cost.** The recovery commands last as long as the copies. One database that is damaged on two members makes its shard count as unavailable, also in the metric.
+No message changed its encoding.
+
+**Not fixed.** While a restarted member copies a database and no two others have it complete, `status` shows `catching up` and exits with 0, although that database waits for the copy.
+A node reports lag and recovery as one condition, and a new one would make the previous release discard its status during a rolling upgrade.
+The expected failure is `a_shard_is_unavailable_while_its_second_member_copies_a_database`.
+
+**Tests.** `a_disk_that_is_declared_intact_gives_up_a_record_of_a_peer_that_was_lost_after_its_summary`,
+`migrated_pages_wait_for_a_peer_that_is_down_until_the_disk_is_declared_intact`, `status_fails_for_a_database_that_no_member_has_intact` and
+`host_leaves_a_running_process_whose_address_leads_to_a_copy`. `shard_is_unavailable_only_if_two_replicas_do_not_vote` had required the wrong answer for two members without a copy.
+
+The scripts pass. That of operator 8 took an unavailable shard for a failure of its harness. Its adapted copy requires that report, and still fails on the previous release.
