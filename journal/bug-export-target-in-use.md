@@ -24,6 +24,9 @@ A dropped export removes its temporary file at once, and the command drops it at
 | Tell the two kinds of reader apart | An idle SQLite connection holds no lock. Its file position is 0, like that of a copy by `pread`, `mmap` or `sendfile`. |
 | Refuse wherever a lease is not granted | NFS and SMB refuse it for reasons of their own, so no backup could be repeated there. On those, and on a volume with one fixed owner, only SQLite's locks are checked. |
 
+**A regression.** The model tester of the `operator2` report (find 4) showed that root without `CAP_LEASE`, as in a container, took another user's file for one of a volume with a fixed owner, because it compared the owner after its own
+`chown`. It now compares with a new file. Only the tester's script, which needs root, shows that.
+
 **Cost.** A program can no longer keep the target open across exports, and a backup fails for a file that an upload holds for over 5 s. An unprivileged export refuses another user's file.
 
 **Tests.** `export_refuses_a_target_that_a_reader_or_a_copy_has_open`, `export_refuses_a_target_that_this_process_has_open_and_keeps_its_lock` and

@@ -10,6 +10,9 @@ scan of `dbstat` replaced it, which finds only pages that cannot be decoded.
 declares each b-tree as a table of one column, and the same check runs on those. Registering the library's functions, as suggested, would have left the application's own.
 That also admits a schema that parses only with the application's overload of a built-in function.
 
-**Cost.** A flipped bit that violates `NOT NULL` or a full-text index is no longer found. Without the schema, the entries of an index are not counted.
+**A regression.** The model tester of the `operator2` report (finds 3 and 5) showed that the key order of a `WITHOUT ROWID` table had become a report about values, and that applying a WAL still parsed the schema.
+The check now reads every report and counts that one, unless the table names a collation.
+
+**Cost.** A flipped bit that violates `NOT NULL` or a full-text index is no longer found. Without the schema, the entries of an index are not counted, nor the keys of such a table compared.
 
 **Tests.** `intact_file_is_accepted_and_any_overwritten_leaf_is_found_with_each_schema` and `damaged_schema_text_is_found`. Both scripts pass.

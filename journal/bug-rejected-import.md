@@ -7,6 +7,9 @@
 **Fix.** `AlreadyExists` needs a durable head, as an export finds it. The import queries after its wait, opens with the lowest generation above the promises that it saw, and queries again if it is
 rejected, so a rival's create outranks it. Letting the open decide, as suggested, would fence a busy owner. A conditional `Prepare` would change the wire and leave the race.
 
+**A regression.** The model tester of the `operator2` report (find 6) showed that an abandoned promise on the slowest replica then fenced every import, since the query saw only two replies. The wait for the
+members now collects all promises: `import_outranks_an_abandoned_promise_of_the_slowest_replica`. An import that sees a promise without a start record first gives that open 1 s to finish; a slower one can still be fenced.
+
 **Cost.** One more round trip for each import. While the last record of an earlier import is undecided, an import waits, or fails as unavailable.
 
 **Tests.** `import_that_reached_one_replica_does_not_make_its_name_exist` and `import_that_loses_to_a_create_leaves_its_owner_running`. Both scripts pass.

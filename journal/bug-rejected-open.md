@@ -9,6 +9,9 @@ a prefetch found turns out to be absent, the outcome is unknown too.
 
 **Failed attempt.** Reporting an unknown outcome only after the opener had adopted a log left 24 of 300 names raised: the opener finishes on two replies, and never sees the third replica's promise.
 
+**A regression.** The model tester of the `operator2` report (find 1) showed that a delete which met the create in the old epoch succeeded without storing its own. It now stores it afterwards:
+`delete_beside_a_create_stores_its_epoch`.
+
 **Cost.** One more round trip for a delete with an epoch, and for an open with an epoch that neither may create nor follows a prefetch.
 
 **Test.** `rejected_open_neither_creates_the_database_nor_raises_its_epoch`. The tester's script passes.

@@ -11,6 +11,9 @@
 
 **Wrong guesses.** The last rule alone, and then the last two, passed `host` 7c and left `rust` 8 at 23 s. Without the first, a large commit that is admitted beside quiet databases leaves no space for a busy one until it is flushed.
 
+**A regression.** The model tester of the `operator2` report (find 2) showed that in an outage the space of stopped generations counted as progress, so the last waiter failed after 15 timeouts.
+A running generation must now have returned space too: `space_of_a_stopped_generation_is_no_progress`.
+
 **Cost.** With default settings, the granule is 8 KiB instead of 16 at 2,000 databases. A commit above thirteen sixteenths of the backlog can take part of the quiet databases' reserve.
 
 **Tests.** `commits_wait_beyond_the_timeout_in_a_backlog_that_drains`, `a_read_that_waits_for_earlier_ones_beyond_the_timeout_succeeds`,

@@ -51,6 +51,8 @@ struct HostState {
     peak_bytes: usize,
     queued_bytes: usize,
     served_waiter_count: u64,
+    /// The number of times that [`Account::release`] has returned budget.
+    flush_count: u64,
     /// First-in, first-out for each [`Priority`].
     waiters: [VecDeque<(usize, oneshot::Sender<Grant>)>; 2],
 }
@@ -69,7 +71,7 @@ struct Grant {
 
 impl Drop for Grant {
     fn drop(&mut self) {
-        self.host.release(self.bytes);
+        self.host.release(self.bytes, false);
     }
 }
 
@@ -126,17 +128,19 @@ impl HostBacklog {
         self.serve_waiters(state);
     }
 
-    /// Returns a function that tells whether the waiters have advanced since its previous call: one
-    /// was served, or the backlog is smaller than it was.
+    /// Returns a function that tells whether the waiters have advanced since its previous call: a
+    /// running generation has returned space, and a waiter was served or the backlog has shrunk.
+    /// The space of a generation that stops is no progress of the store.
     pub fn observe_progress(&self) -> impl FnMut() -> bool + Send {
         let get_position = || {
             let state = self.state.lock();
-            (state.served_waiter_count, Reverse(state.used_bytes))
+            (state.flush_count, (state.served_waiter_count, Reverse(state.used_bytes)))
         };
         let mut previous_position = get_position();
         move || {
             let position = get_position();
-            position > std::mem::replace(&mut previous_position, position)
+            let previous = std::mem::replace(&mut previous_position, position);
+            position.0 > previous.0 && position.1 > previous.1
         }
     }
 
@@ -211,9 +215,10 @@ impl HostBacklog {
         receiver.await.expect("a waiter is removed only when it is served or cancelled")
     }
 
-    fn release(self: &Arc<Self>, bytes: usize) {
+    fn release(self: &Arc<Self>, bytes: usize, is_flush: bool) {
         if bytes > 0 {
             let mut state = self.state.lock();
+            state.flush_count += u64::from(is_flush);
             state.used_bytes -= bytes;
             self.serve_waiters(state);
         }
@@ -383,7 +388,8 @@ impl Account {
         state.granted_bytes -= returned_bytes;
         self.update_quiet_bytes(&mut state);
         drop(state);
-        self.host.release(returned_bytes);
+        // Only `release` keeps a granule.
+        self.host.release(returned_bytes, kept_bytes > 0);
     }
 }
 

@@ -11,7 +11,7 @@ use pagegate_replication::client::{OpenMode, OpenRequest, Opened};
 
 use crate::error::Error;
 use crate::flusher_thread::{FlusherThread, Writer};
-use crate::query::query_existence;
+use crate::query::{Existence, query_existence};
 use crate::store_client::StoreClient;
 
 /// As [`FlusherThread::open`]. `deadline` is set if the call has already used part of its timeout.
@@ -31,7 +31,7 @@ pub(crate) async fn open_in_epoch(
     if request.copy.is_none() {
         let end_time = deadline.unwrap_or_else(|| Instant::now() + store.config.open_timeout);
         let query = query_existence(store, flusher, &request.name);
-        let (may_exist, promised) = apply_deadline(store, deadline, query).await?;
+        let Existence { may_exist, promised, .. } = apply_deadline(store, deadline, query).await?;
         deadline = Some(end_time);
         if epoch <= promised.epoch {
             return open(request, deadline).await;
@@ -42,7 +42,17 @@ pub(crate) async fn open_in_epoch(
                 // A rival has created it meanwhile.
                 Err(Error::StaleEpoch { .. }) => {}
                 Ok(_) if request.mode == OpenMode::Existing => {}
-                result => return result,
+                // The delete has succeeded in the old epoch. An import's start record, which leaves
+                // the database absent, stores the new one.
+                Ok(deleted) => {
+                    drop(deleted);
+                    let import = OpenRequest { mode: OpenMode::Import, ..request.clone() };
+                    match open(import, deadline).await {
+                        Err(Error::AlreadyExists(_)) => {}
+                        result => return result,
+                    }
+                }
+                Err(error) => return Err(error),
             }
         }
     }

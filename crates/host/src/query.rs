@@ -102,17 +102,29 @@ pub(crate) async fn query_latest_state(
     .await
 }
 
-/// Returns whether `name` exists in the state of [`query_latest_state`], and the highest generation
-/// that a replica of that quorum has promised.
+/// What a quorum knows of a name.
+pub(crate) struct Existence {
+    /// Whether it exists in the state of [`query_latest_state`].
+    pub may_exist: bool,
+    /// The generation of that state, and the highest that a replica has promised.
+    pub generation: Generation,
+    pub promised: Generation,
+}
+
 pub(crate) async fn query_existence(
     store: &StoreClient,
     flusher: &Arc<FlusherThread>,
     name: &DatabaseName,
-) -> Result<(bool, Generation), Error> {
+) -> Result<Existence, Error> {
     query_database(store, flusher, name, |votes, _| {
         let states = votes.iter_quorums().next()?.map(|(_, state)| state);
         let latest = states.iter().max_by_key(|state| state.log.head.get_rank())?;
-        Some((latest.log.exists, states.iter().map(|state| state.promised).max()?))
+        let promised = states.iter().map(|state| state.promised).max()?;
+        Some(Existence {
+            may_exist: latest.log.exists,
+            generation: latest.log.head.generation,
+            promised,
+        })
     })
     .await
 }

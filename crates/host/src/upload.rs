@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use pagegate_protocol::{DatabaseName, PAGE_SIZE, Request, patch};
+use pagegate_protocol::{DatabaseName, Generation, PAGE_SIZE, Request, patch};
 use pagegate_replication::client::{
     OpenMode, OpenRequest, Opened, StopReason, compute_commit_charge,
 };
+use pagegate_replication::export::ReplicaState;
 
 use crate::cache::LocalPages;
 use crate::download::query_existing_state;
@@ -21,6 +22,9 @@ use crate::ticket::Ticket;
 
 /// The longest wait of an import for a member that is connected but does not answer.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long an import waits for a rival's open whose promise it has seen.
+const RIVAL_OPEN_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct EncodedFile {
     file_size: u64,
@@ -44,8 +48,8 @@ pub(crate) async fn upload_database(
     store.create_account().check_size(charge)?;
 
     let flusher = store.select_flusher();
-    wait_for_members(store, flusher, &name).await;
-    let (writer, opened) = open_absent_database(store, flusher, &name).await?;
+    let promised = wait_for_members(store, flusher, &name).await;
+    let (writer, opened) = open_absent_database(store, flusher, &name, promised).await?;
     let reservation = writer.account.reserve(charge);
     if store.wait_for_backlog(reservation).await.is_none() {
         store.backlog.refusal_count.fetch_add(1, Relaxed);
@@ -66,23 +70,32 @@ pub(crate) async fn upload_database(
 }
 
 /// Starts the generation of an import, without fencing an owner of `name`. That generation is the
-/// lowest above the promises that a query has seen, so a rival that creates the database later
+/// lowest above `promised` and the promises that a query sees, so a rival that creates the database later
 /// outranks it.
 async fn open_absent_database(
     store: &StoreClient,
     flusher: &Arc<FlusherThread>,
     name: &DatabaseName,
+    mut promised: Generation,
 ) -> Result<(Writer, Box<Opened>), Error> {
     let deadline = Instant::now() + store.config.open_timeout;
+    let mut has_waited = false;
     loop {
-        let (may_exist, promised) = query_existence(store, flusher, name).await?;
+        let existence = query_existence(store, flusher, name).await?;
+        promised = promised.max(existence.promised);
         // The latest log may end in the last record of an import that is later lost.
-        if may_exist {
+        if existence.may_exist {
             match query_existing_state(store, name).await {
                 Ok(_) => return Err(Error::AlreadyExists(name.clone())),
                 Err(Error::NotFound(_)) => {}
                 Err(error) => return Err(error),
             }
+        }
+        // That open may be in flight, and would complete before this one's promises.
+        if promised > existence.generation && !std::mem::replace(&mut has_waited, true) {
+            let _ =
+                store.runtime.apply_timeout(RIVAL_OPEN_TIMEOUT, std::future::pending::<()>()).await;
+            continue;
         }
         let request = OpenRequest {
             epoch: Some(promised.epoch),
@@ -101,7 +114,13 @@ async fn open_absent_database(
 ///
 /// An import completes at two acknowledgements. Without this wait, a series of imports would build a
 /// queue in front of the slowest member, and every open that needs that node would wait behind it.
-async fn wait_for_members(store: &StoreClient, flusher: &Arc<FlusherThread>, name: &DatabaseName) {
+/// Returns the highest promise of those members, since that of the slowest would stop the import too.
+async fn wait_for_members(
+    store: &StoreClient,
+    flusher: &Arc<FlusherThread>,
+    name: &DatabaseName,
+) -> Generation {
+    let mut promised = Generation::default();
     let (mut maps, database) = (store.cluster.subscribe(), name.to_id());
     let map = maps.borrow().clone();
     let shard = map.get_shard(database);
@@ -116,13 +135,16 @@ async fn wait_for_members(store: &StoreClient, flusher: &Arc<FlusherThread>, nam
     }
     let receive_replies = async {
         loop {
-            let id = tokio::select! {
-                Ok((id, _)) = exchange.receive() => id,
+            let (id, reply) = tokio::select! {
+                Ok(received) = exchange.receive() => received,
                 () = store.cluster.wait_until_down(&pending_ids) => return,
                 // A node does not answer a request of an earlier epoch.
                 _ = maps.wait_for(|map| map.get_config(shard) != config) => return,
             };
             pending_ids.remove(&id);
+            if let Some((state, _)) = ReplicaState::from_reply(reply) {
+                promised = promised.max(state.promised);
+            }
         }
     };
     drop(
@@ -131,6 +153,7 @@ async fn wait_for_members(store: &StoreClient, flusher: &Arc<FlusherThread>, nam
             .apply_timeout(MEMBER_TIMEOUT.min(store.config.open_timeout), receive_replies)
             .await,
     );
+    promised
 }
 
 fn encode_image(mut image: Vec<u8>, mut local: LocalPages) -> EncodedFile {

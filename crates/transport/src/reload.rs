@@ -25,6 +25,11 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 /// It is far above the time for which a busy machine delays a thread.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// After this many slow reads in a row, the mount is slow and not the machine busy. No thread then
+/// blocks for a read.
+const MAX_SLOW_READ_COUNT: u32 = 2;
+const SLOW_READ_DURATION: Duration = Duration::from_millis(20);
+
 type BuildConfig<T> = fn(&Credential) -> Result<T, rustls::Error>;
 
 /// The TLS configuration of the latest usable contents of a credential file.
@@ -46,6 +51,7 @@ struct Reads {
     /// The start of the read in progress.
     start: Option<Instant>,
     ended_count: u64,
+    consecutive_slow_count: u32,
     /// The `ended_count` that the latest caller waits for.
     requested_count: u64,
 }
@@ -95,7 +101,9 @@ impl<T: Send + Sync + 'static> ReloadingConfig<T> {
 
     pub fn get_expiry(self: &Arc<Self>) -> SystemTime {
         let (count, deadline) = self.request_read();
-        let is_pending = |reads: &mut Reads| reads.ended_count < count;
+        let is_pending = |reads: &mut Reads| {
+            reads.ended_count < count && reads.consecutive_slow_count < MAX_SLOW_READ_COUNT
+        };
         self.read_ended.wait_while_until(&mut self.reads.lock(), is_pending, deadline);
         self.state.lock().expiry
     }
@@ -145,8 +153,12 @@ impl<T: Send + Sync + 'static> ReloadingConfig<T> {
     }
 
     fn run_read(self: &Arc<Self>) {
-        let event = self.adopt_contents(std::fs::read(&self.path));
+        let start_time = Instant::now();
+        let contents = std::fs::read(&self.path);
+        let is_slow = start_time.elapsed() >= SLOW_READ_DURATION;
+        let event = self.adopt_contents(contents);
         let mut reads = self.reads.lock();
+        reads.consecutive_slow_count = if is_slow { reads.consecutive_slow_count + 1 } else { 0 };
         (reads.start, reads.ended_count) = (None, reads.ended_count + 1);
         if reads.ended_count < reads.requested_count {
             self.start_read(&mut reads);
@@ -235,16 +247,22 @@ mod tests {
     use super::*;
     use crate::credentials::Authority;
 
-    #[test]
-    fn expiry_after_a_renewal_does_not_come_from_an_earlier_read() {
-        let directory = tempfile::tempdir().unwrap();
-        let [ca_path, path] = ["ca.pem", "host.pem"].map(|name| directory.path().join(name));
+    /// Returns a configuration whose callers never time out.
+    fn create_config(directory: &std::path::Path) -> (Authority, Arc<ReloadingConfig<()>>) {
+        let [ca_path, path] = ["ca.pem", "host.pem"].map(|name| directory.join(name));
         let authority = Authority::generate().unwrap();
         authority.write_certificate(&ca_path).unwrap();
         authority.write_credential(Role::Host, &path).unwrap();
         let credential = Credential::load(&ca_path, &path, Role::Host).unwrap();
         let config = ReloadingConfig::new(&credential, |_| Ok(())).unwrap();
-        let config = Arc::new(ReloadingConfig { read_timeout: WARNING_INTERVAL, ..config });
+        (authority, Arc::new(ReloadingConfig { read_timeout: WARNING_INTERVAL, ..config }))
+    }
+
+    #[test]
+    fn expiry_after_a_renewal_does_not_come_from_an_earlier_read() {
+        let directory = tempfile::tempdir().unwrap();
+        let (authority, config) = create_config(directory.path());
+        let path = config.path.clone();
         let (old_expiry, old_contents) = (config.get_expiry(), std::fs::read(&path).unwrap());
 
         std::fs::remove_file(&path).unwrap();
@@ -263,5 +281,24 @@ mod tests {
             drop(earlier_read);
             assert!(expiry.join().unwrap() < old_expiry);
         });
+    }
+
+    #[test]
+    fn no_thread_blocks_for_a_mount_that_is_always_slow() {
+        let directory = tempfile::tempdir().unwrap();
+        let (_, config) = create_config(directory.path());
+        let (expiry, path) = (config.get_expiry(), &config.path);
+        std::fs::remove_file(path).unwrap();
+        mkfifoat(CWD, path, Mode::RUSR | Mode::WUSR).unwrap();
+        for _ in 0..MAX_SLOW_READ_COUNT {
+            let (count, _) = config.request_read();
+            let writer = std::fs::File::options().write(true).open(path).unwrap();
+            std::thread::sleep(SLOW_READ_DURATION);
+            drop(writer);
+            config.read_ended.wait_while(&mut config.reads.lock(), |it| it.ended_count < count);
+        }
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send(config.get_expiry()));
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(120)), Ok(expiry));
     }
 }

@@ -431,3 +431,32 @@ async fn import_that_reached_one_replica_does_not_make_its_name_exist() {
     let result = host.import(&path, &format!("room-{round}")).await;
     assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_outranks_an_abandoned_promise_of_the_slowest_replica() {
+    let cluster = TestCluster::start().await;
+    let path = cluster.get_scratch_path("source.db");
+    drop(create_source(&path, "PRAGMA page_size = 4096"));
+    let creator = cluster.connect_host_with(|it| it.open_timeout = Duration::from_secs(2)).await;
+    for index in 0..2 {
+        let fault = Fault::Partition { hosts: true, nodes: Vec::new(), duration: UNTIL_CLEARED };
+        cluster.inject_fault(Some(index), fault).await;
+    }
+    assert!(matches!(creator.open_or_create("room").await, Err(Error::Unavailable(_))));
+    drop(creator);
+    cluster.inject_fault(None, Fault::Clear).await;
+    cluster.inject_fault(None, Fault::SetLatency("40ms".parse().unwrap())).await;
+    cluster.inject_fault(Some(2), Fault::SetLatency("100ms".parse().unwrap())).await;
+    cluster.connect_host().await.import(&path, "room").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn source_with_a_wal_is_imported_if_its_schema_needs_an_overloaded_function() {
+    let cluster = TestCluster::start().await;
+    let path = cluster.get_scratch_path("source.db");
+    let source = create_source(&path, "PRAGMA journal_mode = WAL");
+    let sql = "CREATE INDEX i ON item (abs(id)); PRAGMA writable_schema = ON;
+               UPDATE sqlite_schema SET sql = replace(sql, 'abs', 'rank') WHERE name = 'i'";
+    source.execute_batch(sql).unwrap();
+    cluster.connect_host().await.import(&path, "room").await.unwrap();
+}

@@ -258,3 +258,26 @@ async fn pages_of_a_cancelled_call_are_installed() {
     wait_until("the pages are installed", has_pages).await;
     assert_eq!(query_value::<i64>(&mut db, sql).await, 8_000_000);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delete_beside_a_create_stores_its_epoch() {
+    let cluster = TestCluster::start_with(|it| it.latency = "2ms..10ms".parse().unwrap()).await;
+    let hosts = [cluster.connect_host().await, cluster.connect_host().await];
+    let race_calls = async |index: u64| {
+        let name = format!("room-{index}");
+        let create = || hosts[0].open_with(&name, OpenOptions { create: true, epoch: Some(1) });
+        let delete = async {
+            tokio::time::sleep(Duration::from_millis(index % 16)).await;
+            hosts[1].delete_with_epoch(&name, 5).await
+        };
+        let is_deleted = tokio::join!(create(), delete).1.is_ok();
+        assert!(!is_deleted || matches!(create().await, Err(Error::StaleEpoch { .. })), "{name}");
+        is_deleted
+    };
+    let mut results = Vec::new();
+    for first_index in (0..160).step_by(16) {
+        let races = (first_index..first_index + 16).map(&race_calls);
+        results.extend(futures_util::future::join_all(races).await);
+    }
+    assert!(results.contains(&true));
+}

@@ -145,3 +145,15 @@ fn grants_within_a_share_leave_seven_eighths_to_busy_databases() {
     assert!(quiet.try_reserve(0, MIB) && large.try_reserve(0, 50 * MIB));
     assert!(!busy.try_reserve(0, 6 * MIB + 1) && busy.try_reserve(0, 6 * MIB));
 }
+
+#[test]
+fn space_of_a_stopped_generation_is_no_progress() {
+    let host = HostBacklog::new(8 * MIB, 8 * MIB);
+    let [stopped, flushed] = std::array::from_fn(|_| Account::new(host.clone()));
+    assert!(stopped.try_reserve(0, MIB) && flushed.try_reserve(0, MIB));
+    let mut has_advanced = host.observe_progress();
+    stopped.close();
+    assert!(!has_advanced());
+    flushed.release(MIB);
+    assert!(has_advanced() && !has_advanced());
+}

@@ -8,8 +8,10 @@
 use pagegate_vfs::SqliteHeader;
 use rusqlite::{Connection, ErrorCode, ffi};
 
-/// How the reports of `quick_check` about the structure begin. They precede those about values.
+/// How the reports of `quick_check` about the structure begin. Most others are about values.
 const STRUCTURE_REPORT_PREFIXES: [&str; 2] = ["*** in database", "wrong # of entries in index"];
+
+const KEY_ORDER_REPORT_PREFIX: &str = "row not in PRIMARY KEY order for ";
 
 /// The first bytes of the interior and the leaf pages of an index or a `WITHOUT ROWID` table.
 const INDEX_PAGE_TYPES: [u8; 2] = [2, 10];
@@ -32,7 +34,7 @@ pub(super) fn find_damage(image: &mut [u8]) -> rusqlite::Result<Option<String>> 
     let result = match check_with_schema(&connection) {
         // The schema uses a collation or a function that only its application defines, or that it
         // defines otherwise than SQLite. Then it may not even parse.
-        Err(error) if !is_corruption(&error) || error.to_string().contains(" function") => {
+        Err(error) if !is_corruption(&error) || is_about_function(&error) => {
             check_without_schema(&connection, &page_types)
         }
         result => result,
@@ -47,11 +49,18 @@ pub(super) fn is_corruption(error: &rusqlite::Error) -> bool {
     error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt)
 }
 
+fn is_about_function(error: &rusqlite::Error) -> bool {
+    let message = error.to_string();
+    message.contains(" function") || message.contains("()")
+}
+
 fn check_with_schema(connection: &Connection) -> rusqlite::Result<Option<String>> {
     // With a memory map, SQLite reads the pages in place.
     connection
         .execute_batch("PRAGMA ignore_check_constraints = ON; PRAGMA mmap_size = 2147418112")?;
-    run_quick_check(connection)
+    // The order of a table's keys is a part of its structure, unless it depends on a collation.
+    let sql = "SELECT 1 FROM sqlite_schema WHERE name = ? AND sql NOT LIKE '%COLLATE%'";
+    run_quick_check(connection, |table| connection.prepare(sql)?.exists([table]))
 }
 
 /// Declares each b-tree as a table of one column, and checks those. The transaction never commits or
@@ -77,13 +86,25 @@ fn check_without_schema(
         )?;
     }
     connection.execute_batch("PRAGMA writable_schema = RESET")?;
-    run_quick_check(connection)
+    run_quick_check(connection, |_| Ok(false))
 }
 
-fn run_quick_check(connection: &Connection) -> rusqlite::Result<Option<String>> {
-    let report: String = connection.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
-    let is_damage = STRUCTURE_REPORT_PREFIXES.iter().any(|prefix| report.starts_with(prefix));
-    Ok(is_damage.then(|| report.replace('\n', " ")))
+/// `has_known_order` tells whether a report about the key order of that table is damage.
+fn run_quick_check(
+    connection: &Connection,
+    has_known_order: impl Fn(&str) -> rusqlite::Result<bool>,
+) -> rusqlite::Result<Option<String>> {
+    let mut statement = connection.prepare("PRAGMA quick_check(2147483647)")?;
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let report = String::from_utf8_lossy(row.get_ref(0)?.as_bytes()?);
+        if STRUCTURE_REPORT_PREFIXES.iter().any(|prefix| report.starts_with(prefix))
+            || report.strip_prefix(KEY_ORDER_REPORT_PREFIX).map_or(Ok(false), &has_known_order)?
+        {
+            return Ok(Some(report.lines().take(2).collect::<Vec<_>>().join(" ")));
+        }
+    }
+    Ok(None)
 }
 
 #[cfg(test)]
@@ -126,6 +147,7 @@ mod tests {
             with_index("CREATE INDEX i ON t (length(x, 1), x)"),
             with_index("CREATE INDEX i ON t (random(), x)"),
             with_index("CREATE INDEX i ON t (sum(x), x)"),
+            with_index("CREATE INDEX i ON t (load_extension(x), x)"),
         ] {
             let intact = build_image(&format!("CREATE TABLE t (x, y); {FILL_TABLE}; {sql}"));
             let mut image = intact.clone();
@@ -137,6 +159,18 @@ mod tests {
                 assert!(find_damage(&mut image).unwrap().is_some(), "page {page_index}: {sql}");
             }
         }
+    }
+
+    #[test]
+    fn overwritten_leaf_of_a_table_without_rowid_is_found_behind_a_report_about_a_value() {
+        let definition =
+            redefine_object("t", "CREATE TABLE t (x PRIMARY KEY, y NOT NULL) WITHOUT ROWID");
+        let mut image = build_image(&format!(
+            "CREATE TABLE t (x PRIMARY KEY, y) WITHOUT ROWID; {FILL_TABLE}; {definition}"
+        ));
+        assert_eq!(find_damage(&mut image), Ok(None));
+        image.copy_within(4 * PAGE_SIZE..5 * PAGE_SIZE, 5 * PAGE_SIZE);
+        assert!(find_damage(&mut image).unwrap().is_some());
     }
 
     #[test]

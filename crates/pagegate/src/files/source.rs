@@ -17,6 +17,9 @@ use crate::Error;
 use pagegate_vfs::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};
 
 const MIN_PAGE_SIZE: usize = 512;
+/// With `writable_schema`, a schema that needs the application's functions is no error here.
+const RECOVERY_SQL: &str =
+    "PRAGMA writable_schema = ON; PRAGMA synchronous = OFF; PRAGMA journal_mode = DELETE";
 const SCRATCH_PREFIX: &str = "pagegate-import-";
 
 /// Two writes within this time may leave the same modification time.
@@ -118,7 +121,7 @@ fn recover_copy(path: &Path, scratch_directory: &Path) -> Result<Vec<u8>, Error>
     }
     let recover_in_place = || {
         Connection::open_with_flags(&copy_path, OpenFlags::SQLITE_OPEN_READ_WRITE)?
-            .execute_batch("PRAGMA synchronous = OFF; PRAGMA journal_mode = DELETE")
+            .execute_batch(RECOVERY_SQL)
     };
     match recover_in_place() {
         Ok(()) => read_file(&copy_path),

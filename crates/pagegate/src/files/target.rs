@@ -103,22 +103,20 @@ pub(super) fn write_database(
         file.write_all_at(&counter.to_be_bytes(), offset).map_err(&describe)?;
     }
     file.set_len(file_size).map_err(&describe)?;
-    let owner = file.metadata().map_err(&describe)?.uid();
     let replacement = replacement.sync().map_err(&describe)?;
     // SAFETY: `replacement` has no descriptor, and `replace_target` closes each one that it opens.
-    unsafe { run_with_private_descriptors(|| replace_target(replacement, owner, path, permit)) }
+    unsafe { run_with_private_descriptors(|| replace_target(replacement, path, permit)) }
         .map_err(&describe)?
 }
 
-/// Commits `replacement`, whose file belongs to the user `owner`, once `path` is open nowhere.
+/// Commits `replacement` once `path` is open nowhere.
 fn replace_target(
     replacement: SyncedReplacement,
-    owner: u32,
     path: &Path,
     permit: &WritePermit,
 ) -> Result<(), Error> {
     let describe = Error::wrap_io("write", path);
-    let leased_file = poll_until_timeout(|| lease_target(path, owner)).map_err(&describe)?;
+    let leased_file = poll_until_timeout(|| lease_target(path)).map_err(&describe)?;
     let Some(leased_file) = leased_file else {
         let reason = format!(
             "a program has it open, or has a transaction open on it, and did not close it within \
@@ -147,7 +145,7 @@ fn replace_target(
 
 /// Returns `None` while a program has the file at `path` open. Otherwise returns a descriptor that
 /// holds a lease on it, if it exists and its file system has leases.
-fn lease_target(path: &Path, owner: u32) -> io::Result<Option<Option<File>>> {
+fn lease_target(path: &Path) -> io::Result<Option<Option<File>>> {
     let file = match File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Some(None)),
         // Another export has the lease.
@@ -162,13 +160,21 @@ fn lease_target(path: &Path, owner: u32) -> io::Result<Option<Option<File>>> {
         }
         FileUse::Open => Ok(None),
         // A volume that gives all files one owner has no leases for any other user.
-        FileUse::UnlockedOfOtherUser if status.uid() != owner => Err(io::Error::other(format!(
-            "it belongs to user {}, so whether a program has it open is unknown; remove it, or \
+        FileUse::UnlockedOfOtherUser if status.uid() != find_new_file_owner(path)? => {
+            Err(io::Error::other(format!(
+                "it belongs to user {}, so whether a program has it open is unknown; remove it, or \
              export as that user",
-            status.uid()
-        ))),
+                status.uid()
+            )))
+        }
         FileUse::Unlocked | FileUse::UnlockedOfOtherUser => Ok(Some(None)),
     }
+}
+
+/// Returns the user who would own a new file beside the one at `path`.
+fn find_new_file_owner(path: &Path) -> io::Result<u32> {
+    let real_path = fs::canonicalize(path)?;
+    Ok(tempfile::tempfile_in(real_path.parent().unwrap_or(&real_path))?.metadata()?.uid())
 }
 
 fn poll_until_timeout<T>(mut poll: impl FnMut() -> io::Result<Option<T>>) -> io::Result<Option<T>> {
