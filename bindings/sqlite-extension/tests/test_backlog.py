@@ -284,6 +284,16 @@ def test_oversized_commit_is_a_permanent_error(cluster: Cluster, name: str) -> N
     assert cluster.recover_rows(name, SELECT_ROWS) == ["ab"]
 
 
+def test_undone_pages_do_not_count_towards_a_commit(cluster: Cluster, name: str) -> None:
+    db = connect(cluster.build_uri(name, host_backlog_mib=1))
+    db.executescript(
+        "PRAGMA cache_size = 10; CREATE TABLE t (v); BEGIN; INSERT INTO t VALUES ('a');"
+        "SAVEPOINT s; INSERT INTO t VALUES (randomblob(3000000)); ROLLBACK TO s; COMMIT"
+    )
+    wait_for_durability(db)
+    assert cluster.recover_rows(name, SELECT_ROWS) == ["a"]
+
+
 def test_failed_fetch_cannot_split_a_transaction(cluster: Cluster, name: str) -> None:
     script = "CREATE TABLE t (v); CREATE TABLE large AS SELECT hex(zeroblob(4000000)) AS v;"
     cluster.run_command("sql", name, "--create", stdin=script)

@@ -15,7 +15,7 @@
 use std::sync::Arc;
 
 use pagegate_host::cache::PageCache;
-use pagegate_host::{Error, LocalGeneration, StopReason, block_on};
+use pagegate_host::{Error, LocalGeneration, StopReason, block_on, compute_commit_charge};
 use pagegate_protocol::{MAX_FILE_SIZE, PAGE_SIZE, count_pages, patch};
 
 use crate::change_counter::{ChangeCounter, CommitKey, VERSION_RANGE};
@@ -253,9 +253,7 @@ impl DatabaseFile {
         self.begin_write().truncate(file_size);
         // A partly kept page stays as it was admitted, so that no further page is needed.
         self.admitted = admitted.map(|mut patches| {
-            let is_kept = |patch: &patch::Patch<'_>| patch.page_index < count_pages(file_size);
-            let kept_patches = patch::iter_patches(&patches.bytes).take_while(is_kept);
-            let length = kept_patches.map(|patch| patch.encoded.len()).sum();
+            let length = measure_patches(&patches.bytes, file_size);
             patches.bytes.truncate(length);
             patches
         });
@@ -305,7 +303,24 @@ impl DatabaseFile {
         };
         let patches = self.admitted.insert(patches);
         let generation = &get_binding(&self.binding).generation;
-        Ok(!is_resized && patches.bytes.is_empty() || patches.try_reserve(generation)?)
+        if !is_resized && patches.bytes.is_empty() {
+            return Ok(true);
+        }
+        match patches.try_reserve(generation) {
+            // SQLite truncates the pages that `ROLLBACK TO` undid only after its SYNC. The rest is
+            // then reserved by `take_commit`.
+            Err(Error::TooLarge { limit_bytes, .. }) if self.fits_if_truncated(limit_bytes)? => {
+                Ok(true)
+            }
+            result => Ok(result?),
+        }
+    }
+
+    /// Returns whether the admitted patches within the header's size need at most `limit_bytes`.
+    fn fits_if_truncated(&mut self, limit_bytes: usize) -> Result<bool, Failure> {
+        let database_size = SqliteHeader(&self.read_header()?).get_database_size();
+        let patches = self.admitted.as_ref().expect("admit has encoded the writes");
+        Ok(compute_commit_charge(measure_patches(&patches.bytes, database_size)) <= limit_bytes)
     }
 
     fn encode_patches(&mut self) -> Result<EncodedPatches, Failure> {
@@ -396,6 +411,12 @@ impl DatabaseFile {
         self.get_generation().stop(StopReason::InternalError);
         StopReason::InternalError.into()
     }
+}
+
+/// Returns the length of the prefix of `patches` that applies to a file of `file_size` bytes.
+fn measure_patches(patches: &[u8], file_size: u64) -> usize {
+    let is_kept = |patch: &patch::Patch<'_>| patch.page_index < count_pages(file_size);
+    patch::iter_patches(patches).take_while(is_kept).map(|patch| patch.encoded.len()).sum()
 }
 
 fn check_boundary(offset: u64) -> Result<(), Error> {
