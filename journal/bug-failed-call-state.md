@@ -14,6 +14,8 @@ and databases without a table share none, because the first table fixes the layo
 
 **Cost.** A failed `execute` opens a new connection. One on a private connection first runs eleven pragmas. A program that continued after such a failure must reopen.
 
+**Open.** An attached file keeps a commit that precedes the script's failure and its first write of the database; `failed_script_changes_no_attached_file` is expected to fail. Only refusing every such commit would prevent that.
+
 **Not built.** Copying `temp` before each script would avoid the stop, at a cost proportional to its size for every statement of the shell.
 
 **Tests.** `host_api/failed_calls.rs`. The differential test's model now also restores `temp` after a failed script. Its checker accepts the new stop only after a failed script, in a generation that

@@ -15,7 +15,7 @@ If it fails an access anyway, by a timeout or `FileTooLarge`, the generation sto
 `Lease::make_local` now stops the generation when its fetch times out, as any other miss does.
 
 This covers the places that nobody had tried, such as FTS3, FTS4 and R*Tree's `nodeRelease`: whatever SQLite does after the failure stays in a connection that is closed,
-and its staged pages are dropped.
+and its staged pages are dropped. `random_misses_in_virtual_tables_leave_the_rows_of_stock_sqlite` checks those modules against stock SQLite.
 
 **Cost.** Each miss of a `repeatable_transaction` opens a connection, and runs the setup. On a private connection the first such call waits for the whole database.
 

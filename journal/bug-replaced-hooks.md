@@ -11,4 +11,4 @@ statement shows whether the library's is still called. A replaced one fails the 
 
 **Cost.** One compiled statement for each such call. A program that set an authorizer in a closure now gets an error.
 
-**Test.** `replaced_hook_is_an_error_or_ends_with_its_call`.
+**Test.** `replaced_hook_is_an_error_or_ends_with_its_call`. The reproduction did not expect the failed open. A copy that accepts `Unsupported` there passes, and still shows the bug on `f4ccd7a`.

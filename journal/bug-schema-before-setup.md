@@ -15,6 +15,9 @@ because an exact definition hid one for any number of arguments.
 After a call has turned `case_sensitive_like` off, the library defines its deterministic `like` again, so that the next parse accepts such an index.
 As on stock SQLite, a write that follows the pragma in the same call is not checked.
 
+**Open.** Such a `like` that a closure defines is still hidden. SQLite reports no new definition, and defining the library's for any number of arguments would let the pragma replace it with its non-deterministic one.
+`closure_may_define_like_for_any_number_of_arguments` is expected to fail.
+
 **Alternative.** Running the setup first would still fail for the common setup that sets a pragma before it defines its functions.
 
 **Cost.** A second parse and one `PRAGMA function_list` for each connection with a setup.

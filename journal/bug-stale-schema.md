@@ -13,4 +13,4 @@ table reset the schema and the statements before the next call. After a `DROP VI
 
 **Cost.** Time only: one parse of the schema after such a call. `CREATE VIEW IF NOT EXISTS` in every call now pays it.
 
-**Tests.** `host_api/schemas.rs`. That of the option can fail only on an older SQLite than the bundled one.
+**Tests.** `host_api/schemas.rs`. That of the option can fail only on an older SQLite, as in `scripts/test-oldest-sqlite.sh`.

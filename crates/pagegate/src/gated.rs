@@ -50,8 +50,15 @@ impl Drop for FailureGuard {
         let failures =
             self.generation.get_call_failures().filter(|_| !*self.is_delivered.get_mut());
         if let Some(cause) = failures.and_then(|failures| failures.mark_discarded(self.index)) {
-            let database = self.generation.get_name().as_str();
-            tracing::warn!(database, cause, "a call whose result was discarded was not applied");
+            let name = self.generation.get_name().clone();
+            pagegate_host::defer_log(move || {
+                let database = name.as_str();
+                tracing::warn!(
+                    database,
+                    cause,
+                    "a call whose result was discarded was not applied"
+                );
+            });
         }
     }
 }

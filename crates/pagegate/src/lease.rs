@@ -238,7 +238,7 @@ impl Lease {
     fn publish(&mut self, commit: PendingCommit) -> Result<CallEnd, StopReason> {
         let timing = self.timing.take().expect("a call commits once");
         commit.publish(self.get_generation(), timing)?;
-        self.is_settled = true;
+        (self.is_settled, self.has_unpublished_commit) = (true, false);
         Ok((Ok(()), self.issue_ticket(Verdict::Commit)))
     }
 
@@ -250,17 +250,17 @@ impl Lease {
     ) -> Result<CallEnd, Error> {
         self.has_unpublished_commit = true;
         wait_for_backlog(&self.turn.queue.generation, &mut commit).await?;
-        self.has_unpublished_commit = false;
         Ok(self.publish(commit)?)
     }
 
     /// Publishes `commit` once the backlog has space, and calls `finish`, on a library thread.
     #[cold]
     pub(crate) fn publish_later(
-        self,
+        mut self,
         mut commit: PendingCommit,
         finish: impl FnOnce(Self, Result<CallEnd, Error>) + Send + 'static,
     ) {
+        self.has_unpublished_commit = true;
         let generation = self.get_generation().clone();
         let runtime = generation.get_runtime().handle.clone();
         runtime.spawn(async move {
@@ -381,8 +381,11 @@ pub(crate) async fn wait_for_backlog(
 }
 
 fn stop_for_timeout(generation: &LocalGeneration, reason: &str) -> Error {
-    let database = generation.get_name().as_str();
-    tracing::warn!(database, reason, "a call made no progress within durability_timeout");
+    let (name, reason) = (generation.get_name().clone(), reason.to_owned());
+    pagegate_host::defer_log(move || {
+        let database = name.as_str();
+        tracing::warn!(database, reason, "a call made no progress within durability_timeout");
+    });
     generation.stop(StopReason::DurabilityTimeout);
     generation.check_running().err().unwrap_or(StopReason::DurabilityTimeout).into()
 }

@@ -11,6 +11,9 @@ use pagegate::{
     CallError, ConnectionSetup, Database, Error, Host, OpenOptions, StopReason, Transaction,
 };
 use pagegate_protocol::admin::Fault;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 
 use crate::support::{TestCluster, UNTIL_CLEARED, await_with_timeout};
 use crate::{build_seed_sql, query_value, run_durably, submit_sql, try_sql};
@@ -304,4 +307,72 @@ async fn barrier_does_not_report_the_error_of_another_database() {
         let error = second.ticket().await.unwrap_err();
         assert!(!error.to_string().contains("secret"), "{error}");
     }
+}
+
+/// Virtual tables run nested statements, and some ignore their errors.
+#[tokio::test(flavor = "multi_thread")]
+async fn random_misses_in_virtual_tables_leave_the_rows_of_stock_sqlite() {
+    let series = "WITH s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 6000)";
+    let text = "format('word%d %.200c', n % 97, 'x')";
+    let schema = format!(
+        "CREATE VIRTUAL TABLE old USING fts3(body); CREATE VIRTUAL TABLE note USING fts4(body);
+         CREATE VIRTUAL TABLE region USING rtree(id, low, high); CREATE TABLE total (n);
+         {series} INSERT INTO old SELECT {text} FROM s; {series} INSERT INTO note SELECT {text} FROM s;
+         {series} INSERT INTO region SELECT n, n * 7919 % 1000, n * 7919 % 1000 + 1 FROM s;
+         INSERT INTO total VALUES (0); ANALYZE"
+    );
+    let statements = [
+        "UPDATE old SET body = body || ' word1' WHERE body MATCH 'word' || ?1",
+        "DELETE FROM note WHERE docid % 291 = ?1",
+        "INSERT INTO note SELECT body FROM old WHERE body MATCH 'word' || ?1",
+        "INSERT INTO note (note) VALUES ('merge=' || (?1 + 1) || ',2')",
+        "DELETE FROM region WHERE low BETWEEN ?1 * 10 AND ?1 * 10 + 8",
+        "UPDATE region SET low = low - 300 WHERE id % 97 = ?1",
+        "UPDATE total SET n = n + 1 FROM (SELECT id FROM region WHERE high > ?1 LIMIT 9000) WHERE id = ?1",
+    ];
+    let query =
+        "SELECT format('%s %d %d %d %d', (SELECT integrity_check FROM pragma_integrity_check),
+        (SELECT sum(length(body)) FROM old('word1')), (SELECT sum(docid) FROM note('word*')),
+        (SELECT sum(id * low) FROM region), n) FROM total";
+    let model = rusqlite::Connection::open_in_memory().unwrap();
+    model.execute_batch(&schema).unwrap();
+    let cluster = TestCluster::start().await;
+    let first_host = cluster.connect_host().await;
+    drop(create_database(&first_host, "room", &schema).await);
+    let host = cluster.connect_host_with(|config| {
+        (config.page_cache_mib, config.local_file_limit_mib, config.sqlite_cache_kib) = (1, 0, 16);
+    });
+    let mut db = host.await.open("room").await.unwrap();
+    let (mut random, miss_count) = (StdRng::seed_from_u64(1), AtomicUsize::new(0));
+    for _ in 0..40 {
+        let (sql, key) = (statements.choose(&mut random).unwrap(), random.random_range(0..97));
+        let call = db.repeatable_transaction(|tx| {
+            tx.execute(sql, [key]).inspect_err(|_| _ = miss_count.fetch_add(1, Relaxed))
+        });
+        assert_eq!(
+            call.await.unwrap().durable().await.unwrap(),
+            model.execute(sql, [key]),
+            "{sql}"
+        );
+    }
+    assert!(miss_count.into_inner() > 0);
+    let expected: String = model.query_row(query, [], |row| row.get(0)).unwrap();
+    assert_eq!(
+        query_value::<String>(&mut first_host.open("room").await.unwrap(), query).await,
+        expected
+    );
+}
+
+/// A known issue: SQLite has committed the file before the script fails.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the attached file keeps the change of a failed script")]
+async fn failed_script_changes_no_attached_file() {
+    let cluster = TestCluster::start().await;
+    let path = cluster.get_scratch_path("local.db");
+    let mut db = cluster.connect_host().await.open_or_create("room").await.unwrap();
+    let script = format!("ATTACH '{}' AS local; CREATE TABLE local.note (id)", path.display());
+    run_failing_script(&mut db, &script).await;
+    let has_table =
+        rusqlite::Connection::open(path).unwrap().prepare("SELECT id FROM note").is_ok();
+    assert!(!has_table, "the attached file keeps the change of a failed script");
 }

@@ -234,6 +234,25 @@ async fn barrier_behind_a_call_that_never_ran_does_not_survive() {
     assert_eq!(next.get_outcome(ticket.id()).unwrap(), Outcome::Lost);
 }
 
+/// A known issue: `Lost` says that the ticket's calls can be repeated, which holds only for one call.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the barrier is Lost, but one of its calls survived")]
+async fn lost_barrier_has_no_surviving_call() {
+    let cluster = TestCluster::start().await;
+    let (host, db) = create_room(&cluster).await;
+    let first_call = submit_sql(&db, INSERT_ROW).await.unwrap();
+    let release = block_queue(&db);
+    let (_second_call, barrier) = (submit_sql(&db, INSERT_ROW), db.ticket());
+    first_call.ticket().await.unwrap();
+    let mut next = host.open("room").await.unwrap();
+    db.stopped().await;
+    drop(release);
+    barrier.clone().await.unwrap_err();
+    let is_lost = next.get_outcome(barrier.id()).unwrap() == Outcome::Lost;
+    let row_count = query_value::<i64>(&mut next, COUNT_ROWS).await;
+    assert!(!is_lost || row_count == 0, "the barrier is Lost, but one of its calls survived");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn barriers_behind_one_call_are_determined_together() {
     let cluster = TestCluster::start().await;

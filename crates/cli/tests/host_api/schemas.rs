@@ -78,11 +78,16 @@ async fn update_of_the_schema_table_takes_effect_with_the_next_call() {
 async fn cached_statement_reads_a_view_that_its_call_has_replaced() {
     let cluster = TestCluster::start().await;
     let mut db = cluster.connect_host().await.open_or_create("room").await.unwrap();
-    run_durably(&mut db, "CREATE VIEW price AS VALUES (10)").await;
-    let call = db.transaction(|tx| {
+    let format_view = |price| {
+        format!(
+            "CREATE VIEW price AS WITH list(value) AS (VALUES ({price}), (5)) SELECT * FROM list"
+        )
+    };
+    run_durably(&mut db, &format_view(10)).await;
+    let call = db.transaction(move |tx| {
         let read_price = || tx.query_row("SELECT * FROM price", [], |row| row.get::<_, i64>(0));
         let old_price = read_price()?;
-        tx.execute_batch("DROP VIEW price; CREATE VIEW price AS VALUES (99)")?;
+        tx.execute_batch(&format!("DROP VIEW price; {}", format_view(99)))?;
         Ok::<_, rusqlite::Error>((old_price, read_price()?))
     });
     assert_eq!(call.durable().await.unwrap(), (10, 99));

@@ -118,6 +118,19 @@ async fn setup_may_define_like_for_any_number_of_arguments() {
     assert_eq!(query_value::<i64>(&mut db, "SELECT 'a' LIKE 'b'").await, 7);
 }
 
+/// A known issue: the library's definitions for two and three arguments are the better match.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the closure's like is ignored")]
+async fn closure_may_define_like_for_any_number_of_arguments() {
+    let cluster = TestCluster::start().await;
+    let db = cluster.connect_host().await.open_or_create("room").await.unwrap();
+    let call = db.execute(|tx| {
+        tx.create_scalar_function("like", -1, FunctionFlags::SQLITE_UTF8, |_| Ok(7))?;
+        tx.query_row("SELECT 'a' LIKE 'b'", [], |row| row.get::<_, i64>(0))
+    });
+    assert_eq!(call.durable().await.unwrap(), 7, "the closure's like is ignored");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn pragma_in_a_statement_applies_to_its_database_only() {
     let cluster = TestCluster::start().await;
@@ -260,17 +273,19 @@ async fn rerun_starts_without_the_flags_of_its_abandoned_run() {
     let cluster = TestCluster::start().await;
     let mut db = cluster.connect_host().await.open_or_create("room").await.unwrap();
     run_durably(&mut db, &crate::build_seed_sql(3000)).await;
-    let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
-    let mut db = host.open("room").await.unwrap();
-    let initial_values = std::sync::Mutex::new(Vec::<bool>::new());
-    let call = db.repeatable_transaction(|tx| {
-        let value = tx.query_row("PRAGMA ignore_check_constraints", [], |row| row.get(0))?;
-        initial_values.lock().unwrap().push(value);
-        tx.execute_batch("PRAGMA ignore_check_constraints = ON")?;
-        tx.query_row("SELECT max(payload) FROM item", [], |_| Ok(()))?;
-        tx.execute_batch("PRAGMA ignore_check_constraints = OFF")
-    });
-    call.await.unwrap().durable().await.unwrap().unwrap();
-    let initial_values = initial_values.into_inner().unwrap();
-    assert!(initial_values.len() > 1 && !initial_values.contains(&true), "{initial_values:?}");
+    for flag in ["ignore_check_constraints", "query_only"] {
+        let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
+        let mut db = host.open("room").await.unwrap();
+        let initial_values = std::sync::Mutex::new(Vec::<bool>::new());
+        let call = db.repeatable_transaction(|tx| {
+            let value = tx.query_row(&format!("PRAGMA {flag}"), [], |row| row.get(0))?;
+            initial_values.lock().unwrap().push(value);
+            tx.execute_batch(&format!("PRAGMA {flag} = ON"))?;
+            tx.query_row("SELECT max(payload) FROM item", [], |_| Ok(()))?;
+            tx.execute_batch(&format!("PRAGMA {flag} = OFF"))
+        });
+        call.await.unwrap().durable().await.unwrap().unwrap();
+        let initial_values = initial_values.into_inner().unwrap();
+        assert!(initial_values.len() > 1 && !initial_values.contains(&true), "{initial_values:?}");
+    }
 }

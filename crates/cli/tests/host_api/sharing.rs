@@ -67,6 +67,9 @@ async fn databases_share_a_connection_only_if_it_keeps_nothing_that_differs() {
     let insert_random_statistics = "INSERT INTO sqlite_stat1 VALUES ('item', NULL, random())";
     let set_random_option =
         "INSERT INTO item (item, rank) VALUES ('rank', 'bm25(' || random() || ')')";
+    // SAFETY: the argument is a C string.
+    let has_samples =
+        unsafe { rusqlite::ffi::sqlite3_compileoption_used(c"ENABLE_STAT4".as_ptr()) != 0 };
     let cases = [
         (String::new(), false),
         (table.to_owned(), true),
@@ -79,7 +82,7 @@ async fn databases_share_a_connection_only_if_it_keeps_nothing_that_differs() {
         (format!("{table}; VACUUM"), true),
         (format!("{table}; ANALYZE"), true),
         (format!("{table}; {insert_ids}; ANALYZE"), true),
-        (format!("{table}; {insert_random_id}; ANALYZE; DROP TABLE sqlite_stat1"), false),
+        (format!("{table}; {insert_random_id}; ANALYZE; DROP TABLE sqlite_stat1"), !has_samples),
         (format!("{table}; ANALYZE; {insert_random_statistics}"), false),
         (format!("{full_text_table} (body)"), true),
         (format!("{full_text_table} (body); {set_random_option}"), false),
@@ -102,7 +105,8 @@ async fn databases_share_a_connection_only_if_it_keeps_nothing_that_differs() {
         }
         let before = count_connection_uses(first).await;
         count_connection_uses(second).await;
-        let expected = before + 1 + i32::from(is_shared);
+        let needs_newer_sqlite = sql.ends_with("ANALYZE") && rusqlite::version_number() < 3_046_000;
+        let expected = before + 1 + i32::from(is_shared && !needs_newer_sqlite);
         assert_eq!(count_connection_uses(first).await, expected, "{sql}");
     }
 }

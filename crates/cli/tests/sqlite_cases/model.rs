@@ -53,6 +53,8 @@ pub struct Prediction {
 pub struct Model {
     pub connection: Connection,
     has_rolled_back: Arc<AtomicBool>,
+    /// Whether the last call set an FTS5 option.
+    has_set_option: bool,
 }
 
 impl Model {
@@ -64,14 +66,22 @@ impl Model {
         setup(&connection).unwrap();
         let has_rolled_back = Arc::new(AtomicBool::new(false));
         let flag = Arc::clone(&has_rolled_back);
-        connection.rollback_hook(Some(move || flag.store(true, Ordering::Relaxed))).unwrap();
-        Self { connection, has_rolled_back }
+        // The oldest rusqlite returns nothing, and the others fail only for a borrowed connection.
+        _ = connection.rollback_hook(Some(move || flag.store(true, Ordering::Relaxed)));
+        Self { connection, has_rolled_back, has_set_option: false }
     }
 
     /// With `is_undone`, neither the main nor the temporary database keeps any of its changes, whatever
     /// SQLite commits.
     pub fn run_plan(&mut self, plan: &Plan, is_undone: bool) -> Prediction {
         self.reset_changes();
+        // A call begins with a new connection's schema. An older SQLite keeps an undone FTS5 option.
+        if std::mem::replace(
+            &mut self.has_set_option,
+            plan.script.iter().any(|it| it.sql.contains("(search, rank)")),
+        ) {
+            self.connection.execute_batch("PRAGMA writable_schema = RESET").unwrap();
+        }
         if plan.form != Form::Execute {
             return self.run_transaction(plan, is_undone);
         }
@@ -85,6 +95,8 @@ impl Model {
         });
         let prediction = self.run_without_transaction(plan);
         if let Some((snapshots, flag_pragmas)) = snapshot {
+            // SQLite keeps its read lock after a rollback during which an R*Tree had a blob open.
+            self.connection.execute_batch("BEGIN; COMMIT").unwrap();
             for (snapshot, schema) in snapshots {
                 self.run_writable(|model| {
                     copy_database((&snapshot, MAIN_DB), (&mut model.connection, schema))

@@ -18,6 +18,11 @@ use crate::registration::{Router, build_vfs};
 
 const VFS_NAME: &CStr = c"pagegate-host";
 
+/// A build with `SQLITE_DEBUG` asserts that a journal in memory is SQLite's own.
+static HAS_ASSERTIONS: LazyLock<bool> =
+    // SAFETY: the argument is a C string.
+    LazyLock::new(|| unsafe { ffi::sqlite3_compileoption_used(c"DEBUG".as_ptr()) != 0 });
+
 thread_local! {
     /// The state of the connection that this thread is opening.
     static PENDING_STATE: RefCell<Option<Rc<ConnectionState>>> = const { RefCell::new(None) };
@@ -130,7 +135,9 @@ impl MainFile for LeasedFile {
     }
 
     fn lock(&mut self, level: c_int) -> c_int {
-        if let Some(journal) = self.0.journal.get().filter(|_| level == ffi::SQLITE_LOCK_RESERVED) {
+        if let Some(journal) = self.0.journal.get().filter(|_| level == ffi::SQLITE_LOCK_RESERVED)
+            && !*HAS_ASSERTIONS
+        {
             // SAFETY: it is the journal of this file's pager.
             unsafe { open_journal(journal.as_ptr()) };
         }

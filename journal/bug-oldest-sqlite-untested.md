@@ -1,0 +1,19 @@
+# No script ran the suites on the oldest SQLite
+
+**Found by** the compilation of the known bugs, and by the model tester of the `rust` report, who could not link a system SQLite 3.40.
+
+**Cause.** Cargo prefers `rusqlite` 0.44, which needs SQLite 3.45.3. A feature cannot narrow a version range, so the manual now says to depend on 0.37 for an older SQLite.
+
+**Fix.** `scripts/test-oldest-sqlite.sh` runs `host_api` and `sqlite_cases` with `rusqlite` 0.37 on the system's SQLite, here 3.40.1. The first run found no fault of the library.
+Three tests expected features of a newer SQLite: two are skipped there, and one now expects the documented private connection. At one seed the model kept an FTS5 option that had been rolled back,
+which the library no longer does, so the model now resets its schema after a call that sets one.
+
+## The three seeds that differed after a failed `DROP TABLE`
+
+Shared 3079 and one-database 3067 pass since the schema and statements are reset after every `DROP`. In shared 1021, an insert into the FTS5 table fails on both sides after a `DROP TABLE` has failed under an
+open cursor, and only the message differs. Stock SQLite 3.55 gives both: "vtable constructor failed" on a new connection, as the library does here, and "database schema has changed" if the table
+was connected before, as in the model. No data or count differs.
+
+## A flag of an abandoned run
+
+A `repeatable_transaction` that sets `query_only` does not fail when it runs again: `rerun_starts_without_the_flags_of_its_abandoned_run` now covers that flag.

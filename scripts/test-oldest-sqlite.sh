@@ -1,0 +1,36 @@
+#!/bin/sh
+# Runs the Rust library's suites with the oldest supported rusqlite, on the system's SQLite. That of
+# Debian 12 is the oldest supported one. Then runs a part of them on a current SQLite with its
+# assertions.
+set -eu
+cd "$(dirname "$0")/.."
+scripts/install-packages.sh libsqlite3-dev pkg-config
+
+manifest_path=$(cargo metadata --locked --format-version 1 --filter-platform host-tuple |
+    python3 -c 'import json, sys
+packages = json.load(sys.stdin)["packages"]
+print(next(it["manifest_path"] for it in packages if it["name"] == "libsqlite3-sys"))')
+
+# A copy gets the other lock file. It keeps the files' times, so that a second run builds little.
+output_directory=$PWD/target/oldest-sqlite
+rm -rf "$output_directory/source"
+mkdir -p "$output_directory/source"
+git ls-files -z | tar --create --null --files-from - | tar --extract --directory "$output_directory/source"
+cd "$output_directory/source"
+cargo update --quiet rusqlite --precise 0.37.0
+# The suites link the shell but do not run it, and its table function needs the locked rusqlite.
+echo 'pub fn load_module(_: &rusqlite::Connection) -> rusqlite::Result<()> { Ok(()) }' \
+    >crates/cli/src/commands/sql/series.rs
+
+export RUST_TEST_THREADS="${RUST_TEST_THREADS:-8}"
+# The variable overrides the feature `bundled`.
+export CARGO_TARGET_DIR="$output_directory/target" LIBSQLITE3_SYS_USE_PKG_CONFIG=1
+echo "SQLite $(pkg-config --modversion sqlite3)"
+run_tests() { cargo test --package pagegate-cli --no-fail-fast --test host_api "$@"; }
+# Sharing with statistics needs SQLite 3.46, and FTS5's secure-delete 3.42.
+run_tests --test sqlite_cases -- --skip changed_statistics_stay --skip secure_delete_upgrades
+
+cc -shared -fPIC -o "$output_directory/libsqlite3.so.0" "$(dirname "$manifest_path")/sqlite3/sqlite3.c" \
+    -lm -DSQLITE_DEBUG -DSQLITE_ENABLE_COLUMN_METADATA -DSQLITE_ENABLE_FTS5 -DSQLITE_ENABLE_RTREE
+echo "The bundled SQLite, with SQLITE_DEBUG"
+LD_LIBRARY_PATH=$output_directory run_tests -- backlog:: schemas:: settings:: sql::
