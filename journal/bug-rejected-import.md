@@ -8,7 +8,8 @@
 rejected, so a rival's create outranks it. Letting the open decide, as suggested, would fence a busy owner. A conditional `Prepare` would change the wire and leave the race.
 
 **A regression.** The model tester of the `operator2` report (find 6) showed that an abandoned promise on the slowest replica then fenced every import, since the query saw only two replies. The wait for the
-members now collects all promises: `import_outranks_an_abandoned_promise_of_the_slowest_replica`. An import that sees a promise without a start record first gives that open 1 s to finish; a slower one can still be fenced.
+members now collects all promises: `import_outranks_an_abandoned_promise_of_the_slowest_replica`. 
+Its find 7 showed that 144 of 400 races still fenced the creator, whose promise the import had seen before its start record. The import now gives such an open 1 s to finish, and 0 of 400 do (`import_beside_a_create_in_flight_leaves_its_owner_running`). A slower one can still be fenced.
 
 **Cost.** One more round trip for each import. While the last record of an earlier import is undecided, an import waits, or fails as unavailable.
 

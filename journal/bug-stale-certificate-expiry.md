@@ -9,7 +9,7 @@ start, which a busy machine exceeds. Which of the two failed that run is not kno
 **Fix.** A caller waits for a read that began after its call, for up to 1 s from the start of the read in progress. The log line is written last, without a lock.
 The failing test is unchanged.
 
-**A regression.** The model tester of the `operator2` report showed that a mount whose reads take 0.4 s then delayed commits, because status requests blocked a node's runtime.
+**A side effect.** The model tester of the `operator2` report tried a mount whose reads take 0.9 s. No commit was delayed, but `status` took 2.8 s, because each request blocked a thread of the node's runtime.
 After two slow reads in a row no thread waits any more: `no_thread_blocks_for_a_mount_that_is_always_slow`.
 
 **Cost.** When the credential's mount stalls, the callers of its first second wait for the end of that second instead of 50 ms.

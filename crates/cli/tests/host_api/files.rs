@@ -433,6 +433,37 @@ async fn import_that_reached_one_replica_does_not_make_its_name_exist() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn import_beside_a_create_in_flight_leaves_its_owner_running() {
+    let cluster = TestCluster::start_with(|it| it.latency = "2ms..10ms".parse().unwrap()).await;
+    let (host, rival) = (cluster.connect_host().await, cluster.connect_host().await);
+    let path = cluster.get_scratch_path("source.db");
+    Connection::open(&path).unwrap().execute_batch("CREATE TABLE item (payload)").unwrap();
+    let race_calls = async |index: u64| {
+        let name = format!("room-{index}");
+        let create = async {
+            tokio::time::sleep(Duration::from_millis(index % 16 * 3)).await;
+            let start_time = std::time::Instant::now();
+            (rival.open_or_create(&name).await, start_time.elapsed())
+        };
+        let (result, (owner, duration)) = tokio::join!(host.import(&path, &name), create);
+        // The import waits for one second.
+        let is_covered = matches!(result, Err(Error::AlreadyExists(_))) && duration.as_secs() < 1;
+        if is_covered {
+            owner.unwrap().confirm_ownership().await.unwrap();
+        }
+        is_covered
+    };
+    let (mut index, mut won_count) = (0, 0);
+    wait_until("the create has won 30 races", async || {
+        index += 16;
+        let results = futures_util::future::join_all((index..index + 16).map(&race_calls)).await;
+        won_count += results.into_iter().filter(|is_covered| *is_covered).count();
+        won_count >= 30
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn import_outranks_an_abandoned_promise_of_the_slowest_replica() {
     let cluster = TestCluster::start().await;
     let path = cluster.get_scratch_path("source.db");
