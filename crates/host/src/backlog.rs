@@ -10,8 +10,8 @@
 //!    Of the rest, quiet databases share one half, and short send queues have the other, so a full
 //!    backlog can always be sent. A commit of up to seven eighths is also admitted once all other
 //!    grants would fit the quiet databases' half, which they never leave while they commit.
-//! 4. Long send queues grow only while all queues hold at most half of the limit, so that many slow
-//!    nodes cannot take the budget of busy databases.
+//! 4. Long send queues grow only while all queues hold at most half of the limit, and short ones
+//!    three quarters, so that many slow nodes cannot take the budget of busy databases.
 //! 5. A granule shrinks as databases open, so that unused grants take half of that half.
 //!
 //! Lock order: account, then host.
@@ -118,6 +118,11 @@ impl HostBacklog {
             state.add_used_bytes(bytes);
         }
         has_space
+    }
+
+    /// Returns whether a send queue that is not empty may count as short.
+    pub fn can_short_queues_grow(&self) -> bool {
+        self.get_queued_bytes() <= self.limit_bytes / 4 * 3
     }
 
     /// Frees `bytes` that have left the send queues.

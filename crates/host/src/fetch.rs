@@ -58,7 +58,7 @@ impl LocalGeneration {
         }
         self.wait_for_burst(page_index).await;
         let is_congested = self.context.miss_latency.is_congested();
-        let (pages, min_flushed, request_sequence) = {
+        let (pages, share, min_flushed, request_sequence) = {
             let mut cache = self.cache.lock();
             if !cache.is_absent(page_index) {
                 return Ok(());
@@ -74,10 +74,15 @@ impl LocalGeneration {
                 let max_count = 4_usize.saturating_pow(miss_count);
                 pages = plan_read_ahead(&cache, max_count.min(retainable_count + local_count));
             }
-            (pages, cache.get_eviction_sequence(), cache.get_sequence())
+            let share = self.context.read_ahead_budget.take_share(pages.len());
+            if share.get_page_count() < pages.len() {
+                pages = plan_read_ahead(&cache, share.get_page_count());
+            }
+            (pages, share, cache.get_eviction_sequence(), cache.get_sequence())
         };
         let generation = self.clone();
         let fetch = Box::pin(async move {
+            let _share = share;
             let sequences = (min_flushed, request_sequence);
             generation.fetch_and_install(page_index, pages, sequences, is_congested).await
         });

@@ -28,6 +28,7 @@ use crate::metrics::{CallTiming, TurnWaits, WaitTimer};
 use crate::miss_latency::MissLatency;
 use crate::page_pacer::PagePacer;
 use crate::progress::Progress;
+use crate::read_ahead_budget::ReadAheadBudget;
 use crate::registry::Registry;
 use crate::runtime::{BackgroundRuntime, join_task};
 use crate::store_client::StoreClient;
@@ -60,6 +61,7 @@ pub(crate) struct GenerationContext {
     /// `None` if pages are fetched only on demand.
     pub prefetch_pacer: Option<Arc<PagePacer>>,
     pub miss_latency: MissLatency,
+    pub read_ahead_budget: ReadAheadBudget,
 }
 
 /// The fields that every commit uses come first.
@@ -339,7 +341,10 @@ impl LocalGeneration {
     }
 
     fn refuse_commits(&self, reason: StopReason) {
-        if self.writer.progress.process.check_not_forked().is_ok() {
+        // Once it is set, the close may hold the cache's lock while it writes every page.
+        if self.writer.progress.process.check_not_forked().is_ok()
+            && self.flush_reason.get().is_none()
+        {
             self.writer.progress.run_stop_hook();
             let _cache = self.cache.lock();
             self.flush_reason.get_or_init(|| reason);

@@ -51,6 +51,7 @@ impl Host {
             prefetch_jobs: page_prefetch::start_prefetcher(&runtime.handle, prefetch_pacer.clone()),
             prefetch_pacer,
             miss_latency: Default::default(),
+            read_ahead_budget: Default::default(),
             store,
         };
         Ok(Self { context: Arc::new(context), memory, local_files, prefetches: Arc::default() })

@@ -26,6 +26,7 @@ mod page_pacer;
 mod page_prefetch;
 mod progress;
 mod query;
+mod read_ahead_budget;
 mod registry;
 mod runtime;
 mod statistics;

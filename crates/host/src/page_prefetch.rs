@@ -14,7 +14,7 @@ use pagegate_replication::client::ReadPriority;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 
-use crate::cache::PageCache;
+use crate::cache::{PageCache, WRITE_FAILURE_PERIOD};
 use crate::error::Error;
 use crate::fetch::{REQUEST_PAGE_COUNT, iter_pages};
 use crate::generation::LocalGeneration;
@@ -58,11 +58,11 @@ async fn run_prefetcher(mut jobs: mpsc::UnboundedReceiver<PrefetchJob>, pacer: A
             let start_index = prefetch.pages[0];
             match generation.run_prefetch(prefetch, ReadPriority::Prefetch).await {
                 Ok(true) => {}
-                Err(error) if error.is_retryable() => {
+                Err(error) if !error.is_retryable() => generation.cache.lock().copy_index = None,
+                Ok(false) | Err(_) => {
                     let mut cache = generation.cache.lock();
                     cache.copy_index = cache.copy_index.min(Some(start_index));
                 }
-                Ok(false) | Err(_) => generation.cache.lock().copy_index = None,
             }
             drop(permit);
             drop(generation.context.prefetch_jobs.send(weak_generation));
@@ -79,15 +79,25 @@ impl LocalGeneration {
         }
     }
 
-    /// Returns the next absent pages for which the local files have space. `None` ends the job.
-    fn plan_prefetch(&self) -> Option<Prefetch> {
+    /// Returns the next absent pages for which the local files have space. `None` ends the job,
+    /// or postpones it while the disk fails.
+    fn plan_prefetch(self: &Arc<Self>) -> Option<Prefetch> {
         self.check_running().ok()?;
         let mut cache = self.cache.lock();
         let page_count = count_pages(cache.get_file_size());
         let candidates = cache.copy_index.unwrap_or(page_count)..page_count;
         let mut pages: Vec<_> =
             candidates.filter(|index| cache.is_absent(*index)).take(REQUEST_PAGE_COUNT).collect();
+        let absent_count = pages.len();
         pages.retain(|index| cache.allocate_local_page(*index));
+        if pages.len() < absent_count && cache.is_disk_failing() {
+            let (jobs, job) = (self.context.prefetch_jobs.clone(), Arc::downgrade(self));
+            tokio::spawn(async move {
+                tokio::time::sleep(WRITE_FAILURE_PERIOD).await;
+                drop(jobs.send(job));
+            });
+            return None;
+        }
         cache.copy_index = pages.last().map(|index| index + 1);
         cache.has_copy_job = !pages.is_empty();
         cache.has_copy_job.then(|| Prefetch::new(pages, &cache))
@@ -108,7 +118,9 @@ impl LocalGeneration {
             return;
         }
         pages.retain(|index| !requested_pages.contains(index));
-        if !pages.iter().all(|index| cache.allocate_local_page(*index))
+        let share = Arc::new(self.context.read_ahead_budget.take_share(pages.len()));
+        if share.get_page_count() < pages.len()
+            || !pages.iter().all(|index| cache.allocate_local_page(*index))
             || !pacer.try_charge(pages.len(), MAX_BURST_PAGE_COUNT)
         {
             return;
@@ -116,12 +128,12 @@ impl LocalGeneration {
         for pages in pages.chunks(REQUEST_PAGE_COUNT) {
             let (generation, (sender, receiver)) = (self.clone(), watch::channel(()));
             cache.burst.push((pages[pages.len() - 1], receiver));
-            let prefetch = Prefetch::new(pages.to_vec(), &cache);
+            let (prefetch, share) = (Prefetch::new(pages.to_vec(), &cache), share.clone());
             self.get_runtime().handle.spawn(async move {
                 // The background copy fetches the pages of a request that fails.
                 drop(generation.run_prefetch(prefetch, ReadPriority::Open).await);
                 let mut cache = generation.cache.lock();
-                drop(sender);
+                drop((sender, share));
                 if cache.burst.iter().all(|(_, request)| request.has_changed().is_err()) {
                     cache.burst = Vec::new();
                 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinError;
 use tokio::time::Timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -18,13 +18,23 @@ pub struct BackgroundRuntime {
 
 impl BackgroundRuntime {
     pub(crate) fn start(thread_count: usize) -> std::io::Result<Self> {
-        let runtime = pagegate_transport::build_runtime(
-            tokio::runtime::Builder::new_multi_thread()
+        Self::build(
+            Builder::new_multi_thread()
                 .thread_name("pagegate-work")
                 .worker_threads(thread_count)
                 .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
                 .enable_all(),
-        )?;
+        )
+    }
+
+    /// Starts a runtime that runs only blocking functions, on at most `thread_count` threads.
+    pub(crate) fn start_blocking_pool(thread_count: usize) -> std::io::Result<Self> {
+        let mut builder = Builder::new_current_thread();
+        Self::build(builder.thread_name("pagegate-disk").max_blocking_threads(thread_count))
+    }
+
+    fn build(builder: &mut Builder) -> std::io::Result<Self> {
+        let runtime = pagegate_transport::build_runtime(builder)?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
 

@@ -1,7 +1,13 @@
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use pagegate::{Database, Error, Host, HostConfig};
-use pagegate_protocol::admin::Fault;
+use pagegate_protocol::admin::{Fault, Latency};
+use pagegate_transport::ClusterConfig;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::support::{TestCluster, UNTIL_CLEARED, wait_until};
 use crate::{assert_store_matches, build_seed_sql, load_items, run_durably};
@@ -130,4 +136,122 @@ async fn prefetched_copy_is_used_instead_of_the_few_pages_of_an_earlier_open() {
     let fetched_count = successor.get_statistics().fetched_page_count;
     assert_eq!(load_items(&mut db).await.len(), ROW_COUNT);
     assert_eq!(successor.get_statistics().fetched_page_count, fetched_count);
+}
+
+async fn set_latency(cluster: &TestCluster, latency: Duration) {
+    cluster.inject_fault(None, Fault::SetLatency(Latency { min: latency, max: latency })).await;
+}
+
+async fn create_rooms(host: &Host, room_count: usize, row_count: usize) -> Vec<Database> {
+    let create_room = async |index| {
+        let mut db = host.open_or_create(&format!("room/{index}")).await.unwrap();
+        run_durably(&mut db, &build_seed_sql(row_count)).await;
+        db
+    };
+    join_all((0..room_count).map(create_room)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prefetch_copies_the_pages_again_that_are_rewritten_during_its_pass() {
+    let cluster = TestCluster::start().await;
+    let (host, successor) = (cluster.connect_host().await, connect_successor(&cluster).await);
+    let mut owner = host.open_or_create("room").await.unwrap();
+    run_durably(&mut owner, &build_seed_sql(20_000)).await;
+    set_latency(&cluster, Duration::from_millis(60)).await;
+    let rewrite = async {
+        let has_begun = async || successor.get_statistics().fetched_page_count > 600;
+        wait_until("the first pages are copied", has_begun).await;
+        run_durably(&mut owner, "UPDATE item SET payload = randomblob(1000) WHERE id < 2000").await;
+        // The next record declares that one durable.
+        run_durably(&mut owner, "UPDATE item SET payload = randomblob(1000) WHERE id = 1").await;
+    };
+    let (guard, ()) = tokio::join!(successor.prefetch("room"), rewrite);
+    let _guard = guard.unwrap();
+    let mut db = successor.open("room").await.unwrap();
+    set_latency(&cluster, Duration::ZERO).await;
+    let fetched_count = successor.get_statistics().fetched_page_count;
+    load_items(&mut db).await;
+    assert_eq!(successor.get_statistics().fetched_page_count, fetched_count, "pages were absent");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prefetches_that_wait_for_each_other_share_one_timeout_in_an_outage() {
+    const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
+    let cluster = TestCluster::start().await;
+    let rooms = create_rooms(&cluster.connect_host().await, 50, 500).await;
+    let names: Vec<_> = rooms.iter().map(|db| db.name().clone()).collect();
+    assert!(join_all(rooms.into_iter().map(Database::close)).await.iter().all(Result::is_ok));
+    let successor = cluster.connect_host_with(|config| config.open_timeout = OPEN_TIMEOUT).await;
+    set_latency(&cluster, Duration::from_millis(100)).await;
+    let prefetches = join_all(names.iter().map(|name| successor.prefetch(name.as_str())));
+    let stall = async {
+        wait_until("pages arrive", async || successor.get_statistics().fetched_page_count > 0)
+            .await;
+        cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+        Instant::now()
+    };
+    let (results, stall_time) = tokio::join!(prefetches, stall);
+    assert!(results.iter().any(|result| matches!(result, Err(Error::Unavailable(_)))));
+    assert!(stall_time.elapsed() < 6 * OPEN_TIMEOUT, "the prefetches timed out in turn");
+}
+
+/// Connects a host whose connections together receive at most `bytes_per_s`, and counts their bytes.
+async fn connect_through_slow_link(
+    cluster: &TestCluster,
+    bytes_per_s: u32,
+) -> (Host, Arc<AtomicUsize>) {
+    let mut text = std::fs::read_to_string(cluster.get_config_path()).unwrap();
+    let (received_bytes, link) =
+        (Arc::new(AtomicUsize::new(0)), Arc::new(tokio::sync::Mutex::new(())));
+    for node in ClusterConfig::from_file(cluster.get_config_path()).unwrap().nodes {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        text = text.replace(&node.address, &listener.local_addr().unwrap().to_string());
+        let (received_bytes, link) = (received_bytes.clone(), link.clone());
+        let relay = async move |mut client: TcpStream| {
+            let mut server = TcpStream::connect(node.address).await?;
+            let ((mut requests, mut to_client), (mut replies, mut to_server)) =
+                (client.split(), server.split());
+            let relay_replies = async {
+                let mut buffer = vec![0; 64 << 10];
+                while let length @ 1.. = replies.read(&mut buffer).await? {
+                    if length > 1000 {
+                        let _turn = link.lock().await;
+                        tokio::time::sleep(Duration::from_secs(length as u64) / bytes_per_s).await;
+                    }
+                    received_bytes.fetch_add(length, Relaxed);
+                    to_client.write_all(&buffer[..length]).await?;
+                }
+                Ok(())
+            };
+            tokio::try_join!(tokio::io::copy(&mut requests, &mut to_server), relay_replies)
+        };
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                tokio::spawn(relay.clone()(client));
+            }
+        });
+    }
+    let path = cluster.get_config_path().with_file_name("slow-link.toml");
+    std::fs::write(&path, text).unwrap();
+    (Host::connect(HostConfig::from_file(path).unwrap()).await.unwrap(), received_bytes)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_that_queue_on_a_slow_link_are_requested_once() {
+    const ROOM_COUNT: usize = 80;
+    const CHANGE_BYTES: usize = ROOM_COUNT * 400_000;
+    let cluster = TestCluster::start_with(|options| options.storage = None).await;
+    let mut rooms = create_rooms(&cluster.connect_host().await, ROOM_COUNT, 1).await;
+    let (successor, received_bytes) = connect_through_slow_link(&cluster, 8 << 20).await;
+    let guards = join_all(rooms.iter().map(|db| successor.prefetch(db.name().as_str()))).await;
+    assert!(guards.iter().all(Result::is_ok));
+    let sql = "INSERT INTO item (payload) VALUES (randomblob(400000))";
+    join_all(rooms.iter_mut().map(|db| run_durably(db, sql))).await;
+    wait_until("every copy has its changes", async || {
+        let byte_count = received_bytes.load(Relaxed);
+        assert!(byte_count < 2 * CHANGE_BYTES, "replies were discarded and requested again");
+        successor.get_statistics().local_file_bytes >= CHANGE_BYTES
+    })
+    .await;
+    assert!(received_bytes.load(Relaxed) > CHANGE_BYTES / 2, "the link was bypassed");
 }

@@ -4,8 +4,6 @@
 //! memory only, so nothing on disk is ever trusted by another process and nothing needs an fsync.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,6 +13,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::disk::{Disk, IO_TIMEOUT, Location, WRITE_FAILURE_PERIOD};
 use crate::error::Error;
 
 /// A database leaves half of an extent unused on average, which counts against the limit.
@@ -30,15 +29,12 @@ const FILE_COUNT: usize = 16;
 
 const MAX_RETAINED_DATABASE_COUNT: usize = 1 << 16;
 
-/// For this long after a failed write, no page is fetched in order to be stored.
-const WRITE_FAILURE_PERIOD: Duration = Duration::from_secs(5);
-
 /// The stored checksum of a page that has no local copy.
 const ABSENT: u32 = 0;
 
 pub struct LocalFiles {
     pub directory: PathBuf,
-    files: Vec<File>,
+    disk: Disk,
     extent_limit: u32,
     hash_seed: u64,
     state: Mutex<Allocation>,
@@ -97,22 +93,23 @@ impl Allocation {
 impl LocalFiles {
     pub fn create(directory: Option<&Path>, limit_bytes: usize) -> Result<Arc<Self>, Error> {
         let directory = directory.map_or_else(find_default_directory, Path::to_owned);
-        let create_files = || -> std::io::Result<_> {
+        let create_disk = || -> std::io::Result<_> {
             if limit_bytes == 0 {
-                return Ok((Vec::new(), 0));
+                return Ok((Disk::new(Vec::new(), false)?, 0));
             }
             std::fs::create_dir_all(&directory)?;
             let files = (0..FILE_COUNT).map(|_| tempfile::tempfile_in(&directory));
             let space = rustix::fs::statvfs(&directory)?;
-            Ok((files.collect::<Result<_, _>>()?, (space.f_bavail * space.f_frsize) as usize))
+            let disk = Disk::new(files.collect::<Result<_, _>>()?, is_tmpfs(&directory))?;
+            Ok((disk, (space.f_bavail * space.f_frsize) as usize))
         };
-        let (files, free_bytes) =
-            create_files().map_err(Error::wrap_io("use cache_directory", &directory))?;
+        let (disk, free_bytes) =
+            create_disk().map_err(Error::wrap_io("use cache_directory", &directory))?;
         let extent_limit =
             (limit_bytes.min(free_bytes / 2) / EXTENT_BYTES).try_into().unwrap_or(u32::MAX);
         let (state, last_write_failure) = Default::default();
         let hash_seed = getrandom::u64().expect("getrandom failed");
-        Ok(Arc::new(Self { directory, files, extent_limit, hash_seed, state, last_write_failure }))
+        Ok(Arc::new(Self { directory, disk, extent_limit, hash_seed, state, last_write_failure }))
     }
 
     pub fn get_used_bytes(&self) -> usize {
@@ -158,27 +155,30 @@ impl LocalFiles {
         *self.last_write_failure.lock() = Some(Instant::now());
     }
 
-    fn locate_page(&self, extent: &Extent, slot: usize) -> (&File, u64) {
+    fn locate_page(&self, extent: &Extent, slot: usize) -> Location {
         let id = extent.id as usize;
         let offset = id / FILE_COUNT * EXTENT_BYTES + slot * PAGE_SIZE;
-        (&self.files[id % FILE_COUNT], offset as u64)
+        (id % FILE_COUNT, offset as u64)
     }
 
     #[cfg(test)]
     pub fn corrupt_files(&self) {
-        for file in &self.files {
+        use std::os::unix::fs::FileExt;
+        for file in self.disk.get_idle_files() {
             let length = file.metadata().unwrap().len() as usize;
             file.write_all_at(&vec![0xa5; length], 0).unwrap();
         }
     }
 }
 
-fn find_default_directory() -> PathBuf {
+fn is_tmpfs(directory: &Path) -> bool {
     const TMPFS_MAGIC: i128 = 0x0102_1994;
-    let is_usable = |directory: &PathBuf| {
-        rustix::fs::statfs(directory).is_ok_and(|status| i128::from(status.f_type) != TMPFS_MAGIC)
-            && tempfile::tempfile_in(directory).is_ok()
-    };
+    rustix::fs::statfs(directory).is_ok_and(|status| i128::from(status.f_type) == TMPFS_MAGIC)
+}
+
+fn find_default_directory() -> PathBuf {
+    let is_usable =
+        |directory: &PathBuf| !is_tmpfs(directory) && tempfile::tempfile_in(directory).is_ok();
     let candidates = [Some(PathBuf::from("/var/tmp")), std::env::home_dir()];
     candidates.into_iter().flatten().find(is_usable).unwrap_or_else(std::env::temp_dir)
 }
@@ -209,9 +209,8 @@ impl LocalPages {
     pub fn read(&self, page_index: u32, page: &mut Page) -> bool {
         let (position, slot) = split_index(page_index);
         let Some(Some(extent)) = self.extents.get(position) else { return false };
-        let (file, offset) = self.files.locate_page(extent, slot);
         extent.checksums[slot] != ABSENT
-            && file.read_exact_at(page, offset).is_ok()
+            && self.files.disk.read_page(self.files.locate_page(extent, slot), page)
             && self.files.compute_hash(page) == extent.hashes[slot]
     }
 
@@ -219,6 +218,11 @@ impl LocalPages {
     /// write to them has recently failed.
     pub fn allocate(&mut self, page_index: u32) -> bool {
         !self.files.is_failing() && self.allocate_missing_extent(page_index)
+    }
+
+    /// Returns whether a write to the files has recently failed.
+    pub fn is_failing(&self) -> bool {
+        self.files.is_failing()
     }
 
     fn allocate_missing_extent(&mut self, page_index: u32) -> bool {
@@ -238,15 +242,25 @@ impl LocalPages {
 
     /// Stores consecutive pages. Returns false at the first failure; the pages from there on must
     /// have been absent before the call.
-    pub fn write(&mut self, mut page_index: u32, mut pages: &[Page]) -> bool {
+    pub fn write(&mut self, page_index: u32, pages: &[Page]) -> bool {
+        self.write_with_timeout(page_index, pages, IO_TIMEOUT)
+    }
+
+    /// As [`Self::write`], but it fails only once the disk has made no progress for `timeout`.
+    pub fn write_with_timeout(
+        &mut self,
+        mut page_index: u32,
+        mut pages: &[Page],
+        timeout: Duration,
+    ) -> bool {
         while !pages.is_empty() {
             let (position, slot) = split_index(page_index);
             self.allocate_missing_extent(page_index);
             let Some(extent) = &mut self.extents[position] else { return false };
             let (run, remainder) =
                 pages.split_at(pages.len().min(MAX_WRITE_PAGE_COUNT - slot % MAX_WRITE_PAGE_COUNT));
-            let (file, offset) = self.files.locate_page(extent, slot);
-            if let Err(error) = file.write_all_at(run.as_flattened(), offset) {
+            let location = self.files.locate_page(extent, slot);
+            if let Err(error) = self.files.disk.write_pages(location, run, timeout) {
                 self.files.record_write_failure(&error);
                 return false;
             }
@@ -331,6 +345,9 @@ fn compute_stored_checksum(page: &Page) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::File;
+    use std::os::unix::fs::FileExt;
+
     use super::*;
 
     #[test]
@@ -346,7 +363,7 @@ mod tests {
         assert_eq!(compute_checksum(&old_page), compute_checksum(&new_page));
         let (mut pages, mut page) = (LocalPages::new(files.clone()), [0; PAGE_SIZE]);
         assert!(pages.write(0, &[new_page]) && pages.read(0, &mut page) && page == new_page);
-        files.files[0].write_all_at(&old_page, 0).unwrap();
+        files.disk.get_idle_files()[0].write_all_at(&old_page, 0).unwrap();
         assert!(!pages.read(0, &mut page));
     }
 
@@ -354,10 +371,15 @@ mod tests {
     fn no_space_is_promised_for_a_period_after_a_failed_write() {
         let mut files = LocalFiles::create(Some(&std::env::temp_dir()), 1 << 20).unwrap();
         let read_only = tempfile::NamedTempFile::new().unwrap();
-        Arc::get_mut(&mut files).unwrap().files[0] = File::open(read_only.path()).unwrap();
+        let disk_files = vec![File::open(read_only.path()).unwrap(), tempfile::tempfile().unwrap()];
+        Arc::get_mut(&mut files).unwrap().disk = Disk::new(disk_files, false).unwrap();
         let (mut failing, mut other) =
             (LocalPages::new(files.clone()), LocalPages::new(files.clone()));
         assert!(failing.allocate(0) && other.allocate(0));
+        let mut page = [0; PAGE_SIZE];
+        assert!(failing.write(1, &[[2; PAGE_SIZE]]));
+        files.disk.get_idle_files();
+        assert!(failing.read(1, &mut page) && page == [2; PAGE_SIZE], "an accepted write is lost");
         assert!(!failing.write(0, &[[1; PAGE_SIZE]]));
         assert!(!failing.allocate(0) && !other.allocate(0));
         assert!(other.write(0, &[[1; PAGE_SIZE]]), "an evicted page is still saved if it can be");

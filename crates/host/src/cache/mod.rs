@@ -7,6 +7,7 @@
 //! 2. No absent page was written after commit `eviction_sequence`. It can therefore be fetched once
 //!    that commit is flushed.
 
+mod disk;
 mod first_page;
 mod frequent_pages;
 mod local_files;
@@ -16,6 +17,7 @@ mod page_buffer;
 use std::ptr::from_ref;
 use std::sync::Arc;
 
+pub(crate) use disk::WRITE_FAILURE_PERIOD;
 pub use first_page::FirstPage;
 use frequent_pages::FrequentPages;
 pub use local_files::{LocalFiles, LocalPages};
@@ -229,7 +231,7 @@ impl PageCache {
         crate::defer_log(move || {
             tracing::warn!(
                 page_index,
-                "the local copy of a page is damaged and will be fetched again"
+                "the local copy of a page is damaged or unreadable and will be fetched again"
             );
         });
         // Damage is rarely confined to a page, and each page found alone would cost a round trip.
@@ -315,6 +317,11 @@ impl PageCache {
     /// Returns whether the local files have space for `page_index`, and reserves it.
     pub fn allocate_local_page(&mut self, page_index: u32) -> bool {
         self.local.allocate(page_index)
+    }
+
+    /// Returns whether a write to the local files has recently failed.
+    pub(crate) fn is_disk_failing(&self) -> bool {
+        self.local.is_failing()
     }
 
     /// Returns a slot for `page_index`, which has none. The caller overwrites the slot's page.

@@ -1,7 +1,7 @@
 //! A flusher thread's connections, and the frame that it is building for each.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,6 +17,10 @@ use crate::backlog::HostBacklog;
 
 /// A frame of this size is queued without waiting for the end of the flusher thread's iteration.
 const MAX_FRAME_BYTES: usize = 128 << 10;
+
+/// The frames of a connection that wait for the backlog, outside of it. One database may always have
+/// 32 KiB in flight, which exceeds a short queue of a small backlog.
+const MAX_WAITING_BYTES: usize = 64 << 10;
 
 /// A node that leaves its log connection's requests unanswered for this long is unresponsive. With
 /// a longer round trip all nodes are, and none is preferred.
@@ -73,6 +77,8 @@ struct NodeChannels {
 struct Channel {
     link: Link,
     frame: Vec<u8>,
+    /// Earlier frames for which the backlog had no space.
+    waiting_frames: VecDeque<Vec<u8>>,
     /// Why the link is down.
     error: Option<Arc<ConnectError>>,
     /// When the first frame since the link's last event was queued.
@@ -86,22 +92,41 @@ struct QueueBudget {
     charged_bytes: usize,
 }
 
+impl QueueBudget {
+    /// Passes `frame` to `link` and returns true, unless the backlog has no space for it.
+    fn try_send_frame(&mut self, link: &Link, frame: &[u8]) -> bool {
+        let queued_bytes = link.get_queued_bytes();
+        let is_short = queued_bytes == 0
+            || queued_bytes + frame.len() <= self.short_queue_bytes
+                && self.backlog.can_short_queues_grow();
+        let is_charged = self.backlog.try_charge_queue(frame.len(), is_short);
+        if is_charged {
+            self.charged_bytes += frame.len();
+            link.send(frame);
+        }
+        is_charged
+    }
+}
+
 impl Channel {
-    /// Queues the frame. Without space in the backlog or in the queue the frame is dropped, and
-    /// the protocol resends what is still needed.
+    /// Queues the frame. Without space in the backlog a few frames wait for the queue to drain.
+    /// Others are dropped, and the protocol resends what is still needed.
     fn flush(&mut self, budget: &mut QueueBudget) {
-        if self.frame.is_empty() {
+        let Self { link, frame, waiting_frames, .. } = self;
+        // A frame that does not fit beside an empty queue may never fit.
+        let mut send_or_discard =
+            |frame: &[u8]| budget.try_send_frame(link, frame) || link.get_queued_bytes() == 0;
+        while waiting_frames.pop_front_if(|frame| send_or_discard(frame)).is_some() {}
+        if frame.is_empty() {
             return;
         }
         self.unanswered_since.get_or_insert_with(Instant::now);
-        let queued_bytes = self.link.get_queued_bytes();
-        let is_short =
-            queued_bytes == 0 || queued_bytes + self.frame.len() <= budget.short_queue_bytes;
-        if budget.backlog.try_charge_queue(self.frame.len(), is_short) {
-            budget.charged_bytes += self.frame.len();
-            self.link.send(&self.frame);
+        if !(waiting_frames.is_empty() && send_or_discard(frame))
+            && waiting_frames.iter().map(Vec::len).sum::<usize>() + frame.len() <= MAX_WAITING_BYTES
+        {
+            waiting_frames.push_back(frame.clone());
         }
-        self.frame.clear();
+        frame.clear();
     }
 }
 
@@ -150,7 +175,8 @@ impl Links {
                         let _context = is_bulk.then(|| self.bulk_runtime.enter());
                         let link =
                             Link::spawn(connector, info.clone(), self.queue_limit_bytes, on_event);
-                        Channel { link, frame: Vec::new(), error: None, unanswered_since: None }
+                        let (frame, waiting_frames) = Default::default();
+                        Channel { link, frame, waiting_frames, error: None, unanswered_since: None }
                     });
                     entry.insert(NodeChannels {
                         address: info.address,

@@ -6,6 +6,7 @@ use pagegate_replication::client::ClientOptions;
 use pagegate_transport::credentials::{Authority, Credential};
 
 use super::*;
+use crate::backlog::Account;
 use crate::metrics::HostMetrics;
 
 const NODE_COUNT: u32 = 24;
@@ -83,4 +84,36 @@ async fn the_error_of_a_link_ends_when_it_is_up_again() -> io::Result<()> {
     links.record_event(node, is_bulk, &LinkEvent::Up);
     assert!(links.list_errors().is_empty());
     Ok(())
+}
+
+fn build_query(token: u64) -> Request {
+    Request::Query { database: DatabaseId::from_bytes([0; 16]), config_epoch: 1, token }
+}
+
+#[tokio::test]
+async fn short_queues_of_many_slow_nodes_leave_space_for_busy_databases() {
+    let (mut links, _events, _listener) = create_links();
+    links.budget.short_queue_bytes = (1 << 20) / NODE_COUNT as usize;
+    let all_nodes: Vec<_> = (0..NODE_COUNT).map(NodeId).collect();
+    (0..5000).for_each(|token| links.send(&all_nodes, &build_query(token)));
+    let backlog = links.budget.backlog.clone();
+    assert!(backlog.get_queued_bytes() > 1 << 19);
+    assert!(Account::new(backlog).try_reserve(0, 100 << 10));
+}
+
+#[tokio::test]
+async fn window_that_exceeds_a_short_queue_waits_for_space_instead_of_being_dropped() {
+    let (mut links, _events, _listener) = create_links();
+    let account = Account::new(links.budget.backlog.clone());
+    assert!(account.try_reserve(0, 7 << 17));
+    let mut expected_bytes = 0;
+    while expected_bytes < 32 << 10 {
+        links.send(&[NodeId(0)], &build_query(1));
+        expected_bytes += links.encoded_request.len();
+    }
+    links.flush();
+    assert!(links.budget.charged_bytes <= links.budget.short_queue_bytes);
+    drop(account);
+    links.flush();
+    assert_eq!(links.budget.charged_bytes, expected_bytes);
 }

@@ -2,10 +2,12 @@
 //!
 //! Invariant: a name has at most one prefetch whose copy has not been taken.
 
+mod replicas;
 mod task;
 mod window;
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use pagegate_protocol::{DatabaseName, Page};
 use pagegate_replication::page_copy::{PageCopy, PageStorage};
@@ -14,12 +16,16 @@ use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::replicas::ReplicaTraffic;
 use self::task::{PrefetchFailure, PrefetchTask};
 use self::window::DownloadWindow;
 use crate::cache::{LocalFiles, LocalPages};
 use crate::error::Error;
 use crate::flusher_thread::FlusherThread;
 use crate::store_client::StoreClient;
+
+/// How long a prefetch waits for a disk that makes no progress. It holds no database's lock.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// `None` once an open has taken it.
 type OptionalCopy = Option<PageCopy<LocalPages>>;
@@ -31,6 +37,7 @@ type SharedCopy = Arc<tokio::sync::Mutex<OptionalCopy>>;
 pub(crate) struct Prefetches {
     running: Mutex<FxHashMap<DatabaseName, Weak<Prefetch>>>,
     window: Arc<DownloadWindow>,
+    traffic: Arc<ReplicaTraffic>,
 }
 
 /// Keeps the local copy of a database current. Dropping it frees the copy.
@@ -66,6 +73,7 @@ impl Prefetches {
             store.clone(),
             flusher.clone(),
             self.window.clone(),
+            self.traffic.clone(),
         );
         let task = AbortOnDropHandle::new(store.runtime.handle.spawn(task.run(sender)));
         let prefetch =
@@ -130,7 +138,7 @@ impl PageStorage for LocalPages {
     }
 
     fn write_pages(&mut self, first_index: u32, pages: &[Page]) -> bool {
-        self.write(first_index, pages)
+        self.write_with_timeout(first_index, pages, WRITE_TIMEOUT)
     }
 
     fn remove_page(&mut self, page_index: u32) {

@@ -12,8 +12,9 @@ use pagegate_protocol::{
 };
 use pagegate_replication::page_copy::{CopyError, PageCopy};
 use tokio::sync::{OwnedMappedMutexGuard, OwnedMutexGuard, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+use super::replicas::ReplicaTraffic;
 use super::window::DownloadWindow;
 use super::{OptionalCopy, SharedCopy};
 use crate::cache::LocalPages;
@@ -26,9 +27,14 @@ use crate::store_client::StoreClient;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The interval doubles up to this one while the database does not change, or requests fail.
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1600);
-/// It doubles whenever every replica has failed, so that retries add little load to what is slow.
+/// How long a node may send nothing to any prefetch. It doubles whenever every replica has failed,
+/// so that retries add little load to what is slow.
 const INITIAL_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 4;
+/// The wait for a reply while its node answers others, after which the request counts as lost.
+const MAX_REPLY_TIMEOUT: Duration = Duration::from_secs(16);
+/// A download makes another pass if the owner has rewritten pages that it had copied.
+const MAX_PASS_COUNT: u32 = 32;
 /// How long a prefetch waits for the last commits to be declared durable. An idle owner
 /// takes a second. Those of one that has died may never be, and the open reads them in any case.
 const DECLARATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -63,11 +69,13 @@ struct Step {
     has_changed: bool,
     /// Whether the copy has an absent page from the task's `next_page_index` on.
     has_absent_pages: bool,
+    is_complete: bool,
+    patch_bytes: usize,
 }
 
 enum StepError {
     StorageFull,
-    /// `duration` excludes the wait for the window.
+    /// `duration` excludes the wait for the window while other prefetches got replies.
     Replica {
         reason: String,
         duration: Duration,
@@ -80,6 +88,7 @@ pub(super) struct PrefetchTask {
     store: Arc<StoreClient>,
     flusher: Arc<FlusherThread>,
     window: Arc<DownloadWindow>,
+    traffic: Arc<ReplicaTraffic>,
     /// Earlier prefetches are served first, so that databases become ready one after the other.
     start_time: Instant,
     /// Selects the replica that is asked next.
@@ -96,6 +105,7 @@ impl PrefetchTask {
         store: Arc<StoreClient>,
         flusher: Arc<FlusherThread>,
         window: Arc<DownloadWindow>,
+        traffic: Arc<ReplicaTraffic>,
     ) -> Self {
         let (start_time, replica_number) = (Instant::now(), rand::random::<u16>().into());
         let (next_page_index, failure_count) = Default::default();
@@ -105,6 +115,7 @@ impl PrefetchTask {
             store,
             flusher,
             window,
+            traffic,
             start_time,
             replica_number,
             next_page_index,
@@ -122,7 +133,7 @@ impl PrefetchTask {
         }
     }
 
-    /// Makes one pass over the file, and brings the copy to the commits that preceded the call.
+    /// Copies every page, and brings the copy to the commits that preceded the call.
     async fn download_database(&mut self) -> Result<(), PrefetchFailure> {
         // The query also connects to every replica, which the open would otherwise wait for.
         let latest = match query_latest_state(&self.store, &self.flusher, &self.name).await {
@@ -133,10 +144,20 @@ impl PrefetchTask {
         };
         let (deadline, mut failure_duration) =
             (Instant::now() + DECLARATION_TIMEOUT, Duration::ZERO);
+        let mut pass_count = 1;
         loop {
-            match self.run_step().await {
+            let remaining_time = self.store.config.open_timeout.saturating_sub(failure_duration);
+            match self.run_step(remaining_time).await {
                 Ok(step) if step.has_absent_pages => {
                     failure_duration = Duration::ZERO;
+                    continue;
+                }
+                Ok(step) if !step.is_complete => {
+                    if pass_count == MAX_PASS_COUNT {
+                        let reason = "the owner rewrites the pages faster than they are copied";
+                        return Err(PrefetchFailure::Unavailable(reason.into()));
+                    }
+                    (pass_count, self.next_page_index) = (pass_count + 1, 0);
                     continue;
                 }
                 Ok(step) if step.log_index >= latest.index || Instant::now() >= deadline => {
@@ -157,14 +178,26 @@ impl PrefetchTask {
     }
 
     async fn follow_changes(&mut self) {
-        let mut interval = MIN_POLL_INTERVAL;
+        let (mut interval, traffic) = (MIN_POLL_INTERVAL, self.traffic.clone());
+        // The latest reply predicts the size of the next, in proportion if more time has passed.
+        let (mut reply_time, mut reply_bytes, mut reply_period) = (Instant::now(), 0, interval);
         loop {
             // Asking the replicas in turn keeps their connections open, and passes one that lags.
             (self.replica_number, self.next_page_index) = (self.replica_number + 1, 0);
             sleep(interval).await;
-            let mut step = self.run_step().await;
+            let factor = reply_time.elapsed().div_duration_f64(reply_period).max(1.0);
+            let permit = traffic.admit_poll((reply_bytes as f64 * factor) as usize).await;
+            for _ in 0..REPLICA_COUNT {
+                self.replica_number += usize::from(traffic.is_silent(self.select_replica().0));
+            }
+            let mut step = self.run_step(Duration::MAX).await;
+            drop(permit);
+            if let Ok(step) = &step {
+                (reply_bytes, reply_period) = (step.patch_bytes, reply_time.elapsed());
+                reply_time = Instant::now();
+            }
             while let Ok(Step { has_absent_pages: true, .. }) = step {
-                step = self.run_step().await;
+                step = self.run_step(Duration::MAX).await;
             }
             interval = match step {
                 Ok(Step { has_changed: true, .. }) => MIN_POLL_INTERVAL,
@@ -173,18 +206,27 @@ impl PrefetchTask {
         }
     }
 
-    /// Reads the changes, and as many absent pages as the window allows.
-    async fn run_step(&mut self) -> Result<Step, StepError> {
+    /// Reads the changes, and as many absent pages as the window allows. The wait for the window
+    /// fails once no prefetch has had a reply for `window_timeout`.
+    async fn run_step(&mut self, window_timeout: Duration) -> Result<Step, StepError> {
         let mut page_indexes: Vec<_> = {
             let copy = self.lock_copy().await;
             copy.iter_absent_pages(self.next_page_index).take(MAX_READ_PAGE_COUNT).collect()
         };
-        let permit = self.window.acquire_permit(self.start_time, page_indexes.len()).await;
+        let wait_start = Instant::now();
+        let permit = tokio::select! {
+            biased;
+            permit = self.window.acquire_permit(self.start_time, page_indexes.len()) => permit,
+            () = self.traffic.wait_for_silence(None, wait_start, window_timeout) => {
+                let reason = "the requests of earlier prefetches are unanswered".into();
+                return Err(StepError::Replica { reason, duration: window_timeout });
+            }
+        };
         page_indexes.truncate(permit.get_page_count());
         let next_page_index = page_indexes.last().map_or(self.next_page_index, |last| last + 1);
         let request = self.lock_copy().await.build_request(page_indexes);
         let (node, config_epoch) = self.select_replica();
-        let send_time = Instant::now();
+        let progress_time = self.traffic.get_reply_time(None, wait_start);
         let reason = match self.read_changes(node, config_epoch, request).await {
             Ok(changes) => match self.apply_changes(changes, next_page_index).await {
                 Ok(step) => {
@@ -202,7 +244,7 @@ impl PrefetchTask {
         self.flusher.refresh_map();
         Err(StepError::Replica {
             reason: format!("node {node}: {reason}"),
-            duration: send_time.elapsed(),
+            duration: progress_time.elapsed(),
         })
     }
 
@@ -234,12 +276,26 @@ impl PrefetchTask {
         let round_count = self.failure_count / REPLICA_COUNT as u32;
         let reply_timeout =
             INITIAL_REPLY_TIMEOUT * (1 << round_count.min(MAX_TIMEOUT_DOUBLING_COUNT));
-        match timeout(reply_timeout, exchange.receive()).await {
-            Ok(Ok((_, Reply::Changes { changes, .. }))) => Ok(changes),
-            Ok(Ok((_, Reply::Unavailable { reason, .. }))) => Err(reason),
-            Ok(Ok(_)) => Err("its reply is of another kind".into()),
-            Ok(Err(error)) => Err(error.to_string()),
-            Err(_) => Err(format!("it did not answer within {reply_timeout:?}")),
+        // A reply that is queued behind others is not requested again.
+        let reply = tokio::select! {
+            biased;
+            reply = exchange.receive() => reply,
+            () = self.traffic.wait_for_silence(Some(node), Instant::now(), reply_timeout) => {
+                self.traffic.record_timeout(node);
+                return Err(format!("it did not answer within {reply_timeout:?}"));
+            }
+            () = sleep(MAX_REPLY_TIMEOUT) => {
+                return Err(format!("it did not answer within {MAX_REPLY_TIMEOUT:?}"));
+            }
+        };
+        match reply {
+            Ok((_, Reply::Changes { changes, .. })) => {
+                self.traffic.record_reply(node);
+                Ok(changes)
+            }
+            Ok((_, Reply::Unavailable { reason, .. })) => Err(reason),
+            Ok(_) => Err("its reply is of another kind".into()),
+            Err(error) => Err(error.to_string()),
         }
     }
 
@@ -256,6 +312,8 @@ impl PrefetchTask {
                 log_index: copy.get_position().index,
                 has_changed: copy.get_position() != changes.since,
                 has_absent_pages: copy.iter_absent_pages(next_page_index).next().is_some(),
+                is_complete: copy.iter_absent_pages(0).next().is_none(),
+                patch_bytes: changes.patch_lists.iter().map(|list| list.len()).sum(),
             })
         };
         self.store.runtime.run_blocking(apply).await

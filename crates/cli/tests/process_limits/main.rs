@@ -1,6 +1,8 @@
-//! Hosts and nodes that can start no thread, or whose log is blocked. The faults apply to the whole
-//! process, so the tests run one at a time.
+//! Hosts and nodes that can start no thread, or whose log or cache disk is blocked. The faults apply
+//! to the whole process, so the tests run one at a time.
 
+mod cache_disk;
+#[path = "../support/mod.rs"]
 mod support;
 
 use std::ffi::{c_int, c_void};
@@ -184,4 +186,36 @@ async fn node_with_a_full_log_pipe_serves_and_exits_at_sigterm() {
     commit_durably(&mut db, "CREATE TABLE item (x)").await;
     send_signal(node.id().unwrap(), Signal::TERM);
     assert!(await_with_timeout("the node's exit", node.wait()).await.unwrap().success());
+}
+
+#[tokio::test]
+#[should_panic(expected = "each call that waits for a page holds a thread")]
+async fn calls_that_wait_for_pages_hold_no_thread() {
+    const ROOM_COUNT: usize = 20;
+    let _guard = begin_test().await;
+    let cluster = TestCluster::start().await;
+    let creator = cluster.connect_host().await;
+    let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
+    let mut rooms = Vec::new();
+    for name in (0..ROOM_COUNT).map(|index| format!("room/{index}")) {
+        let mut db = creator.open_or_create(&name).await.unwrap();
+        commit_durably(&mut db, "CREATE TABLE item AS SELECT randomblob(2000000) AS x").await;
+        let mut db = host.open(&name).await.unwrap();
+        commit_durably(&mut db, "SELECT count(*) FROM sqlite_schema").await;
+        rooms.push(db);
+    }
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    let thread_ids = std::sync::Arc::new(std::sync::Mutex::new(Vec::new()));
+    for db in &rooms {
+        let thread_ids = thread_ids.clone();
+        drop(db.transaction(move |tx| {
+            thread_ids.lock().unwrap().push(std::thread::current().id());
+            tx.query_row("SELECT hex(x) FROM item", [], |_| Ok(()))
+        }));
+    }
+    wait_until("every call has begun", async || thread_ids.lock().unwrap().len() == ROOM_COUNT)
+        .await;
+    let thread_count =
+        thread_ids.lock().unwrap().iter().collect::<std::collections::HashSet<_>>().len();
+    assert!(thread_count < ROOM_COUNT / 2, "each call that waits for a page holds a thread");
 }

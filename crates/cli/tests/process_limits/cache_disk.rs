@@ -1,0 +1,212 @@
+//! A cache disk whose reads and writes hang or fail.
+
+use std::ffi::{c_int, c_void};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use pagegate::{Database, Host, HostConfig};
+use pagegate_protocol::admin::Fault;
+use tempfile::TempDir;
+
+use crate::support::{TestCluster, UNTIL_CLEARED, await_with_timeout, wait_until};
+use crate::{begin_test, commit_durably, wait_for_log};
+
+const ROW_COUNT: i64 = 12_000;
+
+#[derive(Clone, Copy, PartialEq)]
+enum DiskFault {
+    Hang,
+    Error(c_int),
+}
+
+/// The fault, and the directory whose files have it.
+static FAULT: Mutex<Option<(DiskFault, PathBuf)>> = Mutex::new(None);
+
+fn find_fault(descriptor: c_int) -> Option<DiskFault> {
+    let (fault, directory) = FAULT.lock().unwrap().clone()?;
+    let path = std::fs::read_link(format!("/proc/self/fd/{descriptor}")).ok()?;
+    path.starts_with(directory).then_some(fault)
+}
+
+/// Runs `call` on `descriptor` as the disk would. A call that must not wait fails instead.
+fn apply_fault(descriptor: c_int, may_wait: bool, call: impl FnOnce() -> libc::c_long) -> isize {
+    while let Some(fault) = find_fault(descriptor) {
+        let number = match fault {
+            DiskFault::Hang if may_wait => {
+                std::thread::sleep(Duration::from_millis(20));
+                continue;
+            }
+            DiskFault::Hang => libc::EAGAIN,
+            DiskFault::Error(number) => number,
+        };
+        // SAFETY: it points to this thread's `errno`.
+        unsafe { *libc::__errno_location() = number };
+        return -1;
+    }
+    call() as isize
+}
+
+// The following three replace the C library's functions, and have their contracts.
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite64(
+    file: c_int,
+    buffer: *const c_void,
+    length: usize,
+    offset: i64,
+) -> isize {
+    // SAFETY: the arguments are the caller's.
+    apply_fault(file, true, || unsafe {
+        libc::syscall(libc::SYS_pwrite64, file, buffer, length, offset)
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread64(
+    file: c_int,
+    buffer: *mut c_void,
+    length: usize,
+    offset: i64,
+) -> isize {
+    // SAFETY: the arguments are the caller's.
+    apply_fault(file, true, || unsafe {
+        libc::syscall(libc::SYS_pread64, file, buffer, length, offset)
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn preadv2(
+    file: c_int,
+    buffers: *const libc::iovec,
+    count: c_int,
+    offset: i64,
+    flags: c_int,
+) -> isize {
+    // SAFETY: the arguments are the caller's. The kernel takes the offset in two halves.
+    let call =
+        || unsafe { libc::syscall(libc::SYS_preadv2, file, buffers, count, offset, 0_i64, flags) };
+    apply_fault(file, flags & libc::RWF_NOWAIT == 0, call)
+}
+
+/// A cache directory on a disk. Dropping it ends its fault.
+struct CacheDisk(TempDir);
+
+impl CacheDisk {
+    fn create() -> Self {
+        Self(
+            TempDir::new_in(Path::new(env!("CARGO_TARGET_TMPDIR")).canonicalize().unwrap())
+                .unwrap(),
+        )
+    }
+
+    fn set_fault(&self, fault: Option<DiskFault>) {
+        *FAULT.lock().unwrap() = fault.map(|fault| (fault, self.0.path().to_owned()));
+    }
+
+    async fn connect_host(&self, cluster: &TestCluster) -> Host {
+        let configure = |config: &mut HostConfig| {
+            config.cache_directory = Some(self.0.path().to_owned());
+            (config.page_cache_mib, config.sqlite_cache_kib) = (2, 40);
+        };
+        cluster.connect_host_with(configure).await
+    }
+}
+
+impl Drop for CacheDisk {
+    fn drop(&mut self) {
+        self.set_fault(None);
+    }
+}
+
+async fn create_room(host: &Host) -> Database {
+    let mut db = host.open_or_create("room").await.unwrap();
+    let sql = format!(
+        "CREATE TABLE item AS
+         WITH RECURSIVE series(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series WHERE i < {ROW_COUNT})
+         SELECT 0 AS version, randomblob(1000) AS payload FROM series"
+    );
+    commit_durably(&mut db, &sql).await;
+    db
+}
+
+async fn sum_versions(db: &Database) -> i64 {
+    let call =
+        db.transaction(|tx| tx.query_row("SELECT sum(version) FROM item", [], |row| row.get(0)));
+    await_with_timeout("a scan", call).await.unwrap().into_value_without_durability().unwrap()
+}
+
+async fn increment_versions(db: &Database) {
+    let call = db.transaction(|tx| tx.execute_batch("UPDATE item SET version = version + 1"));
+    await_with_timeout("an update", call.durable()).await.unwrap();
+}
+
+async fn check_calls_and_drain(fault: DiskFault) {
+    let _guard = begin_test().await;
+    let (cluster, disk) = (TestCluster::start().await, CacheDisk::create());
+    let host = disk.connect_host(&cluster).await;
+    let db = create_room(&host).await;
+    for (version, fault) in (1..).zip([Some(fault), None, Some(fault)]) {
+        disk.set_fault(fault);
+        increment_versions(&db).await;
+        assert_eq!(sum_versions(&db).await, version * ROW_COUNT);
+    }
+    wait_for_log("cannot write to cache_directory").await;
+    assert!(await_with_timeout("the drain", host.drain(UNTIL_CLEARED)).await.is_empty());
+    disk.set_fault(None);
+    for host in [host, cluster.connect_host().await] {
+        assert_eq!(sum_versions(&host.open("room").await.unwrap()).await, 3 * ROW_COUNT);
+    }
+}
+
+#[tokio::test]
+async fn hung_cache_disk_blocks_no_call_and_no_drain() {
+    check_calls_and_drain(DiskFault::Hang).await;
+}
+
+#[tokio::test]
+async fn io_errors_of_the_cache_disk_change_no_result() {
+    check_calls_and_drain(DiskFault::Error(libc::EIO)).await;
+}
+
+#[tokio::test]
+async fn background_copy_resumes_once_the_cache_disk_has_space() {
+    let _guard = begin_test().await;
+    let (cluster, disk) = (TestCluster::start().await, CacheDisk::create());
+    create_room(&cluster.connect_host().await).await.close().await.unwrap();
+    let host = disk.connect_host(&cluster).await;
+    disk.set_fault(Some(DiskFault::Error(libc::ENOSPC)));
+    let db = host.open("room").await.unwrap();
+    wait_for_log("cannot write to cache_directory").await;
+    disk.set_fault(None);
+    let is_local = async || pagegate::binding::request_lease(&db).await.unwrap().pin_if_local();
+    wait_until("the background copy is complete", is_local).await;
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    assert_eq!(sum_versions(&db).await, 0);
+}
+
+/// Replies wait for the cache disk in the same way as for these futures, which are polled once.
+#[tokio::test]
+async fn requested_pages_that_are_not_installed_are_bounded() {
+    let _guard = begin_test().await;
+    let cluster = TestCluster::start().await;
+    create_room(&cluster.connect_host().await).await.close().await.unwrap();
+    let mut config = HostConfig::from_file(cluster.get_config_path()).unwrap();
+    config.prefetch_mib_per_s = 0;
+    let host = pagegate_host::Host::connect(config).await.unwrap();
+    let generation = host.open("room".parse().unwrap(), false, None).await.unwrap();
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    let (planned_count, mut requested_count, mut fetches) = (AtomicUsize::new(0), 0, Vec::new());
+    for _ in 0..100 {
+        let fetch = generation.fetch_missing_page(1000, u32::MAX, |_, max_count| {
+            planned_count.store(max_count.min(2000), SeqCst);
+            (1000..3000).take(max_count).collect()
+        });
+        let mut fetch = Box::pin(tokio::task::coop::unconstrained(fetch));
+        assert!(futures_util::FutureExt::now_or_never(&mut fetch).is_none());
+        requested_count += planned_count.swap(0, SeqCst);
+        fetches.push(fetch);
+    }
+    assert!((2000..20_000).contains(&requested_count), "{requested_count} pages were requested");
+}

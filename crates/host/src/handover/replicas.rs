@@ -1,0 +1,76 @@
+//! What the prefetches of a host know of the nodes' replies, and the bound on their polls.
+
+use std::time::Duration;
+
+use pagegate_protocol::{MAX_CHANGE_BYTES, NodeId, PAGE_SIZE};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
+
+/// The expected size of the replies to all polls in flight.
+const MAX_POLL_BYTES: usize = 4 * MAX_CHANGE_BYTES;
+/// For this long after a timeout, polls prefer the other replicas.
+const SILENCE_PERIOD: Duration = Duration::from_secs(5);
+
+pub(super) struct ReplicaTraffic {
+    nodes: Mutex<FxHashMap<NodeId, NodeActivity>>,
+    poll_bytes: Semaphore,
+}
+
+#[derive(Default)]
+struct NodeActivity {
+    reply_time: Option<Instant>,
+    timeout_time: Option<Instant>,
+}
+
+impl Default for ReplicaTraffic {
+    fn default() -> Self {
+        Self { nodes: Mutex::default(), poll_bytes: Semaphore::new(MAX_POLL_BYTES) }
+    }
+}
+
+impl ReplicaTraffic {
+    /// Waits until a poll whose reply is expected to have `expected_bytes` may be sent.
+    pub async fn admit_poll(&self, expected_bytes: usize) -> SemaphorePermit<'_> {
+        let byte_count = expected_bytes.clamp(PAGE_SIZE, MAX_CHANGE_BYTES);
+        self.poll_bytes.acquire_many(byte_count as u32).await.expect("it is never closed")
+    }
+
+    pub fn record_reply(&self, node: NodeId) {
+        let activity = NodeActivity { reply_time: Some(Instant::now()), timeout_time: None };
+        self.nodes.lock().insert(node, activity);
+    }
+
+    pub fn record_timeout(&self, node: NodeId) {
+        self.nodes.lock().entry(node).or_default().timeout_time = Some(Instant::now());
+    }
+
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        let timeout_time = self.nodes.lock().get(&node).and_then(|it| it.timeout_time);
+        timeout_time.is_some_and(|time| time.elapsed() < SILENCE_PERIOD)
+    }
+
+    /// Returns the time of the latest reply of `node`, or of any node, but at least `start_time`.
+    pub fn get_reply_time(&self, node: Option<NodeId>, start_time: Instant) -> Instant {
+        let nodes = self.nodes.lock();
+        let selected = nodes.iter().filter(|(id, _)| node.is_none_or(|node| node == **id));
+        selected.filter_map(|(_, activity)| activity.reply_time).fold(start_time, Instant::max)
+    }
+
+    /// Resolves once `node`, or every node, has sent no reply for `duration` since `start_time`.
+    pub async fn wait_for_silence(
+        &self,
+        node: Option<NodeId>,
+        start_time: Instant,
+        duration: Duration,
+    ) {
+        loop {
+            let elapsed = self.get_reply_time(node, start_time).elapsed();
+            if elapsed >= duration {
+                return;
+            }
+            tokio::time::sleep(duration - elapsed).await;
+        }
+    }
+}
