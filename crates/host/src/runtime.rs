@@ -34,6 +34,9 @@ impl BackgroundRuntime {
     }
 
     fn build(builder: &mut Builder) -> std::io::Result<Self> {
+        // A caller's thread can start a thread of the pool, which must not keep that caller's signal mask.
+        let mask = replace_signal_mask(None);
+        builder.on_thread_start(move || _ = replace_signal_mask(Some(&mask)));
         let runtime = pagegate_transport::build_runtime(builder)?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
@@ -69,7 +72,37 @@ impl Drop for BackgroundRuntime {
     }
 }
 
+/// Returns this thread's signal mask, and replaces it if there is a `new_mask`.
+fn replace_signal_mask(new_mask: Option<&libc::sigset_t>) -> libc::sigset_t {
+    // SAFETY: a zeroed set is valid, and both pointers are valid or null.
+    unsafe {
+        let (new_mask, mut mask) =
+            (new_mask.map_or(std::ptr::null(), std::ptr::from_ref), std::mem::zeroed());
+        libc::pthread_sigmask(libc::SIG_SETMASK, new_mask, &mut mask);
+        mask
+    }
+}
+
 /// Returns a task's result, and propagates its panic. The caller keeps the runtime alive.
 pub(crate) async fn join_task<T>(task: impl Future<Output = Result<T, JoinError>>) -> T {
     task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
+#[test]
+fn later_threads_have_the_signal_mask_of_the_start() {
+    let (original_mask, mut mask) = (replace_signal_mask(None), replace_signal_mask(None));
+    // SAFETY: the set is initialized.
+    unsafe { libc::sigaddset(&mut mask, libc::SIGUSR2) };
+    replace_signal_mask(Some(&mask));
+    let runtime = BackgroundRuntime::start_blocking_pool(2).unwrap();
+    replace_signal_mask(Some(&original_mask));
+    let barrier = std::sync::Arc::new(std::sync::Barrier::new(2));
+    let tasks = [barrier.clone(), barrier].map(|barrier| {
+        runtime.handle.spawn_blocking(move || {
+            barrier.wait();
+            // SAFETY: the set is initialized.
+            unsafe { libc::sigismember(&replace_signal_mask(None), libc::SIGUSR2) }
+        })
+    });
+    assert_eq!(tasks.map(|task| pollster::block_on(task).unwrap()), [1, 1]);
 }

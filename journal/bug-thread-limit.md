@@ -1,0 +1,18 @@
+# After one limit on threads, a host never connected again
+
+**Found by** the model tester of the `host` report, find 2.
+
+**How it showed.** With a limit of 256 threads, 300 cold rooms missed a page during a stall. None became durable, and a minute later every open
+failed on a healthy cluster. With numeric addresses, idle pages stayed in memory instead.
+
+**Cause.** tokio's `spawn_blocking` panics if it can start no thread while its pool is empty. The panic ended a link's task in `lookup_host`, the idle tracker, or a close.
+
+**Fix.** `build_runtime` gives a pool one thread at its start and ends none, so tokio queues the task instead. Hosts and nodes use it. Lookups and logs start
+their own threads, where a failure is a value: a lookup then uses the previous addresses, and an event waits for the next one.
+
+**Cost.** The pool's threads stay once they were needed: up to 16 on a host, and 8 for its cache disk.
+
+**Test.** `host_that_can_start_no_thread_reconnects_trims_logs_and_closes` replaces `pthread_create`, because root is exempt from `RLIMIT_NPROC`. It also
+covers a slow call's event that gets no thread, whose earlier fix had no test.
+
+**Open.** A call that waits for a page still holds a thread, because SQLite cannot suspend a statement. `calls_that_wait_for_pages_hold_no_thread` is expected to fail.
