@@ -99,8 +99,14 @@ impl ClusterDirectory {
         Ok(Authority::load(&config.ca, &self.0.join(CA_KEY_PATH))?)
     }
 
+    /// Returns the configuration of the last of `nodes` that has one in this directory.
+    fn read_template(&self, nodes: &[NodeInfo]) -> Result<Option<NodeConfig>> {
+        let mut paths = nodes.iter().map(|node| self.get_node_config_path(node.id));
+        paths.rfind(|path| path.exists()).map(|path| read_config(&path)).transpose()
+    }
+
     /// Returns the settings of the newest node of `config` whose configuration is in this
-    /// directory, or the defaults.
+    /// directory, or the defaults. [`Self::write_added_node`] copies that node's paths.
     pub(crate) fn read_specification(
         &self,
         config: &ClusterConfig,
@@ -116,11 +122,9 @@ impl ClusterDirectory {
             storage: None,
             controller: None,
         };
-        let has_file = |node: &&NodeInfo| self.get_node_config_path(node.id).exists();
-        if let Some(node) = config.nodes.iter().rfind(has_file) {
-            let template: NodeConfig = read_config(&self.get_node_config_path(node.id))?;
-            specification.listens_on_all_interfaces = template.listen != node.address;
-            specification.data_root = template.data_directory.parent().map(Path::to_owned);
+        if let Some(template) = self.read_template(&config.nodes)? {
+            specification.listens_on_all_interfaces =
+                config.nodes.iter().all(|node| node.address != template.listen);
             specification.ranges_per_node = template.ranges_per_node;
             specification.latency = template.latency;
             specification.fault_injection = template.fault_injection;
@@ -148,6 +152,13 @@ impl ClusterDirectory {
         sync_directory(&self.0.join(CREDENTIALS_DIRECTORY))?;
         let mut config = NodeConfig { seeds_only: true, ..build_node_config(specification, node) };
         config.nodes.push(node.clone());
+        if let Some(template) = self.read_template(&specification.nodes)? {
+            let rename = |path: &Path| replace_node_name(path, template.id, node.id);
+            config.start_marker = template.start_marker.as_deref().map(rename);
+            if specification.data_root.is_none() {
+                config.data_directory = rename(&template.data_directory);
+            }
+        }
         write_config(&config_path, &config)
     }
 
@@ -181,6 +192,16 @@ impl ClusterDirectory {
 /// Returns the path of the pid file that belongs to the node configuration at `config_path`.
 pub(crate) fn get_pid_path(config_path: &Path) -> PathBuf {
     config_path.with_extension("pid")
+}
+
+/// Returns `path` for node `new_id`, if its last component is named after node `old_id`. Any other
+/// path stays as it is: it may be the mount point of a volume, which each machine has.
+fn replace_node_name(path: &Path, old_id: NodeId, new_id: NodeId) -> PathBuf {
+    if path.file_stem() != Some(format!("node-{old_id}").as_ref()) {
+        return path.to_owned();
+    }
+    let extension = path.extension().unwrap_or_default();
+    path.with_file_name(format!("node-{new_id}")).with_extension(extension)
 }
 
 fn get_relative_credential_path(role: Role) -> PathBuf {

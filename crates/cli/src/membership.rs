@@ -34,7 +34,7 @@ pub async fn add_node(
     let directory = ClusterDirectory::new(config_path.parent().unwrap_or(Path::new("")));
     let authority = directory.load_authority(&config)?;
     let mut specification = directory.read_specification(&config)?;
-    specification.data_root = data_root.or(specification.data_root);
+    specification.data_root = data_root;
     let (address, zone) = match location {
         Some(location) => location,
         None if config.nodes.iter().all(is_local_node) => choose_added_node(&config.nodes)?,
@@ -53,13 +53,38 @@ pub async fn add_node(
         node.id
     );
     directory.write_added_node(&authority, &specification, &node).with_context(retry_hint)?;
-    update_nodes(config_path, |nodes| {
-        nodes.retain(|listed| listed.id != node.id);
-        nodes.push(node.clone());
-    })
-    .with_context(retry_hint)?;
+    add_to_config_files(config_path, &directory, &node).with_context(retry_hint)?;
     let node_config_path = directory.get_node_config_path(node.id);
     Ok((node, node_config_path))
+}
+
+/// Lists `added` in the nodes' files in `directory`, and then in `config_path`. If every address
+/// changes at once, the nodes find each other only through their files.
+fn add_to_config_files(
+    config_path: &Path,
+    directory: &ClusterDirectory,
+    added: &NodeInfo,
+) -> Result<()> {
+    let _lock = lock_config_files(config_path)?;
+    let mut nodes = ClusterConfig::from_file(config_path)?.nodes;
+    nodes.retain(|listed| listed.id != added.id);
+    nodes.push(added.clone());
+    let paths = nodes.iter().map(|node| directory.get_node_config_path(node.id));
+    for path in paths.filter(|path| path.exists()) {
+        update_config(&path, |config: &mut NodeConfig| {
+            // A removed node's address may have been given to another.
+            config.nodes.retain(|listed| {
+                nodes.iter().any(|node| node.id == listed.id)
+                    || nodes.iter().all(|node| node.address != listed.address)
+            });
+            for node in &nodes {
+                if config.nodes.iter().all(|it| it.id != node.id && it.address != node.address) {
+                    config.nodes.push(node.clone());
+                }
+            }
+        })?;
+    }
+    update_config(config_path, |config: &mut ClusterConfig| config.nodes = nodes)
 }
 
 /// Drains node `id`, and returns once it has left the map and `config_path`.
@@ -181,9 +206,14 @@ async fn call_leader<T: DeserializeOwned>(
     }
 }
 
-fn update_nodes(config_path: &Path, update: impl FnOnce(&mut Vec<NodeInfo>)) -> Result<()> {
-    // Each write replaces `config_path`, so concurrent commands lock a file that stays.
+/// Each write replaces its file, so concurrent commands lock one that stays.
+fn lock_config_files(config_path: &Path) -> Result<File> {
     let lock = File::open(ClusterConfig::from_file(config_path)?.ca)?;
     lock.lock()?;
+    Ok(lock)
+}
+
+fn update_nodes(config_path: &Path, update: impl FnOnce(&mut Vec<NodeInfo>)) -> Result<()> {
+    let _lock = lock_config_files(config_path)?;
     update_config(config_path, |config: &mut ClusterConfig| update(&mut config.nodes))
 }

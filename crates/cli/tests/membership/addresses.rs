@@ -106,3 +106,24 @@ async fn a_node_that_was_removed_while_down_says_so_when_it_starts() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_address_changes_at_once_after_a_node_was_replaced() {
+    let mut cluster = start_cluster(3).await;
+    add_node(&mut cluster).await;
+    remove_node(&mut cluster, NodeId(0)).await;
+    wait_until_healthy(&cluster).await;
+    let mut paths: Vec<_> = (1..4).map(|index| cluster.get_node_config_path(index)).collect();
+    paths.push(cluster.get_config_path());
+    for index in 0..3 {
+        let (old, new) = (get_address(&cluster, index), choose_address(&cluster, index).await);
+        for path in &paths {
+            let text = std::fs::read_to_string(path).unwrap();
+            std::fs::write(path, text.replace(&format!("{old}\""), &format!("{new}\""))).unwrap();
+        }
+    }
+    (1..4).for_each(|index| cluster.kill_node(index).unwrap());
+    (1..4).for_each(|index| cluster.start_node(index).unwrap());
+    cluster.build_command(&["cluster", "wait-ready"]).expect_success().await;
+    build_set_address(&cluster, 3, &get_address(&cluster, 2)).expect_success().await;
+}

@@ -4,6 +4,7 @@ use std::net::{TcpListener, TcpStream};
 use std::time::Instant;
 
 use pagegate::{BacklogPolicy, Error, Host, HostConfig};
+use pagegate_protocol::NodeId;
 use pagegate_protocol::admin::Fault;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -189,4 +190,42 @@ async fn status_describes_a_database_under_load_without_fencing_it() {
         assert!(output.contains(expected), "{output}");
     }
     load.drain_and_verify(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_no_peer_reaches_reports_itself_as_silent() {
+    let mut cluster = TestCluster::start().await;
+    let address = enable_node_metrics(&mut cluster, 2).await;
+    let nodes = vec![NodeId(0), NodeId(1)];
+    let partition = Fault::Partition { hosts: false, nodes, duration: UNTIL_CLEARED };
+    for (fault, expected_count) in [(partition, 1.0), (Fault::Clear, 0.0)] {
+        cluster.inject_fault(Some(2), fault).await;
+        wait_until("the metric follows the partition", async || {
+            fetch_metrics(address).await["silent_nodes"] == expected_count
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_stays_ready_while_it_joins_the_shards_of_a_failed_one() {
+    let mut cluster = TestCluster::start_with(|options| {
+        options.node_count = 4;
+        options.controller = Some(toml::toml! { failure_timeout = "5s" });
+    })
+    .await;
+    let address = enable_node_metrics(&mut cluster, 0).await;
+    wait_until("the node is ready", async || fetch_page(address, "/readyz/node").await.0 == 200)
+        .await;
+    // The round trips make each copy last for several requests.
+    cluster.inject_fault(None, Fault::SetLatency("100ms".parse().unwrap())).await;
+    cluster.kill_node(3).unwrap();
+    wait_until("the node has every shard", async || {
+        // A slow fsync of the test's machine is a valid reason for 503.
+        let (code, body) = fetch_page(address, "/readyz/node").await;
+        assert!(code == 200 || body.contains("a WAL write has not finished"), "{body}");
+        let metrics = fetch_metrics(address).await;
+        metrics["shards"] == 16.0 && metrics["moving_shards"] == 0.0
+    })
+    .await;
 }

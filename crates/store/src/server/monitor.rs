@@ -90,9 +90,7 @@ async fn render_page(server: Arc<Server>, path: String) -> Page {
             .await
             .not_ready_reason
             .map_or(Page::Ok, Page::Unavailable),
-        "/readyz/node" => {
-            admin::get_status(&server).find_not_ready_reason().map_or(Page::Ok, Page::Unavailable)
-        }
+        "/readyz/node" => find_own_problem(&server).map_or(Page::Ok, Page::Unavailable),
         "/healthz" => {
             let probe = move || server.node.try_lock_for(LOCK_TIMEOUT).is_some();
             match tokio::task::spawn_blocking(probe).await {
@@ -102,6 +100,18 @@ async fn render_page(server: Arc<Server>, path: String) -> Page {
         }
         _ => Page::NotFound,
     }
+}
+
+/// Returns why this node is not ready. A shard that it is only joining is no reason, because another
+/// node's failure starts that copy.
+fn find_own_problem(server: &Server) -> Option<String> {
+    // A shard that the node joins between the two reads is not a member's in the earlier map.
+    let map = server.node.lock().get_map().clone();
+    let mut status = admin::get_status(server);
+    status.incomplete_shards.retain(|(shard, _)| {
+        map.version == 0 || map.get_members(*shard).contains(&server.monitor.own_id)
+    });
+    status.find_not_ready_reason()
 }
 
 /// Polls every node that has a shard, this one included. Concurrent calls share a poll, but no call
@@ -124,9 +134,14 @@ async fn compute_cluster_health(server: &Arc<Server>, path: PollPath) -> Cluster
             fetch_statuses(&monitor.connector, nodes, STATUS_TIMEOUT).await
         }
     };
-    let health = ClusterHealth::from_statuses(&map, &statuses, |_, status, _| {
+    let mut health = ClusterHealth::from_statuses(&map, &statuses, |_, status, _| {
         map.version > 0 && status.map_version > 0
     });
+    // Across a partition, each side takes the other for stopped. The smaller one reports itself.
+    if 2 * statuses.values().filter(|status| status.is_err()).count() >= statuses.len() {
+        let reason = "it reaches no majority of the nodes".to_owned();
+        health.silent_nodes.insert(monitor.own_id, reason);
+    }
     *latest_poll = Some((start_time, health.clone()));
     health
 }
