@@ -57,7 +57,7 @@ pub async fn print_status(
         return Ok(());
     };
     let shard = admin.get_map().get_shard(name.to_id());
-    if cluster.unavailable_shard_ids.contains(&shard) {
+    if !admin.is_database_available(&cluster, name.to_id()).await {
         print_report(&cluster, None, is_json)?;
         bail!("database {:?} is in shard {shard}, which is unavailable", name.as_str());
     }

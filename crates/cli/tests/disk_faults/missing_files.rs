@@ -254,6 +254,12 @@ async fn status_fails_for_a_database_that_no_member_has_intact() {
     })
     .await;
     cluster.build_command(&["status", "room"]).expect_failure("unavailable").await;
+    let map = cluster.get_admin().get_map();
+    let get_shard = |name: &str| map.get_shard(name.parse::<DatabaseName>().unwrap().to_id());
+    let mut names = (0..).map(|index| format!("room/{index}"));
+    let neighbour = names.find(|name| get_shard(name) == get_shard("room")).unwrap();
+    cluster.run_sql(&neighbour, "CREATE TABLE t(x);").await;
+    cluster.build_command(&["status", &neighbour]).expect_success().await;
     let report = cluster.build_command(&["status"]).run().await;
     assert!(!report.status.success() && report.stdout.contains("erase no disk"), "{report:?}");
 }
