@@ -54,8 +54,8 @@ pub(crate) struct Oracle {
     chain: Vec<Position>,
     tickets: BTreeMap<Generation, IssuedTickets>,
     existence_claims: Vec<ExistenceClaim>,
-    /// The lowest loss marker of a replica that has taken part in the last accepted loss.
-    pub min_loss_marker: u32,
+    /// The highest loss marker that a replica has had when it replied.
+    pub loss_marker: u32,
 }
 
 impl Oracle {
@@ -70,7 +70,7 @@ impl Oracle {
             chain: vec![Position::default()],
             tickets: BTreeMap::new(),
             existence_claims: Vec::new(),
-            min_loss_marker: 0,
+            loss_marker: 0,
         }
     }
 
@@ -292,8 +292,7 @@ impl Oracle {
 
     /// Withdraws every claim, after an operator accepted a loss. Later opens must still return
     /// the contents of some commit.
-    pub fn accept_loss(&mut self, min_loss_marker: u32) {
-        self.min_loss_marker = min_loss_marker;
+    pub fn accept_loss(&mut self) {
         self.chain.truncate(1);
         self.tickets.values_mut().for_each(|tickets| tickets.is_withdrawn = true);
         self.existence_claims.clear();

@@ -218,13 +218,14 @@ impl Simulation {
         for database in 0..self.oracles.len() {
             let shard = self.map.get_shard(self.oracles[database].id);
             if shards.contains(&shard) {
-                self.oracles[database].accept_loss(self.now.as_millis() as u32);
+                self.oracles[database].accept_loss();
             }
         }
         for &node in nodes {
             // The nodes' clocks differ.
             let clock_ms = self.now.as_millis() as u32 + node as u32;
-            self.update_node(node, |core, _| core.accept_loss(clock_ms));
+            let min_marker = if self.profile.has_wall_clock { clock_ms } else { 0 };
+            self.update_node(node, |core, _| core.accept_loss(min_marker));
         }
     }
 

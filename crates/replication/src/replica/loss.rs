@@ -8,13 +8,15 @@
 //!    it takes part in that acceptance. Otherwise they are *abandoned*, and it discards them.
 //! 2. Summaries are merged only if all have the node's own marker. So every node of the shard, a
 //!    learner included, has stored the marker of an acceptance before a lost member votes.
-//! 3. Until a process has compared its marker with its peers', its logs affect no other process.
+//! 3. A node that stores a marker announces no incarnation below it. The marker is at least the Unix
+//!    time, so the incarnations of a history exceed those of every abandoned disk.
+//! 4. Until a process has compared its marker with its peers', its logs affect no other process.
 
 use std::collections::BTreeMap;
 
 use pagegate_protocol::{NodeId, ShardId, ShardSummary};
 
-use super::shard::Shard;
+use super::shard::{Phase, Shard};
 use super::{LogChange, Replica, ReplicaOutput, ShardRecord};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
@@ -65,22 +67,48 @@ impl Shard {
         }
     }
 
+    /// Stores a higher `loss_marker`. A process that has its incarnation raises that too: each member
+    /// learns it from the summary that it must merge before it votes under this marker.
+    fn write_marker(&mut self, loss_marker: u32, output: &mut impl ReplicaOutput) {
+        let mut record = ShardRecord { loss_marker, ..self.record };
+        if loss_marker > self.record.loss_marker && !matches!(self.phase, Phase::CheckingLoss(_)) {
+            let own = &mut record.incarnations.slots[self.get_own_slot()];
+            *own = loss_marker.max(*own);
+        }
+        self.write_record(record, output);
+    }
+
     /// Adopts a higher `loss_marker` as a node that takes part in its acceptance.
     pub fn raise_marker(&mut self, loss_marker: u32, output: &mut impl ReplicaOutput) {
         if loss_marker > self.record.loss_marker {
-            self.write_record(ShardRecord { loss_marker, ..self.record }, output);
+            self.write_marker(loss_marker, output);
             self.loss.is_marker_raised = true;
         }
     }
 
-    /// Returns whether the higher marker in `summaries` is that of an acceptance which still waits
-    /// for this node. Only a lost member raises a marker, and it recovers after all others have it.
-    fn is_acceptance_pending(&self, summaries: &Summaries) -> bool {
+    /// Returns whether `loss_marker`, the highest of `summaries`, is that of an acceptance which still
+    /// waits for this node. Only a lost member raises a marker, and it recovers after all others have it.
+    fn is_acceptance_pending(
+        &self,
+        summaries: &Summaries,
+        loss_marker: u32,
+        has_records: bool,
+    ) -> bool {
         let is_higher = |summary: &&ShardSummary| summary.loss_marker > self.record.loss_marker;
         let (lost, intact): (Vec<_>, Vec<_>) = summaries.values().partition(|it| it.has_lost_state);
+        if !lost.iter().any(is_higher) {
+            return false;
+        } else if self.get_own_incarnation() < loss_marker {
+            // Had another disk of this node stored this marker or an earlier one, a peer would know
+            // a higher incarnation.
+            let limit = if has_records { self.get_own_incarnation() } else { loss_marker - 1 };
+            return summaries
+                .values()
+                .all(|it| it.incarnations.slots[self.get_own_slot()] <= limit);
+        }
+        // The marker is of an earlier release, or was raised without a clock.
         let is_survivor = !self.record.has_lost_state && lost.len() > 1;
-        let is_unfinished = !intact.is_empty() && !intact.iter().any(is_higher);
-        lost.iter().any(is_higher) && (is_survivor || is_unfinished)
+        is_survivor || !intact.is_empty() && !intact.iter().any(is_higher)
     }
 
     /// Returns whether a restart may use `summaries`, of which two members have lost state. The
@@ -122,24 +150,23 @@ impl Replica {
         let is_same_loss = shard.loss.checked_lost_nodes.as_ref().is_some_and(|checked| {
             has_lost_peer && (!shard.loss.has_new_peer || *checked == lost_nodes)
         });
-        if is_same_loss {
-            shard.raise_marker(loss_marker, output);
-        } else if loss_marker > record.loss_marker
-            && !shard.is_acceptance_pending(summaries)
-            && !has_bug(Bug::KeepAbandonedLogs)
+        let ids = self.map.get_id_range(id);
+        let has_records =
+            self.databases.range(ids.clone()).any(|(_, it)| it.log.get_head().position.index > 0);
+        let is_learner = shard.is_joining() && !record.config.is_joint();
+        // Its logs may be those of an earlier membership, whose marker is gone.
+        let has_unknown_history = is_learner && record.has_lost_state;
+        if !has_unknown_history
+            && (is_same_loss || shard.is_acceptance_pending(summaries, loss_marker, has_records))
         {
+            shard.raise_marker(loss_marker, output);
+        } else if loss_marker > record.loss_marker && !has_bug(Bug::KeepAbandonedLogs) {
             shard.loss.checked_lost_nodes = None;
-            let is_learner = shard.is_joining() && !record.config.is_joint();
             if !record.has_lost_state && !is_learner {
                 // The next summaries are of both peers, even if the disk was declared intact.
                 shard.write_record(ShardRecord { has_lost_state: true, ..record }, output);
                 return false;
             }
-            let ids = self.map.get_id_range(id);
-            let has_records = self
-                .databases
-                .range(ids.clone())
-                .any(|(_, it)| it.log.get_head().position.index > 0);
             let is_single_loss =
                 !has_lost_peer && summaries.values().all(|it| it.loss_marker == loss_marker);
             if has_records && !is_learner && !is_single_loss && !shard.loss.is_accepted() {
@@ -153,8 +180,9 @@ impl Replica {
                 }
             });
         }
-        shard.write_record(ShardRecord { loss_marker, ..shard.record }, output);
-        (shard.loss.checked_lost_nodes, shard.loss.has_new_peer) = (Some(lost_nodes), false);
+        shard.write_marker(loss_marker, output);
+        shard.loss.checked_lost_nodes = (!has_unknown_history).then_some(lost_nodes);
+        shard.loss.has_new_peer = false;
         true
     }
 

@@ -75,8 +75,19 @@ impl Replica {
         self.apply_map(map);
         if self.has_lost_map {
             self.report_lost_state(output);
-        } else if has_missed_start {
-            for shard in self.shards.values_mut().filter(|shard| !shard.is_joining()) {
+        }
+        for id in &changed {
+            let Some(shard) = self.shards.get_mut(id) else { continue };
+            let config = shard.record.config;
+            // Any other member was a learner, and has announced itself unless its disk lost that. A
+            // learner's retired logs may be from before an accepted loss.
+            let is_suspect = if shard.is_joining() && !config.is_joint() {
+                let mut databases = self.databases.range(self.map.get_id_range(*id));
+                databases.any(|(_, database)| database.log.get_head().position.index > 0)
+            } else {
+                has_missed_start || config.get_join_epoch(self.node) > Some(1)
+            };
+            if is_suspect && shard.get_own_incarnation() == 0 {
                 shard.write_record(ShardRecord { has_lost_state: true, ..shard.record }, output);
             }
         }

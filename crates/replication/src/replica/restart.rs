@@ -172,11 +172,13 @@ impl Replica {
             return None;
         }
         let mut summaries = std::mem::take(&mut shard.summaries);
+        let incarnation = shard.get_own_incarnation();
         let is_current = shard.get_vote().is_some() || self.check_history(id, &summaries, output);
         let lowers_rank = self.lowers_required_rank(id, &summaries);
         let shard = self.shards.get_mut(&id).expect("the caller found the shard");
-        let has_one_history =
-            summaries.values().all(|it| it.loss_marker == shard.record.loss_marker);
+        // A new marker comes with a new incarnation, which these summaries precede.
+        let has_one_history = incarnation == shard.get_own_incarnation()
+            && summaries.values().all(|it| it.loss_marker == shard.record.loss_marker);
 
         // The leaving member may hold the only other copy of what a recovering member lacks.
         if is_current
@@ -200,8 +202,7 @@ impl Replica {
         if let Phase::CheckingLoss(number) = shard.phase {
             if !has_two_losses || shard.loss.is_marker_raised() {
                 count_branch("restart: withheld incarnation announced");
-                // After a total loss no peer knows the old disk's number. The marker is above it.
-                let number = if number == 1 { shard.record.loss_marker.max(1) } else { number };
+                let number = number.max(shard.record.loss_marker);
                 shard.announce_incarnation(number, self.start_token, output);
             }
             return None;

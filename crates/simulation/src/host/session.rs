@@ -152,9 +152,11 @@ impl Simulation {
     pub(crate) fn observe_durable_indexes(&mut self, node: usize) {
         for database in 0..self.oracles.len() {
             let shard = self.map.get_shard(self.oracles[database].id);
-            if self.get_loss_marker(node, shard) < self.oracles[database].min_loss_marker {
+            let loss_marker = self.get_loss_marker(node, shard);
+            if loss_marker < self.oracles[database].loss_marker {
                 continue;
             }
+            self.oracles[database].loss_marker = loss_marker;
             let log = self.get_replica(node).and_then(|it| it.get_log(self.oracles[database].id));
             if let Some(head) = log.and_then(|log| log.find_head(log.get_durable_index())) {
                 self.oracles[database].mark_durable(head.position);

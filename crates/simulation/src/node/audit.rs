@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_protocol::{DatabaseId, Generation, NodeId, Rank, ShardId};
+use pagegate_protocol::{DatabaseId, Generation, JOINING_SLOT, NodeId, Rank, ShardConfig, ShardId};
 use pagegate_replication::replica::Replica;
 use pagegate_store::{Directory, JobContext};
 
@@ -79,11 +79,16 @@ impl Simulation {
         let state = &self.nodes[node];
         let Some(process) = &state.process else { return };
         let status = process.node.get_status();
+        // A learner does not trust the logs that it has kept from an earlier membership.
+        let is_learner = |config: &ShardConfig| {
+            !config.is_joint() && config.find_slot(NodeId(node as u32)) == Some(JOINING_SLOT)
+        };
         let mut records = process.node.get_replica().iter_shard_records();
         assert!(
             state.is_damaged
                 || status.damage_count == process.explained_damage_count
                     && !records.any(|(shard, record)| record.has_lost_state
+                        && !is_learner(&record.config)
                         && !state.incarnation_history.explains_lost_state(shard)),
             "unexplained damage: node {node} reports {status:?}"
         );

@@ -39,7 +39,12 @@ fn wait_for_operator(simulation: &mut Simulation, nodes: &[usize]) {
 }
 
 fn build_profile() -> Profile {
-    Profile { has_start_markers: true, max_page_count: 40, ..Profile::default() }
+    Profile {
+        has_start_markers: true,
+        has_wall_clock: true,
+        max_page_count: 40,
+        ..Profile::default()
+    }
 }
 
 fn start_cluster_from_seed(seed: u64) -> (Simulation, SessionId) {
@@ -74,6 +79,43 @@ pub fn three_missing_mounts_return_in_turn() {
 #[test]
 pub fn two_missing_mounts_return_in_turn() {
     check_return_of_mounts(&[A, B]);
+}
+
+/// Every member has joined since the map that a node which was down still has.
+#[test]
+fn three_missing_mounts_wait_although_their_first_map_is_an_old_one() {
+    for restarts_between_maps in [false, true] {
+        let profile = Profile { spare_node_count: 3, ..build_profile() };
+        let (mut simulation, _) = start_cluster_with(profile, 0);
+        simulation.begin_replacement(SHARD, A, D);
+        let old_map = simulation.get_map().clone();
+        simulation.finish_epoch(D);
+        simulation.finish_epoch(D);
+        simulation.replace_member(SHARD, B, E);
+        simulation.replace_member(SHARD, C, F);
+        simulation.wait_until_complete();
+        (A..=F).for_each(|node| simulation.stop_node(node, Termination::Crash));
+        let disks = [D, E, F].map(|node| simulation.get_disk(node).copy_synced_state());
+        for node in [D, E, F] {
+            simulation.replace_disk(node, None);
+            simulation.start_node(node);
+            simulation.update_node(node, |core, now| core.install_map(old_map.clone(), now));
+        }
+        simulation.run_for(SETTLE_TIME);
+        for node in [D, E, F].into_iter().filter(|_| restarts_between_maps) {
+            simulation.stop_node(node, Termination::Crash);
+        }
+        simulation.end_faults();
+        simulation.publish_map(&[D, E, F]);
+        simulation.start_open(1, 0, OpenMode::ExistingOrCreate);
+        wait_for_operator(&mut simulation, &[D, E, F]);
+        simulation.crash_host(1);
+        for (node, disk) in [D, E, F].into_iter().zip(disks) {
+            swap_disk(&mut simulation, node, Some(disk));
+        }
+        assert_eq!(recover_sequence(&mut simulation, 2), 1);
+        simulation.check_recovery();
+    }
 }
 
 /// Confirms commits without C, which stays down. Returns the last one.
@@ -182,6 +224,66 @@ pub fn two_old_disks_wait_for_the_operator_and_then_yield_to_the_third() {
     }
 }
 
+/// The survivor is restored from a copy, so the abandoned disks know higher incarnations than it does.
+#[test]
+fn the_incarnations_of_abandoned_disks_do_not_make_a_current_disk_look_old() {
+    for returning_count in [1, 2] {
+        let (mut simulation, _) = start_cluster_from_seed(0);
+        let copy = simulation.get_disk(C).copy_synced_state();
+        for node in [A, B, C, A, B, C, A, B, C] {
+            simulation.stop_node(node, Termination::Crash);
+            simulation.start_node(node);
+            simulation.wait_until_complete();
+        }
+        commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
+        simulation.replace_disk(C, Some(copy));
+        let disks = abandon_disks(&mut simulation, &[A, B]);
+        let session = commit_after_loss(&mut simulation, 2);
+        let sequence = simulation.get_session(session).flushed;
+        simulation.stop_node(C, Termination::Crash);
+        for (node, disk) in disks.into_iter().enumerate().take(returning_count) {
+            swap_disk(&mut simulation, node, Some(disk));
+        }
+        simulation.end_faults();
+        if returning_count == 2 {
+            wait_for_operator(&mut simulation, &[A, B]);
+            simulation.accept_loss();
+        }
+        simulation.wait_until_complete();
+        assert_eq!(recover_sequence(&mut simulation, 2), sequence);
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn a_damaged_survivor_that_restarts_during_an_acceptance_keeps_the_only_copy() {
+    let (mut simulation, _) = start_cluster_from_seed(0);
+    [A, B].into_iter().for_each(|node| _ = swap_disk(&mut simulation, node, None));
+    simulation.stop_node(C, Termination::Crash);
+    simulation.mark_damaged(C);
+    simulation.start_node(C);
+    simulation.update_node(C, |node, _| node.report_missing_data());
+    wait_for_operator(&mut simulation, &[A, B, C]);
+    // C answers the others, but hears of their marker only after its restart.
+    [A, B]
+        .into_iter()
+        .for_each(|node| simulation.set_link_mode(Node(node), Node(C), LinkMode::Hold));
+    simulation.accept_loss_on(&[A, B]);
+    simulation.wait_until("the marker is raised", |simulation| {
+        for node in [A, B] {
+            let frames = simulation.take_held_frames(Node(node), Node(C));
+            simulation.deliver_frames(frames.into_iter().filter(|frame| frame.has_requests()));
+        }
+        simulation.get_loss_marker(A, SHARD).min(simulation.get_loss_marker(B, SHARD)) > 0
+    });
+    simulation.stop_node(C, Termination::Crash);
+    simulation.end_faults();
+    simulation.run_for(IDLE_TIME);
+    simulation.accept_loss();
+    assert_eq!(recover_sequence(&mut simulation, 2), 1);
+    simulation.check_recovery();
+}
+
 /// Known issue: three members that lose their start markers with their disks look like founders.
 #[test]
 #[should_panic(expected = "durable write lost")]
@@ -240,6 +342,26 @@ fn retired_logs_from_before_a_loss_are_discarded_when_their_node_joins_again() {
 }
 
 #[test]
+fn retired_logs_from_before_a_loss_are_not_the_best_logs_of_a_second_one() {
+    let (mut simulation, _) = lose_staying_members(true);
+    simulation.set_all_link_modes(Node(D), LinkMode::Drop);
+    simulation.abort_replacement(SHARD);
+    simulation.publish_map(&[A, B, C, D]);
+    simulation.run_for(IDLE_TIME);
+    simulation.accept_loss();
+    let session = commit_after_loss(&mut simulation, 2);
+    let sequence = simulation.get_session(session).flushed;
+    simulation.begin_replacement(SHARD, C, D);
+    [A, B].into_iter().for_each(|node| _ = swap_disk(&mut simulation, node, None));
+    simulation.publish_map(&[C, D]);
+    simulation.end_faults();
+    wait_for_operator(&mut simulation, &[A, B]);
+    simulation.accept_loss();
+    assert_eq!(recover_sequence(&mut simulation, 2), sequence);
+    simulation.check_recovery();
+}
+
+#[test]
 fn one_accepted_loss_changes_the_timeline_once() {
     let mut profile = Profile { database_count: 2, ..build_profile() };
     // The second copy starts after 32 s, and both members keep merging summaries until then.
@@ -278,11 +400,11 @@ fn run_random_losses(seed: u64) {
         (0..random.u32(1..6)).for_each(|_| _ = simulation.write_durably(session, Write::Small));
         simulation.run_for(Duration::from_millis(random.u64(..4000)));
         simulation.crash_host(1);
-        // Old disks on two members can be a rollback that nothing reveals, unless one remains.
+        // Old disks on two members are a rollback that nothing reveals, unless the third remains.
         let lost_count = random.usize(1..=3);
         for (index, &node) in nodes[..lost_count].iter().enumerate() {
             let disks = &mut old_disks[node];
-            let is_old = !disks.is_empty() && (index == 0 && lost_count < 3) && random.bool();
+            let is_old = !disks.is_empty() && (index == 0 || lost_count < 3) && random.bool();
             let disk = is_old.then(|| disks.remove(random.usize(..disks.len())));
             disks.push(swap_disk(&mut simulation, node, disk));
         }
@@ -292,8 +414,6 @@ fn run_random_losses(seed: u64) {
             simulation.accept_loss();
             simulation.run_for(Duration::from_millis(1 << random.u32(..12)));
             let node = random.usize(..3);
-            // If it restarts between two acceptances, it may take its own disk for an old one.
-            simulation.mark_damaged(node);
             simulation.stop_node(node, Termination::PowerLoss);
             simulation.start_node(node);
         }
@@ -315,4 +435,8 @@ fn random_mounts_and_accepted_losses_keep_one_history() {
     let has_failed = |seed: &u64| catch_unwind(|| run_random_losses(*seed)).is_err();
     let failed_seeds: Vec<_> = (0..seed_count).into_par_iter().filter(has_failed).collect();
     assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
+}
+#[test]
+fn tmpseed() {
+    run_random_losses(std::env::var("SEED").unwrap().parse().unwrap())
 }

@@ -257,8 +257,16 @@ fn a_loss_that_is_accepted_during_a_copy_changes_the_timeline() {
         let mut conditions = [A, B].into_iter().map(|node| find_condition(simulation, node));
         conditions.all(|condition| matches!(condition, Some(ShardCondition::WaitingForOperator(_))))
     });
-    // A continues first, after which B is the only member that has lost state.
+    // While B is cut off from C, it cannot store the marker, and A does not continue.
+    simulation.set_link_mode(Node(B), Node(C), LinkMode::Drop);
+    simulation.run_for(SETTLE_TIME);
     simulation.accept_loss_on(&[A]);
+    let open = simulation.start_open(1, 0, OpenMode::Existing);
+    simulation.run_for(Duration::from_secs(12));
+    assert_eq!(simulation.get_session(open).state, SessionState::Opening);
+    simulation.crash_host(1);
+    // A continues first, after which B is the only member that has lost state.
+    simulation.end_faults();
     simulation.wait_until_complete();
     assert_eq!(recover_sequence(&mut simulation, 2), 1);
     simulation.run_for(SETTLE_TIME);
