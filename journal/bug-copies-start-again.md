@@ -15,9 +15,13 @@ A partial copy counted as 2 MiB whatever its size. All copies shared one budget.
 - The first interruption still moves a copy at once. After that it waits 2 s for its next part, and twice as long each further time.
 - A source serves only the newest request for a database on a connection. A receiver cancels an abandoned copy with a request for nothing, which the previous release answers harmlessly.
 - A partial copy counts as the size of its file, until recent ones have given an estimate.
-- Paced copies have a budget of their own, and every full copy of a known size is paced.
+- Paced copies have a budget of their own.
+
+**Tried and undone.** Pacing every full copy of a known size ended `core1` find 6. The model tester of the `core3` report (find 2) then cut a second member off from the hosts
+only: opens waited in the paced queue, and some timed out, because no node learns that an open depends on it. That is worse than a copy at 64 MiB/s.
+The expected failure is `a_full_copy_for_a_recovered_replica_is_paced`.
 
 **Cost.** A catch-up of large databases starts with few copies for one round trip. If two sources fail in turn during one copy, commits that wait for it wait
 2 s longer. A node can hold two budgets of copies. The estimate is no bound: 64 large copies can follow a series of small ones.
 
-**Tests.** `crates/replication/tests/copies.rs` drives a replica against slow and pausing sources, and `store/src/server/transfers.rs` tests the source's side. All five scripts pass.
+**Tests.** `crates/replication/tests/copies.rs` drives a replica against slow and pausing sources, and `store/src/server/transfers.rs` tests the source's side. The four other scripts pass.

@@ -20,6 +20,10 @@ two missing mounts, the restored disks kept reporting `lost state`. At the upgra
    once no second member is lost, or the loss is accepted.
 3. A cluster whose authority has a P-384 key was created by 0.1.0, and none of its nodes counts as being at its first start.
 
+**The first fix was incomplete.** The model tester of the `core2` report (find 1) gave three empty nodes an old map first, from a node that had been down. The flag covered only
+that map's shards, and the next map made them members with clean records. The rule now needs no flag: a node that a map makes a member, other than a founder, was
+that shard's learner and has announced itself. If its record has no incarnation, it has lost state. The test is `three_missing_mounts_wait_although_their_first_map_is_an_old_one`.
+
 **Rejected.** Recording at the peers whether an incarnation has voted changes two formats, and hides a double loss: a member can vote
 before the third node learns that it may. A new key that only `cluster init` writes would have stopped the first start from every
 configuration that was written for the previous release. The authority's key separates exactly the clusters of 0.1.0.
@@ -27,7 +31,8 @@ configuration that was written for the previous release. The authority's key sep
 **Cost.** A node that lost state needs one more round trip to each peer before it votes. Two initial nodes that first receive a map
 above version 1 need an `accept-loss`, which loses nothing. A cluster of 0.1.0 cannot be founded again without `cluster init`.
 
-**Not covered.** Three members that lose their markers with their disks, while the map has version 1, look like founders.
+**Not covered.** Three members that lose their markers with their disks, while the map has version 1, look like founders. So do all initial nodes together under any
+map, if they start before an added node does (`core2`, find 4): until then, nothing that they can see differs from a first start.
 
 **Tests.** The simulator gave every empty disk the first map, and never emptied three. It now has start markers, in half of its seeds.
 `three_missing_mounts_return_in_turn` failed with `durable write lost` before the fix, and `two_missing_mounts_return_in_turn` with `no progress`;

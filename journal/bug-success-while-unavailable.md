@@ -18,7 +18,7 @@ announcements of a process that has lost its address, so it never learned that i
 - Every 2 s a node probes the peers of one shard. If they know a higher incarnation, it closes its accepted connections, and their clients reach the address's process.
 - A host's report about a node that is catching up says that the catch-up may explain it.
 
-**Cost.** The recovery commands last as long as the copies. One database that is damaged on two members makes its shard count as unavailable, also in the metric.
+**Cost.** The recovery commands last as long as the copies. One database that is damaged on two members makes its shard count as unavailable, also in the metric; `status NAME` then asks the members for a copy of that database.
 No message changed its encoding.
 
 **Not fixed.** While a restarted member copies a database and no two others have it complete, `status` shows `catching up` and exits with 0, although that database waits for the copy.

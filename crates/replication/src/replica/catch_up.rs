@@ -3,7 +3,7 @@
 //! While a copy is in progress, the host's newer records wait in a buffer, so one copy suffices
 //! however fast the head moves.
 //!
-//! Full copies are *paced*, unless a peer is down and hosts
+//! Full copies for a joining, empty or damaged replica are *paced*, unless a peer is down and hosts
 //! therefore depend on this replica. The source limits the rate of the other copies; see
 //! [`Pace`](super::Pace).
 

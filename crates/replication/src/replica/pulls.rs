@@ -143,8 +143,7 @@ impl Replica {
                 request = log.build_pull_request();
             }
             let file_size = catch_up.file_size.max(log.get_base().file_size);
-            // The size is unknown if only a host's record has shown the lag.
-            let is_repair = log.pages.is_damaged() || !shard.is_recovered() || file_size > 0;
+            let is_repair = log.pages.is_damaged() || !shard.is_recovered();
             if let Some(rate) = self.pulls.repair_bytes_per_s
                 && is_repair
                 && request.head.position.index == 0

@@ -436,7 +436,3 @@ fn random_mounts_and_accepted_losses_keep_one_history() {
     let failed_seeds: Vec<_> = (0..seed_count).into_par_iter().filter(has_failed).collect();
     assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
 }
-#[test]
-fn tmpseed() {
-    run_random_losses(std::env::var("SEED").unwrap().parse().unwrap())
-}
