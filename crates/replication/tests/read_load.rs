@@ -228,6 +228,17 @@ fn one_node_that_answers_no_read_delays_none_by_half_a_second() {
 }
 
 #[test]
+fn an_open_whose_hot_read_is_lost_does_not_wait_for_its_attempt_timeout() {
+    let mut host = Host::start(1, false);
+    host.network.stalls_ms = [0..u64::MAX, 0..u64::MAX, 0..u64::MAX];
+    while host.network.opened_count == 0 {
+        host.run_millisecond();
+    }
+    assert_eq!(host.network.hot_read_count, 1);
+    assert!((250..500).contains(&host.network.now_ms), "{} ms", host.network.now_ms);
+}
+
+#[test]
 fn a_mass_open_sends_each_read_once() {
     let mut host = Host::start(2000, false);
     while host.network.opened_count < 2000 {
