@@ -8,15 +8,18 @@ a later `page_size` was ignored, and flags such as `secure_delete` stayed change
 **Cause.** The library discarded the main file's pages, and tried to undo a list of nine pragmas from a log of their assignments. Everything else stayed.
 
 **Fix.** The list is now one of what may stay open. After such a failure the connection is closed, so nothing remains. One with earlier state is kept only if the call changed nothing but the
-main file and eleven flags, whose real values are read when the script begins. Otherwise the generation stops with `ConnectionStateLost`. A commit to an attached file cannot be undone:
+main file, new attachments, which are detached, and eleven flags, whose real values are read when the script begins. Otherwise the generation stops with `ConnectionStateLost`. A commit to an attached file cannot be undone:
 it is refused once the script has written the database, and stops the generation if the script fails afterwards. A rolled-back schema change closes a shared connection too,
 and databases without a table share none, because the first table fixes the layout even if it is rolled back. Each script begins by clearing the connection's last error.
 
 **Cost.** A failed `execute` opens a new connection. One on a private connection first runs eleven pragmas. A program that continued after such a failure must reopen.
 
+**A first version** stopped the generation for any `ATTACH` or `DETACH`, even one that failed, and for a write that changed no page. The model tester of the `clients2` report found that (find 5).
+
 **Open.** An attached file keeps a commit that precedes the script's failure and its first write of the database; `failed_script_changes_no_attached_file` is expected to fail. Only refusing every such commit would prevent that.
 
 **Not built.** Copying `temp` before each script would avoid the stop, at a cost proportional to its size for every statement of the shell.
 
-**Tests.** `host_api/failed_calls.rs`. The differential test's model now also restores `temp` after a failed script. Its checker accepts the new stop only after a failed script, in a generation that
-used `TEMP` or beside `case_sensitive_like`. `refused_commits_leave_no_trace_in_any_journal_or_locking_mode` sets `page_size` in a call before its refused `VACUUM`.
+**Tests.** `host_api/failed_calls.rs`. The differential test's model now also restores `temp` after a failed script. Its checker accepts the new stop only after a failed script, that can have changed `temp` or
+sets `case_sensitive_like`; only stopped or dropped calls may follow it. `refused_commits_leave_no_trace_in_any_journal_or_locking_mode` sets `page_size` in a call before its refused `VACUUM`, and
+`refused_change_of_the_page_size_leaves_no_trace` has the script that does both.

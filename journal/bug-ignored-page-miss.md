@@ -17,7 +17,9 @@ If it fails an access anyway, by a timeout or `FileTooLarge`, the generation sto
 This covers the places that nobody had tried, such as FTS3, FTS4 and R*Tree's `nodeRelease`: whatever SQLite does after the failure stays in a connection that is closed,
 and its staged pages are dropped. `random_misses_in_virtual_tables_leave_the_rows_of_stock_sqlite` checks those modules against stock SQLite.
 
-**Cost.** Each miss of a `repeatable_transaction` opens a connection, and runs the setup. On a private connection the first such call waits for the whole database.
+**Cost.** Each miss of a `repeatable_transaction` opens a connection, and runs the setup. On a private connection the first such call waits for the whole database, and a later miss blocks the caller's thread;
+`private_connection_never_blocks_a_repeatable_transaction` is expected to fail. A first version fetched everything whenever a page was absent. The model tester of the `clients2` report (find 4) showed that rooms which
+together exceed the caches then evict one another at each call: 191,446 pages for 100 updates, against 412. `private_connection_fetches_its_whole_database_only_once` covers that.
 
 **Attempts that fall short.** Marking the cache as stale ended both scripts, but the same `UPDATE` of a temporary table was still applied twice, because that cache is not the library's.
 Counting only the state of calls, and running a private setup again, would lose later updates of a temporary table that the setup had created.

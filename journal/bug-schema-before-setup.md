@@ -12,7 +12,8 @@ The model tester of the `clients1` report found the same cause behind a corrupt 
 still malformed no longer fails the open: its statements report it, and `writable_schema` can repair it. The library defines its own `like` after the setup, and only if the setup has defined none,
 because an exact definition hid one for any number of arguments.
 
-After a call has turned `case_sensitive_like` off, the library defines its deterministic `like` again, so that the next parse accepts such an index.
+If a parse fails after `case_sensitive_like` has been turned off, the library defines its deterministic `like` again. A first version did so only for calls without the raw connection, which the model tester
+of the `clients2` report found (find 3). While the pragma is on, such a schema stays refused, although a long-lived stock connection would accept it and corrupt the index.
 As on stock SQLite, a write that follows the pragma in the same call is not checked.
 
 **Open.** Such a `like` that a closure defines is still hidden. SQLite reports no new definition, and defining the library's for any number of arguments would let the pragma replace it with its non-deterministic one.

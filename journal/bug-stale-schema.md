@@ -13,4 +13,6 @@ table reset the schema and the statements before the next call. After a `DROP VI
 
 **Cost.** Time only: one parse of the schema after such a call. `CREATE VIEW IF NOT EXISTS` in every call now pays it.
 
+**A regression.** The new parse after `PRAGMA defer_foreign_keys = ON` ended a read transaction, at which SQLite clears that flag. The model tester of the `clients2` report found it (find 2). The flags are now restored after a parse.
+
 **Tests.** `host_api/schemas.rs`. That of the option can fail only on an older SQLite, as in `scripts/test-oldest-sqlite.sh`.

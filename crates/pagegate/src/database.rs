@@ -78,7 +78,8 @@ impl Database {
     /// If it needs a page from the store, the statement fails, the transaction is rolled back, and
     /// **the closure runs again** after the fetch; only its last run counts. A long statement
     /// occupies the caller's thread. Dropping the future leaves nothing applied. A database whose
-    /// connection has state, such as a temporary table, fetches every page first.
+    /// connection has state, such as a temporary table, fetches every page first,
+    /// once in each generation; a later miss blocks the thread.
     ///
     /// # Errors
     /// The reason for which the library did not apply the call.

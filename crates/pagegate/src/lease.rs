@@ -123,18 +123,18 @@ impl Lease {
 
     /// Fetches every page, for a private connection, which would block its thread at a miss.
     pub(crate) async fn prevent_blocking(&mut self) -> Result<(), Error> {
-        match self.make_local().await {
-            Err(Error::Unavailable(_)) => self.turn.connections.exceeds_caches = true,
-            result => result?,
-        }
-        Ok(())
+        let result = self.make_local().await;
+        self.turn.connections.has_fetched_all_pages = true;
+        result.or_else(
+            |error| if matches!(error, Error::Unavailable(_)) { Ok(()) } else { Err(error) },
+        )
     }
 
     /// Returns whether [`Self::prevent_blocking`] has pages to fetch, which the host may be able to keep.
     #[inline]
     pub(crate) fn may_block(&mut self) -> bool {
         let connections = &self.turn.connections;
-        connections.is_private() && !connections.exceeds_caches && !self.pin_if_local()
+        connections.is_private() && !connections.has_fetched_all_pages && !self.pin_if_local()
     }
 
     /// Takes a connection, and starts the call.

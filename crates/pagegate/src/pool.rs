@@ -91,9 +91,9 @@ pub(crate) struct ConnectionSource {
     pub row_counts: RowCounts,
     /// A connection has been closed that a new one cannot replace, so the generation must stop.
     pub has_lost_state: bool,
-    /// Fetching every page has failed, because the host cannot keep all of them. An idle period
-    /// allows another attempt.
-    pub exceeds_caches: bool,
+    /// A call has fetched every page. If some are absent again, the host cannot keep all of them, and
+    /// another such fetch would only evict other databases.
+    pub has_fetched_all_pages: bool,
 }
 
 impl ConnectionSource {
@@ -190,7 +190,6 @@ impl ConnectionSource {
 
     /// Frees what an idle database does not need.
     pub fn release_memory(&mut self) {
-        self.exceeds_caches = false;
         if let Sharing::Pool(pool) = &self.sharing
             && Arc::strong_count(pool) > 1
         {

@@ -2,7 +2,7 @@
 //! the page has arrived, so that the thread never waits for the store.
 //!
 //! A miss closes the connection, because SQLite may have ignored it. A private connection must stay
-//! open, so its call fetches every page first.
+//! open, so its first call that could miss fetches every page beforehand.
 
 use std::panic::resume_unwind;
 use std::sync::Arc;

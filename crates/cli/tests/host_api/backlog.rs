@@ -69,6 +69,31 @@ async fn refused_commits_leave_no_trace_in_any_journal_or_locking_mode() {
     assert_store_matches(&cluster, db).await;
 }
 
+/// SQLite does not report the page size that the next `VACUUM` will use, so it cannot be restored.
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_change_of_the_page_size_leaves_no_trace() {
+    let cluster = TestCluster::start().await;
+    let refuse = |config: &mut HostConfig| config.backlog_policy = BacklogPolicy::Refuse;
+    let (host, mut db) = open_with_full_backlog(&cluster, refuse).await;
+    let committed = db.committed();
+    for reason in [None, Some(StopReason::ConnectionStateLost)] {
+        assert!(matches!(
+            try_sql(&mut db, "PRAGMA page_size = 1024; VACUUM").await,
+            Err(Error::Refused)
+        ));
+        assert_eq!(db.get_stop_reason(), reason);
+        drop(try_sql(&mut db, "PRAGMA journal_mode = DELETE").await);
+    }
+    cluster.inject_fault(None, Fault::Clear).await;
+    db.stopped().await;
+    let mut db = host.open("room").await.unwrap();
+    assert_eq!(
+        (db.committed(), query_value::<i64>(&mut db, "PRAGMA page_size").await),
+        (committed, 4096)
+    );
+    assert_store_matches(&cluster, db).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn waiting_commit_is_not_cancelled_and_completes_after_the_stall() {
     let cluster = TestCluster::start().await;

@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::support::{TestCluster, UNTIL_CLEARED, await_with_timeout};
+use crate::support::{TestCluster, UNTIL_CLEARED, await_with_timeout, wait_until};
 use crate::{build_seed_sql, query_value, run_durably, submit_sql, try_sql};
 
 /// Gives the connection state that a new one would lack.
@@ -99,6 +99,49 @@ async fn read_after_a_miss_fails_and_a_private_connection_never_misses() {
         let expected = if is_private { 0..1 } else { 1..1000 };
         assert!(expected.contains(&miss_count.load(Relaxed)), "{is_private}: {miss_count:?}");
     }
+}
+
+/// Runs `sql` on a private connection whose pages have been fetched once, and partly dropped since.
+/// Returns the numbers of pages that were fetched for the call, and while its closure ran.
+async fn count_fetches_after_eviction(sql: &str) -> (u64, u64) {
+    let cluster = TestCluster::start().await;
+    drop(create_database(&cluster.connect_host().await, "room", &build_seed_sql(3000)).await);
+    let host = cluster.connect_host_with(|config| {
+        (config.prefetch_mib_per_s, config.local_file_limit_mib) = (0, 0);
+        (config.page_cache_mib, config.idle_timeout) = (4, Duration::from_secs(1));
+    });
+    let host = host.await;
+    let mut db = host.open("room").await.unwrap();
+    run_durably(&mut db, MAKE_PRIVATE).await;
+    let count_fetched = || host.get_statistics().fetched_page_count;
+    let mut run_query = async || {
+        let initial_count = count_fetched();
+        let call = db.repeatable_transaction(|tx| {
+            let initial_count = count_fetched();
+            tx.query_row(sql, [], |_| Ok(count_fetched() - initial_count))
+        });
+        let blocking_count = call.await.unwrap().durable().await.unwrap().unwrap();
+        (count_fetched() - initial_count, blocking_count)
+    };
+    run_query().await;
+    // The room has 3 MB, and an idle one keeps at most half of `page_cache_mib`.
+    wait_until("the room is trimmed", async || host.get_statistics().cached_bytes <= 2 << 20).await;
+    run_query().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn private_connection_fetches_its_whole_database_only_once() {
+    let (page_count, _) =
+        count_fetches_after_eviction("SELECT payload FROM item WHERE id = 2000").await;
+    assert!(page_count < 100, "{page_count} pages");
+}
+
+/// A known issue: a miss would close the connection.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the call blocked its caller's thread")]
+async fn private_connection_never_blocks_a_repeatable_transaction() {
+    let (_, page_count) = count_fetches_after_eviction("SELECT max(payload) FROM item").await;
+    assert_eq!(page_count, 0, "the call blocked its caller's thread");
 }
 
 /// `integrity_check` continues after a failed read.
@@ -221,8 +264,8 @@ async fn failed_script_keeps_earlier_state_or_stops_the_generation() {
          CREATE TEMP TRIGGER copy AFTER INSERT ON main.item BEGIN SELECT 1; END"
     );
     let mut db = create_database(&host, "restored", &schema).await;
-    let query =
-        "SELECT format('%d %d %d', automatic_index, trusted_schema, (SELECT count(*) FROM staged))
+    let query = "SELECT format('%d %d %d %d', automatic_index, trusted_schema,
+            (SELECT count(*) FROM staged), (SELECT count(*) FROM pragma_database_list))
         FROM pragma_automatic_index, pragma_trusted_schema";
     let distrust =
         |tx: &Transaction<'_>| tx.set_db_config(DbConfig::SQLITE_DBCONFIG_TRUSTED_SCHEMA, false);
@@ -233,9 +276,13 @@ async fn failed_script_keeps_earlier_state_or_stops_the_generation() {
         "INSERT INTO item SELECT value FROM staged; VACUUM",
         "BEGIN IMMEDIATE; INSERT INTO item VALUES (1); COMMIT",
         &format!("BEGIN; {MOVE_STAGED_ROWS}"),
+        "DELETE FROM staged WHERE value = 0",
+        "ATTACH '' AS first; ATTACH '' AS \"se'cond\"; ATTACH '' AS third; DETACH first",
+        "ATTACH '/absent/archive.db' AS archive",
+        "DETACH absent",
     ] {
         run_failing_script(&mut db, script).await;
-        assert_eq!(query_value::<String>(&mut db, query).await, "1 0 1", "{script}");
+        assert_eq!(query_value::<String>(&mut db, query).await, "1 0 1 2", "{script}");
     }
     for (index, script) in [
         MOVE_STAGED_ROWS,
@@ -243,6 +290,7 @@ async fn failed_script_keeps_earlier_state_or_stops_the_generation() {
         "ALTER TABLE item RENAME TO renamed",
         "INSERT INTO note VALUES (1)",
         "DETACH other",
+        "DETACH 'oth' || 'er'; ATTACH '' AS other",
         "PRAGMA secure_delete = ON",
         "PRAGMA case_sensitive_like = ON",
     ]
@@ -269,6 +317,7 @@ async fn script_cannot_commit_to_an_attached_file_unnoticed() {
     let mut db = create_database(&host, "room", &schema).await;
     let result = try_sql(&mut db, &format!("{MOVE_STAGED_ROWS}; SELECT absent")).await;
     assert!(matches!(result, Err(Error::Unsupported(_))), "{result:?}");
+    run_failing_script(&mut db, "DELETE FROM staged WHERE value = 0").await;
     assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM staged").await, 1);
 
     let mut db = host.open("room").await.unwrap();

@@ -167,3 +167,37 @@ async fn index_with_like_is_maintained_only_with_the_default_like() {
     }
     assert_eq!(query_value::<String>(&mut db, "PRAGMA integrity_check").await, "ok");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn index_with_like_works_whenever_case_sensitive_like_is_off() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let mut db = host.open_or_create("room").await.unwrap();
+    let schema =
+        "CREATE TABLE player (name); CREATE INDEX bot ON player (name) WHERE name LIKE 'bot%'";
+    run_durably(&mut db, schema).await;
+    let toggle = |connection: &rusqlite::Connection| {
+        connection.pragma_update(None, "case_sensitive_like", true)?;
+        connection.pragma_update(None, "case_sensitive_like", false)
+    };
+    db.execute(move |tx| toggle(tx)).durable().await.unwrap();
+    run_durably(&mut db, "INSERT INTO player VALUES ('BOT')").await;
+    let settings = OpenOptions::new().connection_setup(&ConnectionSetup::new(toggle));
+    let mut db = host.open_with("room", settings).await.unwrap();
+    assert_eq!(query_value::<String>(&mut db, "PRAGMA integrity_check").await, "ok");
+}
+
+/// The shell makes a call of each statement outside a transaction.
+#[tokio::test(flavor = "multi_thread")]
+async fn defer_foreign_keys_lasts_until_the_next_transaction_of_the_application() {
+    let cluster = TestCluster::start().await;
+    let mut db = cluster.connect_host().await.open_or_create("room").await.unwrap();
+    for sql in [
+        "CREATE TABLE team (id PRIMARY KEY); CREATE TABLE player (team REFERENCES team)",
+        "PRAGMA defer_foreign_keys = ON",
+        "BEGIN; INSERT INTO player VALUES (1); INSERT INTO team VALUES (1); COMMIT",
+    ] {
+        run_durably(&mut db, sql).await;
+    }
+    assert!(!query_value::<bool>(&mut db, "PRAGMA defer_foreign_keys").await);
+}

@@ -183,16 +183,33 @@ impl Room {
 
     /// Returns whether a script of `plans` may have failed after a change that cannot be undone.
     fn may_lose_state(&self, plans: &[Plan], results: &[Option<CallResult>]) -> bool {
-        let has_failed_script = plans.iter().zip(results).any(|(plan, result)| {
+        let sql = "SELECT tbl_name FROM temp.sqlite_schema";
+        let mut query = self.model.connection.prepare(sql).unwrap();
+        let mut words: Vec<String> =
+            query.query_map([], |row| row.get(0)).unwrap().flatten().collect();
+        if self.has_used_temp {
+            // These can change `temp` without naming one of its tables.
+            words
+                .extend(["IMMEDIATE", "EXCLUSIVE", "DROP", "ANALYZE", "REINDEX"].map(String::from));
+            // The model has yet to run these plans, so it may lack the name of a temporary table.
+            let mut statements = plans.iter().flat_map(|plan| &plan.script);
+            words.extend(
+                statements.any(|it| it.contains_any(&["TEMP", "RENAME"])).then(String::new),
+            );
+        }
+        words.push("case_sensitive_like".into());
+        let words: Vec<_> = words.iter().map(String::as_str).collect();
+        plans.iter().zip(results).any(|(plan, result)| {
             plan.form == Form::Execute
                 && matches!(
                     result,
                     Some(Err(CallError::RolledBack(_) | CallError::NotApplied(Error::Refused)))
                 )
-        });
-        let mut statements = plans.iter().flat_map(|plan| &plan.script);
-        has_failed_script
-            && (self.has_used_temp || statements.any(|it| it.sql.contains("case_sensitive_like")))
+                && plan
+                    .script
+                    .iter()
+                    .any(|it| !it.sql.starts_with("SELECT") && it.contains_any(&words))
+        })
     }
 
     /// Runs on the model a call whose predecessors are all there. Returns whether it must succeed.
@@ -317,7 +334,11 @@ fn check_later_cases(plan: &Plan, case: Case, later_cases: &[Case], barrier: &Re
         Case::RolledBack | Case::Refused if plan.form == Form::Required => &[Case::Stopped],
         Case::RolledBack | Case::Refused => return,
         // A dropped call has no result. The model omits it, so the contents show if it was applied.
-        Case::Stopped => &[Case::Refused, Case::Stopped, Case::Lost, Case::Survived, Case::Dropped],
+        Case::Stopped
+            if matches!(barrier, Err(Error::Stopped(StopReason::ConnectionStateLost))) =>
+        {
+            &[Case::Stopped, Case::Dropped]
+        }
         _ => &[Case::Refused, Case::Stopped, Case::Lost, Case::Survived],
     };
     assert!(

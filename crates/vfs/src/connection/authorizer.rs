@@ -145,7 +145,7 @@ fn check_pragma(
         || !is_setup && is_one_of(name, STATELESS_PRAGMAS)
         || is_one_of(name, &["journal_mode"]) && is_one_of(value, &["wal"]);
     if is_one_of(name, &["journal_mode"]) && is_one_of(value, &["o", "of", "off"]) {
-        state.may_lack_temporary_journal.set(true);
+        state.may_lack_journal.set(true);
     }
     if !is_shareable {
         state.record_schema_change(SchemaState::Modified);
@@ -232,9 +232,16 @@ fn check_action(
         ffi::SQLITE_ATTACH | ffi::SQLITE_DETACH if state.is_repeatable.get() => {
             Err("a repeatable transaction cannot use ATTACH or DETACH, which no rollback undoes")
         }
-        ffi::SQLITE_ATTACH | ffi::SQLITE_DETACH if !state.is_statement_running(b"VACUUM") => {
-            state.record_side_effect(SideEffect::Connection);
+        ffi::SQLITE_ATTACH if !state.is_statement_running(b"VACUUM") => {
             state.has_virtual_table.set(true);
+            Ok(false)
+        }
+        // An expression, for which SQLite passes no name, may name a schema of an earlier call.
+        ffi::SQLITE_DETACH => {
+            let mut names = state.iter_schema_names().take(state.initial_schema_count.get());
+            if names.any(|name| first.is_none_or(|it| it.eq_ignore_ascii_case(name.to_bytes()))) {
+                state.record_side_effect(SideEffect::Connection);
+            }
             Ok(false)
         }
         // Every temporary object is first inserted into the `temp` schema's table.

@@ -111,24 +111,29 @@ fn is_writing(state: &ConnectionState, index: i32) -> bool {
     state.get_transaction_state(index) == Some(ffi::SQLITE_TXN_WRITE)
 }
 
-/// `BEGIN IMMEDIATE` locks `temp` too, but SQLite opens its journal only to change a page.
-fn has_temporary_change(state: &ConnectionState) -> bool {
-    if !state.has_temporary_object.get() || !is_writing(state, TEMPORARY_INDEX) {
+/// A statement locks a schema even if it changes no row, but SQLite opens the journal only to change a page.
+fn has_page_change(state: &ConnectionState, index: i32) -> bool {
+    if !is_writing(state, index) {
         return false;
     }
-    let mut journal = null_mut::<ffi::sqlite3_file>();
+    let (handle, mut journal) = (state.handle.get(), null_mut::<ffi::sqlite3_file>());
     let (operation, argument) = (ffi::SQLITE_FCNTL_JOURNAL_POINTER, (&raw mut journal).cast());
     // SAFETY: the connection is open. The operation stores a file, which has methods if it is open.
     let is_journal_open = unsafe {
-        ffi::sqlite3_file_control(state.handle.get(), c"temp".as_ptr(), operation, argument);
+        ffi::sqlite3_file_control(handle, ffi::sqlite3_db_name(handle, index), operation, argument);
         journal.as_ref().is_none_or(|journal| !journal.pMethods.is_null())
     };
-    is_journal_open || state.may_lack_temporary_journal.get()
+    is_journal_open || state.may_lack_journal.get()
 }
 
-/// Returns what the transaction writes to attached databases. One without a path is temporary.
-fn find_attached_write(state: &ConnectionState) -> SideEffect {
-    let classify_write = |index| {
+fn iter_attached_indexes(state: &ConnectionState) -> impl Iterator<Item = i32> {
+    (FIRST_ATTACHED_INDEX..).take_while(|index| state.get_transaction_state(*index).is_some())
+}
+
+/// Returns what the transaction changes beside the main database. An attached database without a
+/// path is temporary.
+fn find_side_effect(state: &ConnectionState) -> SideEffect {
+    let classify_change = |index| {
         let handle = state.handle.get();
         // SAFETY: the connection is open and has this schema, whose path is a C string or null.
         let path = unsafe {
@@ -140,10 +145,12 @@ fn find_attached_write(state: &ConnectionState) -> SideEffect {
             SideEffect::Connection
         }
     };
-    (FIRST_ATTACHED_INDEX..)
-        .take_while(|index| state.get_transaction_state(*index).is_some())
-        .filter(|index| is_writing(state, *index))
-        .map(classify_write)
+    // `BEGIN IMMEDIATE` writes the first page of an empty `temp`.
+    let temporary_index = state.has_temporary_object.get().then_some(TEMPORARY_INDEX);
+    iter_attached_indexes(state)
+        .chain(temporary_index)
+        .filter(|index| has_page_change(state, *index))
+        .map(classify_change)
         .max()
         .unwrap_or_default()
 }
@@ -152,20 +159,17 @@ fn permit_commit(state: &ConnectionState) -> bool {
     if state.phase.get() == Phase::Transaction || state.is_aborted.get() {
         return false;
     }
-    let attached_write = find_attached_write(state);
+    let side_effect = find_side_effect(state);
     // The call's earlier commits can still be discarded, and a commit to a file cannot.
-    if attached_write != SideEffect::None && is_writing(state, 0)
-        || attached_write == SideEffect::File && state.file.borrow().has_confirmed_writes()
+    if iter_attached_indexes(state).any(|index| is_writing(state, index)) && is_writing(state, 0)
+        || side_effect == SideEffect::File && state.file.borrow().has_confirmed_writes()
     {
         state.record_failure(Error::Unsupported("a transaction that writes to two databases"));
     }
     if state.failure.borrow().is_some() {
         return false;
     }
-    state.record_side_effect(attached_write);
-    if has_temporary_change(state) {
-        state.record_side_effect(SideEffect::Connection);
-    }
+    state.record_side_effect(side_effect);
     true
 }
 

@@ -33,7 +33,7 @@ use super::linked_vfs::open_with;
 use super::math_functions::register_math_functions;
 use super::planner::{can_mark_all_tables, connect_rtrees};
 use super::row_counts::RowCounts;
-use super::schema_key::SchemaKey;
+use super::schema_key::{SchemaKey, quote_name};
 use super::setup::ConnectionSetup;
 use super::state::{ConnectionState, FIRST_ATTACHED_INDEX, Phase, SchemaState, SideEffect};
 use super::transaction::Transaction;
@@ -74,7 +74,7 @@ pub struct SqlConnection {
     initial_flags: Option<FlagValues>,
     /// The call must leave no trace, and SQLite's own rollback has not ensured that.
     is_discarded: bool,
-    /// SQLite still has a transaction, or a flag could not be restored.
+    /// SQLite still has a transaction, or a script's flags or attachments could not be undone.
     has_failed_cleanup: bool,
 }
 
@@ -180,7 +180,6 @@ impl SqlConnection {
         }
         self.end_statements();
         state.side_effect.take();
-        state.has_like_of_pragma.set(false);
         // SQLite checks the functions of a schema only when it parses it.
         state.record_schema_change(SchemaState::Modified);
         Ok(())
@@ -247,6 +246,9 @@ impl SqlConnection {
         (self.has_earlier_state, self.initial_flags) = (self.is_private(), None);
         self.is_discarded = false;
         self.state.side_effect.take();
+        if self.has_earlier_state {
+            self.state.initial_schema_count.set(self.state.iter_schema_names().count());
+        }
         let miss_policy = if self.has_earlier_state { MissPolicy::Block } else { miss_policy };
         let mut file = self.state.file.borrow_mut();
         file.bind(generation.clone(), miss_policy);
@@ -256,24 +258,33 @@ impl SqlConnection {
     /// Establishes invariant 2. A malformed schema is left for the call's statements to report.
     #[inline]
     pub fn load_schema(&self) -> Result<(), Failure> {
-        match self.state.schema_state.get() {
-            SchemaState::Loaded => return Ok(()),
-            SchemaState::Unloaded => {}
-            SchemaState::Modified => {
-                if self.state.has_like_of_pragma.take() {
-                    let result = self.install_like();
-                    self.check_failure()?;
-                    result?;
-                }
-                self.reset_schema()?;
-            }
+        if self.state.schema_state.get() == SchemaState::Loaded {
+            return Ok(());
         }
-        if connect_rtrees(self.get_connection()).unwrap_or(true) {
-            self.state.has_virtual_table.set(true);
-        }
+        let result = self.parse_schema();
         self.check_connection_failure()?;
+        result?;
         self.state.schema_state.set(SchemaState::Loaded);
         Ok(())
+    }
+
+    fn parse_schema(&self) -> rusqlite::Result<()> {
+        let (connection, state) = (self.get_connection(), &*self.state);
+        // SQLite clears `defer_foreign_keys` at the end of any transaction, such as the reads below.
+        let flags = self.is_private().then(|| FlagValues::read(connection)).transpose()?;
+        if state.schema_state.get() == SchemaState::Modified {
+            self.reset_schema()?;
+        }
+        let mut has_virtual_table = connect_rtrees(connection);
+        if has_virtual_table.as_ref().is_err_and(is_corruption) && state.has_like_of_pragma.take() {
+            self.install_like()?;
+            self.reset_schema()?;
+            has_virtual_table = connect_rtrees(connection);
+        }
+        if has_virtual_table.unwrap_or(true) {
+            state.has_virtual_table.set(true);
+        }
+        flags.map_or(Ok(()), |flags| flags.restore(connection))
     }
 
     /// Returns the key of the databases that may use this connection, if any others may.
@@ -451,9 +462,18 @@ impl SqlConnection {
             || state.has_compiled_schema_change.get() && !state.is_private.get()
             || matches!(failure, Some(Failure::AbsentPage(_) | Failure::Error(Error::Stopped(_))));
         if let Some(flags) = self.initial_flags.take() {
-            self.has_failed_cleanup |= flags.restore(self.get_connection()).is_err();
+            let result = self.detach_new_schemas().and(flags.restore(self.get_connection()));
+            self.has_failed_cleanup |= result.is_err();
         }
         state.failure.take();
+    }
+
+    fn detach_new_schemas(&self) -> rusqlite::Result<()> {
+        let new_names = self.state.iter_schema_names().skip(self.state.initial_schema_count.get());
+        let names: Vec<_> = new_names.map(|name| name.to_string_lossy().into_owned()).collect();
+        names.iter().try_for_each(|name| {
+            self.get_connection().execute_batch(&format!("DETACH {}", quote_name(name)))
+        })
     }
 
     /// The first commit of a database fixes the connection's page size, encoding and vacuum mode.
@@ -478,8 +498,6 @@ impl SqlConnection {
     fn end_statements(&self) {
         let state = &*self.state;
         if state.has_raw_access.take() {
-            // The application may have defined its own.
-            state.has_like_of_pragma.set(false);
             // SAFETY: as in `open_file`.
             unsafe { restore_hooks(state) };
         }

@@ -36,12 +36,12 @@ pub(super) enum SchemaState {
     Modified,
 }
 
-/// What a call has changed beside the pages of the main database and the flags.
+/// What a call has changed beside the pages of the main database, the flags and new attachments.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum SideEffect {
     #[default]
     None,
-    /// State that ends with the connection: a setting, an attachment, or a commit to `temp`.
+    /// State that ends with the connection: a setting, a `DETACH`, or a commit to `temp`.
     Connection,
     /// A commit to an attached file.
     File,
@@ -63,8 +63,10 @@ pub(super) struct ConnectionState {
     pub side_effect: Cell<SideEffect>,
     /// A statement that creates a temporary object has been compiled.
     pub has_temporary_object: Cell<bool>,
-    /// `temp` may have no journal, which otherwise shows whether a transaction has changed it.
-    pub may_lack_temporary_journal: Cell<bool>,
+    /// The number of schemas before this call, if the connection has earlier state.
+    pub initial_schema_count: Cell<usize>,
+    /// A schema may have no journal, which otherwise shows whether a transaction has changed it.
+    pub may_lack_journal: Cell<bool>,
     /// Some schema of the connection has had a virtual table, whose module may cache what it writes.
     pub has_virtual_table: Cell<bool>,
     /// The connection has state that belongs to one database, so that it cannot be shared.
@@ -165,6 +167,15 @@ impl ConnectionState {
                 .map(|sql| super::keyword::find_first_keyword(CStr::from_ptr(sql).to_bytes()))
                 .any(|first| first.eq_ignore_ascii_case(keyword))
         }
+    }
+
+    /// Iterates over the names of `main`, `temp` and the attached schemas. Run no statement meanwhile.
+    pub fn iter_schema_names(&self) -> impl Iterator<Item = &CStr> {
+        // SAFETY: the connection is open, and each name is a C string until its schema is detached.
+        (0..).map_while(|index| unsafe {
+            let name = ffi::sqlite3_db_name(self.handle.get(), index);
+            (!name.is_null()).then(|| CStr::from_ptr(name))
+        })
     }
 
     /// Returns the `sqlite3_txn_state` of schema `index`, or `None` if it does not exist.
