@@ -70,6 +70,20 @@ async fn failed_release_prints_no_row_and_names_its_cause() {
     assert_eq!(cluster.run_sql("room", "SELECT count(*) FROM t").await, "0\n");
 }
 
+/// A stop at the rollback would race with the end of the output, so each input runs several times.
+#[tokio::test]
+async fn input_may_end_in_a_transaction_that_set_a_pragma() {
+    let cluster = TestCluster::start().await;
+    cluster.run_sql("room", "CREATE TABLE t(x);").await;
+    let input = "PRAGMA cache_size = 400; BEGIN; PRAGMA cache_size = 500; SELECT count(*) FROM t;";
+    for _ in 0..12 {
+        assert_eq!(cluster.run_sql("room", input).await, "0\n");
+        let input = format!("{input} INSERT INTO t VALUES (1) RETURNING x;");
+        let command = cluster.build_command(&["sql", "room"]).with_input(&input);
+        assert_eq!(command.expect_failure("ended within a write transaction").await, "0\n");
+    }
+}
+
 #[tokio::test]
 async fn transaction_on_two_attached_files_names_its_cause() {
     let cluster = TestCluster::start().await;

@@ -49,7 +49,13 @@ impl Executor {
     }
 
     /// Closes the output queue, and rolls back an open transaction.
-    pub fn into_database(self) -> Database {
+    pub fn into_database(mut self) -> Database {
+        // A dropped lease is a failed call, which stops the generation if it has set a pragma.
+        if let Some(mut lease) = self.lease.take() {
+            let _ = lease.run(|transaction| execute_sql(transaction, b"ROLLBACK", &mut Vec::new()));
+            // If the rollback failed, the library repeats it. The final ticket reports a stop.
+            let _ = self.commit_call(lease);
+        }
         self.database
     }
 
