@@ -28,12 +28,20 @@ use crate::api;
 /// The index of the first attached schema, after `main` and `temp`.
 const FIRST_ATTACHED_INDEX: c_int = 2;
 
+/// The oldest version known to keep the row of a statement until its next step returns.
+const KEPT_ROW_VERSION_NUMBER: c_int = 3_042_000;
+
+/// The oldest version known to end a statement at `SQLITE_BUSY` from a lock, and not to suspend it.
+const NO_SUSPENSION_VERSION_NUMBER: c_int = 3_055_000;
+
 /// The connection's state when it took the RESERVED lock.
 pub struct WriteTransaction {
     total_change_count: i64,
     committer: Committer,
     is_provisional: bool,
-    /// Set by `PRAGMA journal_mode`, after which a page can change unobserved.
+    could_suspend_write: bool,
+    /// Set by `PRAGMA journal_mode` beside a running write, after which a page can change unobserved.
+    /// Any other such pragma ends the transaction, or is inside an explicit one.
     pub may_have_closed_journal: Cell<bool>,
 }
 
@@ -42,7 +50,7 @@ pub struct WriteTransaction {
 enum Committer {
     /// A statement or a call that reports a failed commit: `COMMIT`, `RELEASE`, `VACUUM`, a backup.
     Explicit,
-    /// The only running write.
+    /// The only running write, apart from those inside it.
     Statement(StatementState),
     /// The last of several writes to end.
     Unknown,
@@ -97,6 +105,12 @@ fn contains_word(text: &[u8], word: &str) -> bool {
     text.windows(word.len()).any(|bytes| bytes.eq_ignore_ascii_case(word.as_bytes()))
 }
 
+/// Returns whether `text` qualifies a table with `main`, as each statement of a virtual table does.
+fn has_main_qualifier(text: &[u8]) -> bool {
+    let qualifiers = [" main.", "\tmain.", "\nmain.", "'main'.", r#""main"."#];
+    qualifiers.iter().any(|qualifier| contains_word(text, qualifier))
+}
+
 /// Returns whether a running statement starts with one of `keywords`.
 ///
 /// # Safety
@@ -148,8 +162,7 @@ pub unsafe fn is_page_error_reported(connection: *mut sqlite3) -> bool {
         }
         // A virtual table runs statements while another is compiled, and R*Tree ignores an error
         // there. Each is a blob handle or names its schema. SQLite's read of the schema is reported.
-        let names_schema = ["main.", "main'.", "main\"."].iter().any(|it| contains_word(text, it));
-        !text.is_empty() && !names_schema || text.starts_with(br#"SELECT*FROM"main"."#)
+        !text.is_empty() && !has_main_qualifier(text) || text.starts_with(br#"SELECT*FROM"main"."#)
     }
 }
 
@@ -194,18 +207,41 @@ unsafe fn can_return_row(statement: *mut sqlite3_stmt) -> bool {
 
 unsafe fn iter_write_states(connection: *mut sqlite3) -> impl Iterator<Item = StatementState> {
     // SAFETY: the module's contract.
+    unsafe { iter_running_writes(connection).map(|statement| StatementState::read(statement)) }
+}
+
+/// Returns whether a write that holds the lock of `main` can get `SQLITE_BUSY` and keep running.
+unsafe fn can_suspend_write(connection: *mut sqlite3) -> bool {
+    // SAFETY: the module's contract.
     unsafe {
-        iter_running_writes(connection).map(|statement| StatementState {
-            address: statement.addr(),
-            step_count: api::stmt_status(statement, ffi::SQLITE_STMTSTATUS_VM_STEP, 0),
-            reprepare_count: api::stmt_status(statement, ffi::SQLITE_STMTSTATUS_REPREPARE, 0),
-            has_row: api::data_count(statement) > 0,
-            can_return_row: can_return_row(statement),
-        })
+        api::libversion_number() < NO_SUSPENSION_VERSION_NUMBER && has_attached_file(connection)
+    }
+}
+
+/// Returns whether `statement` can have returned a row although it has none now.
+unsafe fn can_hide_row(statement: *mut sqlite3_stmt) -> bool {
+    // SAFETY: the module's contract.
+    unsafe {
+        can_return_row(statement)
+            && (api::column_count(statement) == 0
+                || api::libversion_number() < KEPT_ROW_VERSION_NUMBER)
     }
 }
 
 impl StatementState {
+    unsafe fn read(statement: *mut sqlite3_stmt) -> Self {
+        // SAFETY: the module's contract.
+        unsafe {
+            Self {
+                address: statement.addr(),
+                step_count: api::stmt_status(statement, ffi::SQLITE_STMTSTATUS_VM_STEP, 0),
+                reprepare_count: api::stmt_status(statement, ffi::SQLITE_STMTSTATUS_REPREPARE, 0),
+                has_row: api::data_count(statement) > 0,
+                can_return_row: can_return_row(statement),
+            }
+        }
+    }
+
     /// Returns whether the statement is still in the step in which it had this state, and every
     /// other running write can be one of a virtual table or a function inside it.
     unsafe fn is_in_same_step(self, connection: *mut sqlite3) -> bool {
@@ -266,9 +302,13 @@ impl WriteTransaction {
                 }
                 Committer::Unknown => false,
             };
-            let total_change_count = api::total_changes64(connection);
-            let may_have_closed_journal = Cell::new(false);
-            Self { total_change_count, committer, is_provisional, may_have_closed_journal }
+            Self {
+                total_change_count: api::total_changes64(connection),
+                committer,
+                is_provisional,
+                could_suspend_write: is_provisional && can_suspend_write(connection),
+                may_have_closed_journal: Cell::new(false),
+            }
         }
     }
 
@@ -300,11 +340,38 @@ impl WriteTransaction {
             if self.has_returned_result(connection) {
                 self.committer = Committer::Unknown;
             } else if !(is_nested && self.is_committer_running(connection)) {
-                self.committer = current;
+                self.committer = match current {
+                    Committer::Unknown => {
+                        self.find_outer_write(connection).map_or(current, Committer::Statement)
+                    }
+                    _ => current,
+                };
             }
             self.is_provisional = false;
             // A nested write looks like one behind a statement that an attached file has suspended.
             self.is_deferred_commit() || is_nested && has_attached_file(connection)
+        }
+    }
+
+    /// Returns the write that runs the others, if it is in its first step.
+    ///
+    /// Unless `SQLITE_BUSY` can suspend one, a running write that has returned no row is in that step.
+    /// Choosing a nested write is safe: it ends first, and a rollback then counts as hidden.
+    unsafe fn find_outer_write(&self, connection: *mut sqlite3) -> Option<StatementState> {
+        // SAFETY: the module's contract.
+        unsafe {
+            if self.could_suspend_write || can_suspend_write(connection) {
+                return None;
+            }
+            let has_taken_lock = |statement: *mut sqlite3_stmt| match self.committer {
+                Committer::Statement(state) => state.address == statement.addr(),
+                _ => false,
+            };
+            iter_running_writes(connection)
+                .find(|it| has_taken_lock(*it) || !has_main_qualifier(get_text(*it)))
+                .filter(|statement| !can_hide_row(*statement))
+                .map(|statement| StatementState::read(statement))
+                .filter(|state| state.is_in_same_step(connection))
         }
     }
 

@@ -313,6 +313,91 @@ def test_reported_failure_beside_a_cursor_and_an_attached_file_stops_nothing(
     wait_for_durability(other)
 
 
+def open_virtual_tables(cluster: Cluster, name: str) -> sqlite3.Connection:
+    db = open_database(cluster, name)
+    db.executescript(
+        "CREATE VIRTUAL TABLE words USING fts5 (v); CREATE VIRTUAL TABLE old_words USING fts4 (v);"
+        "CREATE VIRTUAL TABLE box USING rtree (id, x0, x1); CREATE TABLE audit (message);"
+        "CREATE TRIGGER add_word BEFORE INSERT ON t BEGIN INSERT INTO words VALUES ('a'); END"
+    )
+    return db
+
+
+@pytest.mark.parametrize("lock_cause", ["recompilation", "failed compilation"])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "INSERT INTO words (rowid) VALUES (?), (?)",
+        "INSERT INTO old_words (rowid) VALUES (?), (?)",
+        "INSERT INTO box VALUES (?, 0, 0), (?, 0, 0)",
+        "INSERT INTO t (id) VALUES (?), (?)",
+        "INSERT INTO t (id) VALUES (?), (?) RETURNING id",
+    ],
+)
+def test_reported_failure_of_a_nested_write_under_a_kept_lock_stops_nothing(
+    cluster: Cluster, name: str, lock_cause: str, sql: str
+) -> None:
+    db = open_virtual_tables(cluster, name)
+    db.execute(sql, [3, 4]).fetchall()
+    db.execute("DELETE FROM audit")
+    db.execute("DROP TABLE audit")
+    cursor = db.execute("SELECT * FROM t")
+    if lock_cause == "failed compilation":
+        assert get_error_name(db, "DELETE FROM audit") == "SQLITE_ERROR"
+    with pytest.raises(sqlite3.IntegrityError):
+        db.execute(sql, [5, 3])
+    cursor.close()
+    assert get_error_name(db, TICKET) is None
+
+
+@pytest.mark.parametrize("ends_by_reset", [False, True])
+def test_returned_row_of_a_recompiled_nested_write_hides_no_rollback(
+    cluster: Cluster, name: str, ends_by_reset: bool
+) -> None:
+    db, other = open_virtual_tables(cluster, name), connect(cluster.build_uri(name), 0)
+    db.execute(INSERT_ROWS, [1]).fetchall()
+    db.executescript("DELETE FROM t WHERE id > 2; DROP TABLE audit")
+    cursor = db.execute("SELECT * FROM t")
+    insert = start_insert(db, parent_id=99)
+    assert get_error_name(other, TICKET) == "SQLITE_BUSY"
+    if not ends_by_reset:
+        with pytest.raises(sqlite3.IntegrityError):
+            insert.fetchall()
+    insert.close()
+    cursor.close()
+    assert get_error_name(other, TICKET) == STOPPED
+
+
+def test_refused_journal_mode_under_a_kept_lock_stops_nothing(cluster: Cluster, name: str) -> None:
+    db, other = open_virtual_tables(cluster, name), connect(cluster.build_uri(name), 0)
+    db.execute("DELETE FROM audit")
+    db.execute("DROP TABLE audit")
+    cursors = [it.execute("SELECT * FROM t") for it in [db, other]]
+    assert get_error_name(db, "DELETE FROM audit") == "SQLITE_ERROR"
+    # SQLite 3.40 has not kept the lock, so its pragma has no commit for the reader to refuse.
+    assert get_error_name(db, "PRAGMA journal_mode = MEMORY") in ["SQLITE_BUSY", None]
+    for cursor in cursors:
+        cursor.close()
+    assert get_error_name(other, TICKET) is None
+
+
+def test_journal_mode_behind_a_suspended_statement_hides_no_rollback(
+    cluster: Cluster, name: str
+) -> None:
+    other, catalog = open_database(cluster, name), connect("catalog.db")
+    catalog.execute("CREATE TABLE item AS SELECT 9 AS v")
+    db = RawConnection(cluster.build_uri(name))
+    assert db.execute("ATTACH 'file:catalog.db?mode=ro' AS catalog; SELECT * FROM item") == 0
+    catalog.execute("BEGIN EXCLUSIVE")
+    statement = db.start_statement("INSERT INTO t (id) SELECT v FROM item", sqlite3.SQLITE_BUSY)
+    catalog.execute("COMMIT")
+    assert db.execute("PRAGMA main.journal_mode = MEMORY; CREATE TABLE u (v)") == 0
+    db.api.sqlite3_reset(statement)
+    error_name = get_error_name(other, "SELECT pagegate_wait(pagegate_ticket())")
+    rows = cluster.recover_rows(name, "SELECT name FROM sqlite_schema WHERE name = 'u'")
+    assert (error_name, rows) in [(STOPPED, []), (None, ["u"])]
+
+
 def test_release_that_rolled_back_cannot_be_repeated_into_a_ticket(
     cluster: Cluster, name: str
 ) -> None:
@@ -346,4 +431,17 @@ def test_reported_interrupt_after_the_first_row_stops_nothing(cluster: Cluster, 
     db.interrupt()
     with pytest.raises(sqlite3.OperationalError, match="interrupted"):
         cursor.fetchall()
+    assert get_error_name(db, TICKET) is None
+
+
+@pytest.mark.xfail(reason="a step looks like a reset", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("message", ["FOREIGN KEY", "locked"])
+def test_reported_commit_failure_after_the_first_row_stops_nothing(
+    cluster: Cluster, name: str, message: str
+) -> None:
+    db, reader = open_database(cluster, name), connect(cluster.build_uri(name))
+    if message == "locked":
+        reader.executescript("BEGIN; SELECT * FROM t")
+    with pytest.raises(sqlite3.Error, match=message):
+        db.execute(INSERT_ROWS, [1 if message == "locked" else 99]).fetchall()
     assert get_error_name(db, TICKET) is None

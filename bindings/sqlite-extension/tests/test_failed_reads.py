@@ -101,9 +101,16 @@ def test_failed_read_during_a_commit_fails_its_connection(
     assert cluster.recover_rows(name, "SELECT count(*) FROM replay, player") == ["2000"]
 
 
-def test_reported_read_error_can_be_retried(cluster: Cluster, name: str) -> None:
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT sum(length(hex(v))) FROM replay",
+        """SELECT sum(length(hex(domain.v))) FROM replay domain WHERE "domain".v != 'main.py'""",
+    ],
+)
+def test_reported_read_error_can_be_retried(cluster: Cluster, name: str, query: str) -> None:
     db, _ = open_evicted_database(cluster, name)
-    sql = "UPDATE player SET gold = (SELECT sum(length(hex(v))) FROM replay)"
+    sql = f"UPDATE player SET gold = ({query})"
     with cluster.inject_fault("stall"):
         assert get_error_name(db, sql) == READ_ERROR
     assert get_error_name(db, sql) is get_error_name(db, TICKET) is None

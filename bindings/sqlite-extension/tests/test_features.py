@@ -212,6 +212,28 @@ def test_like_pragma_on_a_local_connection_changes_no_result(cluster: Cluster, n
     assert cluster.run_program(arguments).stdout == "[(1,)]\n"
 
 
+@pytest.mark.parametrize(
+    "pragma",
+    [
+        "PRAGMA case_sensitive_like = OFF",
+        pytest.param(
+            "",
+            id="default",
+            marks=pytest.mark.xfail(
+                reason="SQLite sets the planner's flag only on a like that hides the application's",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_like_prefix_uses_an_index_range(cluster: Cluster, name: str, pragma: str) -> None:
+    db = connect(cluster.build_uri(name))
+    db.executescript(f"{pragma}; CREATE TABLE player (title TEXT COLLATE NOCASE UNIQUE)")
+    [(*_, plan)] = db.execute("EXPLAIN QUERY PLAN SELECT * FROM player WHERE title LIKE 'A%'")
+    assert "(title>? AND title<?)" in plan
+
+
 @pytest.mark.parametrize("argument_count", [2, -1])
 @pytest.mark.parametrize(
     ("encoding", "is_creator"),

@@ -323,6 +323,17 @@ def test_open_cursor_serves_no_read_after_a_stop(cluster: Cluster, name: str) ->
     assert get_error_name(cursor.connection, "SELECT v FROM t") is not None
 
 
+@pytest.mark.xfail(reason="SQLite clears the interrupt", raises=AssertionError, strict=True)
+def test_open_transaction_serves_no_read_after_its_generation_is_replaced(
+    cluster: Cluster, name: str
+) -> None:
+    db = connect(cluster.build_uri(name))
+    db.executescript("CREATE TABLE t AS SELECT 1 AS v; BEGIN; SELECT v FROM t")
+    connect(":memory:").execute("SELECT pagegate_reopen(?, 1)", [name]).fetchall()
+    connect(cluster.build_uri(name)).execute("DELETE FROM t")
+    assert get_error_name(db, "SELECT v FROM t") is not None
+
+
 @pytest.mark.parametrize("is_reopen", [False, True])
 def test_concurrent_opens_share_a_timeout(cluster: Cluster, name: str, is_reopen: bool) -> None:
     thread_count, uri = 30, cluster.build_uri(name, open_timeout="2s")
