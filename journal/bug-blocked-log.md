@@ -11,6 +11,9 @@ and a node did not exit at SIGTERM.
 included, through another. There a caller waits for its line, so that a crash loses none, but only until the queue has been busy for 50 ms. That time is not
 renewed for each caller.
 
-**Cost.** Beyond 4,096 waiting events, further ones are dropped and counted. A program that exits at once after an event of the library may not log it.
+The first version started a thread for each burst of lines, so a node at its limit on threads logged nothing, not even why it failed to start (the model tester of the
+`core3` report, find 4). The program's queues now have permanent threads, and without one the caller writes. The library keeps none, because it must survive a fork.
 
-**Tests.** `blocked_subscriber_delays_no_ticket`, `node_with_a_full_log_pipe_serves_and_exits_at_sigterm` and `blocked_entry_blocks_no_caller_and_bounds_the_queue`.
+**Cost.** Two threads in the program. Beyond 4,096 waiting events, further ones are dropped and counted. A program that exits at once after an event of the library may not log it.
+
+**Tests.** `log_entries_run_while_no_thread_can_start`, `blocked_subscriber_delays_no_ticket`, `node_with_a_full_log_pipe_serves_and_exits_at_sigterm` and `blocked_entry_blocks_no_caller_and_bounds_the_queue`.

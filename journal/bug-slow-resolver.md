@@ -11,4 +11,6 @@ takes over 250 ms they use the previous addresses. TLS verifies the node's ident
 
 **Not done.** The report also suggests old addresses after a failed lookup. A name that has just been withdrawn, as a restarting pod's is, would then cost 5 s for each attempt.
 
-**Test.** `slow_lookup_outlives_its_callers_and_its_result_serves_during_the_next` tests the new code alone; the report's script is what fails without it.
+The model tester of the `core3` report (find 6) then showed that the 4 s of `status` still included the lookup. That timeout now starts after the first one.
+
+**Tests.** `slow_name_lookup_fails_no_connection_and_no_status` and `slow_lookup_outlives_its_callers_and_its_result_serves_during_the_next`.

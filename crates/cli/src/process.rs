@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal, Write};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use pagegate_transport::{LogQueue, wait_for_deferred_logs};
+use pagegate_transport::{DEFERRED_LOGS, LogQueue};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -38,7 +38,7 @@ impl Write for QueuedStderr {
 }
 
 extern "C" fn flush_logs() {
-    wait_for_deferred_logs(EXIT_TIMEOUT);
+    DEFERRED_LOGS.wait_until_empty(EXIT_TIMEOUT);
     STDERR_QUEUE.wait_until_empty(EXIT_TIMEOUT);
 }
 
@@ -77,6 +77,8 @@ pub(crate) fn initialize_logging(default_level: &str, format: LogFormat) {
         LogFormat::Json => builder.json().flatten_event(true).try_init(),
     };
     if result.is_ok() {
+        STDERR_QUEUE.start_permanent_thread();
+        DEFERRED_LOGS.start_permanent_thread();
         std::panic::set_hook(Box::new(report_panic));
         // SAFETY: `flush_logs` uses only statics, and does not unwind.
         unsafe { libc::atexit(flush_logs) };

@@ -157,6 +157,13 @@ impl Connector {
         self.config.monitor_expiry().await;
     }
 
+    /// Waits for the first lookup of the name of `node`, after which a slow resolver delays
+    /// [`Self::connect`] by at most 250 ms. A caller with a short timeout starts that afterwards.
+    pub async fn resolve_node(&self, node: &NodeInfo) -> Result<(), ConnectError> {
+        let result = self.resolver.wait_for_first_result(&node.address).await;
+        result.map_err(|error| ConnectError::new(node, error))
+    }
+
     /// Connects to `node`. Succeeds only if the server is that node and accepts the credential.
     pub async fn connect(&self, node: &NodeInfo) -> Result<Connection, ConnectError> {
         let describe = |error| ConnectError::new(node, error);

@@ -35,7 +35,7 @@ pub use frame::{FrameReader, FrameWriter, MAX_FRAME_BYTES};
 pub use latency::LatencyControl;
 pub use link::{Link, LinkEvent};
 pub use listen::bind_listener;
-pub use log_queue::{LogQueue, defer_log, wait_for_deferred_logs};
+pub use log_queue::{DEFERRED_LOGS, LogQueue, defer_log};
 pub use rpc::RpcClient;
 pub use runtime::build_runtime;
 pub use send_queue::SendQueue;

@@ -11,12 +11,14 @@ use tracing::{Dispatch, Span, dispatcher};
 /// Bounds the entries that wait for a blocked subscriber. A stall can stop this many generations.
 const MAX_ENTRY_COUNT: usize = 4096;
 
-static DEFERRED_LOGS: LazyLock<Arc<LogQueue>> = LazyLock::new(Arc::default);
+/// The events of [`defer_log`].
+pub static DEFERRED_LOGS: LazyLock<Arc<LogQueue>> = LazyLock::new(Arc::default);
 
-/// Runs functions in order, on a thread that exists only while some are queued.
+/// Runs functions in order, on a thread that by default exists only while some are queued.
 #[derive(Default)]
 pub struct LogQueue {
     state: Mutex<State>,
+    pushed: Condvar,
     emptied: Condvar,
 }
 
@@ -24,13 +26,30 @@ pub struct LogQueue {
 struct State {
     entries: VecDeque<Box<dyn FnOnce() + Send>>,
     dropped_count: u64,
-    /// When the thread started, while there is one.
+    /// When the queue became busy, while a thread runs its entries.
     start_time: Option<Instant>,
+    has_permanent_thread: bool,
+    /// Whether the permanent thread has yet to notice that the queue is busy.
+    is_thread_requested: bool,
 }
 
 impl LogQueue {
+    /// Starts a thread that never ends, so that entries also run at the process's limit on threads.
+    pub fn start_permanent_thread(self: &Arc<Self>) {
+        let queue = self.clone();
+        let serve_queue = move || loop {
+            let is_idle = |state: &mut State| !state.is_thread_requested;
+            let mut state = queue.state.lock();
+            queue.pushed.wait_while(&mut state, is_idle);
+            state.is_thread_requested = false;
+            drop(state);
+            queue.run_entries();
+        };
+        self.state.lock().has_permanent_thread |= spawn_thread(serve_queue);
+    }
+
     /// Queues `entry` and returns true, or drops it if the queue is full. If no thread can be
-    /// started, the entry waits for the next push.
+    /// started, the entry waits for the next push or [`Self::wait_until_empty`].
     pub fn push_entry(self: &Arc<Self>, entry: impl FnOnce() + Send + 'static) -> bool {
         let mut state = self.state.lock();
         let is_accepted = state.entries.len() < MAX_ENTRY_COUNT;
@@ -40,21 +59,27 @@ impl LogQueue {
         }
         if state.start_time.is_none() {
             let queue = self.clone();
-            // `spawn_blocking` would panic if no thread can be started.
-            let builder = std::thread::Builder::new().name("pagegate-events".into());
-            state.start_time =
-                builder.spawn(move || queue.run_entries()).is_ok().then(Instant::now);
+            state.is_thread_requested = state.has_permanent_thread;
+            self.pushed.notify_one();
+            let has_thread =
+                state.has_permanent_thread || spawn_thread(move || queue.run_entries());
+            state.start_time = has_thread.then(Instant::now);
         }
         is_accepted
     }
 
     /// Waits until every entry has run, or the queue has been busy for `busy_timeout`. The callers
-    /// share that time, so one stall delays none of them twice.
+    /// share that time, so one stall delays none of them twice. If the queue got no thread, the
+    /// caller runs the entries.
     pub fn wait_until_empty(&self, busy_timeout: Duration) {
         let mut state = self.state.lock();
         if let Some(start_time) = state.start_time {
             let is_busy = |state: &mut State| state.start_time == Some(start_time);
             self.emptied.wait_while_until(&mut state, is_busy, start_time + busy_timeout);
+        } else if !state.entries.is_empty() {
+            state.start_time = Some(Instant::now());
+            drop(state);
+            self.run_entries();
         }
     }
 
@@ -80,6 +105,11 @@ impl LogQueue {
     }
 }
 
+/// Returns whether the thread has started. `spawn_blocking` would panic instead.
+fn spawn_thread(function: impl FnOnce() + Send + 'static) -> bool {
+    std::thread::Builder::new().name("pagegate-events".into()).spawn(function).is_ok()
+}
+
 /// Runs `emit_event` on another thread, with the caller's subscriber and span. Every event of the
 /// host library goes through it.
 pub fn defer_log(emit_event: impl FnOnce() + Send + 'static) {
@@ -91,11 +121,6 @@ pub fn defer_log(emit_event: impl FnOnce() + Send + 'static) {
             false => dispatcher::with_default(&dispatch, || span.in_scope(emit_event)),
         }
     });
-}
-
-/// Waits for the events of [`defer_log`], as [`LogQueue::wait_until_empty`] does.
-pub fn wait_for_deferred_logs(busy_timeout: Duration) {
-    DEFERRED_LOGS.wait_until_empty(busy_timeout);
 }
 
 #[cfg(test)]

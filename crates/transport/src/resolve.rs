@@ -75,6 +75,15 @@ impl Resolver {
         }
     }
 
+    /// Waits for a lookup of `address`, unless an earlier one has succeeded.
+    pub async fn wait_for_first_result(&self, address: &str) -> io::Result<()> {
+        let sender = self.lookups.lock().get(address).cloned();
+        if sender.is_none_or(|sender| sender.borrow().addresses.is_none()) {
+            self.resolve_address(address).await?;
+        }
+        Ok(())
+    }
+
     /// Starts a lookup unless one is in progress.
     fn start_lookup(&self, address: &str, sender: watch::Sender<Lookup>) -> io::Result<()> {
         let (address, look_up, result_sender) =

@@ -27,13 +27,14 @@ pub async fn fetch_statuses(
     calls.collect::<JoinSet<_>>().join_all().await.into_iter().collect()
 }
 
-/// Returns the status of `node`, or an error that names it.
+/// Returns the status of `node`, or an error that names it. `timeout` excludes the first lookup of its name.
 pub async fn fetch_status(
     connector: &Connector,
     node: &NodeInfo,
     timeout: Duration,
 ) -> Result<NodeStatus, String> {
     let describe = |reason: String| format!("node {} at {}: {reason}", node.id, node.address);
+    connector.resolve_node(node).await.map_err(|error| error.to_string())?;
     let call = async {
         let mut client = RpcClient::connect(connector, node).await.map_err(|e| e.to_string())?;
         let request_status = async move || client.call_admin(AdminRequest::GetStatus).await;

@@ -1,25 +1,29 @@
-//! Hosts and nodes that can start no thread, or whose log or cache disk is blocked. The faults apply
+//! Hosts and nodes that can start no thread, or whose log, resolver or cache disk is blocked. The faults apply
 //! to the whole process, so the tests run one at a time.
 
 mod cache_disk;
 #[path = "../support/mod.rs"]
 mod support;
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::io::{self, Write};
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Once, RwLock};
+use std::sync::{Arc, Once, RwLock, mpsc};
 use std::time::Duration;
 
 use pagegate::{Database, Host, HostConfig};
+use pagegate_protocol::Role;
 use pagegate_protocol::admin::Fault;
-use pagegate_transport::ClusterConfig;
+use pagegate_transport::{ClusterConfig, LogQueue, fetch_status};
 use rustix::process::Signal;
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::support::command::{EXECUTABLE, send_signal};
-use crate::support::{TestCluster, UNTIL_CLEARED, await_with_timeout, wait_until};
+use crate::support::{TIMEOUT, TestCluster, UNTIL_CLEARED, await_with_timeout, wait_until};
+
+/// As with one name server down, it exceeds the timeouts of a handshake and of a status.
+const SLOW_LOOKUP_DURATION: Duration = Duration::from_secs(6);
 
 static REFUSES_THREADS: AtomicBool = AtomicBool::new(false);
 /// A write lock blocks the subscriber.
@@ -42,6 +46,32 @@ extern "C" fn pthread_create(
     let create: Create =
         unsafe { std::mem::transmute(libc::dlsym(libc::RTLD_NEXT, c"pthread_create".as_ptr())) };
     create(thread, attributes, function, argument)
+}
+
+/// Replaces the C library's function. The name `ADDRESS.slow.test` resolves to that address, slowly.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn getaddrinfo(
+    name: *const c_char,
+    service: *const c_void,
+    hints: *const c_void,
+    result: *mut c_void,
+) -> c_int {
+    type LookUp = extern "C" fn(*const c_char, *const c_void, *const c_void, *mut c_void) -> c_int;
+    // SAFETY: the next definition is the C library's, and the standard library passes a name.
+    let (look_up, name) = unsafe {
+        (
+            std::mem::transmute::<*mut c_void, LookUp>(libc::dlsym(
+                libc::RTLD_NEXT,
+                c"getaddrinfo".as_ptr(),
+            )),
+            CStr::from_ptr(name),
+        )
+    };
+    let Some(address) = name.to_bytes().strip_suffix(b".slow.test") else {
+        return look_up(name.as_ptr(), service, hints, result);
+    };
+    std::thread::sleep(SLOW_LOOKUP_DURATION);
+    look_up(CString::new(address).unwrap().as_ptr(), service, hints, result)
 }
 
 struct GatedLog;
@@ -205,7 +235,7 @@ async fn calls_that_wait_for_pages_hold_no_thread() {
         rooms.push(db);
     }
     cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
-    let thread_ids = std::sync::Arc::new(std::sync::Mutex::new(Vec::new()));
+    let thread_ids = Arc::new(std::sync::Mutex::new(Vec::new()));
     for db in &rooms {
         let thread_ids = thread_ids.clone();
         drop(db.transaction(move |tx| {
@@ -218,4 +248,37 @@ async fn calls_that_wait_for_pages_hold_no_thread() {
     let thread_count =
         thread_ids.lock().unwrap().iter().collect::<std::collections::HashSet<_>>().len();
     assert!(thread_count < ROOM_COUNT / 2, "each call that waits for a page holds a thread");
+}
+
+#[tokio::test]
+async fn log_entries_run_while_no_thread_can_start() {
+    if !enter_child_process("log_entries_run_while_no_thread_can_start").await {
+        return;
+    }
+    let _guard = begin_test().await;
+    let [permanent, temporary]: [Arc<LogQueue>; 2] = Default::default();
+    permanent.start_permanent_thread();
+    REFUSES_THREADS.store(true, SeqCst);
+    for queue in [&permanent, &permanent, &temporary] {
+        let (sender, receiver) = mpsc::channel();
+        queue.push_entry(move || sender.send(std::thread::current().id()).unwrap());
+        queue.wait_until_empty(TIMEOUT);
+        let is_inline = receiver.try_recv().unwrap() == std::thread::current().id();
+        assert_eq!(is_inline, Arc::ptr_eq(queue, &temporary));
+    }
+}
+
+#[tokio::test]
+async fn slow_name_lookup_fails_no_connection_and_no_status() {
+    let _guard = begin_test().await;
+    let cluster = TestCluster::start().await;
+    let config = ClusterConfig::from_file(cluster.get_config_path()).unwrap();
+    let mut node = config.nodes[0].clone();
+    node.address = node.address.replace(':', ".slow.test:");
+    let [first, second] = [(); 2].map(|()| config.load_connector(Role::Admin).unwrap());
+    let timeout = SLOW_LOOKUP_DURATION - Duration::from_millis(100);
+    let (connection, status) =
+        tokio::join!(first.connect(&node), fetch_status(&second, &node, timeout));
+    connection.unwrap();
+    status.unwrap();
 }
