@@ -13,10 +13,15 @@ groups:
         annotations:
           action: "Run `pagegate status` on this host."
       - alert: PagegateGenerationsFailed
-        expr: increase(pagegate_host_stops_total{reason!~"closed|fenced"}[5m]) > 0
+        expr: increase(pagegate_host_stops_total{reason!~"closed|fenced|autocommit_discarded|required_call_failed"}[5m]) > 0
         labels: { severity: critical }
         annotations:
           action: "For durability_timeout, run `pagegate status` on this host. For another reason, keep the logs."
+      - alert: PagegateApplicationStops
+        expr: increase(pagegate_host_stops_total{reason=~"autocommit_discarded|required_call_failed"}[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          action: "An error of the application stopped a database. Look for it in the application's log."
       - alert: PagegateCommitsRefused
         expr: increase(pagegate_host_refusals_total[5m]) > 0
         labels: { severity: critical }

@@ -11,10 +11,12 @@ report (find 1). The simulation had ended every fault before it checked for prog
 | An isolated leader kept its shards. | Without a majority it changed nothing, and kept leading. | After 10 s it hands over to a voter that reaches more nodes. | `leader_that_reaches_only_one_voter_…` |
 | A leader whose disk hung kept leading. | Raft's heartbeats continue while an entry waits to be applied. | A member sends nothing once a write of its state file has lasted 5 s. | `leader_whose_write_of_an_applied_map_hangs_…` |
 | `remove-node` waited for a node that was cut from its peers. | The node deletes its retired logs only after it hears from the new members. | The leader's view that every member is complete also suffices. | `node_that_keeps_retired_logs_…` |
-| A move was aborted after each large copy. | One copy is one WAL write, and a write of 5 s counts as a hung disk. | A learner that answers keeps its copy until `failure_timeout`. | `learner_keeps_its_copy_during_a_long_write_…` |
+| A move was aborted after each large copy. | One copy is one WAL write, and a write of 5 s counts as a hung disk. | A learner that answers keeps its copy during a write of up to two minutes. | `learner_keeps_its_copy_during_a_long_write_…` |
 
 **Rejected.** Handing over to any reachable voter would circulate the leadership while no voter reaches a majority, so a voter counts only
 the nodes that it shares a shard with or that answer the leader. Transferring the leadership on a hung disk needs a working Raft core,
 which going silent does not.
 
-**Cost.** A learner whose disk really hangs blocks its moves for `failure_timeout` instead of 5 s. No commit waits for a learner.
+**Failed attempt.** Keeping the learner's copy only until `failure_timeout` left the tester's script failing, whose timeout is 3 s.
+
+**Cost.** A learner whose disk really hangs blocks its moves for two minutes instead of 5 s. No commit waits for a learner.

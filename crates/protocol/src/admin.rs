@@ -128,6 +128,9 @@ impl ShardCondition {
     /// No database lags, but a power loss would still undo the end of the catch-up.
     pub const SYNCING: Self = Self::CatchingUp(0);
 
+    /// A learner's copy would leave too little disk space for the commits of the node's own shards.
+    pub const LACKS_SPACE: Self = Self::NoIntactCopy(0);
+
     /// Returns whether the replica votes, on all but the databases that the condition counts.
     pub fn is_voting(&self) -> bool {
         match self {
@@ -153,6 +156,7 @@ impl fmt::Display for ShardCondition {
             ),
             &Self::SYNCING => formatter.write_str("caught up, and waiting for the fsync"),
             Self::CatchingUp(count) => write!(formatter, "catching up on {count} databases"),
+            &Self::LACKS_SPACE => formatter.write_str("joining, and waiting for disk space"),
             Self::NoIntactCopy(count) => write!(
                 formatter,
                 "no peer has supplied an intact copy of {count} damaged or missing databases; \

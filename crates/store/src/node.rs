@@ -148,6 +148,9 @@ impl Node {
         // The other half of the reserve is for start records, the catalog and estimation errors.
         self.outbox.spare_disk_bytes =
             self.count_spare_bytes().saturating_sub(self.options.reserved_disk_bytes / 2);
+        // No commit waits for a learner, so it stops above every level at which commits are refused.
+        self.outbox.learner_disk_bytes =
+            self.count_spare_bytes().saturating_sub(self.options.reserved_disk_bytes * 2);
     }
 
     /// Returns whether the driver must stop reading requests until the disk has caught up.
@@ -299,7 +302,7 @@ impl Node {
     pub fn get_status(&self) -> NodeStatus {
         let needs_space = self.lacks_space_for_chunks()
             || self.has_refused_record
-            || self.replica.is_waiting_for_disk_space();
+            || self.replica.is_voter_waiting_for_disk_space();
         let disk_low = needs_space.then(|| DISK_LOW.to_owned());
         NodeStatus {
             process_nonce: self.replica.get_process_nonce(),

@@ -127,3 +127,38 @@ async fn every_address_changes_at_once_after_a_node_was_replaced() {
     cluster.build_command(&["cluster", "wait-ready"]).expect_success().await;
     build_set_address(&cluster, 3, &get_address(&cluster, 2)).expect_success().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_idle_host_follows_the_moves_of_every_node() {
+    let mut cluster = start_cluster(3).await;
+    let mut ledger = Ledger::create(&cluster.connect_host().await, "idle").await;
+    ledger.commit_durably(1).await;
+    for index in 0..3 {
+        let address = choose_address(&cluster, index).await;
+        cluster.kill_node(index).unwrap();
+        build_set_address(&cluster, index, &address).expect_success().await;
+        cluster.start_node(index).unwrap();
+        cluster.build_command(&["cluster", "wait-ready"]).expect_success().await;
+    }
+    ledger.commit_durably(1).await;
+}
+
+/// An expected failure: the address in the file overrides the map's, however old it is.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the node with an old file does not reach the moved node")]
+async fn a_node_that_starts_with_an_old_file_reaches_a_moved_node() {
+    let mut cluster = start_cluster(3).await;
+    let path = cluster.get_node_config_path(0);
+    let old_text = std::fs::read_to_string(&path).unwrap();
+    let address = choose_address(&cluster, 1).await;
+    cluster.kill_node(1).unwrap();
+    build_set_address(&cluster, 1, &address).expect_success().await;
+    cluster.start_node(1).unwrap();
+    cluster.build_command(&["cluster", "wait-ready"]).expect_success().await;
+
+    cluster.kill_node(0).unwrap();
+    std::fs::write(path, old_text).unwrap();
+    cluster.start_node(0).unwrap();
+    let result = cluster.build_command(&["cluster", "wait-ready", "--timeout", "10s"]).run().await;
+    assert!(result.status.success(), "the node with an old file does not reach the moved node");
+}

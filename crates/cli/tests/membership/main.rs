@@ -2,11 +2,15 @@
 
 mod addresses;
 mod commands;
+mod disk_space;
 mod histories;
 mod moves;
 mod repair;
 #[path = "../support/mod.rs"]
 mod support;
+#[path = "../disk_faults/tmpfs.rs"]
+#[expect(dead_code, reason = "the tests of disk faults use the other methods")]
+mod tmpfs;
 mod voters;
 
 use std::sync::Arc;

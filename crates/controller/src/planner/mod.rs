@@ -2,6 +2,7 @@
 //! and reads no clock. A wrong observation can cost a needless copy, but never a commit.
 
 mod detector;
+mod disk_space;
 mod placement;
 mod voter_choice;
 
@@ -14,12 +15,16 @@ use pagegate_protocol::{ClusterMap, NodeId, REPLICA_COUNT, Replacement, ShardCon
 use serde::{Deserialize, Serialize};
 
 pub use self::detector::{FailureDetector, Health};
+use self::disk_space::DiskSpace;
 use self::placement::Placement;
 pub use self::voter_choice::{choose_initial_voters, choose_voters};
 use crate::ControllerOptions;
 
 /// A node whose WAL write lasts this long answers its peers no more than a paused one.
 const HUNG_DISK_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a learner's WAL write may last before its moves are aborted. One copy is one write, and
+/// this is the time of the largest database at 9 MiB/s.
+const COPY_WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a joining node may get no reply from a staying member that answers the leader. It
 /// exceeds the timeout of a poll, so that a paused member does not count against the joining node.
 const JOIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,12 +36,13 @@ const MINORITY_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug)]
 pub struct Observations {
     detector: FailureDetector,
+    disk_space: DiskSpace,
     /// The answer of each node whose last poll succeeded.
     statuses: BTreeMap<NodeId, NodeStatus>,
     /// The nodes that answer the leader, but make no progress with their peers.
     isolated_ids: BTreeSet<NodeId>,
-    /// The nodes that answer, but whose WAL write has lasted for `HUNG_DISK_TIMEOUT`.
-    hung_ids: BTreeSet<NodeId>,
+    /// The nodes whose WAL write has lasted between `HUNG_DISK_TIMEOUT` and `COPY_WRITE_TIMEOUT`.
+    writing_ids: BTreeSet<NodeId>,
     /// How long the leader has reached no majority.
     minority_duration: Duration,
 }
@@ -45,21 +51,22 @@ impl Observations {
     pub fn new(options: &ControllerOptions) -> Self {
         Self {
             detector: FailureDetector::new(options.failure_timeout),
+            disk_space: DiskSpace::new(options.failure_timeout),
             statuses: BTreeMap::new(),
             isolated_ids: BTreeSet::new(),
-            hung_ids: BTreeSet::new(),
+            writing_ids: BTreeSet::new(),
             minority_duration: Duration::ZERO,
         }
     }
 
     /// `status` is `None` if the node did not answer.
     pub fn record_poll(&mut self, id: NodeId, status: Option<NodeStatus>) {
-        let is_hung = status.as_ref().is_some_and(|status| status.wal_wait >= HUNG_DISK_TIMEOUT);
-        match is_hung {
-            true => self.hung_ids.insert(id),
-            false => self.hung_ids.remove(&id),
+        let wal_wait = status.as_ref().map_or(Duration::ZERO, |status| status.wal_wait);
+        match (HUNG_DISK_TIMEOUT..COPY_WRITE_TIMEOUT).contains(&wal_wait) {
+            true => self.writing_ids.insert(id),
+            false => self.writing_ids.remove(&id),
         };
-        let status = status.filter(|_| !is_hung);
+        let status = status.filter(|_| wal_wait < HUNG_DISK_TIMEOUT);
         let has_working_disk = status.as_ref().is_some_and(|it| it.disk_error.is_none());
         self.detector.record_poll(id, has_working_disk && !self.isolated_ids.contains(&id));
         match status {
@@ -70,6 +77,7 @@ impl Observations {
 
     pub fn advance_time(&mut self, map: &ClusterMap, elapsed: Duration) {
         self.isolated_ids = self.find_isolated_ids(map);
+        self.disk_space.advance_time(&self.statuses, elapsed);
         if self.is_majority_reachable(map) {
             self.minority_duration = Duration::ZERO;
             self.detector.advance_time(elapsed);
@@ -203,7 +211,7 @@ impl fmt::Display for BlockReason {
             Self::NoTarget { node, shard_count } => write!(
                 formatter,
                 "node {node} cannot be replaced in {shard_count} shards: no other node is up in a \
-                 zone that they do not use; run `pagegate cluster add-node`"
+                 zone that they do not use, or it lacks disk space; run `pagegate cluster add-node`"
             ),
             Self::UnstableTarget { node, shard_count } => write!(
                 formatter,
@@ -283,9 +291,9 @@ fn must_abort(
     let is_blocked_by =
         |id| !is_reachable(id) && (is_dead(id) || config.is_joint() && is_reachable(leaving));
     // One large copy is one long WAL write, which an abort would only make the learner repeat.
-    let is_writing_copy = !config.is_joint() && observations.hung_ids.contains(&joining);
-    !is_reachable(joining) && !is_writing_copy
-        || is_dead(joining)
+    let is_writing_copy = !config.is_joint() && observations.writing_ids.contains(&joining);
+    (!is_reachable(joining) || is_dead(joining)) && !is_writing_copy
+        || !config.is_joint() && observations.disk_space.is_full(joining)
         || map.draining_nodes.contains(&joining)
         || config.members.into_iter().filter(|id| *id != leaving).any(is_blocked_by)
 }

@@ -44,6 +44,7 @@ impl<'a> Placement<'a> {
         let is_target = |id: &NodeId| {
             observations.get_health(*id) == Health::Up
                 && observations.is_reachable(*id)
+                && !observations.disk_space.is_full(*id)
                 && !map.draining_nodes.contains(id)
         };
         let mut usages: BTreeMap<_, _> = ids().map(|id| (id, Usage::default())).collect();

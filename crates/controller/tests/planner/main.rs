@@ -300,7 +300,7 @@ fn node_that_keeps_retired_logs_is_removed_once_every_member_is_complete() {
 }
 
 #[test]
-fn learner_keeps_its_copy_during_a_long_write_until_it_is_dead() {
+fn learner_keeps_its_copy_during_a_write_of_under_two_minutes() {
     let mut fleet = Fleet::new(3, 3, 1, 1);
     fleet.copy_probability = 0.0;
     fleet.map.add_node(build_node(3, 2)).unwrap();
@@ -308,8 +308,31 @@ fn learner_keeps_its_copy_during_a_long_write_until_it_is_dead() {
     fleet.run_seconds(1);
     fleet.edit_status =
         |id, status| status.wal_wait = Duration::from_secs(5 * u64::from(id.0 == 3));
+    fleet.run_seconds(60);
+    assert!(fleet.map.shards[0].replacement.is_some());
+    fleet.edit_status =
+        |id, status| status.wal_wait = Duration::from_secs(120 * u64::from(id.0 == 3));
+    fleet.run_seconds(1);
+    assert!(fleet.map.shards[0].replacement.is_none());
+}
+
+#[test]
+fn learner_without_disk_space_gives_way_and_is_tried_again_later() {
+    let mut fleet = Fleet::new(3, 3, 1, 1);
+    fleet.copy_probability = 0.0;
+    fleet.map.add_node(build_node(3, 2)).unwrap();
+    fleet.map.set_draining(NodeId(2), true).unwrap();
+    fleet.run_seconds(1);
+    fleet.edit_status = |id, status| {
+        let condition = (ShardId(0), ShardCondition::LACKS_SPACE);
+        status.incomplete_shards.extend((id.0 == 3).then_some(condition));
+    };
     fleet.run_seconds(29);
     assert!(fleet.map.shards[0].replacement.is_some());
     fleet.run_seconds(1);
-    assert!(fleet.map.shards[0].replacement.is_none());
+    fleet.edit_status = |_, _| ();
+    fleet.run_seconds(299);
+    assert_eq!(fleet.block_reasons, [BlockReason::NoTarget { node: NodeId(2), shard_count: 1 }]);
+    fleet.run_seconds(1);
+    assert_eq!(fleet.copies.len(), 2);
 }

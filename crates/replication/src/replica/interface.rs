@@ -135,7 +135,8 @@ pub trait ReplicaOutput {
     }
 
     /// Returns the size of the largest copy from a peer that the disk has space for.
-    fn get_copy_limit_bytes(&self) -> u64 {
+    /// That of a learner leaves space for the commits of the node's other shards.
+    fn get_copy_limit_bytes(&self, _is_learner: bool) -> u64 {
         u64::MAX
     }
 }

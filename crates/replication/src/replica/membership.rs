@@ -11,7 +11,9 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_protocol::{ClusterMap, DatabaseId, MapError, NodeId, Reply, Request, ShardId};
+use pagegate_protocol::{
+    ClusterMap, DatabaseId, MapError, NodeId, NodeInfo, Reply, Request, ShardId,
+};
 
 use super::shard::Shard;
 use super::{Change, LogChange, Replica, ReplicaOutput, ShardRecord};
@@ -63,6 +65,11 @@ impl Replica {
                 owners.extend(databases.filter_map(|(_, state)| state.get_owner_connection()));
                 changed.push(id);
             }
+        }
+        // An idle owner asks for no map, and could miss the moves of all the nodes that it knows.
+        let has_moved = |old: &NodeInfo| map.get_node(old.id).is_some_and(|new| new != old);
+        if self.map.nodes.iter().any(has_moved) {
+            owners.extend(self.databases.values().filter_map(|state| state.get_owner_connection()));
         }
         for peer in peers.into_iter().filter(|peer| self.last_heard.contains_key(peer)) {
             output.send_request(peer, &Request::InstallMap(map.clone()));

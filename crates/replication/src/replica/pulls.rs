@@ -42,10 +42,22 @@ impl Replica {
 
     /// Returns whether a log lags because the disk has no space for its copy.
     pub fn is_waiting_for_disk_space(&self) -> bool {
-        let mut lagging = self.pulls.lagging.iter().filter_map(|id| self.databases.get(id));
-        lagging.any(|database| {
-            database.catch_up.as_ref().is_some_and(|c| c.awaited_disk_bytes.is_some())
-        })
+        self.pulls.lagging.iter().any(|id| self.awaits_disk_space(id))
+    }
+
+    /// The same for the shards in which this node is no learner.
+    pub fn is_voter_waiting_for_disk_space(&self) -> bool {
+        let mut waiting = self.pulls.lagging.iter().filter(|id| self.awaits_disk_space(id));
+        waiting.any(|id| !self.is_learner(self.map.get_shard(*id)))
+    }
+
+    fn awaits_disk_space(&self, id: &DatabaseId) -> bool {
+        let catch_up = self.databases.get(id).and_then(|database| database.catch_up.as_ref());
+        catch_up.is_some_and(|catch_up| catch_up.awaited_disk_bytes.is_some())
+    }
+
+    fn is_learner(&self, shard: ShardId) -> bool {
+        self.shards.get(&shard).is_some_and(|it| it.is_joining() && !it.record.config.is_joint())
     }
 
     /// Returns why the logs of `shard` are incomplete, if any is.
@@ -54,6 +66,9 @@ impl Replica {
             self.databases[*id].catch_up.as_ref().is_some_and(|catch_up| !catch_up.is_unconfirmed)
         };
         let lagging = self.pulls.lagging.range(self.map.get_id_range(shard)).filter(is_confirmed);
+        if self.is_learner(shard) && lagging.clone().any(|id| self.awaits_disk_space(id)) {
+            return Some(ShardCondition::LACKS_SPACE);
+        }
         let has_no_source = |id: &&DatabaseId| {
             let database = &self.databases[*id];
             database.catch_up.as_ref().is_some_and(|catch_up| {
@@ -100,6 +115,7 @@ impl Replica {
         while !output.is_overloaded()
             && let Some((id, has_waited)) = self.pulls.pop_queued(now)
         {
+            let limit_bytes = output.get_copy_limit_bytes(self.is_learner(self.map.get_shard(id)));
             let Some(database) = self.databases.get_mut(&id) else { continue };
             let Some(catch_up) = database.catch_up.as_mut().filter(|state| state.is_queued) else {
                 continue;
@@ -108,15 +124,13 @@ impl Replica {
             self.pulls.waiting.insert(id);
             let growth_bytes =
                 catch_up.file_size.saturating_sub(database.log.get_file_size(u64::MAX));
-            if output.is_disk_low() && !catch_up.is_essential()
-                || growth_bytes > output.get_copy_limit_bytes()
-            {
+            if output.is_disk_low() && !catch_up.is_essential() || growth_bytes > limit_bytes {
                 count_branch("catch-up: copy deferred for disk space");
                 catch_up.awaited_disk_bytes = catch_up.awaited_disk_bytes.max(Some(growth_bytes));
                 catch_up.next_pull = now + DISK_SPACE_RETRY_DELAY;
                 continue;
             }
-            catch_up.awaited_disk_bytes.take_if(|bytes| *bytes <= output.get_copy_limit_bytes());
+            catch_up.awaited_disk_bytes.take_if(|bytes| *bytes <= limit_bytes);
             let shard = &self.shards[&self.map.get_shard(id)];
             // Until the summaries arrive, the joining node does not know what a copy would cost.
             if shard.is_joining() && shard.get_vote().is_none() {
@@ -255,10 +269,11 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) {
         let id = self.pulls.by_token[&token];
+        let limit_bytes = output.get_copy_limit_bytes(self.is_learner(self.map.get_shard(id)));
         let shard = &self.shards[&self.map.get_shard(id)];
         let database = self.databases.get_mut(&id).expect("a pull has a database");
         let transfer_bytes = transfer.as_ref().map(|transfer| transfer.count_bytes() as u64);
-        let dropped_bytes = transfer_bytes.filter(|bytes| *bytes > output.get_copy_limit_bytes());
+        let dropped_bytes = transfer_bytes.filter(|bytes| *bytes > limit_bytes);
         let has_progressed = transfer.is_some_and(|transfer| {
             dropped_bytes.is_none()
                 && transfer.is_valid()

@@ -1,0 +1,13 @@
+# A process that starts with an old file never reaches a moved node (open)
+
+**Found by** the developer of `set-address`, who recorded it in [membership.md](membership.md).
+
+**How it shows.** After `set-address`, a node or host that starts with its old file keeps using the old address.
+
+**Cause.** An address in the file overrides the map's, and a process cannot tell an outdated entry from a deliberate one.
+
+**Considered, and not built.** Trying the map's address when the file's fails is unsafe. A copy of a cluster's directories that runs at other
+addresses has the original's map and credentials. While one of its nodes is down, its hosts would send their commits to the original's
+node. A fix needs the former addresses in the map, which changes the disk and wire formats.
+
+**Test.** `a_node_that_starts_with_an_old_file_reaches_a_moved_node` is an expected failure.
