@@ -2,12 +2,20 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::process::{Child, Command};
 
+use super::history::{Response, read_history};
 use super::options::LoadOptions;
+
+/// Returns the time on the clock of the histories.
+pub(super) fn read_monotonic_clock() -> Duration {
+    clock_gettime(ClockId::Monotonic).try_into().expect("the monotonic clock is not negative")
+}
 
 pub(super) struct HostProcesses {
     cluster_path: PathBuf,
@@ -17,6 +25,8 @@ pub(super) struct HostProcesses {
     /// The driver of each host, or `None` for the Rust library.
     drivers: Vec<Option<String>>,
     children: Vec<Option<Child>>,
+    /// When each host last started, on the clock of the histories.
+    start_times: Vec<Duration>,
 }
 
 impl HostProcesses {
@@ -28,8 +38,9 @@ impl HostProcesses {
         load: LoadOptions,
     ) -> Result<Self> {
         let children = drivers.iter().map(|_| None).collect();
+        let (directory, start_times) = (directory.into(), vec![Duration::ZERO; drivers.len()]);
         let mut hosts =
-            Self { cluster_path, directory: directory.into(), clock_id, load, drivers, children };
+            Self { cluster_path, directory, clock_id, load, drivers, children, start_times };
         (0..hosts.get_host_count()).try_for_each(|index| hosts.start_host(index))?;
         Ok(hosts)
     }
@@ -61,8 +72,27 @@ impl HostProcesses {
         // The temporary files of a killed host are removed with the run's directory.
         command.env("TMPDIR", &self.directory);
         command.stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);
+        self.start_times[index] = read_monotonic_clock();
         self.children[index] = Some(command.spawn().context("cannot start a host process")?);
         Ok(())
+    }
+
+    /// Returns the hosts whose current process started before `time` and has opened no database.
+    pub fn list_hosts_without_open(&self, time: Duration) -> Result<Vec<usize>> {
+        let mut indexes = Vec::new();
+        for (index, path) in self.list_history_paths().iter().enumerate() {
+            let start_time = self.start_times[index];
+            if start_time >= time {
+                continue;
+            }
+            let process = read_history(path)?.pop().unwrap_or_default();
+            let has_opened = process.calls.iter().any(|call| {
+                Duration::from_nanos(call.start.time_ns) > start_time
+                    && matches!(call.get_response(), Some(Response::Opened { .. }))
+            });
+            indexes.extend((!has_opened).then_some(index));
+        }
+        Ok(indexes)
     }
 
     pub async fn kill_host(&mut self, index: usize) -> Result<()> {
@@ -101,5 +131,34 @@ impl HostProcesses {
 impl Drop for HostProcesses {
     fn drop(&mut self) {
         (0..self.get_host_count()).for_each(|index| drop(self.send_signal(index, Signal::KILL)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::history::{Event, Failure, Generation, Recorder, Request};
+    use super::*;
+
+    #[test]
+    fn only_an_earlier_process_without_its_own_open_is_listed() {
+        let directory = tempfile::tempdir().unwrap();
+        let load = LoadOptions { seed: 1, databases: 2, rate: 1, name_prefix: String::new() };
+        let mut hosts =
+            HostProcesses::start(Vec::new(), PathBuf::new(), directory.path(), 1, load).unwrap();
+        hosts.children.resize_with(4, || None);
+        let opened = Response::Opened { generation: Generation(0, 1, 1), sequence: 0 };
+        let failed = Response::Failed(Failure::Unavailable(String::new()));
+        let responses = [opened.clone(), failed.clone(), opened, failed];
+        for (path, response) in hosts.list_history_paths().iter().zip(responses) {
+            let recorder = Recorder::create(path, 1, "rust", false).unwrap();
+            let request = Request::Open { create: true, epoch: None };
+            let index = recorder.record_call("room", None, request);
+            recorder.record_event(&Event::Return { index, response });
+        }
+        // The open of host 2 is its predecessor's, and host 3 started with the new file.
+        let now = read_monotonic_clock();
+        let replacement_time = now + Duration::from_secs(1);
+        hosts.start_times = vec![Duration::ZERO, Duration::ZERO, now, replacement_time];
+        assert_eq!(hosts.list_hosts_without_open(replacement_time).unwrap(), [1, 2]);
     }
 }

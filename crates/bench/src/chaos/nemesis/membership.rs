@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::FaultKind::{self, *};
 use super::{Nemesis, POLL_INTERVAL, PROGRESS_TIMEOUT, Target};
+use crate::chaos::host_processes::read_monotonic_clock;
 
 /// How long a fault waits for its target to enter a joint configuration.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,6 +29,8 @@ pub(in crate::chaos) struct Membership {
     pub host_config_path: PathBuf,
     /// The nodes in that copy.
     seed_nodes: Vec<usize>,
+    /// When that copy was replaced, if that was in the current round.
+    replacement_time: Option<Duration>,
     min_node_count: usize,
     /// A node that never starts again, until it has left `cluster.toml`.
     pub(super) destroyed_node: Option<usize>,
@@ -40,6 +43,7 @@ impl Membership {
         let mut membership = Self {
             host_config_path: cluster.get_config_path().with_file_name("stale-cluster.toml"),
             seed_nodes: Vec::new(),
+            replacement_time: None,
             min_node_count: cluster.get_node_count(),
             destroyed_node: None,
             removals: JoinSet::new(),
@@ -48,20 +52,21 @@ impl Membership {
         Ok(membership)
     }
 
-    /// Replaces the hosts' file if it lists no node that remains.
+    /// Replaces the hosts' file with the operator's.
     fn update_seeds(&mut self, cluster: &LocalCluster) -> Result<()> {
-        if self.seed_nodes.is_empty() {
-            let temporary_path = self.host_config_path.with_extension("new");
-            fs::copy(cluster.get_config_path(), &temporary_path)?;
-            fs::rename(&temporary_path, &self.host_config_path)?;
-            self.seed_nodes = cluster.list_node_indexes().collect();
-        }
+        let temporary_path = self.host_config_path.with_extension("new");
+        fs::copy(cluster.get_config_path(), &temporary_path)?;
+        fs::rename(&temporary_path, &self.host_config_path)?;
+        self.seed_nodes = cluster.list_node_indexes().collect();
         Ok(())
     }
 
     fn drop_seed(&mut self, cluster: &LocalCluster, node: usize) -> Result<()> {
         self.seed_nodes.retain(|index| *index != node);
-        self.update_seeds(cluster)?;
+        if self.seed_nodes.is_empty() {
+            self.update_seeds(cluster)?;
+            self.replacement_time = Some(read_monotonic_clock());
+        }
         self.seed_nodes.retain(|index| *index != node);
         Ok(())
     }
@@ -177,6 +182,20 @@ impl Nemesis {
         }
         self.get_membership().destroyed_node = None;
         self.cluster.synchronize_nodes()
+    }
+
+    /// A host that starts must reach a node that its file lists, and the last of them may have gone
+    /// before it could. Restarts such a host with the new file. One that has opened a database had
+    /// the map, so it must follow the change by itself.
+    pub(super) async fn restart_hosts_without_seeds(&mut self) -> Result<()> {
+        let Some(time) = self.membership.as_mut().and_then(|it| it.replacement_time.take()) else {
+            return Ok(());
+        };
+        for host in self.hosts.list_hosts_without_open(time)? {
+            self.write_log(&format!("host {host} has opened nothing, and its file is obsolete"))?;
+            self.start_outage(Target::Host(host), true, Duration::ZERO).await?;
+        }
+        self.wait_for_outages().await
     }
 
     /// Returns the status after a short delay. After `deadline` it is reported as an error.

@@ -20,12 +20,11 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{Instant, sleep, timeout};
 
 pub(super) use self::membership::Membership;
 use super::host::PROGRESS_TIMEOUT;
-use super::host_processes::HostProcesses;
+use super::host_processes::{HostProcesses, read_monotonic_clock};
 use super::options::LocalOptions;
 
 /// The nodes' `scrub_interval`.
@@ -174,7 +173,7 @@ impl Nemesis {
             self.wait_for(DETECTION_TIME).await?;
             self.wait_for_repair().await?;
         }
-        Ok(())
+        self.restart_hosts_without_seeds().await
     }
 
     /// Waits until one status query shows every shard complete on every node, and no change.
@@ -364,7 +363,6 @@ impl Nemesis {
 
     /// Appends to `faults.log`, with the clock of the histories.
     fn write_log(&mut self, message: &str) -> Result<()> {
-        let now = clock_gettime(ClockId::Monotonic);
-        Ok(writeln!(self.log, "{}{:09} {message}", now.tv_sec, now.tv_nsec)?)
+        Ok(writeln!(self.log, "{} {message}", read_monotonic_clock().as_nanos())?)
     }
 }
