@@ -414,6 +414,34 @@ fn unanswered_burst_may_skip_only_refusable_calls_that_left_no_trace() {
 }
 
 #[test]
+fn earlier_vacuum_does_not_excuse_a_commit_that_is_missing_from_a_burst() {
+    let violation = [Promise::CommitPrefix];
+    for (vacuum_response, sequence, expected) in [
+        (build_gated(2, &[10]), 4, &[][..]),
+        (build_gated(1, &[10]), 3, &[]),
+        (Response::Failed(Failure::Refused), 3, &[]),
+        // Write 21 committed, and was lost from the middle.
+        (build_gated(2, &[10]), 5, &violation),
+        (build_gated(1, &[10]), 4, &violation),
+        (Response::Failed(Failure::Refused), 4, &violation),
+        // The commit of the VACUUM is missing.
+        (build_gated(2, &[10]), 3, &violation),
+    ] {
+        let mut history = History(Process::default());
+        history.add_open("fourth", FOURTH, 0, &[]);
+        history.add_write("fourth", 10, build_gated(1, &[]));
+        history.add_call("vacuum", Some("fourth"), Request::Vacuum, vacuum_response.clone());
+        history.add_burst("burst", &[20, 21, 22], None, Response::Done);
+        history.get_call("burst").response = None;
+        history.add_open("fifth", FIFTH, sequence, &[10, 20, 22]);
+        let last_burst = Some(BurstMark { first_write_id: 20, applied_mask: 0b101 });
+        let snapshot = Snapshot { last_burst, ..build_snapshot(&[10, 20, 22]) };
+        history.set_response("fifth read", Response::Gated { sequence, snapshot });
+        assert_eq!(history.list_violated(), expected, "{vacuum_response:?}, sequence {sequence}");
+    }
+}
+
+#[test]
 fn only_a_refusable_call_of_a_burst_may_fail_without_a_stop() {
     let (violation, stop) = ([Promise::ExpectedErrors], Err(Failure::DurabilityTimeout));
     for (refusable_index, last_result, barrier, expected) in [

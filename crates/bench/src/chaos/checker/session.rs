@@ -1,9 +1,11 @@
 //! One generation as its host saw it, and the promises that hold within it.
 
+use std::ops::RangeInclusive;
+
 use super::burst::{Burst, check_bursts};
 use super::{Promise, Report};
 use crate::chaos::contents::{EMPTY_STATE, Write, WriteId};
-use crate::chaos::history::{Call, CallResult, Generation, Request, Response, Timestamp};
+use crate::chaos::history::{Call, CallResult, Failure, Generation, Request, Response, Timestamp};
 
 /// A state that the library reported as durable.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +28,8 @@ pub(super) struct Session<'a> {
     pub writes: Vec<Write>,
     /// In commit order. The first is the initial state, which is durable when the open returns.
     pub durable_points: Vec<DurablePoint>,
+    /// For each `VACUUM`, the number of `writes` before it and the commits that it may have made.
+    vacuums: Vec<(usize, RangeInclusive<u64>)>,
 }
 
 impl<'a> Session<'a> {
@@ -41,7 +45,7 @@ impl<'a> Session<'a> {
             return None;
         };
         let (mut initial_state, mut writes, mut durable_points) = (None, Vec::new(), Vec::new());
-        let mut current_state = None;
+        let (mut current_state, mut vacuums) = (None, Vec::new());
         for call in &calls {
             if let Some(Burst { possible_writes, durable_count, .. }) = Burst::from_call(call) {
                 for (index, write) in possible_writes.into_iter().enumerate() {
@@ -83,6 +87,10 @@ impl<'a> Session<'a> {
                     let holds = increments.contains(&actual.wrapping_sub(sequence));
                     let context = format_args!("the previous sequence is {sequence}");
                     report.check_call(Promise::TicketSequence, holds, call, context);
+                    if *request == Request::Vacuum {
+                        let commit_count = u64::from(*actual != sequence);
+                        vacuums.push((writes.len(), commit_count..=commit_count));
+                    }
                     sequence = *actual;
                     if let Some((time, Ok(()))) = call.resolution {
                         durable_points.push(DurablePoint { time, state: *state, sequence });
@@ -91,6 +99,9 @@ impl<'a> Session<'a> {
                 (Request::Write(write), None | Some((_, Response::Unticketed(_)))) => {
                     writes.push(*write);
                     (current_state, sequence) = (Some(write.id), sequence + 1);
+                }
+                (Request::Vacuum, _) if call.get_failure().is_none_or(Failure::is_stop) => {
+                    vacuums.push((writes.len(), 0..=1));
                 }
                 (Request::Close | Request::Barrier, &Some((time, Response::Done))) => {
                     durable_points.extend(current_state.map(|state| DurablePoint {
@@ -105,7 +116,16 @@ impl<'a> Session<'a> {
         check_stop(&calls, report);
         check_bursts(&calls, report);
         check_settings(&calls, report);
-        Some(Self { open, generation, is_prefetched, calls, initial_state, writes, durable_points })
+        Some(Self {
+            open,
+            generation,
+            is_prefetched,
+            calls,
+            initial_state,
+            writes,
+            durable_points,
+            vacuums,
+        })
     }
 
     /// Returns whether a prefix of the commits ends at the state and the sequence of `point`. A
@@ -113,11 +133,15 @@ impl<'a> Session<'a> {
     pub fn has_prefix(&self, point: DurablePoint) -> bool {
         let mut states = self.initial_state.into_iter().chain(self.writes.iter().map(|it| it.id));
         let Some(write_count) = states.position(|state| state == point.state) else { return false };
-        let vacuum_count = self.calls.iter().filter(|call| call.request == Request::Vacuum).count();
-        let commit_count = point.sequence.wrapping_sub(self.durable_points[0].sequence) as usize;
+        let (mut min_count, mut max_count) = (write_count as u64, write_count as u64);
+        for (index, counts) in self.vacuums.iter().filter(|(index, _)| *index <= write_count) {
+            // The prefix may end before a VACUUM that follows its last write.
+            min_count += if *index < write_count { *counts.start() } else { 0 };
+            max_count += counts.end();
+        }
+        let commit_count = point.sequence.wrapping_sub(self.durable_points[0].sequence);
         // The delete of an empty database changes its sequence, but not its state.
-        point.state == EMPTY_STATE
-            || (write_count..=write_count + vacuum_count).contains(&commit_count)
+        point.state == EMPTY_STATE || (min_count..=max_count).contains(&commit_count)
     }
 }
 
