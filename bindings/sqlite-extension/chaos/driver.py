@@ -84,13 +84,18 @@ def query_identifier(connection: sqlite3.Connection, sql: str, *parameters: str)
     return str(query_value(connection, sql, *parameters)).partition("/")[0]
 
 
-def take_plain_ticket(connection: sqlite3.Connection) -> str | None:
-    """Returns None if an earlier generation has lost a write. That is no stop of this one."""
+def take_plain_ticket(connection: sqlite3.Connection, follows_stop: bool) -> str | None:
+    """Returns None if an earlier generation has lost a write. That is no stop of this one.
+
+    Only a generation that stopped can have lost a write, so that error needs `follows_stop`.
+    """
     try:
         return query_identifier(connection, "SELECT pagegate_ticket()")
     except sqlite3.OperationalError as error:
         if "has lost a write of this process" not in str(error):
             raise
+        if not follows_stop:
+            raise AssertionError(f"no earlier generation has stopped: {error}") from error
         return None
 
 
@@ -137,8 +142,9 @@ def run_script(
 class Generation:
     """A pool of connections, and a thread that waits for their tickets in order."""
 
-    def __init__(self, uri: str) -> None:
-        self.uri = uri
+    def __init__(self, uri: str, follows_stop: bool) -> None:
+        """`follows_stop` is whether any earlier generation of this process and name has stopped."""
+        self.uri, self.follows_stop = uri, follows_stop
         self.ticket_connection, self.waiter_connection, *self.pool = map(connect, [uri] * 4)
         self.waiter = ThreadPoolExecutor(1)
         self.ticket_connection.execute("BEGIN")
@@ -160,7 +166,8 @@ class Generation:
         """Takes a ticket as a pool would, on a new connection to the `latest` generation."""
         with contextlib.closing(connect(latest.uri) if latest else connect(":memory:")) as new:
             connection = new if latest else self.ticket_connection
-            ticket = take_plain_ticket(connection) if random.random() < 0.5 else None
+            follows_stop = (latest or self).follows_stop
+            ticket = take_plain_ticket(connection, follows_stop) if random.random() < 0.5 else None
             ticket = ticket or self.take_ticket(connection)
             if not SKIPS_WAIT:
                 query_value(connection, "SELECT pagegate_wait(?)", ticket)
@@ -194,8 +201,13 @@ class Generation:
             connection.rollback()
             if operation == "vacuum" and error.sqlite_errorname == "SQLITE_IOERR":
                 # VACUUM runs nested statements, of whose errors SQLite keeps the primary code.
+                # A failed read there fails the connection permanently, so the next statement has
+                # the extended code. If that succeeds, the error is unexpected.
                 self.take_ticket()
-                error.sqlite_errorname = "SQLITE_IOERR_READ"
+                try:
+                    query_value(connection, "SELECT count(*) FROM sqlite_schema")
+                except sqlite3.Error as cause:
+                    error.sqlite_errorname = cause.sqlite_errorname
             if error.sqlite_errorname == STOPPED_CODE:
                 # Only this query has the reason in its message.
                 self.take_ticket()
@@ -204,7 +216,8 @@ class Generation:
                 self.pool[index] = connect(self.uri)
             raise
         try:
-            ticket = take_plain_ticket(connection) if random.random() < 0.5 else None
+            is_plain = random.random() < 0.5
+            ticket = take_plain_ticket(connection, self.follows_stop) if is_plain else None
             ticket = ticket or self.take_ticket(random.choice([connection, self.ticket_connection]))
         except sqlite3.Error as error:
             return {"unticketed": convert_error(error)}
@@ -221,6 +234,7 @@ class Database:
         self.generations: dict[int, Generation] = {}
         self.latest: Generation | None = None
         self.has_closed = False
+        self.has_ever_stopped = False
 
     def open_generation(self, name: str, create: bool, epoch: int | None) -> Generation:
         has_stopped, self.has_closed = False, True
@@ -229,7 +243,7 @@ class Database:
         except sqlite3.Error as error:
             if error.sqlite_errorname != STOPPED_CODE:
                 raise
-            has_stopped = True
+            has_stopped = self.has_ever_stopped = True
         if self.latest:
             # A later generation would answer the remaining tickets with their outcomes instead.
             self.latest.waiter.shutdown()
@@ -237,7 +251,8 @@ class Database:
         if has_stopped:
             query_value(self.control, "SELECT pagegate_reopen(?, ?)", name, epoch)
         uri = f"file:{quote(name)}?vfs=pagegate&mode={'rwc' if create else 'rw'}"
-        self.latest = Generation(uri if epoch is None else f"{uri}&epoch={epoch}")
+        uri += "" if epoch is None else f"&epoch={epoch}"
+        self.latest = Generation(uri, self.has_ever_stopped)
         self.has_closed = False
         return self.latest
 

@@ -214,6 +214,10 @@ impl Script {
         self.statements.iter().any(|statement| statement.sql.starts_with("PRAGMA"))
     }
 
+    pub fn has_abandoned_statement(&self) -> bool {
+        self.statements.iter().any(|statement| statement.mode == Mode::First)
+    }
+
     fn add_statement(&mut self, sql: impl Into<String>, parameters: impl Into<Vec<Parameter>>) {
         self.statements.push(Statement {
             mode: Mode::All,

@@ -205,7 +205,16 @@ async fn run_burst(
     Ok(Reply::Burst { results, barrier: barrier.await.err().map(Failure::from) })
 }
 
+/// Returns whether `error` reports that the commit at the reset of an abandoned statement failed.
+/// SQLite's own error is not available there.
+fn is_failed_reset(error: &rusqlite::Error) -> bool {
+    error.sqlite_error_code() == Some(ErrorCode::OperationAborted)
+        && error.to_string().contains("rolled back after it had returned rows")
+}
+
 async fn run_on_database(database: &mut Database, command: Command) -> CommandResult {
+    let commits_at_reset = matches!(&command,
+        Command::Write { script, autocommit: true, .. } if script.has_abandoned_statement());
     let gated = match command {
         Command::Write { script, rolls_back, autocommit, .. } => {
             run_script(database, script, rolls_back, autocommit).await?
@@ -242,10 +251,8 @@ async fn run_on_database(database: &mut Database, command: Command) -> CommandRe
     let (result, own_ticket) = match result {
         Ok(result) => (result, None),
         Err(Abort::Requested(result)) => (result, Some(ticket.id())),
-        // The second code stands for a violation at the reset of an abandoned statement.
         Err(Abort::Sql(error))
-            if is_constraint_error(&error)
-                || error.sqlite_error_code() == Some(ErrorCode::OperationAborted) =>
+            if is_constraint_error(&error) || commits_at_reset && is_failed_reset(&error) =>
         {
             return Ok((Reply::Rejected { ticket: Some(ticket.id()) }, None));
         }
