@@ -97,3 +97,11 @@ fn a_deploy_hands_every_actor_to_the_successor() {
         assert!(report["pause_ms"]["max"].as_f64() <= report["open_ms"]["max"].as_f64());
     }
 }
+
+#[test]
+fn a_deploy_starts_after_the_warmup() {
+    let report = Fixture::new(SMALL_WORKLOAD).run_verified("--warmup 2s --deploy 0s");
+    assert!(report["left_hosts"][0]["start_s"].as_f64().unwrap() >= 0.0, "{report}");
+    assert_eq!(report["left_hosts"][0]["successor"], 1);
+    assert_eq!((&report["failed_count"], &report["warmup_failed_count"]), (&0.into(), &0.into()));
+}
