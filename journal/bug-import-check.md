@@ -11,7 +11,7 @@ declares each b-tree as a table of one column, and the same check runs on those.
 That also admits a schema that parses only with the application's overload of a built-in function.
 
 **A regression.** The model tester of the `operator2` report (finds 3 and 5) showed that the key order of a `WITHOUT ROWID` table had become a report about values, and that applying a WAL still parsed the schema.
-The check now reads every report and counts that one, unless the table names a collation.
+The check now reads every report and counts that one, unless a column of the key has a collation. Exempting every table that names one was too wide, as the model tester of the `core3` report (find 5) showed.
 
 **Cost.** A flipped bit that violates `NOT NULL` or a full-text index is no longer found. Without the schema, the entries of an index are not counted, nor the keys of such a table compared.
 

@@ -10,7 +10,8 @@ a prefetch found turns out to be absent, the outcome is unknown too.
 **Failed attempt.** Reporting an unknown outcome only after the opener had adopted a log left 24 of 300 names raised: the opener finishes on two replies, and never sees the third replica's promise.
 
 **A regression.** The model tester of the `operator2` report (find 1) showed that a delete which met the create in the old epoch succeeded without storing its own. It now stores it afterwards:
-`delete_beside_a_create_stores_its_epoch`.
+`delete_beside_a_create_stores_its_epoch`. That step deleted again if a rival had created the name anew, so one call could remove two databases and lose confirmed rows, as the model tester of the `core3`
+report (find 1) showed by pausing the deleting host. It is now an unknown outcome: `delete_leaves_a_database_that_a_rival_creates_after_it`.
 
 **Cost.** One more round trip for a delete with an epoch, and for an open with an epoch that neither may create nor follows a prefetch.
 

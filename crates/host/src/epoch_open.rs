@@ -3,6 +3,8 @@
 //! A replica that has just received a rival's create promises the epoch, even if the other two then
 //! report that the database is absent. So a query comes first, and a name that it finds absent is
 //! decided in the epoch that the name already has.
+//!
+//! Invariant: a call deletes at most once, because a second delete could remove a rival's database.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -21,45 +23,57 @@ pub(crate) async fn open_in_epoch(
     request: OpenRequest,
     mut deadline: Option<Instant>,
 ) -> Result<(Writer, Box<Opened>), Error> {
-    let open = |request, deadline| {
-        apply_deadline(store, deadline, flusher.open(request, store.create_account()))
-    };
-    let Some(epoch) = request.epoch.filter(|_| request.mode != OpenMode::ExistingOrCreate) else {
-        return open(request, deadline).await;
-    };
+    let mut existence = None;
     // A prefetch has found the database, which spares a handover the round trip.
-    if request.copy.is_none() {
+    if find_raised_epoch(&request).is_some() && request.copy.is_none() {
         let end_time = deadline.unwrap_or_else(|| Instant::now() + store.config.open_timeout);
         let query = query_existence(store, flusher, &request.name);
-        let Existence { may_exist, promised, .. } = apply_deadline(store, deadline, query).await?;
+        existence = Some(apply_deadline(store, deadline, query).await?);
         deadline = Some(end_time);
-        if epoch <= promised.epoch {
-            return open(request, deadline).await;
-        } else if !may_exist {
-            match open(OpenRequest { epoch: Some(promised.epoch), ..request.clone() }, deadline)
-                .await
-            {
-                // A rival has created it meanwhile.
-                Err(Error::StaleEpoch { .. }) => {}
-                Ok(_) if request.mode == OpenMode::Existing => {}
-                // The delete has succeeded in the old epoch. An import's start record, which leaves
-                // the database absent, stores the new one.
-                Ok(deleted) => {
-                    drop(deleted);
-                    let import = OpenRequest { mode: OpenMode::Import, ..request.clone() };
-                    match open(import, deadline).await {
-                        Err(Error::AlreadyExists(_)) => {}
-                        result => return result,
+    }
+    let open =
+        |request| apply_deadline(store, deadline, flusher.open(request, store.create_account()));
+    run_opens(request, existence, open).await
+}
+
+/// Returns the epoch of a request that can fail with `NotFound`.
+fn find_raised_epoch(request: &OpenRequest) -> Option<u64> {
+    request.epoch.filter(|_| request.mode != OpenMode::ExistingOrCreate)
+}
+
+async fn run_opens<T, F: Future<Output = Result<T, Error>>>(
+    request: OpenRequest,
+    existence: Option<Existence>,
+    mut open: impl FnMut(OpenRequest) -> F,
+) -> Result<T, Error> {
+    let old_epoch = existence.as_ref().map(|it| it.promised.epoch);
+    let Some(epoch) = find_raised_epoch(&request).filter(|epoch| Some(*epoch) > old_epoch) else {
+        return open(request).await;
+    };
+    let describe = |event| {
+        Error::Unavailable(format!("{event}; the call may have raised its epoch to {epoch}"))
+    };
+    if existence.is_some_and(|it| !it.may_exist) {
+        match open(OpenRequest { epoch: old_epoch, ..request.clone() }).await.map(drop) {
+            // A rival has created it meanwhile.
+            Err(Error::StaleEpoch { .. }) => {}
+            Ok(()) if request.mode == OpenMode::Existing => {}
+            // The delete has succeeded in the old epoch. An import's start record, which leaves the
+            // database absent, stores the new one.
+            Ok(()) => {
+                let import = OpenRequest { mode: OpenMode::Import, ..request };
+                return open(import).await.map_err(|error| match error {
+                    Error::AlreadyExists(_) => {
+                        describe("the database was deleted and created again")
                     }
-                }
-                Err(error) => return Err(error),
+                    error => error,
+                });
             }
+            Err(error) => return Err(error),
         }
     }
-    open(request, deadline).await.map_err(|error| match error {
-        Error::NotFound(_) => Error::Unavailable(format!(
-            "the database vanished during the call, which may have raised its epoch to {epoch}"
-        )),
+    open(request).await.map_err(|error| match error {
+        Error::NotFound(_) => describe("the database has vanished"),
         error => error,
     })
 }
@@ -77,4 +91,31 @@ pub(crate) async fn apply_deadline<T>(
                       database or for the query of its epoch";
         Err(Error::Unavailable(reason.into()))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use pagegate_protocol::Generation;
+
+    use super::*;
+    use crate::flusher_thread::build_open_request;
+
+    #[test]
+    fn delete_leaves_a_database_that_a_rival_creates_after_it() {
+        let request = build_open_request("room".parse().unwrap(), OpenMode::Delete);
+        let (generation, promised) = <(Generation, Generation)>::default();
+        let existence = Existence { may_exist: false, generation, promised };
+        let mut delete_count = 0;
+        let open = |request: OpenRequest| {
+            delete_count += usize::from(request.mode == OpenMode::Delete);
+            std::future::ready(match request.mode {
+                OpenMode::Import => Err(Error::AlreadyExists(request.name)),
+                _ => Ok(()),
+            })
+        };
+        let request = OpenRequest { epoch: Some(5), ..request };
+        let result = pollster::block_on(run_opens(request, Some(existence), open));
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        assert_eq!(delete_count, 1);
+    }
 }

@@ -58,9 +58,11 @@ fn check_with_schema(connection: &Connection) -> rusqlite::Result<Option<String>
     // With a memory map, SQLite reads the pages in place.
     connection
         .execute_batch("PRAGMA ignore_check_constraints = ON; PRAGMA mmap_size = 2147418112")?;
-    // The order of a table's keys is a part of its structure, unless it depends on a collation.
-    let sql = "SELECT 1 FROM sqlite_schema WHERE name = ? AND sql NOT LIKE '%COLLATE%'";
-    run_quick_check(connection, |table| connection.prepare(sql)?.exists([table]))
+    // The order of a table's keys is a part of its structure, unless it depends on a collation,
+    // which the application may have redefined.
+    let sql =
+        "SELECT count(*) = 0 FROM pragma_index_xinfo(?) WHERE key AND upper(coll) != 'BINARY'";
+    run_quick_check(connection, |table| connection.query_row(sql, [table], |row| row.get(0)))
 }
 
 /// Declares each b-tree as a table of one column, and checks those. The transaction never commits or
@@ -163,8 +165,10 @@ mod tests {
 
     #[test]
     fn overwritten_leaf_of_a_table_without_rowid_is_found_behind_a_report_about_a_value() {
-        let definition =
-            redefine_object("t", "CREATE TABLE t (x PRIMARY KEY, y NOT NULL) WITHOUT ROWID");
+        let definition = redefine_object(
+            "t",
+            "CREATE TABLE t (x PRIMARY KEY, y NOT NULL COLLATE NOCASE) WITHOUT ROWID",
+        );
         let mut image = build_image(&format!(
             "CREATE TABLE t (x PRIMARY KEY, y) WITHOUT ROWID; {FILL_TABLE}; {definition}"
         ));
