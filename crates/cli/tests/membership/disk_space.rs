@@ -5,6 +5,13 @@ use pagegate_controller::planner::BlockReason;
 use super::tmpfs::Tmpfs;
 use super::*;
 
+/// Adds node 3 with `disk` as its data directory, and starts it.
+async fn add_node_on(cluster: &mut TestCluster, disk: &Tmpfs) {
+    cluster.build_command(&["cluster", "add-node"]).expect_success().await;
+    std::os::unix::fs::symlink(disk.get_path(), cluster.get_node_directory(3)).unwrap();
+    cluster.synchronize_nodes().unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn copies_leave_a_node_the_space_for_the_commits_of_its_shards() {
     let disk = Tmpfs::mount(48);
@@ -21,9 +28,7 @@ async fn copies_leave_a_node_the_space_for_the_commits_of_its_shards() {
         gated.durable().await.unwrap().unwrap();
         database.close().await.unwrap();
     }
-    cluster.build_command(&["cluster", "add-node"]).expect_success().await;
-    std::os::unix::fs::symlink(disk.get_path(), cluster.get_node_directory(3)).unwrap();
-    cluster.synchronize_nodes().unwrap();
+    add_node_on(&mut cluster, &disk).await;
     let _removal = cluster.build_command(&["cluster", "remove-node", "--node", "0"]).spawn();
 
     wait_for_status(&cluster, "the controller gives up the moves", |status| {
@@ -37,4 +42,28 @@ async fn copies_leave_a_node_the_space_for_the_commits_of_its_shards() {
             && reasons.any(|reason| matches!(reason, BlockReason::NoTarget { .. }))
     })
     .await;
+}
+
+/// An expected failure: up to 1.25 times the reserve, a node refuses only the chunks of large
+/// commits, but `status` counts it as acknowledging none.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a node that accepts small commits counts as refusing all")]
+async fn node_just_above_its_reserve_counts_as_accepting_commits() {
+    let disk = Tmpfs::mount(256);
+    let storage = toml::toml! { reserved_disk_mib = 64 };
+    let mut cluster = TestCluster::start_with(|options| options.storage = Some(storage)).await;
+    add_node_on(&mut cluster, &disk).await;
+    cluster.wait_until_ready().await.unwrap();
+    let get_own = |status: &ClusterStatus| status.get_node(NodeId(3))?.status.clone();
+    let free_bytes = get_own(&wait_until_healthy(&cluster).await).unwrap().free_disk_bytes;
+    let filler = vec![1; free_bytes as usize - (70 << 20)];
+    std::fs::write(disk.get_path().join("another-program"), filler).unwrap();
+
+    let status = wait_for_status(&cluster, "the disk is nearly full", |status| {
+        get_own(status).is_some_and(|own| own.disk_error.is_some())
+    })
+    .await;
+    let own = get_own(&status).unwrap();
+    assert!(own.free_disk_bytes > 66 << 20, "{own:?}");
+    assert!(!own.is_refusing_writes, "a node that accepts small commits counts as refusing all");
 }
