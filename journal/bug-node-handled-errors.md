@@ -16,5 +16,6 @@ would have committed a race's loser whose error a query builder wraps.
 
 **Cost.** A map entry for each promise of a body. Two doubts still roll back: a body that catches its own error further up and also leaves a promise pending, and a
 function that nothing awaits and that catches a remote statement's error while the body goes on.
+[Later finds](bug-node-promise-graph.md) corrected these rules.
 
 **Tests.** The first three cases of `handled-errors.test.ts` fail on `f4ccd7a`. Both scripts pass.

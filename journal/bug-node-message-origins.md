@@ -9,7 +9,7 @@ from before a `ROLLBACK TO`.
 
 **Fix.** Each callback saves and restores the outer context. A message has a list of commits that it may depend on, and leaves only when all are durable. Every resource that a body
 creates inherits that list. A handle or a queued body may also serve other requests, so if its creator failed, the gate closes with 4001: to send could be false, and to skip could
-leave a gap. `sql-savepoints.ts` follows the names in a body's SQL. If a script with such a statement fails, the position is unknown, and a body with a message and a `ROLLBACK TO` fails.
+leave a gap. `sql-savepoints.ts` follows the names in a body's SQL. If a script with such a statement fails, the position is unknown; [later finds](bug-node-message-positions.md) changed what follows from that.
 Failing every body that rolls back behind a message, as the review proposed, would refuse a loop over a query builder's nested transactions.
 
 **Cost.** A shared connection that a failed body opened lazily closes every gate to which its raw callbacks send, with a warning.

@@ -21,6 +21,7 @@ import { Queue } from "./queue.js";
 import { addChangedBody, isTimeSliceOver } from "./scheduler.js";
 import {
   getCurrentScope,
+  getPromiseNode,
   getPromiseScope,
   resolveWithoutScope,
   runInScope,
@@ -80,7 +81,8 @@ export class AsynchronousBody extends Body {
     const graph = (this.graph = new PromiseGraph());
     try {
       const { body } = this;
-      const promise = (graph.root = Promise.resolve(body(new Transaction(this, this.scope))));
+      const promise = Promise.resolve(body(new Transaction(this, this.scope)));
+      graph.root = getPromiseNode(promise);
       void runInScope(undefined, () =>
         promise.then(
           (value) => this.#handleSettlement(false, value),
@@ -172,6 +174,7 @@ export class AsynchronousBody extends Body {
   }
 
   #stopObserving(): void {
+    this.graph?.close();
     this.graph = undefined;
     if (this.#timer) clearTimeout(this.#timer);
     if (!this.#failures) return;
@@ -183,7 +186,7 @@ export class AsynchronousBody extends Body {
     let isComplete: boolean | undefined;
     const isGraphComplete = () => (isComplete ??= this.graph?.isComplete() ?? false);
     const unhandled =
-      !this.hasFailed && this.#failures?.find((it) => !it.isHandled(isGraphComplete));
+      !this.hasFailed && this.#failures?.find((it) => !it.isHandled(this.graph, isGraphComplete));
     if (unhandled) this.recordFailure(unhandled.describeUnhandled());
     if (this.#innermostScope !== this.scope)
       this.recordFailure(new UsageError("the body ended before its savepoint; await savepoint()"));
@@ -276,8 +279,10 @@ export class AsynchronousBody extends Body {
       return this.#addPendingStatement(operation, sharedWords.copyWords(), undefined);
     const response = this.session.submitOperation(RUN_STATEMENT);
     const error = response && this.#readStatus(response);
-    if (response && !error) return resolveWithoutScope(this.readResult(operation, response));
-    return this.#addPendingStatement(operation, undefined, error);
+    if (!response || error) return this.#addPendingStatement(operation, undefined, error);
+    const result = this.readResult(operation, response);
+    // Only a promise with a scope passes the statement's `SqlPosition` on.
+    return this.sqlSavepoints ? Promise.resolve(result) : resolveWithoutScope(result);
   }
 
   #readStatus(response: WordBuffer): Error | undefined {
@@ -322,6 +327,9 @@ export class AsynchronousBody extends Body {
   /** The caller has checked the scope. */
   runSavepoint(body: TransactionBody<unknown>): Promise<unknown> {
     const promise = TrackedPromise.create();
+    // The graph does not see the subscribers of a subclass; `StatementFailure` checks them.
+    const node = getPromiseNode(promise);
+    if (node) node.isConsumed = true;
     const parent = this.#innermostScope;
     const scope = (this.#innermostScope = new Scope(this, parent));
     this.#hasUsedSavepoint = true;

@@ -8,7 +8,7 @@
 import { AsyncResource } from "node:async_hooks";
 import { performance } from "node:perf_hooks";
 import { Call, readError } from "./call.js";
-import type { Condition } from "./callback-origin.js";
+import { type Condition, toIndirect } from "./callback-origin.js";
 import { createTerminationError, type StoppedError, UsageError } from "./errors.js";
 import {
   ABANDON,
@@ -33,7 +33,7 @@ function listCallers(): readonly Condition[] {
   const scope = getCurrentScope();
   if (!scope) return NO_CALLERS;
   const openCallers = scope.owner.callers.filter((caller) => !caller.scope.owner.hasEnded);
-  return [{ scope: scope.getOutputScope(), isIndirect: true }, ...openCallers];
+  return [...scope.listConditions().map(toIndirect), ...openCallers];
 }
 
 export abstract class Body implements Task, ActiveBody, ScopeOwner {
@@ -46,6 +46,7 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner {
   #sequence: number | undefined;
   readonly callers = listCallers();
   sqlSavepoints: SqlSavepoints | undefined;
+  startAsyncId = 0;
   protected hasFailed = false;
   /** The function's value, or the error that rolls the call back. */
   protected result: unknown;
@@ -174,8 +175,8 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner {
 
   /** Called for each statement that is submitted or queued, in the order of the calls. */
   protected recordSubmission({ savepointCommands }: Operation): void {
-    if (savepointCommands)
-      (this.sqlSavepoints ??= new SqlSavepoints()).applyCommands(savepointCommands);
+    if (savepointCommands) this.sqlSavepoints ??= new SqlSavepoints();
+    this.sqlSavepoints?.recordStatement(savepointCommands);
   }
 
   /** Returns the result of a statement that has succeeded. */
@@ -186,12 +187,6 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner {
 
   /** Commits, or rolls back after `recordFailure`. No statement is in flight. */
   protected endTransaction(): void {
-    if (this.state === "open" && this.sqlSavepoints?.isAmbiguous) {
-      const reason = "so it is unknown which messages its ROLLBACK TO has undone; use savepoint()";
-      this.recordFailure(
-        new UsageError(`SQL of the body that names a savepoint failed, ${reason}`),
-      );
-    }
     this.state = "ending";
     sharedWords.clear();
     this.#submitOperation(this.hasFailed ? ROLL_BACK : COMMIT);

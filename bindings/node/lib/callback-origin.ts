@@ -10,8 +10,8 @@ import type { Scope } from "./scope.js";
 export interface Condition {
   readonly scope: Scope;
   /**
-   * Whether `scope` only opened the message's socket or process, or queued its body. The message may
-   * then be true although `scope` was rolled back, so the gate can neither send nor skip it.
+   * Whether the message only may depend on `scope`, as if that opened its socket or queued its body.
+   * It may then be true although `scope` was rolled back, so the gate can neither send nor skip it.
    */
   readonly isIndirect: boolean;
 }
@@ -32,5 +32,9 @@ export function selectUnconfirmed(conditions: readonly Condition[]): Origin | un
 export function inheritOrigin(origin: Origin, type: string, resource: object): Origin {
   // Libraries use an `AsyncResource` to give a queued callback the context of its caller.
   const isCallback = CALLBACK_TYPES.test(type) || resource instanceof AsyncResource;
-  return isCallback ? origin : origin.map(({ scope }) => ({ scope, isIndirect: true }));
+  return isCallback ? origin : origin.map(toIndirect);
+}
+
+export function toIndirect({ scope }: Condition): Condition {
+  return { scope, isIndirect: true };
 }

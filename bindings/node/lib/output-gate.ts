@@ -11,8 +11,8 @@ export const CLOSE_CODE_STOPPED = 4001;
 export const CLOSE_CODE_OVERFLOW = 4002;
 
 const INDIRECT_ORIGIN_WARNING =
-  "a gate was closed: its message came from a socket, a process or a call that a body had started " +
-  "before it was rolled back; start those that are shared outside of a body";
+  "a gate was closed: its message may depend on a body or an SQL savepoint that was rolled back; " +
+  "start shared sockets, processes and calls outside of a body, and use savepoint() beside other branches";
 
 const SOCKET_CONNECTING = 0;
 const SOCKET_OPEN = 1;

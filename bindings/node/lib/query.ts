@@ -2,6 +2,7 @@
 
 import { UsageError } from "./errors.js";
 import { IS_SCRIPT, READS_ALL_ROWS, READS_FIRST_ROW } from "./native.js";
+import { OWN_SAVEPOINT_PREFIX } from "./sql-savepoints.js";
 import {
   checkSql,
   type Columns,
@@ -141,7 +142,7 @@ export function getSavepointOperation(
   verb: "SAVEPOINT" | "RELEASE" | "ROLLBACK",
   depth: number,
 ): Operation {
-  const name = `pagegate_${depth}`;
+  const name = `${OWN_SAVEPOINT_PREFIX}${depth}`;
   if (verb === "ROLLBACK") return new Script(`ROLLBACK TO ${name}; RELEASE ${name}`);
   return getQuery(getSqlText(`${verb} ${name}`), 0);
 }

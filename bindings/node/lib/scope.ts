@@ -10,16 +10,22 @@
  * `async_hooks`, which `AsyncLocalStorage` shares, follows promises and callbacks alike.
  */
 
-import { createHook, executionAsyncId, executionAsyncResource } from "node:async_hooks";
+import {
+  AsyncResource,
+  createHook,
+  executionAsyncId,
+  executionAsyncResource,
+} from "node:async_hooks";
 import {
   type Condition,
   inheritOrigin,
   type Origin,
   selectUnconfirmed,
+  toIndirect,
 } from "./callback-origin.js";
 import { invokeBody, isInsideBody } from "./native.js";
-import type { PromiseGraph, PromiseNode } from "./promise-graph.js";
-import type { SqlSavepoint, SqlSavepoints } from "./sql-savepoints.js";
+import { type PromiseGraph, type PromiseNode, removePendingPromise } from "./promise-graph.js";
+import { selectLaterPosition, type SqlPosition, type SqlSavepoints } from "./sql-savepoints.js";
 
 export interface ScopeOwner {
   readonly session: object;
@@ -33,6 +39,8 @@ export interface ScopeOwner {
   /** The bodies of other databases that queued this one, and were running then. */
   readonly callers: readonly Condition[];
   readonly sqlSavepoints: SqlSavepoints | undefined;
+  /** The highest `asyncId` when its function was called. */
+  startAsyncId: number;
   /** Set while the transaction of an asynchronous body is open. */
   readonly graph?: PromiseGraph | undefined;
   /** The promises that a synchronous body has created while its transaction was open. */
@@ -58,16 +66,14 @@ export class Scope {
   constructor(
     readonly owner: ScopeOwner,
     readonly parent?: Scope,
-    private readonly sqlSavepoint?: SqlSavepoint,
+    private readonly isUndoneBySql?: () => boolean,
   ) {
     this.depth = parent ? parent.depth + 1 : 0;
   }
 
   get isRolledBack(): boolean {
     return (
-      this.#isRolledBack ||
-      Boolean(this.sqlSavepoint?.isRolledBack) ||
-      Boolean(this.parent?.isRolledBack)
+      this.#isRolledBack || Boolean(this.isUndoneBySql?.()) || Boolean(this.parent?.isRolledBack)
     );
   }
 
@@ -85,10 +91,17 @@ export class Scope {
     this.#isRolledBack = true;
   }
 
-  /** Returns the scope of a message or a callback, which a later `ROLLBACK TO` may also undo. */
-  getOutputScope(): Scope {
-    const sqlSavepoint = this.owner.sqlSavepoints?.recordOutput();
-    return sqlSavepoint ? new Scope(this.owner, this, sqlSavepoint) : this;
+  /** Returns the conditions of the running code's message, which a later `ROLLBACK TO` may also undo. */
+  listConditions(): Condition[] {
+    const { owner } = this;
+    const savepoints = owner.sqlSavepoints;
+    const position = savepoints?.branchPosition;
+    if (!savepoints || !position || (position.index === 0 && !position.alternative))
+      return [{ scope: this, isIndirect: false }];
+    return [
+      { scope: new Scope(owner, this, () => savepoints.isUndone(position)), isIndirect: false },
+      { scope: new Scope(owner, this, () => savepoints.mayBeUndone(position)), isIndirect: true },
+    ];
   }
 }
 
@@ -104,21 +117,30 @@ let invokedOuterOrigin: Origin | undefined;
 /** The scope and the origin outside each callback on the stack. A `vm` script nests microtasks too. */
 const outerScopes: (Scope | undefined)[] = [];
 const outerOrigins: (Origin | undefined)[] = [];
+let lastAsyncId = 0;
 
 const CONTEXT = Symbol("pagegate.context");
 
 interface Resource {
-  [CONTEXT]?: { scope?: Scope; origin: Origin | undefined; node?: PromiseNode | undefined };
+  [CONTEXT]?: {
+    scope?: Scope;
+    origin: Origin | undefined;
+    node?: PromiseNode | undefined;
+    sqlPosition?: SqlPosition | undefined;
+  };
 }
 
 function handleInit(asyncId: number, type: string, triggerId: number, resource: Resource): void {
+  lastAsyncId = asyncId;
   const scope = currentScope;
   const isPromise = type === "PROMISE";
   if (isPromise && scope && !scope.owner.isSynchronous && !scope.isDurable) {
     // The trigger of a promise is its parent, or else the running callback.
     const parentId = triggerId === executionAsyncId() ? undefined : triggerId;
     const node = scope.owner.graph?.addPromise(asyncId, parentId, resource);
-    resource[CONTEXT] = { scope, origin: currentOrigin, node };
+    const sqlPosition = scope.owner.sqlSavepoints?.branchPosition;
+    if (node) node.sqlPosition = sqlPosition;
+    resource[CONTEXT] = { scope, origin: currentOrigin, node, sqlPosition };
     return;
   }
   const origin = (scope ?? currentOrigin) && getUnconfirmedOrigin();
@@ -129,15 +151,29 @@ function handleInit(asyncId: number, type: string, triggerId: number, resource: 
   else for (const { scope } of origin) scope.owner.promises?.push(resource);
 }
 
-/** A callback that a running body calls stays a part of it, in addition to its own origin. */
+/**
+ * Returns whether the running callback was bound before the body of `scope` began, as a listener is.
+ * One that was bound later is taken for a job in a queue that the body has started.
+ */
+function isBoundBefore({ owner }: Scope): boolean {
+  return executionAsyncId() <= owner.startAsyncId;
+}
+
+/** A callback that an open body calls, or that is older than the calling body, depends on it too. */
 function handleBefore(): void {
   const context = (executionAsyncResource() as Resource)[CONTEXT];
   const outerScope = currentScope && isScopeOnStack() ? currentScope : undefined;
   outerScopes.push(outerScope);
   outerOrigins.push(currentOrigin);
-  currentScope = context?.scope ?? (outerScope?.owner.hasEnded ? undefined : outerScope);
-  currentOrigin = context?.origin;
-  if (context?.node) context.scope?.owner.graph?.recordJobStart(context.node);
+  const isDetached = outerScope?.owner.hasEnded && !isBoundBefore(outerScope);
+  currentScope = context?.scope ?? (isDetached ? undefined : outerScope);
+  // It may also be an older job of a debouncer whose timer that body has restarted.
+  const inherited = currentOrigin?.filter(({ scope }) => isBoundBefore(scope)).map(toIndirect);
+  currentOrigin = inherited?.length ? [...inherited, ...(context?.origin ?? [])] : context?.origin;
+  if (!context?.scope) return;
+  const { graph, sqlSavepoints } = context.scope.owner;
+  const source = context.node && graph?.recordJobStart(context.node);
+  sqlSavepoints?.resumeBranch(context.sqlPosition, source);
 }
 
 /** Returns false if `currentScope` is only that of a body which was terminated. */
@@ -150,25 +186,33 @@ function handleAfter(): void {
   currentOrigin = outerOrigins.pop();
 }
 
+function handleResolution(asyncId: number): void {
+  removePendingPromise(asyncId);
+  const owner = currentScope?.owner;
+  owner?.graph?.recordResolution(asyncId, owner.sqlSavepoints?.branchPosition);
+}
+
 const hook = createHook({
   init: handleInit,
   before: handleBefore,
   after: handleAfter,
-  promiseResolve: (asyncId) => currentScope?.owner.graph?.recordResolution(asyncId),
+  promiseResolve: handleResolution,
 });
 let isHookEnabled = false;
 
 /** Programs without a body do not pay for the hook. */
 export function enableHook(): void {
-  if (!isHookEnabled) hook.enable();
+  if (isHookEnabled) return;
+  hook.enable();
+  lastAsyncId = new AsyncResource("pagegate").asyncId();
   isHookEnabled = true;
 }
 
 /** Returns the commits on which a message of the running code depends, unless all are durable. */
 export function getUnconfirmedOrigin(): Origin | undefined {
   if (!currentScope) return currentOrigin && selectUnconfirmed(currentOrigin);
-  const own = { scope: currentScope.getOutputScope(), isIndirect: false };
-  return selectUnconfirmed([own, ...currentScope.owner.callers, ...(currentOrigin ?? [])]);
+  const own = currentScope.listConditions();
+  return selectUnconfirmed([...own, ...currentScope.owner.callers, ...(currentOrigin ?? [])]);
 }
 
 /** Called by a callback of this package that serves other calls than the one that scheduled it. */
@@ -209,6 +253,13 @@ export function getPromiseNode(promise: object): PromiseNode | undefined {
   return (promise as Resource)[CONTEXT]?.node;
 }
 
+/** V8 names no parent for the `then` of a subclass, so its job would not follow `source`. */
+export function inheritSqlPosition(derived: object, source: object): void {
+  const [context, sourceContext] = [(derived as Resource)[CONTEXT], (source as Resource)[CONTEXT]];
+  if (sourceContext?.sqlPosition && context && context.scope?.owner === sourceContext.scope?.owner)
+    context.sqlPosition = selectLaterPosition(context.sqlPosition, sourceContext.sqlPosition);
+}
+
 function callInvokedFunction(): void {
   invokedOwner?.callFunction();
 }
@@ -217,6 +268,7 @@ function callInvokedFunction(): void {
 export function invokeOwner(scope: Scope, canBeTerminated: boolean): void {
   const outerScope = currentScope;
   invokedOuterOrigin = currentOrigin;
+  scope.owner.startAsyncId = lastAsyncId;
   invokedOwner = scope.owner;
   currentScope = scope;
   currentOrigin = undefined;

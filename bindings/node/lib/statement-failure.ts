@@ -1,7 +1,7 @@
 /** Decides whether a body has handled the error of a statement or a savepoint. */
 
 import { PagegateError } from "./errors.js";
-import { getPromiseState } from "./promise-graph.js";
+import { getPromiseState, type PromiseGraph } from "./promise-graph.js";
 import { getPromiseNode, type Scope } from "./scope.js";
 import type { TrackedPromise } from "./tracked-promise.js";
 
@@ -60,11 +60,13 @@ export class StatementFailure {
   /**
    * An error that the application threw itself may be caught in any function above. It counts as
    * handled if the body's graph, which sees only the body's own promises, has lost no rejection.
+   * One that replaces a statement's error must end in a `catch` block, because a `then` handler which
+   * only returns looks like that of an expired timeout, and `Promise.allSettled` may be ignored.
    */
-  isHandled(isGraphComplete: () => boolean): boolean {
+  isHandled(graph: PromiseGraph | undefined, isGraphComplete: () => boolean): boolean {
     if (this.#isHandled || this.scope.isRolledBack) return true;
     const isOwnError = !(this.error instanceof PagegateError) && this.promise.isSubscribed;
-    if (!isOwnError && !this.#isReplaced) return false;
+    if (!isOwnError && (!this.#isReplaced || graph?.hasAbsorbedRejection)) return false;
     return getPromiseNode(this.promise) !== undefined && isGraphComplete();
   }
 

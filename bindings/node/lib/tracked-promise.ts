@@ -4,7 +4,7 @@
  */
 
 import { promiseHooks } from "node:v8";
-import { runInScope } from "./scope.js";
+import { inheritSqlPosition, runInScope } from "./scope.js";
 
 export interface Receiver {
   readonly promise: Promise<unknown>;
@@ -76,6 +76,7 @@ export class TrackedPromise extends Promise<unknown> {
   ): Promise<Value | Alternative> {
     this.isSubscribed = isSubscribing = true;
     const derived = super.then(onFulfilled, onRejected);
+    inheritSqlPosition(derived, this);
     if (!onRejected) void Object.assign(derived, { receivers: this.receivers, isDerived: true });
     else if (isApplicationFunction(onRejected))
       this.receivers.push({ promise: derived, isCatch: !onFulfilled && !this.isDerived });

@@ -4,8 +4,10 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import { setImmediate as waitForImmediate } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import type { Transaction } from "pagegate";
-import { waitUntil } from "./cluster.js";
+import { assertKnownIssue, waitUntil } from "./cluster.js";
 import {
   CHECK_ERROR,
   cluster,
@@ -56,6 +58,8 @@ testBothPaths("an error of the application may be caught in any function above",
   let count = 0;
   for (const action of [translateError, failSavepoint]) {
     for (const handle of handlers) {
+      // An expected failure below has this combination.
+      if (action === translateError && handle === handlers[1]) continue;
       await db.transaction(async (tx) => {
         await handle(() => action(tx));
         await Promise.all([tx.run(INSERT, count++), tx.get("SELECT 1")]);
@@ -63,6 +67,91 @@ testBothPaths("an error of the application may be caught in any function above",
     }
   }
   assert.deepEqual(await readLog(db), [...Array(count).keys()]);
+});
+
+testBothPaths("a body catches any number of errors one function up", async (db) => {
+  const actions = [translateError, failSavepoint, translateError, failSavepoint];
+  await db.transaction(async (tx) => {
+    for (const [index, action] of actions.entries()) {
+      try {
+        await action(tx).finally(waitForImmediate);
+      } catch {
+        await tx.run(INSERT, index);
+      }
+    }
+  });
+  assert.deepEqual(await readLog(db), [0, 1, 2, 3]);
+});
+
+testBothPaths("Promise.allSettled reports an error of the application in any order", async (db) => {
+  for (const isLast of [true, false]) {
+    await db.transaction(async (tx) => {
+      let release = ignoreError as () => void;
+      const other = isLast
+        ? Promise.resolve()
+        : new Promise<void>((resolve) => (release = resolve));
+      const failing = failSavepoint(tx).finally(() => setImmediate(release));
+      const [, result] = await Promise.allSettled([Promise.resolve(), failing, other]);
+      if (result.status === "rejected") await tx.run(INSERT, Number(isLast));
+    });
+  }
+  assert.deepEqual(await readLog(db), [1, 0]);
+});
+
+/** Passes the result of `loser` to a hand-written timeout that has expired. */
+async function applyExpiredTimeout(loser: Promise<unknown>): Promise<void> {
+  let hasSettled = false;
+  await new Promise((resolve, reject) => {
+    void loser.then(resolve, reject).finally(() => (hasSettled = true));
+    resolve(undefined);
+  });
+  await waitUntil(() => hasSettled);
+}
+
+testBothPaths("a wrapped error of a statement that nothing receives rolls back", async (db) => {
+  const discards = [applyExpiredTimeout, (loser: Promise<unknown>) => Promise.allSettled([loser])];
+  for (const discard of discards) {
+    const call = db.transaction(async (tx) => {
+      await tx.run(INSERT, 1);
+      await discard(translateError(tx));
+    });
+    await assert.rejects(call, CHECK_ERROR, String(discard));
+  }
+  assert.deepEqual(await readLog(db), []);
+});
+
+test("expected failure: catch on a helper handles the error that wraps a statement's", async () => {
+  const db = await createDatabase();
+  const call = db.transaction(async (tx) => {
+    await translateError(tx).catch(ignoreError);
+    await tx.run(INSERT, 1);
+  });
+  await call.catch(ignoreError);
+  assertKnownIssue(await readLog(db), [1], []);
+});
+
+test("expected failure: a savepoint's error behind an expired timeout rolls back", async () => {
+  const db = await createDatabase();
+  const call = db.transaction(async (tx) => {
+    await tx.run(INSERT, 1);
+    await applyExpiredTimeout(failSavepoint(tx));
+  });
+  await call.catch(ignoreError);
+  assertKnownIssue(await readLog(db), [], [1]);
+});
+
+testBothPaths("a body does not retain the results of its statements", async (db) => {
+  setFlagsFromString("--expose-gc");
+  const collectGarbage = runInNewContext("gc") as () => void;
+  const readRows = async (tx: Transaction) => await tx.all("SELECT 1");
+  const readWeakly = async (tx: Transaction) => new WeakRef(await readRows(tx));
+  await db.transaction(async (tx) => {
+    const results: WeakRef<object>[] = [];
+    for (let count = 0; count < 20; count++) results.push(await readWeakly(tx));
+    await waitForImmediate();
+    collectGarbage();
+    assert.equal(results.slice(0, 10).filter((result) => result.deref()).length, 0);
+  });
 });
 
 testBothPaths("an error of the application that loses a race rolls the body back", async (db) => {

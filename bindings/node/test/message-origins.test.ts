@@ -3,13 +3,20 @@
 import assert from "node:assert/strict";
 import { AsyncResource } from "node:async_hooks";
 import { execFile } from "node:child_process";
-import { EventEmitter, on } from "node:events";
+import { EventEmitter, EventEmitterAsyncResource, on } from "node:events";
 import { test } from "node:test";
 import { setImmediate as waitForImmediate } from "node:timers/promises";
 import { runInNewContext } from "node:vm";
 import { CLOSE_CODE_STOPPED, type Database, type Transaction } from "pagegate";
 import { assertKnownIssue, RecordingSocket, waitUntil } from "./cluster.js";
-import { cluster, createDatabase, INSERT, readLog, testBothPaths } from "./paths.js";
+import {
+  cluster,
+  createDatabase,
+  FAILING_INSERT,
+  INSERT,
+  readLog,
+  testBothPaths,
+} from "./paths.js";
 
 const ignoreError = () => undefined;
 
@@ -67,6 +74,35 @@ test("a bound callback that a running body calls depends on both bodies", async 
   await db.transaction(runCallbacks);
   await db.ticket();
   assert.deepEqual(socket.messages, ["no body", "1"]);
+});
+
+test("an older bound listener sends nothing for a body that was rolled back", async () => {
+  const db = await createDatabase();
+  const starters: ((ended: Promise<unknown>, emit: () => void) => unknown)[] = [
+    (ended, emit) => ended.then(emit),
+    (ended, emit) => ended.then(() => new Promise((resolve) => setImmediate(resolve))).then(emit),
+    (_, emit) => setTimeout(emit),
+  ];
+  for (const start of starters) {
+    for (const n of [-1, 1]) {
+      const { socket, gate } = createGate(db);
+      const emitter = new EventEmitterAsyncResource({ name: "room" });
+      let hasEmitted = false;
+      emitter.on("saved", () => {
+        hasEmitted = true;
+        gate.send("saved");
+      });
+      let markEnded = ignoreError as () => void;
+      const ended = new Promise<void>((resolve) => (markEnded = resolve));
+      await runBody(db, n, () => {
+        Promise.resolve(start(ended, () => void emitter.emit("saved"))).catch(ignoreError);
+      });
+      markEnded();
+      await waitUntil(() => hasEmitted);
+      await db.ticket();
+      assert.deepEqual(socket.messages, n < 0 ? [] : ["saved"], String(start));
+    }
+  }
 });
 
 test("the microtasks of a vm script do not detach the rest of its body", async () => {
@@ -135,7 +171,91 @@ testBothPaths("ROLLBACK TO withdraws the messages whose rows it undoes", async (
   );
 });
 
-test("a body fails if a failed script hides which messages its ROLLBACK TO undoes", async () => {
+/** Returns a promise that code outside of any body resolves after `open` has been called. */
+function createLatch() {
+  let isOpen = false;
+  return { opened: waitUntil(() => isOpen), open: () => (isOpen = true) };
+}
+
+testBothPaths("a savepoint does not withdraw the message of an earlier branch", async (db) => {
+  for (const isSql of [false, true]) {
+    const { socket, gate } = createGate(db);
+    const { opened, open } = createLatch();
+    await db.transaction(async (tx) => {
+      const branch = opened.then(() => gate.send("outer"));
+      const failAfterBranch = async () => {
+        open();
+        await branch;
+        gate.send("inner");
+        throw new Error("refused");
+      };
+      if (isSql) {
+        await tx.run("SAVEPOINT a");
+        await failAfterBranch().catch(() => tx.exec("ROLLBACK TO a; RELEASE a"));
+      } else {
+        await tx.savepoint(failAfterBranch).catch(ignoreError);
+      }
+      gate.send("end");
+    });
+    await db.ticket();
+    assert.deepEqual([socket.messages, socket.closeCode], [["outer", "end"], undefined]);
+  }
+});
+
+testBothPaths("ROLLBACK TO withdraws the later message of a branch that it undoes", async (db) => {
+  const { socket, gate } = createGate(db);
+  const { opened, open } = createLatch();
+  await db.transaction(async (tx) => {
+    const runInHelper = async (sql: string) => {
+      await waitForImmediate();
+      return tx.exec(sql);
+    };
+    await runInHelper("SAVEPOINT a");
+    gate.send("undone");
+    const branch = opened.then(() => gate.send("undone later"));
+    await runInHelper("ROLLBACK TO a; RELEASE a");
+    gate.send("refused");
+    open();
+    await branch;
+    gate.send("end");
+  });
+  await db.ticket();
+  assert.deepEqual([socket.messages, socket.closeCode], [["refused", "end"], undefined]);
+});
+
+test("a gate closes if Promise.all hides whether a message is inside an SQL savepoint", async () => {
+  const db = await createDatabase();
+  const { socket, gate } = createGate(db);
+  const { opened, open } = createLatch();
+  await db.transaction(async (tx) => {
+    const insert = waitForImmediate().then(() =>
+      tx.exec("SAVEPOINT a; INSERT INTO log VALUES (1)"),
+    );
+    await Promise.all([insert.then(open), opened]);
+    gate.send("undone");
+    await tx.exec("ROLLBACK TO a");
+  });
+  await waitUntil(() => gate.isClosed || socket.messages.length > 0);
+  assert.deepEqual([socket.messages, socket.closeCode], [[], CLOSE_CODE_STOPPED]);
+});
+
+test("a body recovers from a failed script with ROLLBACK TO", async () => {
+  const db = await createDatabase();
+  const { socket, gate } = createGate(db);
+  await db.transaction(() => {
+    db.prepare(INSERT).run(1);
+    gate.send("before");
+    assert.throws(() => db.exec(`SAVEPOINT a; ${FAILING_INSERT}; RELEASE a`));
+    process.nextTick(ignoreError);
+    db.exec("ROLLBACK TO a; RELEASE a");
+    gate.send("after");
+  });
+  assert.deepEqual(await readLog(db), [1]);
+  await db.ticket();
+  assert.deepEqual(socket.messages, ["before", "after"]);
+});
+
+test("a gate closes if a failed script hides which messages its ROLLBACK TO undoes", async () => {
   const db = await createDatabase();
   const { socket, gate } = createGate(db);
   const call = db.transaction(async (tx) => {
@@ -144,9 +264,49 @@ test("a body fails if a failed script hides which messages its ROLLBACK TO undoe
     await tx.exec("SELECT missing; SAVEPOINT a").catch(ignoreError);
     await tx.exec("ROLLBACK TO a");
   });
-  await assert.rejects(call, { code: "USAGE" });
+  await call;
+  await waitUntil(() => gate.isClosed || socket.messages.length > 0);
+  assert.deepEqual([socket.messages, socket.closeCode], [[], CLOSE_CODE_STOPPED]);
+});
+
+test("expected failure: a waiting body does not delay the gate of a database that it called", async () => {
+  const [db, other] = [await createDatabase(), await createDatabase()];
+  const { socket, gate } = createGate(other);
+  const [called, checked] = [createLatch(), createLatch()];
+  const call = db.transaction(
+    async (tx) => {
+      await other.transaction(() => gate.send("first"));
+      called.open();
+      await checked.opened;
+      await tx.run(INSERT, 1);
+    },
+    { idleTimeoutMs: 600_000 },
+  );
+  await called.opened;
+  gate.send("unrelated");
+  await other.ticket();
+  await waitForImmediate();
+  const earlyMessages = [...socket.messages];
+  checked.open();
+  await call;
+  await waitUntil(() => socket.messages.length === 2);
+  assertKnownIssue(earlyMessages, ["first", "unrelated"], []);
+});
+
+test("expected failure: a listener that is newer than a rolled-back body sends nothing for it", async () => {
+  const db = await createDatabase();
+  const { socket, gate } = createGate(db);
+  const { opened, open } = createLatch();
+  const listeners: (() => void)[] = [];
+  let branch: Promise<void> | undefined;
+  await runBody(db, -1, () => {
+    branch = opened.then(() => listeners.forEach((listener) => listener()));
+  });
+  listeners.push(AsyncResource.bind(() => gate.send("saved")));
+  open();
+  await branch;
   await db.ticket();
-  assert.deepEqual(socket.messages, []);
+  assertKnownIssue(socket.messages, [], ["saved"]);
 });
 
 test("expected failure: a job of a rolled-back body in a shared queue sends nothing", async () => {
