@@ -34,6 +34,7 @@ pub async fn call_controller<T: DeserializeOwned>(
     request: OperatorRequest,
     timeout: Duration,
 ) -> Result<T, CallError> {
+    connector.resolve_node(node).await?;
     let call = async {
         let mut client = RpcClient::connect(connector, node).await?;
         decode_response(&exchange_on_client(&mut client, &Message::Operator(request)).await?)

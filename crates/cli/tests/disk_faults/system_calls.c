@@ -37,6 +37,7 @@ int fsync(int descriptor) {
 }
 
 ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t offset) {
+    while (is_active("block-reads")) usleep(1000);
     if (is_active("fail-wal-reads") && is_wal_segment(descriptor)) {
         errno = EIO;
         return -1;

@@ -5,6 +5,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use pagegate_protocol::admin::Fault;
+use pagegate_protocol::{
+    ChangeRequest, DatabaseName, PageSelection, Position, Reply, Request, Role, codec,
+};
 use pagegate_transport::ClusterConfig;
 use tempfile::TempDir;
 
@@ -251,4 +254,45 @@ async fn a_node_reports_the_time_in_which_it_did_not_read() {
         .await;
     let status = get_node_status(&cluster, 0).await;
     assert!(status.read_pause_us >= status.longest_read_pause_us, "{status:?}");
+}
+
+/// Each read follows a request of the commit path in its frame, so that it is not first in its batch.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_takes_no_further_reads_while_thousands_wait_for_its_disk() {
+    const READ_COUNT: u64 = 8000;
+    let storage = toml::toml! { checkpoint_wal_mib = 4 };
+    let (mut cluster, faults) = Faults::start_cluster_with("", Some(storage)).await;
+    cluster.run_sql("room", "CREATE TABLE item AS SELECT randomblob(20000000);").await;
+    // The restart empties the node's memory.
+    cluster.kill_node(0).unwrap();
+    cluster.start_node(0).unwrap();
+    cluster.wait_until_ready().await.unwrap();
+    let config = ClusterConfig::from_file(cluster.get_config_path()).unwrap();
+    let (connector, map) =
+        (config.load_connector(Role::Host).unwrap(), config.build_map().unwrap());
+    let (mut reader, mut writer) = connector.connect(&map.nodes[0]).await.unwrap().into_split();
+    let (database, config_epoch) = ("room".parse::<DatabaseName>().unwrap().to_id(), 1);
+    let mut frame = Vec::new();
+    for token in 1..=READ_COUNT {
+        let selection = PageSelection::Listed(vec![token as u32 % 4000]);
+        let request = ChangeRequest { since: Position::default(), adopted_head: None, selection };
+        codec::encode_into(&Request::Query { database, config_epoch, token }, &mut frame);
+        let read = Request::ReadChanges { database, config_epoch, nonce: 0, token, request };
+        codec::encode_into(&read, &mut frame);
+    }
+    faults.begin("block-reads");
+    writer.write_frame(&frame).await.unwrap();
+    let mut wait_for_query = async |expected_token| loop {
+        let frame = reader.expect_frame().await.unwrap();
+        let is_expected =
+            |reply| matches!(reply, Ok(Reply::State { token, .. }) if token >= expected_token);
+        if codec::decode_all(&frame).any(is_expected) {
+            return;
+        }
+    };
+    await_with_timeout("the queries within the limit", wait_for_query(4000)).await;
+    let last_query = tokio::time::timeout(Duration::from_secs(2), wait_for_query(READ_COUNT));
+    assert!(last_query.await.is_err(), "the node queued every read");
+    faults.end("block-reads");
+    await_with_timeout("the last query", wait_for_query(READ_COUNT)).await;
 }
