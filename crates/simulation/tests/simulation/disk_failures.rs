@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagegate_protocol::SessionId;
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_replication::client::OpenMode;
 use pagegate_simulation::{LinkMode, Profile, SessionState, Simulation, Termination, Write};
@@ -150,10 +151,8 @@ fn deleting_a_database_frees_the_disks_that_it_filled() {
     simulation.check_recovery();
 }
 
-/// Known issue: a restarted member cannot tell a commit that it has refused from one that it has lost.
-#[test]
-#[should_panic(expected = "the delete waits for disk space")]
-fn two_full_nodes_that_restart_can_delete_a_database_whose_last_commit_they_refused() {
+/// Restarts B and C with full disks, after only A has taken a commit. Returns a delete that has waited.
+fn start_delete_on_full_nodes() -> (Simulation, SessionId) {
     let mut profile = Profile::default();
     profile.storage.reserved_disk_bytes = 1 << 20;
     let (mut simulation, session) = start_cluster_with(profile, 0);
@@ -167,7 +166,26 @@ fn two_full_nodes_that_restart_can_delete_a_database_whose_last_commit_they_refu
         simulation.start_node(node);
     }
     let delete = simulation.start_open(1, 0, OpenMode::Delete);
-    simulation.run_for(Duration::from_secs(20));
+    simulation.run_for(Duration::from_secs(5));
+    (simulation, delete)
+}
+
+/// Known issue: a restarted member cannot tell a commit that it has refused from one that it has lost.
+#[test]
+#[should_panic(expected = "the delete waits for disk space")]
+fn two_full_nodes_that_restart_can_delete_a_database_whose_last_commit_they_refused() {
+    let (mut simulation, delete) = start_delete_on_full_nodes();
+    simulation.run_for(Duration::from_secs(15));
     let state = &simulation.get_session(delete).state;
     assert!(*state == SessionState::Closed, "the delete waits for disk space: {state:?}");
+}
+
+#[test]
+fn two_full_nodes_that_are_declared_intact_give_up_a_commit_that_they_refused() {
+    let (mut simulation, delete) = start_delete_on_full_nodes();
+    for node in [A, B, C] {
+        simulation.update_node(node, |core, now| core.declare_intact(now));
+    }
+    simulation.run_for(Duration::from_secs(20));
+    assert_eq!(simulation.get_session(delete).state, SessionState::Closed);
 }

@@ -225,10 +225,10 @@ pub fn two_old_disks_wait_for_the_operator_and_then_yield_to_the_third() {
 }
 
 /// The survivor is restored from a copy, so the abandoned disks know higher incarnations than it does.
-#[test]
-fn the_incarnations_of_abandoned_disks_do_not_make_a_current_disk_look_old() {
+fn check_return_beside_restored_survivor(has_wall_clock: bool) {
     for returning_count in [1, 2] {
-        let (mut simulation, _) = start_cluster_from_seed(0);
+        let (mut simulation, _) =
+            start_cluster_with(Profile { has_wall_clock, ..build_profile() }, 0);
         let copy = simulation.get_disk(C).copy_synced_state();
         for node in [A, B, C, A, B, C, A, B, C] {
             simulation.stop_node(node, Termination::Crash);
@@ -253,6 +253,18 @@ fn the_incarnations_of_abandoned_disks_do_not_make_a_current_disk_look_old() {
         assert_eq!(recover_sequence(&mut simulation, 2), sequence);
         simulation.check_recovery();
     }
+}
+
+#[test]
+fn the_incarnations_of_abandoned_disks_do_not_make_a_current_disk_look_old() {
+    check_return_beside_restored_survivor(true);
+}
+
+/// Known issue: the previous release raised the marker by 1, and so raised no incarnation.
+#[test]
+#[should_panic(expected = "WaitingForOperator")]
+fn abandoned_disks_do_not_make_a_current_disk_look_old_after_a_marker_without_a_clock() {
+    check_return_beside_restored_survivor(false);
 }
 
 #[test]
