@@ -47,7 +47,6 @@ fn the_fixed_seeds_pass_and_reach_every_fault_and_branch() {
     page_store::the_scrub_rewrites_a_damaged_tail_from_memory();
     page_store::a_tail_that_is_damaged_at_a_start_is_lost_state();
     page_store::a_delete_ends_the_damage_of_a_database_that_no_node_has_intact();
-    page_store::pages_that_were_unreadable_on_every_node_are_served_again_once_they_are_readable();
     page_store::a_node_starts_from_either_copy_of_its_root_and_its_catalog();
 
     let mut names = BTreeSet::new();

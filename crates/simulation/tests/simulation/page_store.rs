@@ -153,7 +153,7 @@ fn a_segment_that_cannot_be_opened_is_repaired() {
 }
 
 #[test]
-pub fn pages_that_were_unreadable_on_every_node_are_served_again_once_they_are_readable() {
+fn pages_that_were_unreadable_on_every_node_are_served_again_once_they_are_readable() {
     let mut simulation = start_folded_cluster(Profile::default());
     for node in [A, B, C] {
         simulation.mark_damaged(node);
