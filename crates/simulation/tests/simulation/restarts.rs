@@ -273,3 +273,20 @@ fn a_loss_that_is_accepted_during_a_copy_changes_the_timeline() {
     assert_ne!(get_timeline(&simulation), timeline);
     simulation.check_recovery();
 }
+
+/// Known issue: the declaration skips a joining node, although the next map makes it a member.
+#[test]
+#[should_panic(expected = "the new member needs a second declaration")]
+fn a_declaration_covers_a_joining_node_whose_move_then_completes() {
+    let (mut simulation, _) = start_cluster_before_joint_epoch();
+    simulation.finish_epoch(D);
+    (A..=D).for_each(|node| simulation.stop_node(node, Termination::Crash));
+    for node in [B, C, D] {
+        simulation.start_node(node);
+        simulation.update_node(node, |core, now| core.declare_intact(now));
+    }
+    simulation.publish_map(&[B, C, D]);
+    simulation.run_for(Duration::from_secs(10));
+    let condition = find_condition(&simulation, D);
+    assert!(condition.is_none(), "the new member needs a second declaration: {condition:?}");
+}
