@@ -109,9 +109,10 @@ mod tests {
         };
         let counts: Vec<u64> = (0..30).map(&mut count_batches).collect();
         assert_eq!(counts[..6], [1000 * BATCHES_PER_MS; 6]);
-        // One batch may fall on either side of a second's end.
+        // The first batch with a cost, in second 6, waits for the next tick of the test's clock.
+        assert_eq!(counts[6..8], [1000 * BATCHES_PER_MS - 1, 1000 * BATCHES_PER_MS]);
         assert!(
-            counts.windows(2).all(|pair| pair[1] * 2 >= pair[0] && pair[1] <= pair[0] + 1),
+            counts[7..].windows(2).all(|pair| pair[1] * 2 >= pair[0] && pair[1] <= pair[0]),
             "{counts:?}"
         );
         assert!((10..100).contains(&counts[29]), "{counts:?}");
