@@ -491,3 +491,19 @@ async fn source_with_a_wal_is_imported_if_its_schema_needs_an_overloaded_functio
     source.execute_batch(sql).unwrap();
     cluster.connect_host().await.import(&path, "room").await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn source_with_uncommitted_pages_and_no_journal_is_refused() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    for mode in ["MEMORY", "OFF"] {
+        let path = cluster.get_scratch_path(mode);
+        let source = create_source(&path, &format!("PRAGMA journal_mode = {mode}"));
+        let spill = "PRAGMA cache_size = 10; BEGIN; UPDATE item SET payload = zeroblob(1000)";
+        source.execute_batch(spill).unwrap();
+        let error = host.import(&path, mode).await.unwrap_err();
+        assert!(error.to_string().contains("uncommitted"), "{error}");
+        source.execute_batch("COMMIT; BEGIN IMMEDIATE").unwrap();
+        host.import(&path, mode).await.unwrap();
+    }
+}

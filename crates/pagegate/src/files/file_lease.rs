@@ -1,15 +1,16 @@
-//! Asks the kernel whether any other descriptor, of any process, refers to a file.
+//! Asks the kernel whether any other descriptor, of any process, refers to a file or locks it.
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 /// The types of NFS, CIFS and SMB2. They also refuse a lease whenever their server grants none.
 const NETWORK_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 
-/// The bytes on which SQLite takes its locks.
-const SQLITE_LOCK_START: libc::off_t = 1 << 30;
-const SQLITE_LOCK_LENGTH: libc::off_t = 512;
+/// The bytes on which SQLite takes its locks, and those of its shared and exclusive ones.
+const SQLITE_LOCK_BYTES: Range<libc::off_t> = 1 << 30..(1 << 30) + 512;
+const SQLITE_SHARED_BYTES: Range<libc::off_t> = SQLITE_LOCK_BYTES.start + 2..SQLITE_LOCK_BYTES.end;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum FileUse {
@@ -33,7 +34,7 @@ pub(super) fn request_lease(file: &File) -> io::Result<FileUse> {
     let is_remote = NETWORK_FILE_SYSTEMS.contains(&(rustix::fs::fstatfs(file)?.f_type as u32));
     Ok(match error.raw_os_error() {
         Some(libc::EAGAIN) if !is_remote => FileUse::Open,
-        _ if has_sqlite_lock(file)? => FileUse::Open,
+        _ if has_conflict(file, libc::F_WRLCK, SQLITE_LOCK_BYTES)? => FileUse::Open,
         Some(libc::EACCES) => FileUse::UnlockedOfOtherUser,
         _ => FileUse::Unlocked,
     })
@@ -47,11 +48,20 @@ pub(super) fn release_lease(file: &File) -> io::Result<bool> {
     Ok(is_broken)
 }
 
-fn has_sqlite_lock(file: &File) -> io::Result<bool> {
+/// Returns whether a SQLite connection holds the lock under which it writes to `file`.
+pub(super) fn has_exclusive_lock(file: &File) -> io::Result<bool> {
+    has_conflict(file, libc::F_RDLCK, SQLITE_SHARED_BYTES)
+}
+
+fn has_conflict(
+    file: &File,
+    lock_type: libc::c_int,
+    bytes: Range<libc::off_t>,
+) -> io::Result<bool> {
     // SAFETY: `flock` consists of integers.
     let mut lock: libc::flock = unsafe { std::mem::zeroed() };
     (lock.l_type, lock.l_start, lock.l_len) =
-        (libc::F_WRLCK as _, SQLITE_LOCK_START, SQLITE_LOCK_LENGTH);
+        (lock_type as _, bytes.start, bytes.end - bytes.start);
     // SAFETY: the descriptor is open, and the command takes a pointer to a `flock`.
     match unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_GETLK, &raw mut lock) } {
         -1 => Err(io::Error::last_os_error()),

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::fs;
 use std::io::{ErrorKind, Read};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -11,12 +11,14 @@ use pagegate_protocol::MAX_FILE_SIZE;
 use rusqlite::{Connection, OpenFlags};
 
 use super::descriptor_table::run_with_private_descriptors;
+use super::file_lease::has_exclusive_lock;
 use super::integrity::{find_damage, is_corruption};
 use super::{RECOVERY_SUFFIXES, append_suffix};
 use crate::Error;
 use pagegate_vfs::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};
 
 const MIN_PAGE_SIZE: usize = 512;
+const WAL_FORMAT_VERSION: u8 = 2;
 /// With `writable_schema`, a schema that needs the application's functions is no error here.
 const RECOVERY_SQL: &str =
     "PRAGMA writable_schema = ON; PRAGMA synchronous = OFF; PRAGMA journal_mode = DELETE";
@@ -42,7 +44,7 @@ pub(super) fn read_database(path: &Path, scratch_directory: &Path) -> Result<Vec
         std::thread::sleep(TIMESTAMP_RESOLUTION);
     }
     let result = match versions {
-        [_, None, None] => read_file(&real_path),
+        [_, None, None] => check_no_writer(&real_path).and_then(|()| read_file(&real_path)),
         [None, Some(_), _] => Err(Error::from_file_reason(path, "it is empty, but has a WAL")),
         _ => recover_copy(&real_path, scratch_directory),
     };
@@ -77,6 +79,25 @@ fn read_versions(path: &Path) -> Result<[Version; 3], Error> {
     };
     let [wal, journal] = RECOVERY_SUFFIXES.map(read_version);
     Ok([read_version("")?, wal?, journal?])
+}
+
+/// Refuses a file that may hold the uncommitted pages of a transaction without a journal file. A
+/// transaction that writes later changes the file's version. One in WAL mode writes only to its WAL.
+fn check_no_writer(path: &Path) -> Result<(), Error> {
+    let find_writer = || {
+        let (file, mut version) = (fs::File::open(path)?, [0]);
+        file.read_at(&mut version, FORMAT_VERSION_RANGE.start as u64)?;
+        // No writer can hold a lock on a file system that has none.
+        Ok(version != [WAL_FORMAT_VERSION] && has_exclusive_lock(&file).unwrap_or(false))
+    };
+    // SAFETY: it closes the only descriptor that it uses.
+    let result = unsafe { run_with_private_descriptors(find_writer) };
+    if result.flatten().map_err(Error::wrap_io("read", path))? {
+        let reason = "a connection has locked it exclusively, and may have written uncommitted \
+                      pages; end its transaction, or close it";
+        return Err(Error::from_file_reason(path, reason));
+    }
+    Ok(())
 }
 
 fn read_file(path: &Path) -> Result<Vec<u8>, Error> {
@@ -167,7 +188,7 @@ fn normalize_image(image: &mut Vec<u8>) -> Result<(), String> {
     if page_size < MIN_PAGE_SIZE || !page_size.is_power_of_two() {
         return Err(format!("its header has the invalid page size {page_size}"));
     }
-    if image[FORMAT_VERSION_RANGE].iter().any(|version| *version > 2) {
+    if image[FORMAT_VERSION_RANGE].iter().any(|version| *version > WAL_FORMAT_VERSION) {
         return Err("its file format version is above 2".into());
     }
     let expected_length = if header.has_valid_size() {

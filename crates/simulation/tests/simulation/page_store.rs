@@ -234,6 +234,16 @@ fn an_interrupted_import_is_stored_once_outside_the_catalog_until_a_delete() {
     simulation.check_recovery();
 }
 
+/// Known issue: only an open or a delete of its name ends an interrupted import.
+#[test]
+#[should_panic(expected = "the import keeps its space")]
+fn an_interrupted_import_frees_its_space_by_itself() {
+    let (mut simulation, _) = start_cluster_with(Profile::default(), 0);
+    interrupt_import(&mut simulation);
+    simulation.run_for(10 * BACKGROUND_TIME);
+    assert_eq!(count_file_bytes(&simulation, A, "tail-"), 0, "the import keeps its space");
+}
+
 #[test]
 fn an_import_that_does_not_fit_is_refused_and_leaves_space_for_commits_and_its_delete() {
     let mut profile = Profile { database_count: 2, ..Profile::default() };
