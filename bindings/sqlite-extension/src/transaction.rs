@@ -34,6 +34,10 @@ const KEPT_ROW_VERSION_NUMBER: c_int = 3_042_000;
 /// The oldest version known to end a statement at `SQLITE_BUSY` from a lock, and not to suspend it.
 const NO_SUSPENSION_VERSION_NUMBER: c_int = 3_055_000;
 
+/// The instructions that a statement runs until it finds a changed schema of `main`: `Init` and
+/// `Transaction`. A later step that returns runs at least three more.
+const SCHEMA_CHECK_STEP_COUNT: c_int = 2;
+
 /// The connection's state when it took the RESERVED lock.
 pub struct WriteTransaction {
     total_change_count: i64,
@@ -355,11 +359,22 @@ impl WriteTransaction {
 
     /// Returns the write that runs the others, if it is in its first step.
     ///
-    /// Unless `SQLITE_BUSY` can suspend one, a running write that has returned no row is in that step.
+    /// The counters show that for the statement that took the lock and was compiled again. Any other
+    /// running write is in that step if it has returned no row, unless `SQLITE_BUSY` can suspend it.
     /// Choosing a nested write is safe: it ends first, and a rollback then counts as hidden.
     unsafe fn find_outer_write(&self, connection: *mut sqlite3) -> Option<StatementState> {
         // SAFETY: the module's contract.
         unsafe {
+            if let Committer::Statement(state) = self.committer {
+                let recompiled_state = StatementState {
+                    step_count: state.step_count.wrapping_add(SCHEMA_CHECK_STEP_COUNT),
+                    reprepare_count: state.reprepare_count.wrapping_add(1),
+                    ..state
+                };
+                if recompiled_state.is_in_same_step(connection) {
+                    return Some(recompiled_state);
+                }
+            }
             if self.could_suspend_write || can_suspend_write(connection) {
                 return None;
             }

@@ -323,7 +323,9 @@ def open_virtual_tables(cluster: Cluster, name: str) -> sqlite3.Connection:
     return db
 
 
-@pytest.mark.parametrize("lock_cause", ["recompilation", "failed compilation"])
+@pytest.mark.parametrize(
+    "lock_cause", ["recompilation", "recompilation with an attached file", "failed compilation"]
+)
 @pytest.mark.parametrize(
     "sql",
     [
@@ -338,6 +340,8 @@ def test_reported_failure_of_a_nested_write_under_a_kept_lock_stops_nothing(
     cluster: Cluster, name: str, lock_cause: str, sql: str
 ) -> None:
     db = open_virtual_tables(cluster, name)
+    if "attached" in lock_cause:
+        db.execute("ATTACH 'catalog.db' AS catalog")
     db.execute(sql, [3, 4]).fetchall()
     db.execute("DELETE FROM audit")
     db.execute("DROP TABLE audit")
@@ -381,13 +385,19 @@ def test_refused_journal_mode_under_a_kept_lock_stops_nothing(cluster: Cluster, 
     assert get_error_name(other, TICKET) is None
 
 
+def attach_catalog(cluster: Cluster, name: str) -> tuple[RawConnection, sqlite3.Connection]:
+    """Returns a connection that has attached a local file, and another connection to that file."""
+    db, catalog = RawConnection(cluster.build_uri(name)), connect("catalog.db")
+    catalog.execute("CREATE TABLE item AS SELECT 9 AS v")
+    assert db.execute("ATTACH 'file:catalog.db?mode=ro' AS catalog; SELECT * FROM item") == 0
+    return db, catalog
+
+
 def test_journal_mode_behind_a_suspended_statement_hides_no_rollback(
     cluster: Cluster, name: str
 ) -> None:
-    other, catalog = open_database(cluster, name), connect("catalog.db")
-    catalog.execute("CREATE TABLE item AS SELECT 9 AS v")
-    db = RawConnection(cluster.build_uri(name))
-    assert db.execute("ATTACH 'file:catalog.db?mode=ro' AS catalog; SELECT * FROM item") == 0
+    other = open_database(cluster, name)
+    db, catalog = attach_catalog(cluster, name)
     catalog.execute("BEGIN EXCLUSIVE")
     statement = db.start_statement("INSERT INTO t (id) SELECT v FROM item", sqlite3.SQLITE_BUSY)
     catalog.execute("COMMIT")
@@ -396,6 +406,23 @@ def test_journal_mode_behind_a_suspended_statement_hides_no_rollback(
     error_name = get_error_name(other, "SELECT pagegate_wait(pagegate_ticket())")
     rows = cluster.recover_rows(name, "SELECT name FROM sqlite_schema WHERE name = 'u'")
     assert (error_name, rows) in [(STOPPED, []), (None, ["u"])]
+
+
+def test_write_behind_a_recompiled_and_suspended_statement(cluster: Cluster, name: str) -> None:
+    other = open_database(cluster, name)
+    db, catalog = attach_catalog(cluster, name)
+    statement = db.start_statement("DELETE FROM t WHERE id IN catalog.item", sqlite3.SQLITE_DONE)
+    assert db.execute("CREATE TABLE u (v)") == 0
+    cursor = db.start_statement("SELECT * FROM t", sqlite3.SQLITE_ROW)
+    catalog.execute("BEGIN EXCLUSIVE")
+    assert db.api.sqlite3_step(statement) == sqlite3.SQLITE_BUSY
+    catalog.execute("COMMIT")
+    assert db.execute("CREATE TABLE w (v)") == 0
+    for handle in [statement, cursor]:
+        db.api.sqlite3_reset(handle)
+    error_name = get_error_name(other, "SELECT pagegate_wait(pagegate_ticket())")
+    rows = cluster.recover_rows(name, "SELECT name FROM sqlite_schema WHERE name = 'w'")
+    assert (error_name, rows) in [(STOPPED, []), (None, ["w"])]
 
 
 def test_release_that_rolled_back_cannot_be_repeated_into_a_ticket(
