@@ -12,6 +12,6 @@
 
 **Tests.** `tests/test_failed_reads.py`, and `test_connection_continues_after_the_size_limit`. The FTS5 reproduction did not expect a failed connection. A copy that then reopens and retries still showed the bug on `f4ccd7a`, and passes.
 
-**Regression.** The model tester of the `clients2` report (find 7) showed that `domain.` counted as the schema name, so a failed read in such a query was permanent. The name now has to follow white space or be quoted, as it does after `FROM`, `INTO` or `UPDATE`. The test is `test_reported_read_error_can_be_retried`.
+**Regression.** The model tester of the `clients2` report (find 7) showed that `domain.` counted as the schema name, so a failed read in such a query was permanent. The name now has to follow white space or be quoted, as it does after `FROM`, `INTO` or `UPDATE`. The test is `test_reported_read_error_can_be_retried`. A model review then found that a failed read in `VACUUM` stopped the generation, although `VACUUM` reports the errors of its nested statements. It now fails only its connection (`test_failed_read_in_vacuum_fails_only_its_connection`).
 
 **Wrong guesses.** Failing only the connection leaves the ticket of another. "One running statement reports its error" is false while SQLite compiles: R*Tree's query of `sqlite_stat1` is then the only one. Failing the connection after every failed read was rejected, since a pool's `SELECT 1` does not notice such a connection.

@@ -222,7 +222,11 @@ impl Binding {
             if !is_recoverable && !matches!(error, Error::Stopped(_)) {
                 self.failure = Some(sql_error.clone());
             }
-            if self.write_transaction.is_some() && has_several_running_statements(connection) {
+            // VACUUM runs beside no statement but its own, and reports each of their errors.
+            if self.write_transaction.is_some()
+                && has_several_running_statements(connection)
+                && !has_running_keyword(connection, &["VACUUM"])
+            {
                 self.generation.record_discarded_result();
             }
         }

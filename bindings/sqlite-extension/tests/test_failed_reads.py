@@ -72,6 +72,15 @@ def test_failed_read_of_a_nested_query_fails_its_connection(cluster: Cluster, na
     assert get_error_name(other, TICKET) is None
 
 
+def test_failed_read_in_vacuum_fails_only_its_connection(cluster: Cluster, name: str) -> None:
+    db, other = open_evicted_database(cluster, name)
+    with cluster.inject_fault("stall"):
+        assert get_error_name(db, "VACUUM") in ["SQLITE_IOERR", READ_ERROR]
+    assert get_error_name(db, TICKET) == READ_ERROR
+    assert get_error_name(other, TICKET) is None
+    assert cluster.recover_rows(name, "SELECT count(*) FROM replay") == ["2000"]
+
+
 def test_failed_read_while_a_virtual_table_connects_fails_its_connection(
     cluster: Cluster, name: str
 ) -> None:
