@@ -3,6 +3,8 @@
 Each file records one decision or investigation, with its options, figures and failures. A file describes the code of its time;
 the [manual](../README.md) describes the current product.
 
+## Decisions
+
 - [The cost of acknowledgements on a host](acknowledgements.md)
 - [Background disk work and the WAL's fsync](background-io.md)
 - [Bad input, damaged disks and full disks](bad-input.md)
@@ -68,3 +70,124 @@ the [manual](../README.md) describes the current product.
 - [The WAL of format 2](wal.md)
 - [Bytes on the wire](wire-bytes.md)
 - [Other workload shapes](workload-shapes.md)
+
+## Bugs
+
+- [A killed import leaves its scratch copy](bug-abandoned-import-copy.md)
+- [`add-node` wrote wrong and incomplete configuration files](bug-add-node-files.md)
+- [A backup omits a database on a file system that ignores case](bug-backup-merges-names.md)
+- [One unavailable shard stops the whole backup](bug-backup-with-unavailable-shard.md)
+- [A stored blob passed for a WAL frame header](bug-blob-as-wal-header.md)
+- [A stalled log reader stopped tickets and the controller](bug-blocked-log.md)
+- [Cancelled calls keep cold rooms cold](bug-cancelled-fetch.md)
+- [A VACUUM let the chaos checker excuse a commit that was missing from a burst](bug-chaos-burst-after-vacuum.md)
+- [The chaos clients accepted more errors than the cases that justified them](bug-chaos-clients-accept-too-much.md)
+- [The chaos run destroyed the only node that a starting host knew](bug-chaos-obsolete-seeds.md)
+- [The chunks of a large commit exceed the bound on memory (open)](bug-chunks-in-memory.md)
+- [One stall collapses a host that confirms its ownership](bug-confirmation-collapse.md)
+- [The controller never replaced or removed a node](bug-controller-makes-no-progress.md)
+- [Copies between nodes timed out and started again for ever](bug-copies-start-again.md)
+- [A damaged inode ended the node at every start](bug-damaged-inodes.md)
+- [The benchmark's deploy test lost its warm-up](bug-deploy-test-warmup.md)
+- [Checkpoints failed with a low limit of descriptors](bug-descriptor-limit.md)
+- [A drain omits a database that lost a commit](bug-drain-omits-loss.md)
+- [An encrypted database was stored unreadable](bug-encrypted-header.md)
+- [An export damages, or is hidden from, a program that has its target open](bug-export-target-in-use.md)
+- [An export widens the access to a file with an ACL](bug-export-widens-access.md)
+- [A `CHECK` constraint could fence any database](bug-extension-check-constraint.md)
+- [Concurrent opens timed out one after another](bug-extension-concurrent-opens.md)
+- [Exit handlers panicked, and host threads took the program's signals](bug-extension-exit-and-signals.md)
+- [The extension trusted SQLite to report a failed read](bug-extension-failed-reads.md)
+- [`PRAGMA incremental_vacuum` beside a reader stopped the generation](bug-extension-incremental-vacuum.md)
+- [A write behind a kept lock got a ticket after its rollback](bug-extension-kept-lock.md)
+- [The application's `like` was ignored](bug-extension-like-override.md)
+- [An open failed, or got the wrong page size, during a commit](bug-extension-open-during-commit.md)
+- [A reported constraint error under a kept lock stopped the generation](bug-extension-recompiled-write.md)
+- [A refused backup stored a malformed database](bug-extension-refused-backup.md)
+- [A repeated `RELEASE` succeeded without its rows](bug-extension-repeated-release.md)
+- [A replaced link to `cluster.toml` started a second host](bug-extension-replaced-link.md)
+- [`sqlite3_serialize` returned zeros for a page](bug-extension-serialize.md)
+- [A stopped connection served stale reads beside a cursor](bug-extension-stale-cursor.md)
+- [A failed call left state in its connection](bug-failed-call-state.md)
+- [A failing write of the root left two catalogs each second](bug-failed-root-write.md)
+- [Forked workers own one database at once](bug-forked-workers-share-nonces.md)
+- [The trading game let anybody act as a player, and refused ordinary names](bug-game-input.md)
+- [The trading game hid a paused host and lost nodes, and its launcher did not stop](bug-game-processes.md)
+- [A tap in the trading game bought another offer](bug-game-wrong-offer.md)
+- [A node admitted more handshakes than it could compute, and queued few connections](bug-handshake-storm.md)
+- [A hung cache disk blocked calls and `drain`](bug-hung-cache-disk.md)
+- [An idle host missed `set-address`](bug-idle-host-misses-moves.md)
+- [SQLite ignored a failed page read](bug-ignored-page-miss.md)
+- [An import refuses intact backups, and accepts a corrupt one](bug-import-check.md)
+- [An import takes in uncommitted pages](bug-import-of-uncommitted-pages.md)
+- [An import releases the application's lock on its source, and leaks descriptors](bug-import-releases-locks.md)
+- [Deletes freed nothing once the inodes were used up](bug-inode-deadlock.md)
+- [A crash during the conversion from format 1 leaked its batch](bug-interrupted-conversion.md)
+- [An interrupted import keeps its space](bug-interrupted-import-keeps-space.md)
+- [A large backup cannot be restored with the settings that wrote it](bug-large-backup-refused.md)
+- [A barrier is `Lost` although some of its calls survived (open)](bug-lost-barrier.md)
+- [A lost write of the cache disk becomes a durable lost update](bug-lost-cache-write.md)
+- [Missing mounts formed an empty shard, and restored disks stayed lost](bug-missing-mounts.md)
+- [Synchronous bodies on a cold room never stopped the generation](bug-node-cold-synchronous-body.md)
+- [A Node.js drain left an open running, and forgot a later loss](bug-node-drain.md)
+- [The Node.js event loop waited for the store](bug-node-event-loop-waits.md)
+- [A body's error counted as handled when it was lost, and as lost when it was handled](bug-node-handled-errors.md)
+- [`openOrCreate` ignored an epoch](bug-node-ignored-options.md)
+- [A lone surrogate was replaced, so two names opened one database](bug-node-lone-surrogate.md)
+- [A gate sent the messages of a body that was rolled back](bug-node-message-origins.md)
+- [A message was attributed to the wrong body or savepoint](bug-node-message-positions.md)
+- [A synchronous body committed without its helper's write](bug-node-pending-promise.md)
+- [A node's readiness followed another's failure, and an alert missed a partition](bug-node-probes.md)
+- [The graph of a body's promises misjudged errors, and retained results](bug-node-promise-graph.md)
+- [Node.js queues had no bound for the host, and did not yield](bug-node-queues.md)
+- [A Node.js savepoint that threw kept its write](bug-node-savepoint-level.md)
+- [On Node.js 20, a stack overflow ended the process](bug-node-stack-overflow.md)
+- [A cached Node.js statement read a view that its body had replaced](bug-node-stale-view.md)
+- [A call survived behind one that a stop had rejected (an error of the checker)](bug-node-stop-replaces-timeout.md)
+- [In a terminated worker, `confirmOwnership()` always succeeded](bug-node-terminated-worker.md)
+- [Two instances of the Node.js package wrote to each other's databases](bug-node-two-instances.md)
+- [A statement after a move or a timeout ended the process](bug-node-unawaited-statement.md)
+- [Tickets and gates passed a call whose failure nothing handled](bug-node-unhandled-calls.md)
+- [After a `vm` timeout, each batch got the result of the one before it](bug-node-vm-timeout-in-package.md)
+- [`process.exit()` did not warn of a worker's commits](bug-node-worker-exit.md)
+- [A process that starts with an old file never reaches a moved node (open)](bug-old-file-overrides-address.md)
+- [No script ran the suites on the oldest SQLite](bug-oldest-sqlite-untested.md)
+- [An open outlasts `open_timeout` behind the host's own close](bug-open-behind-close.md)
+- [One node that its peers could not copy from blocked opens and exports](bug-open-beside-isolated-node.md)
+- [Three mismatches with the contract of `openraft`](bug-openraft-contract.md)
+- [Orphaned files kept a recovery from finishing](bug-orphans-fill-the-disk.md)
+- [A ticket's outcome expired too early](bug-outcome-expires-early.md)
+- [A paced merge stopped the checkpoints, and so all tickets](bug-paced-merge-stops-checkpoints.md)
+- [Node.js `pragmas` turned connection sharing off](bug-pragma-list-ends-sharing.md)
+- [Prefetches saturated the link after a pause, outlasted their timeout, and returned without pages](bug-prefetch-collapse.md)
+- [An open discards its prefetched copy](bug-prefetched-copy-discarded.md)
+- [A queued barrier succeeded over a failed write](bug-queued-barrier.md)
+- [A rejected import is wrong, or fences the owner](bug-rejected-import.md)
+- [An open that fails as "not applied" creates the database or raises its epoch](bug-rejected-open.md)
+- [Three tests were relaxed without a record](bug-relaxed-test-limits.md)
+- [The replacement of one dead node filled the other disks](bug-repair-fills-disks.md)
+- [Hooks were replaced without an error](bug-replaced-hooks.md)
+- [A reset or a sole voter started a second history of maps](bug-reset-forks-the-map.md)
+- [An `execute` was durable with only some of its writes](bug-rollback-behind-open-write.md)
+- [A valid database could not be opened again](bug-schema-before-setup.md)
+- [The scrub exceeded its rate on a large database](bug-scrub-rate.md)
+- [Short send queues dropped a database's window, and had no bound on their sum](bug-send-queue-limits.md)
+- [The shell differed from `sqlite3` in unlisted ways](bug-shell-differences.md)
+- [The shell failed at random if its input ended in a transaction](bug-shell-exit-in-transaction.md)
+- [The shell printed the rows of a failed transaction](bug-shell-failed-release.md)
+- [Compaction declared a database damaged after it shrank and grew](bug-shrink-and-regrow.md)
+- [With the first name server down, no connection succeeded](bug-slow-resolver.md)
+- [Databases of just over 1 MiB were fetched again without end](bug-small-databases-refetched.md)
+- [A build with `SQLITE_DEBUG` failed an assertion](bug-sqlite-debug-journal.md)
+- [A renewed certificate is reported with its old expiry, and a stalled log blocks handshakes](bug-stale-certificate-expiry.md)
+- [A call began with a stale schema or virtual table](bug-stale-schema.md)
+- [One failed read left a node with a disk error for ever](bug-sticky-read-error.md)
+- [`status` and `declare-intact` reported success while databases were unavailable](bug-success-while-unavailable.md)
+- [After one limit on threads, a host never connected again](bug-thread-limit.md)
+- [Generations stop while they wait in the host's own queues](bug-timeouts-in-own-queues.md)
+- [Logs from before an accepted loss were mixed with the history after it](bug-two-histories.md)
+- [With a slow cache disk, fetched pages were outside every memory limit](bug-unbounded-read-ahead.md)
+- [Damage to one copy of a root or of the catalog was not counted](bug-uncounted-damage.md)
+- [Pages that `ROLLBACK TO` undid counted towards a commit's size](bug-undone-pages.md)
+- [Unused WAL segments blocked a recovery, and exceeded their bound](bug-unused-wal-segments.md)
+- [A write after a handled rollback said only "constraint failed"](bug-write-after-rollback-message.md)
