@@ -24,3 +24,17 @@ A first version lost the position of a returned promise, because V8 calls no hoo
   delay. To let the others pass would break the gate's order.
 
 Two expected failures in `message-origins.test.ts` show both.
+
+## Still open: SQL savepoints and callbacks
+
+**Found by** the model tester of the `host4` report, finds 1 and 2. No fix has been tried yet. The gate stays open in each case.
+
+| Find | How it showed | Cause |
+|---|---|---|
+| 1 | A body awaited statements that a driver submitted from `setImmediate`, and the message of an undone row left. With only the `ROLLBACK TO` deferred, the true message after it was skipped. The fix above caused both; `f4ccd7a` withdraws nothing, so it has only the first. | `resumeBranch` adds the alternative position only if `source.isResolved`. A promise that code without a scope resolves keeps the position of its creation, which then counts as certain. |
+| 1 | An application's savepoint named `pagegate_*` withdrew nothing. | The fix above identifies the package's own savepoints by that prefix. |
+| 2 | A function that a timer started ran `SAVEPOINT`, `INSERT`, `gate.send` and `ROLLBACK TO`, and the message left, as on `f4ccd7a`. | A callback has only the origin of its creation. Its statements do not move it. |
+
+**Tests.** Four expected failures in `message-origins.test.ts`: `ROLLBACK TO withdraws a message after a deferred SAVEPOINT`, `a message after a deferred ROLLBACK TO is sent`,
+`ROLLBACK TO withdraws a message of a savepoint named pagegate_a` and `ROLLBACK TO in a callback withdraws that callback's message`.
+`savepoint() withdraws only its own messages if it or its statement is deferred` checks the safe form.

@@ -140,6 +140,23 @@ test("expected failure: a savepoint's error behind an expired timeout rolls back
   assertKnownIssue(await readLog(db), [], [1]);
 });
 
+test("expected failure: a wrapped error in Promise.allSettled of a generator rolls back", async () => {
+  function* startStatements(tx: Transaction): Generator<Promise<unknown>> {
+    yield (async () => await tx.run(INSERT, 1))();
+    yield translateError(tx);
+  }
+  const db = await createDatabase();
+  const arrayCall = db.transaction(async (tx) => {
+    await Promise.allSettled([...startStatements(tx)]);
+  });
+  await assert.rejects(arrayCall, /refused|CHECK/);
+  const generatorCall = db.transaction(async (tx) => {
+    await Promise.allSettled(startStatements(tx));
+  });
+  await generatorCall.catch(ignoreError);
+  assertKnownIssue(await readLog(db), [], [1]);
+});
+
 testBothPaths("a body does not retain the results of its statements", async (db) => {
   setFlagsFromString("--expose-gc");
   const collectGarbage = runInNewContext("gc") as () => void;

@@ -332,3 +332,90 @@ test("expected failure: a loop that consumes a rolled-back body's event sends no
   await db.ticket();
   assertKnownIssue(socket.messages, [], ["saved"]);
 });
+
+/** Calls `action` from a `setImmediate` callback, and settles with its result. */
+function runDeferred(action: () => Promise<unknown>): Promise<unknown> {
+  return new Promise((resolve, reject) => setImmediate(() => void action().then(resolve, reject)));
+}
+
+/** Returns the messages that `body` sends. It must commit no row, and leave the gate open. */
+async function collectMessages(
+  body: (tx: Transaction, send: (text: string) => void) => Promise<unknown>,
+): Promise<string[]> {
+  const db = await createDatabase();
+  const { socket, gate } = createGate(db);
+  await db.transaction(async (tx) => await body(tx, (text) => gate.send(text)));
+  gate.send("end");
+  await waitUntil(() => gate.isClosed || socket.messages.includes("end"));
+  assert.deepEqual([await readLog(db), socket.closeCode], [[], undefined]);
+  return socket.messages.slice(0, -1);
+}
+
+test("expected failure: ROLLBACK TO withdraws a message after a deferred SAVEPOINT", async () => {
+  const messages = await collectMessages(async (tx, send) => {
+    await runDeferred(() => tx.exec("SAVEPOINT a"));
+    await runDeferred(() => tx.run(INSERT, 1));
+    send("saved");
+    await runDeferred(() => tx.exec("ROLLBACK TO a"));
+    send("refused");
+  });
+  assertKnownIssue(messages, ["refused"], ["saved", "refused"]);
+});
+
+test("expected failure: a message after a deferred ROLLBACK TO is sent", async () => {
+  const messages = await collectMessages(async (tx, send) => {
+    await tx.exec("SAVEPOINT a");
+    await tx.run(INSERT, 1);
+    await runDeferred(() => tx.exec("ROLLBACK TO a"));
+    send("refused");
+  });
+  assertKnownIssue(messages, ["refused"], []);
+});
+
+test("expected failure: ROLLBACK TO in a callback withdraws that callback's message", async () => {
+  const messages = await collectMessages((tx, send) =>
+    runDeferred(async () => {
+      await tx.exec("SAVEPOINT a");
+      await tx.run(INSERT, 1);
+      send("saved");
+      await tx.exec("ROLLBACK TO a");
+    }),
+  );
+  assertKnownIssue(messages, [], ["saved"]);
+});
+
+test("expected failure: ROLLBACK TO withdraws a message of a savepoint named pagegate_a", async () => {
+  const messages = await collectMessages(async (tx, send) => {
+    await tx.exec("SAVEPOINT pagegate_a");
+    await tx.run(INSERT, 1);
+    send("saved");
+    await tx.exec("ROLLBACK TO pagegate_a");
+  });
+  assertKnownIssue(messages, [], ["saved"]);
+});
+
+test("savepoint() withdraws only its own messages if it or its statement is deferred", async () => {
+  const runDirectly: typeof runDeferred = (action) => action();
+  for (const runSavepoint of [runDirectly, runDeferred]) {
+    for (const runStatement of [runDirectly, runDeferred]) {
+      const messages = await collectMessages(async (tx, send) => {
+        const insertAndThrow = async (inner: Transaction) => {
+          await runStatement(() => inner.run(INSERT, 1));
+          send("saved");
+          throw new Error("refused");
+        };
+        await runSavepoint(async () => {
+          try {
+            await tx.savepoint(insertAndThrow);
+          } catch {
+            send("refused");
+          }
+        });
+        send("after");
+      });
+      // A callback's message follows the body's direct messages, so the order varies by case.
+      const caseName = `${runSavepoint.name} ${runStatement.name}`;
+      assert.deepEqual(messages.sort(), ["after", "refused"], caseName);
+    }
+  }
+});
