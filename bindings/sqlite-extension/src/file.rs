@@ -467,10 +467,7 @@ impl MainFile for ConnectionFile {
         let binding = self.binding.as_ref()?;
         if name.eq_ignore_ascii_case(b"page_count") {
             binding.has_compiled_page_count.set(true);
-        } else if name.eq_ignore_ascii_case(b"journal_mode")
-            // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
-            && unsafe { has_running_write(*self.connection) }
-        {
+        } else if name.eq_ignore_ascii_case(b"journal_mode") {
             binding.write_transaction.as_ref()?.may_have_closed_journal.set(true);
         }
         None

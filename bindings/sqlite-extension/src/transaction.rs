@@ -44,8 +44,7 @@ pub struct WriteTransaction {
     committer: Committer,
     is_provisional: bool,
     could_suspend_write: bool,
-    /// Set by `PRAGMA journal_mode` beside a running write, after which a page can change unobserved.
-    /// Any other such pragma ends the transaction, or is inside an explicit one.
+    /// Set by `PRAGMA journal_mode`, after which a page can change unobserved.
     pub may_have_closed_journal: Cell<bool>,
 }
 

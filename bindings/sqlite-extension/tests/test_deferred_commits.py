@@ -372,6 +372,12 @@ def test_returned_row_of_a_recompiled_nested_write_hides_no_rollback(
     assert get_error_name(other, TICKET) == STOPPED
 
 
+@pytest.mark.xfail(
+    sqlite3.sqlite_version_info >= (3, 42),
+    reason="a page can change unobserved after the pragma",
+    raises=AssertionError,
+    strict=True,
+)
 def test_refused_journal_mode_under_a_kept_lock_stops_nothing(cluster: Cluster, name: str) -> None:
     db, other = open_virtual_tables(cluster, name), connect(cluster.build_uri(name), 0)
     db.execute("DELETE FROM audit")
@@ -383,6 +389,27 @@ def test_refused_journal_mode_under_a_kept_lock_stops_nothing(cluster: Cluster, 
     for cursor in cursors:
         cursor.close()
     assert get_error_name(other, TICKET) is None
+
+
+def test_open_journal_mode_cursor_hides_no_rollback(cluster: Cluster, name: str) -> None:
+    db, reader = open_virtual_tables(cluster, name), connect(cluster.build_uri(name), 0)
+    db.execute("DELETE FROM audit")
+    db.execute("DROP TABLE audit")
+    cursors = [it.execute("SELECT * FROM t") for it in [db, reader]]
+    # The cached statement takes the write lock and fails to recompile. The cursor keeps that lock.
+    assert get_error_name(db, "DELETE FROM audit") == "SQLITE_ERROR"
+    pragma_cursor = db.execute("PRAGMA journal_mode = MEMORY")
+    create_error_name = get_error_name(db, "CREATE TABLE u (v)")
+    # The pragma's reset commits, and the driver ignores the SQLITE_BUSY that the reader causes.
+    for cursor in [pragma_cursor, *cursors]:
+        cursor.close()
+    error_name = get_error_name(db, "SELECT pagegate_wait(pagegate_ticket())")
+    rows = cluster.recover_rows(name, "SELECT name FROM sqlite_schema WHERE name = 'u'")
+    assert (create_error_name, error_name, rows) in [
+        (None, STOPPED, []),
+        (None, None, ["u"]),
+        ("SQLITE_BUSY", None, []),
+    ]
 
 
 def attach_catalog(cluster: Cluster, name: str) -> tuple[RawConnection, sqlite3.Connection]:
@@ -423,6 +450,37 @@ def test_write_behind_a_recompiled_and_suspended_statement(cluster: Cluster, nam
     error_name = get_error_name(other, "SELECT pagegate_wait(pagegate_ticket())")
     rows = cluster.recover_rows(name, "SELECT name FROM sqlite_schema WHERE name = 'w'")
     assert (error_name, rows) in [(STOPPED, []), (None, ["w"])]
+
+
+@pytest.mark.xfail(
+    sqlite3.sqlite_version_info < (3, 55),
+    reason="the reset of a suspended statement undoes later writes without an unlock",
+    raises=AssertionError,
+    strict=True,
+)
+@pytest.mark.parametrize("is_explicit", [False, True])
+def test_reset_of_a_suspended_statement_hides_no_rollback(
+    cluster: Cluster, name: str, is_explicit: bool
+) -> None:
+    other = open_database(cluster, name)
+    db, catalog = attach_catalog(cluster, name)
+    if is_explicit:
+        assert db.execute("BEGIN") == 0
+    else:
+        cursor = db.start_statement(
+            "INSERT INTO t (id) VALUES (3) RETURNING id", sqlite3.SQLITE_ROW
+        )
+    catalog.execute("BEGIN EXCLUSIVE")
+    statement = db.start_statement("INSERT INTO t (id) SELECT v FROM item", sqlite3.SQLITE_BUSY)
+    assert db.execute("INSERT INTO t (id) VALUES (5)") == 0
+    db.api.sqlite3_reset(statement)
+    if is_explicit:
+        assert db.execute("COMMIT") == 0
+    else:
+        assert db.api.sqlite3_step(cursor) == sqlite3.SQLITE_DONE
+    error_name = get_error_name(other, "SELECT pagegate_wait(pagegate_ticket())")
+    rows = cluster.recover_rows(name, "SELECT id FROM t WHERE id = 5")
+    assert (error_name, rows) in [(STOPPED, []), (None, ["5"])]
 
 
 def test_release_that_rolled_back_cannot_be_repeated_into_a_ticket(
