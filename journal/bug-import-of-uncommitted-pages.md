@@ -7,6 +7,8 @@
 **Fix.** A spill needs SQLite's exclusive lock, so a source without a journal or a WAL is refused while a connection holds that lock. A later spill changes the modification time, which was already checked.
 A writer that died in such a transaction leaves no lock, and a file that SQLite itself takes for committed.
 
+**A variant.** The model tester of the `clients4` report (find 2) showed that an inactive journal, as `PERSIST` leaves one, skipped the check. It now counts as none.
+
 **Cost.** The source of an idle connection in `BEGIN EXCLUSIVE`, or with `locking_mode = EXCLUSIVE`, is refused too. The script of [another bug](bug-import-releases-locks.md) begins such a transaction within
 milliseconds of its import, and can now meet that refusal.
 

@@ -496,9 +496,12 @@ async fn source_with_a_wal_is_imported_if_its_schema_needs_an_overloaded_functio
 async fn source_with_uncommitted_pages_and_no_journal_is_refused() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;
-    for mode in ["MEMORY", "OFF"] {
+    for (mode, has_inactive_journal) in [("MEMORY", false), ("OFF", false), ("memory", true)] {
         let path = cluster.get_scratch_path(mode);
         let source = create_source(&path, &format!("PRAGMA journal_mode = {mode}"));
+        if has_inactive_journal {
+            fs::write(cluster.get_scratch_path(format!("{mode}-journal")), [0; 512]).unwrap();
+        }
         let spill = "PRAGMA cache_size = 10; BEGIN; UPDATE item SET payload = zeroblob(1000)";
         source.execute_batch(spill).unwrap();
         let error = host.import(&path, mode).await.unwrap_err();

@@ -44,6 +44,22 @@ async fn copies_leave_a_node_the_space_for_the_commits_of_its_shards() {
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn learner_whose_wal_holds_the_space_of_its_copies_starts_a_checkpoint() {
+    let disk = Tmpfs::mount(200);
+    let storage = toml::toml! { checkpoint_interval = "1h" reserved_disk_mib = 32 };
+    let mut cluster = TestCluster::start_with(|options| options.storage = Some(storage)).await;
+    let host = cluster.connect_host().await;
+    for index in 0..20 {
+        let database = host.open_or_create(&format!("archive/{index}")).await.unwrap();
+        let sql = "CREATE TABLE item AS SELECT randomblob(4000000)";
+        database.transaction(|tx| tx.execute_batch(sql)).durable().await.unwrap();
+        database.close().await.unwrap();
+    }
+    add_node_on(&mut cluster, &disk).await;
+    cluster.build_command(&["cluster", "remove-node", "--node", "0"]).expect_success().await;
+}
+
 /// An expected failure: up to 1.25 times the reserve, a node refuses only the chunks of large
 /// commits, but `status` counts it as acknowledging none.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -95,10 +95,8 @@ struct CacheDisk(TempDir);
 
 impl CacheDisk {
     fn create() -> Self {
-        Self(
-            TempDir::new_in(Path::new(env!("CARGO_TARGET_TMPDIR")).canonicalize().unwrap())
-                .unwrap(),
-        )
+        // The checkout may be in tmpfs, whose reads the host takes never to wait.
+        Self(TempDir::new_in(Path::new("/var/tmp").canonicalize().unwrap()).unwrap())
     }
 
     fn set_fault(&self, fault: Option<DiskFault>) {
@@ -163,6 +161,25 @@ async fn check_calls_and_drain(fault: DiskFault) {
 #[tokio::test]
 async fn hung_cache_disk_blocks_no_call_and_no_drain() {
     check_calls_and_drain(DiskFault::Hang).await;
+}
+
+/// An expected failure: a read that times out counts as damage to every extent.
+#[tokio::test]
+#[should_panic(expected = "intact local pages were fetched again")]
+async fn one_slow_read_discards_no_other_local_page() {
+    let _guard = begin_test().await;
+    let (cluster, disk) = (TestCluster::start().await, CacheDisk::create());
+    let host = disk.connect_host(&cluster).await;
+    let db = create_room(&host).await;
+    sum_versions(&db).await;
+    disk.set_fault(Some(DiskFault::Hang));
+    let sql = "SELECT payload FROM item WHERE rowid IN (1000, 3000, 5000)";
+    let call = db.transaction(|tx| tx.prepare(sql)?.query_map([], |_| Ok(())).map(Iterator::count));
+    await_with_timeout("a read", call.durable()).await.unwrap();
+    disk.set_fault(None);
+    sum_versions(&db).await;
+    let fetched_count = host.get_statistics().fetched_page_count;
+    assert!(fetched_count < 1000, "intact local pages were fetched again");
 }
 
 #[tokio::test]

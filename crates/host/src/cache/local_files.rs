@@ -367,6 +367,21 @@ mod tests {
         assert!(!pages.read(0, &mut page));
     }
 
+    /// An expected failure: a failed write stays at the head of a queue that several files share.
+    #[test]
+    #[should_panic(expected = "a write that would succeed is refused")]
+    fn failed_write_blocks_no_other_file() {
+        let read_only = tempfile::NamedTempFile::new().unwrap();
+        let writable = (1..FILE_COUNT).map(|_| tempfile::tempfile().unwrap());
+        let files = [File::open(read_only.path()).unwrap()].into_iter().chain(writable);
+        let disk = Disk::new(files.collect(), false).unwrap();
+        let write_page = |index| disk.write_pages((index, 0), &[[1; PAGE_SIZE]], Duration::ZERO);
+        write_page(0).unwrap();
+        disk.get_idle_files();
+        let is_accepted = (1..FILE_COUNT).all(|index| write_page(index).is_ok());
+        assert!(is_accepted, "a write that would succeed is refused");
+    }
+
     #[test]
     fn no_space_is_promised_for_a_period_after_a_failed_write() {
         let mut files = LocalFiles::create(Some(&std::env::temp_dir()), 1 << 20).unwrap();

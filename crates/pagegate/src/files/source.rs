@@ -46,6 +46,9 @@ pub(super) fn read_database(path: &Path, scratch_directory: &Path) -> Result<Vec
     let result = match versions {
         [_, None, None] => check_no_writer(&real_path).and_then(|()| read_file(&real_path)),
         [None, Some(_), _] => Err(Error::from_file_reason(path, "it is empty, but has a WAL")),
+        [_, None, Some(_)] if !has_journal_header(&real_path) => {
+            check_no_writer(&real_path).and_then(|()| recover_copy(&real_path, scratch_directory))
+        }
         _ => recover_copy(&real_path, scratch_directory),
     };
     if read_versions(&real_path)? != versions {
@@ -98,6 +101,14 @@ fn check_no_writer(path: &Path) -> Result<(), Error> {
         return Err(Error::from_file_reason(path, reason));
     }
     Ok(())
+}
+
+/// Returns false for a journal that SQLite ignores, such as one that `journal_mode = PERSIST` has left.
+/// SQLite locks no journal, so any thread may open it.
+fn has_journal_header(path: &Path) -> bool {
+    let mut first_byte = [0];
+    let journal = fs::File::open(append_suffix(path, "-journal"));
+    journal.and_then(|file| file.read_exact_at(&mut first_byte, 0)).is_ok() && first_byte != [0]
 }
 
 fn read_file(path: &Path) -> Result<Vec<u8>, Error> {

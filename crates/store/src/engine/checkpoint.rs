@@ -192,7 +192,8 @@ impl Checkpointer {
         // Nodes that hold the same shards see the same bytes. The nonce keeps them out of step.
         let bytes = options.checkpoint_wal_bytes;
         let threshold = bytes - self.nonce.rotate_left(self.completed_count as u32) % (bytes / 4);
-        let is_pressed = outbox.is_storage_full || is_space_scarce(outbox, options);
+        let is_pressed =
+            outbox.is_storage_full || outbox.needs_disk_space || is_space_scarce(outbox, options);
         let interval = if is_pressed { RETRY_INTERVAL } else { options.checkpoint_interval };
         let has_work = outbox.next_lsn > self.durable.lsn
             || !self.requested_logs.is_empty()
