@@ -79,6 +79,7 @@ the [manual](../README.md) describes the current product.
 - [One unavailable shard stops the whole backup](bug-backup-with-unavailable-shard.md)
 - [A stored blob passed for a WAL frame header](bug-blob-as-wal-header.md)
 - [A stalled log reader stopped tickets and the controller](bug-blocked-log.md)
+- [A full or slow cache disk costs intact local pages](bug-cache-disk-regressions.md)
 - [Cancelled calls keep cold rooms cold](bug-cancelled-fetch.md)
 - [A VACUUM let the chaos checker excuse a commit that was missing from a burst](bug-chaos-burst-after-vacuum.md)
 - [The chaos clients accepted more errors than the cases that justified them](bug-chaos-clients-accept-too-much.md)
@@ -99,6 +100,7 @@ the [manual](../README.md) describes the current product.
 - [Exit handlers panicked, and host threads took the program's signals](bug-extension-exit-and-signals.md)
 - [The extension trusted SQLite to report a failed read](bug-extension-failed-reads.md)
 - [`PRAGMA incremental_vacuum` beside a reader stopped the generation](bug-extension-incremental-vacuum.md)
+- [A schema change behind an open `PRAGMA journal_mode` was lost with a durable ticket](bug-extension-journal-mode-cursor.md)
 - [A write behind a kept lock got a ticket after its rollback](bug-extension-kept-lock.md)
 - [The application's `like` was ignored](bug-extension-like-override.md)
 - [An open failed, or got the wrong page size, during a commit](bug-extension-open-during-commit.md)
@@ -108,6 +110,7 @@ the [manual](../README.md) describes the current product.
 - [A replaced link to `cluster.toml` started a second host](bug-extension-replaced-link.md)
 - [`sqlite3_serialize` returned zeros for a page](bug-extension-serialize.md)
 - [A stopped connection served stale reads beside a cursor](bug-extension-stale-cursor.md)
+- [The reset of a suspended statement undoes later writes, and their ticket resolves (open)](bug-extension-statement-rollback.md)
 - [A failed call left state in its connection](bug-failed-call-state.md)
 - [A failing write of the root left two catalogs each second](bug-failed-root-write.md)
 - [Forked workers own one database at once](bug-forked-workers-share-nonces.md)
@@ -160,6 +163,7 @@ the [manual](../README.md) describes the current product.
 - [A paced merge stopped the checkpoints, and so all tickets](bug-paced-merge-stops-checkpoints.md)
 - [Node.js `pragmas` turned connection sharing off](bug-pragma-list-ends-sharing.md)
 - [Prefetches saturated the link after a pause, outlasted their timeout, and returned without pages](bug-prefetch-collapse.md)
+- [A prefetch takes its host's pause for a node's silence](bug-prefetch-counts-own-pause.md)
 - [An open discards its prefetched copy](bug-prefetched-copy-discarded.md)
 - [A queued barrier succeeded over a failed write](bug-queued-barrier.md)
 - [A rejected import is wrong, or fences the owner](bug-rejected-import.md)
@@ -191,3 +195,4 @@ the [manual](../README.md) describes the current product.
 - [Pages that `ROLLBACK TO` undid counted towards a commit's size](bug-undone-pages.md)
 - [Unused WAL segments blocked a recovery, and exceeded their bound](bug-unused-wal-segments.md)
 - [A write after a handled rollback said only "constraint failed"](bug-write-after-rollback-message.md)
+- [What the fixes after format 2 cost at peak load](cost-of-the-fixes.md)

@@ -22,3 +22,11 @@ existing variant, so the wire format is unchanged; the previous release shows it
 `node_just_above_its_reserve_counts_as_accepting_commits` is the expected failure. No fix was tried.
 
 **Tests.** `copies_leave_a_node_the_space_for_the_commits_of_its_shards` and `learner_without_disk_space_gives_way_and_is_tried_again_later`.
+
+## What a tester then found
+
+The model tester of the `core4` report:
+
+1. A learner's own WAL counted against its space, and no checkpoint came before the controller gave up: a move took 339 s instead of 6. A node that waits for space now starts checkpoints.
+   Test: `learner_whose_wal_holds_the_space_of_its_copies_starts_a_checkpoint`.
+2. **Open, no fix tried, and no test yet.** After a repair onto disks that were 58% full, overwrites of constant size filled them all. The inferred cause is that a copy is admitted by its compacted size.

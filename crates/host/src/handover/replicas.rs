@@ -10,6 +10,8 @@ use tokio::time::Instant;
 
 /// The expected size of the replies to all polls in flight.
 const MAX_POLL_BYTES: usize = 4 * MAX_CHANGE_BYTES;
+/// Silence is counted in steps, so that a pause of this host, in which replies queue unread, adds one.
+const SILENCE_STEP: Duration = Duration::from_millis(100);
 /// For this long after a timeout, polls prefer the other replicas.
 const SILENCE_PERIOD: Duration = Duration::from_secs(5);
 
@@ -65,12 +67,35 @@ impl ReplicaTraffic {
         start_time: Instant,
         duration: Duration,
     ) {
-        loop {
-            let elapsed = self.get_reply_time(node, start_time).elapsed();
-            if elapsed >= duration {
-                return;
-            }
-            tokio::time::sleep(duration - elapsed).await;
+        let mut reply_time = self.get_reply_time(node, start_time);
+        let mut silent_duration = reply_time.elapsed();
+        while silent_duration < duration {
+            let step = SILENCE_STEP.min(duration - silent_duration);
+            tokio::time::sleep(step).await;
+            let previous_time =
+                std::mem::replace(&mut reply_time, self.get_reply_time(node, start_time));
+            silent_duration =
+                if reply_time == previous_time { silent_duration + step } else { Duration::ZERO };
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Waker};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn pause_of_the_host_is_no_silence_of_a_node() {
+        let (traffic, duration) = (ReplicaTraffic::default(), 10 * SILENCE_STEP);
+        // A start in the future counts no time before the first poll.
+        let start_time = Instant::now() + duration;
+        let mut silence = std::pin::pin!(traffic.wait_for_silence(None, start_time, duration));
+        let mut context = Context::from_waker(Waker::noop());
+        assert!(silence.as_mut().poll(&mut context).is_pending());
+        tokio::time::sleep(2 * duration + SILENCE_STEP).await;
+        assert!(silence.as_mut().poll(&mut context).is_pending());
+        silence.await;
     }
 }

@@ -1,0 +1,15 @@
+# What the fixes after format 2 cost at peak load
+
+`pagegate-bench run workloads/peak.toml --max-size-mib 5 --host-cores 16 --latency 25ms --duration 60s`, on an otherwise idle AMD EPYC with 32 cores. The two commits ran alternately, three times each.
+Every run held 600,000 commits/s, refused and failed none, and verified 2,000 of 2,000 databases.
+
+| | `f4ccd7a` | `4ff32e5` |
+|---|---|---|
+| Ticket p50, ms | 32.2, 32.6, 33.2 | 35.7, 42.5, 34.5 |
+| Ticket p99, ms | 40, 45, 51 | 121, 232, 179 |
+| Local commit p99, ms | 6.7, 7.0, 7.1 | 86, 196, 143 |
+| Host CPU per commit, us | 21.6, 22.0, 22.2 | 23.1, 22.8, 23.0 |
+| Host RSS, MiB | 1,427, 1,402, 1,474 | 1,517, 1,499, 1,491 |
+
+The tail is about four times as long, and it arises before the local commit. The host was already over 80% busy, so 1 us more for each commit may explain it. Which fix adds it was not isolated. The
+candidates are the library's checks of each call, the queue of the cache disk, and the backlog's smaller granule and shared counter.
