@@ -92,6 +92,12 @@ pub enum Error {
     /// The text is not a ticket, or this generation cannot answer for the ticket.
     #[error("invalid ticket: {0}")]
     InvalidTicket(String),
+    /// The ticket has neither survived nor been lost as a whole, so repeating its calls is not safe.
+    #[error(
+        "only a part of ticket {0} has taken effect: some of a barrier's calls, or a commit to an \
+         attached file"
+    )]
+    PartlyApplied(Box<TicketId>),
     /// The configuration is unreadable or invalid.
     #[error("{0}")]
     Config(String),
