@@ -16,12 +16,12 @@ must reach a node that its file lists. Its opens fail with `Unavailable`, and na
 
 A third run with the fix drew another schedule, destroyed node 3 and passed. A seed does not fix the schedule, because one draw depends on which nodes are changing.
 
-**Fix.** At the end of the round that replaced the file, the run restarts each host that started before the replacement and has opened no database, as an operator would. A host that has opened one had the map, and must
-still follow the change by itself. The faults, their timing and the checker are unchanged. One case is no longer reported: a host that received the map from the last node of its file, and then opened nothing for the rest of that round.
+**Fix.** At the end of the round that replaced the file, the run restarts each host that started before the replacement and none of whose calls the store has answered, as an operator would. Any other host had the map, and must
+still follow the change by itself. The faults, their timing and the checker are unchanged. The first version restarted every host without a successful open. The model tester of the `clients4` report showed that this also excused a host whose exports or `NotFound` replies proved that it had the map.
 
 **Rejected.** Replacing the file a round earlier, or restarting every host, would stop testing hosts whose file has one live node or none. Waiting for the hosts before the kill would change the timing of the faults.
 
-**Test.** `only_an_earlier_process_without_its_own_open_is_listed` covers the choice of hosts. The reproduction above takes minutes and is not in CI.
+**Test.** `only_an_earlier_process_without_its_own_reply_is_listed` covers the choice of hosts. The reproduction above takes minutes and is not in CI.
 
 ## The run that had not ended after 280 s
 

@@ -9,7 +9,7 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::process::{Child, Command};
 
-use super::history::{Response, read_history};
+use super::history::{Failure, Response, read_history};
 use super::options::LoadOptions;
 
 /// Returns the time on the clock of the histories.
@@ -77,8 +77,8 @@ impl HostProcesses {
         Ok(())
     }
 
-    /// Returns the hosts whose current process started before `time` and has opened no database.
-    pub fn list_hosts_without_open(&self, time: Duration) -> Result<Vec<usize>> {
+    /// Returns the hosts whose current process started before `time` and has had no reply from the store.
+    pub fn list_hosts_without_reply(&self, time: Duration) -> Result<Vec<usize>> {
         let mut indexes = Vec::new();
         for (index, path) in self.list_history_paths().iter().enumerate() {
             let start_time = self.start_times[index];
@@ -86,11 +86,16 @@ impl HostProcesses {
                 continue;
             }
             let process = read_history(path)?.pop().unwrap_or_default();
-            let has_opened = process.calls.iter().any(|call| {
-                Duration::from_nanos(call.start.time_ns) > start_time
-                    && matches!(call.get_response(), Some(Response::Opened { .. }))
+            let has_reply = process.calls.iter().any(|call| {
+                let is_unanswered = matches!(
+                    call.get_response(),
+                    None | Some(Response::Failed(
+                        Failure::Unavailable(_) | Failure::DurabilityTimeout
+                    ))
+                );
+                Duration::from_nanos(call.start.time_ns) > start_time && !is_unanswered
             });
-            indexes.extend((!has_opened).then_some(index));
+            indexes.extend((!has_reply).then_some(index));
         }
         Ok(indexes)
     }
@@ -136,19 +141,20 @@ impl Drop for HostProcesses {
 
 #[cfg(test)]
 mod tests {
-    use super::super::history::{Event, Failure, Generation, Recorder, Request};
+    use super::super::history::{Event, Generation, Recorder, Request};
     use super::*;
 
     #[test]
-    fn only_an_earlier_process_without_its_own_open_is_listed() {
+    fn only_an_earlier_process_without_its_own_reply_is_listed() {
         let directory = tempfile::tempdir().unwrap();
         let load = LoadOptions { seed: 1, databases: 2, rate: 1, name_prefix: String::new() };
         let mut hosts =
             HostProcesses::start(Vec::new(), PathBuf::new(), directory.path(), 1, load).unwrap();
-        hosts.children.resize_with(4, || None);
+        hosts.children.resize_with(6, || None);
         let opened = Response::Opened { generation: Generation(0, 1, 1), sequence: 0 };
         let failed = Response::Failed(Failure::Unavailable(String::new()));
-        let responses = [opened.clone(), failed.clone(), opened, failed];
+        let not_found = Response::Failed(Failure::NotFound);
+        let responses = [opened.clone(), failed.clone(), opened, failed, not_found, Response::Done];
         for (path, response) in hosts.list_history_paths().iter().zip(responses) {
             let recorder = Recorder::create(path, 1, "rust", false).unwrap();
             let request = Request::Open { create: true, epoch: None };
@@ -159,6 +165,7 @@ mod tests {
         let now = read_monotonic_clock();
         let replacement_time = now + Duration::from_secs(1);
         hosts.start_times = vec![Duration::ZERO, Duration::ZERO, now, replacement_time];
-        assert_eq!(hosts.list_hosts_without_open(replacement_time).unwrap(), [1, 2]);
+        hosts.start_times.resize(6, Duration::ZERO);
+        assert_eq!(hosts.list_hosts_without_reply(replacement_time).unwrap(), [1, 2]);
     }
 }

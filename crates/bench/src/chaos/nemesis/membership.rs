@@ -185,14 +185,14 @@ impl Nemesis {
     }
 
     /// A host that starts must reach a node that its file lists, and the last of them may have gone
-    /// before it could. Restarts such a host with the new file. One that has opened a database had
+    /// before it could. Restarts such a host with the new file. One that has had any reply had
     /// the map, so it must follow the change by itself.
     pub(super) async fn restart_hosts_without_seeds(&mut self) -> Result<()> {
         let Some(time) = self.membership.as_mut().and_then(|it| it.replacement_time.take()) else {
             return Ok(());
         };
-        for host in self.hosts.list_hosts_without_open(time)? {
-            self.write_log(&format!("host {host} has opened nothing, and its file is obsolete"))?;
+        for host in self.hosts.list_hosts_without_reply(time)? {
+            self.write_log(&format!("host {host} has had no reply, and its file is obsolete"))?;
             self.start_outage(Target::Host(host), true, Duration::ZERO).await?;
         }
         self.wait_for_outages().await
