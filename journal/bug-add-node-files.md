@@ -10,5 +10,5 @@
 **Cost.** `add-node` rewrites one file for each node. An initial node's file then describes another first map, which is harmless: it
 lists a node with `seeds_only`, so it can found no cluster. The files of nodes that an earlier release added are completed by the next `add-node`.
 
-**Open.** The model tester of the `core4` report (find 3) showed that `remove-node` leaves the node in those files, so a later edit that reuses its address stops every node with "listed twice". No fix was tried.
-`removed_node_leaves_the_files_of_the_other_nodes` is expected to fail.
+**A regression.** The model tester of the `core4` report (find 3) showed that `remove-node` left the node in those files, so a later edit that reused its address stopped every node with "listed twice".
+It now removes an added node from them (`removed_node_leaves_the_files_of_the_other_nodes`). An initial node stays, because a shorter list would let fewer empty nodes found a cluster.

@@ -22,12 +22,12 @@ A dropped export removes its temporary file at once, and the command drops it at
 | Always rename (suggested for find 4) | An idle reader silently stays stale, although the manual had promised it the new contents. |
 | Always overwrite (suggested for `field` 1) | It tears every copy. |
 | Tell the two kinds of reader apart | An idle SQLite connection holds no lock. Its file position is 0, like that of a copy by `pread`, `mmap` or `sendfile`. |
-| Refuse wherever a lease is not granted | NFS and SMB refuse it for reasons of their own, so no backup could be repeated there. On those, and on a volume with one fixed owner, only SQLite's locks are checked. |
+| Check only SQLite's locks where no lease is granted, as on NFS and SMB | This was the first fix, so that a backup could be repeated there. It left an idle reader stale, and needed a guess about volumes with one fixed owner. |
 
 **A regression.** The model tester of the `operator2` report (find 4) showed that root without `CAP_LEASE`, as in a container, took another user's file for one of a volume with a fixed owner, because it compared the owner after its own
-`chown`. It now compares with a new file. Only the tester's script, which needs root, shows that.
+`chown`. That guess is gone: an export replaces a file only under a lease. `export_without_a_lease_writes_a_new_target_and_replaces_none` injects both errors of `F_SETLEASE`; no NFS or SMB server was tried.
 
-**Cost.** A program can no longer keep the target open across exports, and a backup fails for a file that an upload holds for over 5 s. An unprivileged export refuses another user's file.
+**Cost.** A program can no longer keep the target open across exports, and a backup fails for a file that an upload holds for over 5 s. An unprivileged export refuses another user's file, and a backup to NFS or SMB needs a new directory each time.
 
 **Tests.** `export_refuses_a_target_that_a_reader_or_a_copy_has_open`, `export_refuses_a_target_that_this_process_has_open_and_keeps_its_lock` and
 `terminated_export_leaves_only_its_previous_target`. They replace two tests that required the overwrite and the rename beside an open file. The script of `nodejs` 6 passes. The other

@@ -18,8 +18,8 @@ another node's reserve.
 **Cost.** On nearly full disks some shards keep two replicas until the operator adds space. The condition is an unused value of an
 existing variant, so the wire format is unchanged; the previous release shows it as 0 databases without an intact copy.
 
-**Open.** With between 1 and 1.25 times the reserve free, a node refuses only large commits, but `status` counts it as refusing all.
-`node_just_above_its_reserve_counts_as_accepting_commits` is the expected failure. No fix was tried.
+**A wrong status.** With between 1 and 1.25 times the reserve free, a node refuses only large commits, but `status` counted it as refusing all. It now counts so below the reserve, or once it
+has refused a record. Test: `node_just_above_its_reserve_counts_as_accepting_commits`.
 
 **Tests.** `copies_leave_a_node_the_space_for_the_commits_of_its_shards` and `learner_without_disk_space_gives_way_and_is_tried_again_later`.
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use pagegate_controller::CallError;
 use pagegate_controller::message::{OperatorRequest, Refusal};
-use pagegate_protocol::{NodeId, NodeInfo};
+use pagegate_protocol::{ClusterMap, NodeId, NodeInfo};
 use pagegate_transport::config::validate_nodes;
 use pagegate_transport::{ClusterConfig, NodeConfig};
 use serde::de::DeserializeOwned;
@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::admin::AdminClient;
 use crate::cluster_files::{ClusterDirectory, format_listen_address};
 use crate::cluster_status::ClusterStatus;
-use crate::config_file::update_config;
+use crate::config_file::{read_config, update_config};
 use crate::local_cluster::directory::{choose_added_node, is_local_node};
 
 /// Covers several elections.
@@ -105,15 +105,30 @@ pub async fn remove_node(
         Ok(node.is_none())
     })
     .await?;
-    let map = admin.get_map();
-    update_nodes(config_path, |nodes| {
+    remove_from_config_files(config_path, &admin.get_map(), id)
+        .with_context(|| format!("node {id} was removed, but {config_path:?} still lists it"))
+}
+
+/// Removes node `id` from `config_path`. An added node also leaves the nodes' files beside it. An
+/// initial node stays in those, because they define the first map.
+fn remove_from_config_files(config_path: &Path, map: &ClusterMap, id: NodeId) -> Result<()> {
+    let _lock = lock_config_files(config_path)?;
+    let remove_entry = |nodes: &mut Vec<NodeInfo>| {
         nodes.retain(|node| node.id != id);
         // The file lacks the nodes that were added through another copy of it.
         if validate_nodes(nodes, map.shards.len() as u32).is_err() {
             *nodes = map.nodes.clone();
         }
-    })
-    .with_context(|| format!("node {id} was removed, but {config_path:?} still lists it"))
+    };
+    let directory = ClusterDirectory::new(config_path.parent().unwrap_or(Path::new("")));
+    let removed_path = directory.get_node_config_path(id);
+    if removed_path.exists() && read_config::<NodeConfig>(&removed_path)?.seeds_only {
+        let paths = map.nodes.iter().map(|node| directory.get_node_config_path(node.id));
+        for path in paths.filter(|path| path.exists()) {
+            update_config(&path, |config: &mut NodeConfig| remove_entry(&mut config.nodes))?;
+        }
+    }
+    update_config(config_path, |config: &mut ClusterConfig| remove_entry(&mut config.nodes))
 }
 
 /// Changes the address of node `id` in the map, in `config_path` and in the nodes' files beside it.
@@ -129,7 +144,7 @@ pub async fn set_address(config_path: &Path, id: NodeId, address: &str) -> Resul
     let update_address = |nodes: &mut Vec<NodeInfo>| {
         let Some(node) = nodes.iter_mut().find(|node| node.id == id) else { return };
         let previous_address = std::mem::replace(&mut node.address, address.to_owned());
-        // A node's file keeps the entries of removed nodes, and may list no address twice.
+        // A node's file keeps the entries of removed initial nodes, and may list no address twice.
         if let Some(removed) = nodes.iter_mut().find(|it| it.id != id && it.address == address) {
             removed.address = previous_address;
         }

@@ -38,10 +38,10 @@ pub fn create_directory(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Who may read a file.
+/// Who may read a new file. One that replaces another keeps that file's mode and ACL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
-    /// The mode and the ACL of the file that it replaces, and otherwise 0644 less the umask.
+    /// Mode 0644 less the umask.
     Inherited,
     /// Mode 0600.
     Private,
@@ -67,11 +67,9 @@ impl Replacement {
         if let Some(previous) = previous {
             let has_same_group = fchown(&file, None, Some(previous.gid())).is_ok();
             let _ = fchown(&file, Some(previous.uid()), None);
-            if access == Access::Inherited {
-                copy_acl(&target, file.as_file())?;
-                let mode = previous.mode() & if has_same_group { 0o777 } else { 0o707 };
-                file.as_file().set_permissions(Permissions::from_mode(mode))?;
-            }
+            copy_acl(&target, file.as_file())?;
+            let mode = previous.mode() & if has_same_group { 0o777 } else { 0o707 };
+            file.as_file().set_permissions(Permissions::from_mode(mode))?;
         }
         Ok(Self { file, target })
     }

@@ -29,14 +29,15 @@ fn replacement_follows_a_link_and_never_widens_the_mode() {
     fs::write(&target, "old").unwrap();
     fs::set_permissions(&target, Permissions::from_mode(0o640)).unwrap();
     symlink(&target, &link).unwrap();
-    for (access, contents, expected_mode) in
-        [(Access::Inherited, "first", 0o640), (Access::Private, "second", 0o600)]
-    {
+    for (access, contents) in [(Access::Inherited, "first"), (Access::Private, "second")] {
         start_replacement(&link, access, contents).commit().unwrap();
         assert!(link.is_symlink());
         assert_eq!(fs::read_to_string(&target).unwrap(), contents);
-        assert_eq!(target.metadata().unwrap().permissions().mode() & 0o777, expected_mode);
+        assert_eq!(target.metadata().unwrap().permissions().mode() & 0o777, 0o640);
     }
+    fs::remove_file(&target).unwrap();
+    start_replacement(&target, Access::Private, "new").commit().unwrap();
+    assert_eq!(target.metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 #[test]

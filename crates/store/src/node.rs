@@ -300,10 +300,10 @@ impl Node {
 
     /// Returns the status, without the counters of the process.
     pub fn get_status(&self) -> NodeStatus {
-        let needs_space = self.lacks_space_for_chunks()
+        let needs_space = self.is_disk_low()
             || self.has_refused_record
             || self.replica.is_voter_waiting_for_disk_space();
-        let disk_low = needs_space.then(|| DISK_LOW.to_owned());
+        let disk_low = (needs_space || self.lacks_space_for_chunks()).then(|| DISK_LOW.to_owned());
         NodeStatus {
             process_nonce: self.replica.get_process_nonce(),
             is_refusing_writes: needs_space || self.is_wal_full() || self.wal_error.is_some(),

@@ -236,7 +236,7 @@ fn collect_files(
             file_name.strip_suffix(suffix).is_some_and(|base| directory.join(base).is_file())
         });
         if is_metadata(&path, file_name, stem.is_some()) {
-            print_diagnostic(format_args!("skipped the hidden file {path:?}"));
+            print_diagnostic(format_args!("skipped the hidden or system file {path:?}"));
         } else if entry.file_type()?.is_dir() {
             collect_files(&path, &format!("{prefix}{file_name}/"), transfers, refusals)?;
         } else if !is_auxiliary && !is_name_file(file_name) {
@@ -256,11 +256,12 @@ fn collect_files(
     Ok(())
 }
 
-/// Returns whether `path` is a hidden entry such as `.git` or `.DS_Store`, or the `._NAME` file in
-/// which macOS keeps the attributes of `NAME`.
+/// Returns whether `path` is a hidden entry such as `.git` or `.DS_Store`, the `lost+found` of a
+/// volume, or the `._NAME` file in which macOS keeps the attributes of `NAME`.
 fn is_metadata(path: &Path, file_name: &str, has_database_extension: bool) -> bool {
     let described_name = file_name.strip_prefix("._");
     file_name.starts_with('.') && !has_database_extension
+        || file_name == "lost+found" && path.is_dir()
         || described_name.is_some_and(|name| path.with_file_name(name).exists())
 }
 

@@ -8,6 +8,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use pagegate::rusqlite::Connection;
+use rustix::io::Errno;
 use rustix::process::Signal;
 
 use crate::support::command::format_path;
@@ -97,6 +98,44 @@ async fn export_refuses_a_target_that_a_reader_or_a_copy_has_open() {
         assert_eq!(query_value(&Connection::open(path).unwrap()), 2);
     }
     assert_eq!(query_value(&Connection::open(link_path).unwrap()), 1);
+}
+
+/// EINVAL is the error of a file system without leases. EACCES is that of another user's file without
+/// `CAP_LEASE`, as for root in a container.
+#[tokio::test]
+async fn export_without_a_lease_writes_a_new_target_and_replaces_none() {
+    let cluster = TestCluster::start().await;
+    let library_path = cluster.get_scratch_path("failed_lease.so");
+    let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/command_line/failed_lease.c");
+    let arguments = ["-shared", "-fPIC", source_path, "-o", format_path(&library_path)];
+    assert!(std::process::Command::new("cc").args(arguments).status().unwrap().success());
+    cluster.run_sql("room", "CREATE TABLE t (x); INSERT INTO t VALUES (0)").await;
+    for (errno, cause) in [(Errno::INVAL, "grants no lease"), (Errno::ACCESS, "belongs to user")] {
+        let errno = errno.raw_os_error().to_string();
+        let path = cluster.get_scratch_path(format!("{errno}.db"));
+        let build_export = || {
+            let export = cluster.build_command(&["export", "room", format_path(&path)]);
+            export.with_variable("LD_PRELOAD", &library_path).with_variable("LEASE_ERRNO", &errno)
+        };
+        build_export().expect_success().await;
+        let previous_bytes = fs::read(&path).unwrap();
+        cluster.run_sql("room", "UPDATE t SET x = x + 1").await;
+        build_export().expect_failure(cause).await;
+        assert!(fs::read(&path).unwrap() == previous_bytes);
+    }
+}
+
+#[tokio::test]
+async fn directory_transfers_skip_the_lost_and_found_directory_of_a_volume() {
+    let cluster = TestCluster::start().await;
+    let directory = cluster.get_scratch_path("volume");
+    cluster.run_sql("room", "CREATE TABLE t AS SELECT 1 AS x").await;
+    fs::create_dir_all(directory.join("lost+found")).unwrap();
+    export_room(&cluster, &directory.join("lost+found/#12")).await;
+    let directory = format_path(&directory);
+    cluster.build_command(&["export", "-r", "", directory]).expect_success().await;
+    let output = cluster.build_command(&["import", directory, "copy"]).expect_success().await;
+    assert_eq!(output, "imported 1 databases\n");
 }
 
 #[tokio::test]

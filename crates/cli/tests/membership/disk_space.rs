@@ -60,10 +60,8 @@ async fn learner_whose_wal_holds_the_space_of_its_copies_starts_a_checkpoint() {
     cluster.build_command(&["cluster", "remove-node", "--node", "0"]).expect_success().await;
 }
 
-/// An expected failure: up to 1.25 times the reserve, a node refuses only the chunks of large
-/// commits, but `status` counts it as acknowledging none.
+/// Up to 1.25 times the reserve, a node refuses only the chunks of large commits.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a node that accepts small commits counts as refusing all")]
 async fn node_just_above_its_reserve_counts_as_accepting_commits() {
     let disk = Tmpfs::mount(256);
     let storage = toml::toml! { reserved_disk_mib = 64 };

@@ -53,6 +53,9 @@ async fn renewal_under_load_needs_no_restart() {
     let host = cluster.connect_host().await;
     let load = Load::start(&host).await;
     assert_remaining_days(&cluster, &host, 1095).await;
+    // The application's user reads this file through its group.
+    let host_path = get_credential_path(&cluster, Role::Host);
+    fs::set_permissions(host_path, fs::Permissions::from_mode(0o640)).unwrap();
     for (day_count, is_warning_expected) in [(30, true), (400, false)] {
         let arguments = ["cluster", "renew-certificates", "--days", &day_count.to_string()];
         cluster.build_command(&arguments).expect_success().await;
@@ -64,7 +67,8 @@ async fn renewal_under_load_needs_no_restart() {
     }
     for role in ROLES.into_iter().chain([Role::Admin]) {
         let metadata = fs::metadata(get_credential_path(&cluster, role)).unwrap();
-        assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+        let expected_mode = if role == Role::Host { 0o640 } else { 0o600 };
+        assert_eq!(metadata.permissions().mode() & 0o777, expected_mode);
     }
     load.drain_and_verify(&cluster).await;
 }

@@ -1,5 +1,6 @@
 //! Runs the `pagegate` binary.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::path::Path;
 use std::process::{ExitStatus, Stdio};
@@ -46,6 +47,11 @@ impl Invocation {
 
     pub fn with_cluster(mut self, config_path: &Path) -> Self {
         self.command.env("PAGEGATE_CLUSTER", config_path);
+        self
+    }
+
+    pub fn with_variable(mut self, name: &str, value: impl AsRef<OsStr>) -> Self {
+        self.command.env(name, value);
         self
     }
 

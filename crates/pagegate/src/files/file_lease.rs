@@ -4,40 +4,31 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 
 /// The types of NFS, CIFS and SMB2. They also refuse a lease whenever their server grants none.
 const NETWORK_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 
-/// The bytes on which SQLite takes its locks, and those of its shared and exclusive ones.
-const SQLITE_LOCK_BYTES: Range<libc::off_t> = 1 << 30..(1 << 30) + 512;
-const SQLITE_SHARED_BYTES: Range<libc::off_t> = SQLITE_LOCK_BYTES.start + 2..SQLITE_LOCK_BYTES.end;
+/// The bytes on which SQLite takes its shared and exclusive locks.
+const SQLITE_SHARED_BYTES: Range<libc::off_t> = (1 << 30) + 2..(1 << 30) + 512;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum FileUse {
-    /// No other descriptor refers to the file. Each later open waits until `file` is closed.
-    Leased,
-    Open,
-    /// No SQLite connection has a transaction on it. The file system cannot tell more.
-    Unlocked,
-    /// The same, because only the file's owner may take a lease.
-    UnlockedOfOtherUser,
-}
-
-/// Tries to take a write lease on `file`, which Linux grants only to its sole descriptor.
-pub(super) fn request_lease(file: &File) -> io::Result<FileUse> {
+/// Tries to take a write lease on `file`, which Linux grants only to its sole descriptor. Each later
+/// open then waits until `file` is closed. Returns `false` if another descriptor refers to the file,
+/// and an error if that is unknown.
+pub(super) fn request_lease(file: &File) -> io::Result<bool> {
     const F_SETSIG: libc::c_int = 10;
     // An open during the lease sends a signal, so SIGURG, which is ignored by default, replaces SIGIO.
     control_file(file, F_SETSIG, libc::SIGURG)?;
-    let Err(error) = control_file(file, libc::F_SETLEASE, libc::F_WRLCK) else {
-        return Ok(FileUse::Leased);
-    };
+    let Err(error) = control_file(file, libc::F_SETLEASE, libc::F_WRLCK) else { return Ok(true) };
     let is_remote = NETWORK_FILE_SYSTEMS.contains(&(rustix::fs::fstatfs(file)?.f_type as u32));
-    Ok(match error.raw_os_error() {
-        Some(libc::EAGAIN) if !is_remote => FileUse::Open,
-        _ if has_conflict(file, libc::F_WRLCK, SQLITE_LOCK_BYTES)? => FileUse::Open,
-        Some(libc::EACCES) => FileUse::UnlockedOfOtherUser,
-        _ => FileUse::Unlocked,
-    })
+    let cause = match error.raw_os_error() {
+        Some(libc::EAGAIN) if !is_remote => return Ok(false),
+        Some(libc::EACCES) => format!("it belongs to user {}", file.metadata()?.uid()),
+        _ => format!("its file system grants no lease ({error})"),
+    };
+    Err(io::Error::other(format!(
+        "{cause}, so whether a program has it open is unknown; export to a new path, or remove it"
+    )))
 }
 
 /// Ends the lease on `file`. Returns whether a program began to open the file during it.
@@ -50,18 +41,11 @@ pub(super) fn release_lease(file: &File) -> io::Result<bool> {
 
 /// Returns whether a SQLite connection holds the lock under which it writes to `file`.
 pub(super) fn has_exclusive_lock(file: &File) -> io::Result<bool> {
-    has_conflict(file, libc::F_RDLCK, SQLITE_SHARED_BYTES)
-}
-
-fn has_conflict(
-    file: &File,
-    lock_type: libc::c_int,
-    bytes: Range<libc::off_t>,
-) -> io::Result<bool> {
+    let bytes = SQLITE_SHARED_BYTES;
     // SAFETY: `flock` consists of integers.
     let mut lock: libc::flock = unsafe { std::mem::zeroed() };
     (lock.l_type, lock.l_start, lock.l_len) =
-        (lock_type as _, bytes.start, bytes.end - bytes.start);
+        (libc::F_RDLCK as _, bytes.start, bytes.end - bytes.start);
     // SAFETY: the descriptor is open, and the command takes a pointer to a `flock`.
     match unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_GETLK, &raw mut lock) } {
         -1 => Err(io::Error::last_os_error()),

@@ -16,7 +16,7 @@ use pagegate_protocol::Page;
 use parking_lot::Mutex;
 
 use super::descriptor_table::run_with_private_descriptors;
-use super::file_lease::{FileUse, release_lease, request_lease};
+use super::file_lease::{release_lease, request_lease};
 use super::{RECOVERY_SUFFIXES, append_suffix};
 use crate::Error;
 use pagegate_vfs::SqliteHeader;
@@ -82,9 +82,8 @@ pub(super) fn write_database(
     permit: &WritePermit,
 ) -> Result<(), Error> {
     let describe = Error::wrap_io("write", path);
-    let access = if path.exists() { Access::Inherited } else { Access::Private };
     let replacement = permit.run_change(path, |temporary_path| {
-        let replacement = Replacement::create(path, access).map_err(&describe)?;
+        let replacement = Replacement::create(path, Access::Private).map_err(&describe)?;
         *temporary_path = Some(replacement.get_path().to_owned());
         Ok(replacement)
     })?;
@@ -133,7 +132,7 @@ fn replace_target(
     if release_lease(&file).map_err(&describe)? {
         // That open had found the previous file before the rename, and now completes.
         std::thread::sleep(POLL_INTERVAL);
-        let check_closed = || Ok((request_lease(&file)? != FileUse::Open).then_some(()));
+        let check_closed = || Ok(request_lease(&file)?.then_some(()));
         if poll_until_timeout(check_closed).map_err(&describe)?.is_none() {
             let reason = "it was replaced, but a program opened it at that moment and still reads \
                           the previous file";
@@ -144,7 +143,7 @@ fn replace_target(
 }
 
 /// Returns `None` while a program has the file at `path` open. Otherwise returns a descriptor that
-/// holds a lease on it, if it exists and its file system has leases.
+/// holds a lease on it, if it exists.
 fn lease_target(path: &Path) -> io::Result<Option<Option<File>>> {
     let file = match File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Some(None)),
@@ -152,29 +151,9 @@ fn lease_target(path: &Path) -> io::Result<Option<Option<File>>> {
         Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
         result => result?,
     };
-    let status = file.metadata()?;
-    match request_lease(&file)? {
-        FileUse::Leased => {
-            let is_current = path.metadata().is_ok_and(|it| it.ino() == status.ino());
-            Ok(is_current.then_some(Some(file)))
-        }
-        FileUse::Open => Ok(None),
-        // A volume that gives all files one owner has no leases for any other user.
-        FileUse::UnlockedOfOtherUser if status.uid() != find_new_file_owner(path)? => {
-            Err(io::Error::other(format!(
-                "it belongs to user {}, so whether a program has it open is unknown; remove it, or \
-             export as that user",
-                status.uid()
-            )))
-        }
-        FileUse::Unlocked | FileUse::UnlockedOfOtherUser => Ok(Some(None)),
-    }
-}
-
-/// Returns the user who would own a new file beside the one at `path`.
-fn find_new_file_owner(path: &Path) -> io::Result<u32> {
-    let real_path = fs::canonicalize(path)?;
-    Ok(tempfile::tempfile_in(real_path.parent().unwrap_or(&real_path))?.metadata()?.uid())
+    let inode = file.metadata()?.ino();
+    let is_leased = request_lease(&file)? && path.metadata().is_ok_and(|it| it.ino() == inode);
+    Ok(is_leased.then_some(Some(file)))
 }
 
 fn poll_until_timeout<T>(mut poll: impl FnMut() -> io::Result<Option<T>>) -> io::Result<Option<T>> {
