@@ -17,7 +17,7 @@
 **Fix.**
 1. `State::find_last_map_after` accepts a log only if it passes through the newest map that any node serves or has applied, compared
    whole. The reset and the recovery both use it. A reset while most voters answer collects the reports twice, since a working group can
-   commit between two of them. That race has no test.
+   commit between two of them. `reset_is_refused_while_the_voters_commit_maps` shows that race.
 2. If the recovering node and the voters without a state are a quorum, every node of the map must report. `declare-intact` waives only
    the nodes whose calls have failed. A leader also stops once a node serves a newer map than its log has.
 3. A sole voter is its own quorum.

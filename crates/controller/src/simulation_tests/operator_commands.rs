@@ -190,6 +190,18 @@ fn reset_continues_the_committed_history_and_lets_lost_nodes_be_replaced() {
     assert!(*reset_count.lock() > 0);
 }
 
+/// A slow report can have a map that the group committed after its voters had reported.
+#[test]
+fn reset_is_refused_while_the_voters_commit_maps() {
+    run_seeds(&["abcd", "abcdef"], 12, async |cluster, leader| {
+        cluster.has_slow_messages.store(true, Relaxed);
+        for _ in 0..20 {
+            cluster.propose_maps();
+            assert!(!cluster.reset_controller(leader.id).await, "a working group was reset");
+        }
+    });
+}
+
 #[test]
 fn voters_with_empty_disks_do_not_commit_a_proposal_that_another_map_replaced() {
     run_seeds(&["abcab"], 12, async |cluster, leader| {
