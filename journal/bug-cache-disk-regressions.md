@@ -1,11 +1,19 @@
-# A full or slow cache disk costs intact local pages
+# A full or slow cache disk cost intact local pages
 
-**Found by** the model tester of the `host4` report, finds 3, 4 and 6. All three came with the queue that keeps a hung cache disk from blocking calls for ever, which was the worse bug. No page was wrong.
+**Found by** the model tester of the `host4` report, finds 3 and 4. Both came with the queue that keeps a hung cache disk from blocking calls for ever. No page was wrong.
 
-| How it shows | Cause | Expected failure |
+| How it showed | Cause | Fix (`host/src/cache/disk.rs`) |
 |---|---|---|
-| On a full disk, a room that needs no new space fetched 430 MiB for its 31, and 19 of 60 synchronous bodies were refused. | A failed write stays at the head of a queue that several files share. | `failed_write_blocks_no_other_file` |
-| One read of 1.3 s, or a pause of the host, discards a room's whole local copy. | A timeout counts as damage, and every probe fails while the read is overdue. | `one_slow_read_discards_no_other_local_page` |
-| With one node on a slow link, prefetches took 84 and 101 s instead of 41 and 55. | By reading, a download leaves a replica only if it is silent. | None; it is only slow. |
+| On a full disk, a room that needs no new space fetched 430 MiB for its 31, and 19 of 60 synchronous bodies were refused. | A failed write stayed at the head of a queue that several files share. | Its pages move aside, where reads find them. While a queue has such pages, each writer waits for its own result, as before the queue existed. |
+| One read of 1.3 s discarded a room's whole local copy. | A timeout counted as damage, and every probe failed while the read was overdue. | A timeout removes one extent and probes none. It takes 3 s, and other reads continue until a second one is overdue. |
+| A pause of the host did the same. | The timeouts counted the pause. | Waits for reads and writes are measured in steps of 100 ms. |
 
-**Open.** No fix was tried.
+The tester's three scripts now fetch no page.
+
+**Rejected.** Moving a failed write to the back of its queue: later writes that fail would either grow the queue without a bound, or be refused together with those that would succeed.
+
+**Cost.** A hung disk delays reads by 6 s in total instead of 1 s, and its pages are then fetched an extent at a time. While a disk is full, each eviction waits for another thread.
+
+**Tests.** `failed_write_blocks_no_other_file` and `one_slow_read_discards_no_other_local_page` were the expected failures. New are `reads_find_the_latest_accepted_write_under_any_failures`,
+`failed_write_is_repeated_once_the_disk_works` and `pause_of_the_process_is_no_wait_for_the_disk`. `no_space_is_promised_for_a_period_after_a_failed_write` again requires that one failed write
+ends all promises of space, and now that every other file stays writable.

@@ -12,8 +12,8 @@ thread. A caller waits one second for a disk without progress, and later callers
 
 Waiting for each write on another thread would be simpler, but costs two context switches for each evicted page. It was not built.
 
-**Cost.** 8 MiB of memory, up to 8 threads, and a copy of each written page. A write that keeps failing blocks its queue, a quarter of the files. On a file
+**Cost.** 8 MiB of memory, up to 8 threads, and a copy of each written page. [It first cost intact pages too](bug-cache-disk-regressions.md). On a file
 system without `RWF_NOWAIT`, except tmpfs, each read changes threads. The effect on speed was not measured.
 
 **Tests.** `hung_cache_disk_blocks_no_call_and_no_drain` and `background_copy_resumes_once_the_cache_disk_has_space`. `io_errors_of_the_cache_disk_change_no_result`
-passed before the fix too, so that lead is no bug. `no_space_is_promised_for_a_period_after_a_failed_write` now expects the failure from the next write.
+passed before the fix too, so that lead is no bug.

@@ -142,6 +142,7 @@ fn truncate_local_files(directory: &Path) {
 async fn create_room_with_lost_pages(
     cluster: &TestCluster,
     prefetch_mib_per_s: usize,
+    is_private: bool,
 ) -> (Host, Database, Items) {
     let directory = cluster.get_scratch_path("cache");
     let host = cluster
@@ -153,9 +154,12 @@ async fn create_room_with_lost_pages(
         .await;
     let mut db = host.open_or_create("room").await.unwrap();
     run_durably(&mut db, &build_seed_sql(5000)).await;
-    // A private connection would block a `repeatable_transaction` at a page that it believes local.
-    let items = db.execute(|tx| crate::read_items(tx.get_shared_connection())).durable().await;
-    let items = items.unwrap();
+    let items = match is_private {
+        true => load_items(&mut db).await,
+        false => {
+            db.execute(|tx| crate::read_items(tx.get_shared_connection())).durable().await.unwrap()
+        }
+    };
     wait_until("the idle room is trimmed", async || host.get_statistics().cached_bytes == 0).await;
     truncate_local_files(&directory.canonicalize().unwrap());
     (host, db, items)
@@ -164,7 +168,7 @@ async fn create_room_with_lost_pages(
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_local_pages_are_fetched_in_few_round_trips() {
     let cluster = TestCluster::start().await;
-    let (host, mut db, items) = create_room_with_lost_pages(&cluster, 0).await;
+    let (host, mut db, items) = create_room_with_lost_pages(&cluster, 0, false).await;
     // A miss ends a run, so each further run is one round trip. A call that falls back to blocking
     // has no further run, but then fetches during its last one.
     let (run_count, blocking_page_count) = (AtomicUsize::new(0), AtomicUsize::new(0));
@@ -183,9 +187,32 @@ async fn lost_local_pages_are_fetched_in_few_round_trips() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn lost_local_pages_delay_no_other_room() {
+async fn private_connection_fetches_lost_local_pages_in_few_round_trips() {
     let cluster = TestCluster::start().await;
-    let (host, db, _) = create_room_with_lost_pages(&cluster, 0).await;
+    let (host, mut db, items) = create_room_with_lost_pages(&cluster, 0, true).await;
+    // Its call waits for each miss in place, so each further count that a row sees is a round trip.
+    let gated = db.repeatable_transaction(|tx| {
+        let mut statement = tx.prepare("SELECT length(payload) FROM item")?;
+        let counts = statement.query_map([], |_| Ok(host.get_statistics().fetched_page_count))?;
+        counts.collect::<rusqlite::Result<Vec<_>>>()
+    });
+    let mut fetched_counts = gated.await.unwrap().durable().await.unwrap().unwrap();
+    assert_eq!(fetched_counts.len(), 5000);
+    fetched_counts.dedup();
+    assert!(fetched_counts.len() <= 5 && fetched_counts.last() > Some(&1000), "{fetched_counts:?}");
+    assert!(load_items(&mut db).await == items);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_local_pages_delay_no_other_room() {
+    for is_private in [false, true] {
+        check_other_rooms_commit(is_private).await;
+    }
+}
+
+async fn check_other_rooms_commit(is_private: bool) {
+    let cluster = TestCluster::start().await;
+    let (host, db, _) = create_room_with_lost_pages(&cluster, 0, is_private).await;
     let mut others = Vec::new();
     // Enough rooms that some share the scan's lane.
     for index in 0..32 {
@@ -205,8 +232,14 @@ async fn lost_local_pages_delay_no_other_room() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_local_pages_are_copied_again_in_the_background() {
+    for is_private in [false, true] {
+        check_background_copy(is_private).await;
+    }
+}
+
+async fn check_background_copy(is_private: bool) {
     let cluster = TestCluster::start().await;
-    let (host, mut db, items) = create_room_with_lost_pages(&cluster, 64).await;
+    let (host, mut db, items) = create_room_with_lost_pages(&cluster, 64, is_private).await;
     let page_count = query_value::<i64>(&mut db, "PRAGMA page_count").await as u64;
     let is_local = async || {
         let mut lease = pagegate::binding::request_lease(&db).await.unwrap();

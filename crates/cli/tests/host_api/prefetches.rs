@@ -195,15 +195,36 @@ async fn prefetches_that_wait_for_each_other_share_one_timeout_in_an_outage() {
     assert!(stall_time.elapsed() < 6 * OPEN_TIMEOUT, "the prefetches timed out in turn");
 }
 
-/// Connects a host whose connections together receive at most `bytes_per_s`, and counts their bytes.
+#[tokio::test(flavor = "multi_thread")]
+async fn prefetches_leave_a_slow_node_to_the_other_replicas() {
+    const ROOM_COUNT: usize = 24;
+    let cluster = TestCluster::start().await;
+    let rooms = create_rooms(&cluster.connect_host().await, ROOM_COUNT, 2000).await;
+    let names: Vec<_> = rooms.iter().map(|db| db.name().clone()).collect();
+    assert!(join_all(rooms.into_iter().map(Database::close)).await.iter().all(Result::is_ok));
+    let (successor, slow_bytes) = connect_through_slow_link(&cluster, 1, 512 << 10).await;
+    let guards = join_all(names.iter().map(|name| successor.prefetch(name.as_str()))).await;
+    assert!(guards.iter().all(Result::is_ok));
+    let (slow_bytes, total_bytes) =
+        (slow_bytes.load(Relaxed), successor.get_statistics().local_file_bytes);
+    assert!(
+        slow_bytes < total_bytes / 10,
+        "the slow node sent {slow_bytes} of {total_bytes} bytes"
+    );
+}
+
+/// Connects a host whose connections to the first `node_count` nodes together receive at most
+/// `bytes_per_s`, and counts their bytes.
 async fn connect_through_slow_link(
     cluster: &TestCluster,
+    node_count: usize,
     bytes_per_s: u32,
 ) -> (Host, Arc<AtomicUsize>) {
     let mut text = std::fs::read_to_string(cluster.get_config_path()).unwrap();
     let (received_bytes, link) =
         (Arc::new(AtomicUsize::new(0)), Arc::new(tokio::sync::Mutex::new(())));
-    for node in ClusterConfig::from_file(cluster.get_config_path()).unwrap().nodes {
+    let nodes = ClusterConfig::from_file(cluster.get_config_path()).unwrap().nodes;
+    for node in nodes.into_iter().take(node_count) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         text = text.replace(&node.address, &listener.local_addr().unwrap().to_string());
         let (received_bytes, link) = (received_bytes.clone(), link.clone());
@@ -242,7 +263,7 @@ async fn changes_that_queue_on_a_slow_link_are_requested_once() {
     const CHANGE_BYTES: usize = ROOM_COUNT * 400_000;
     let cluster = TestCluster::start_with(|options| options.storage = None).await;
     let mut rooms = create_rooms(&cluster.connect_host().await, ROOM_COUNT, 1).await;
-    let (successor, received_bytes) = connect_through_slow_link(&cluster, 8 << 20).await;
+    let (successor, received_bytes) = connect_through_slow_link(&cluster, 3, 8 << 20).await;
     let guards = join_all(rooms.iter().map(|db| successor.prefetch(db.name().as_str()))).await;
     assert!(guards.iter().all(Result::is_ok));
     let sql = "INSERT INTO item (payload) VALUES (randomblob(400000))";

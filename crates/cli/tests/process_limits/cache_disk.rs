@@ -163,9 +163,7 @@ async fn hung_cache_disk_blocks_no_call_and_no_drain() {
     check_calls_and_drain(DiskFault::Hang).await;
 }
 
-/// An expected failure: a read that times out counts as damage to every extent.
 #[tokio::test]
-#[should_panic(expected = "intact local pages were fetched again")]
 async fn one_slow_read_discards_no_other_local_page() {
     let _guard = begin_test().await;
     let (cluster, disk) = (TestCluster::start().await, CacheDisk::create());

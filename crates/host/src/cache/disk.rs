@@ -1,14 +1,17 @@
 //! The I/O of the local files. A disk can hang, and the callers hold a database's lock, so every
 //! system call that can wait for it runs on another thread, and callers wait only for a timeout.
 //!
-//! Invariant: a write that was accepted stays in memory, where reads find it, until it has succeeded.
+//! Invariant: a write that was accepted stays in memory, where reads find it, until it or a later
+//! write of that page has succeeded.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, mpsc};
+use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use pagegate_protocol::{PAGE_SIZE, Page};
@@ -17,14 +20,20 @@ use tokio::task::JoinHandle;
 
 use crate::runtime::BackgroundRuntime;
 
-/// How long a caller with a database's lock waits for a disk that makes no progress.
+/// How long a writer with a database's lock waits for a disk that makes no progress.
 pub(super) const IO_TIMEOUT: Duration = Duration::from_secs(1);
+/// A reader waits longer, because it would otherwise wait for the store.
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// With this many reads beyond their timeout, the disk is hung, and no other read starts.
+const MAX_OVERDUE_READ_COUNT: usize = 2;
+/// Waits are measured in steps, so that a pause of this process counts as two of them.
+const WAIT_STEP: Duration = Duration::from_millis(100);
 
 /// For this long after a failed write, it is not repeated, and no page is fetched in order to be stored.
 pub(crate) const WRITE_FAILURE_PERIOD: Duration = Duration::from_secs(5);
 
 /// Each file belongs to one queue, whose writes run in order.
-const QUEUE_COUNT: usize = 4;
+pub(super) const QUEUE_COUNT: usize = 4;
 const MAX_QUEUE_BYTES: usize = 2 << 20;
 /// The threads for reads that the kernel's cache cannot serve. The kernel has started those already.
 const READ_THREAD_COUNT: usize = 4;
@@ -32,138 +41,253 @@ const READ_THREAD_COUNT: usize = 4;
 /// A file's index, and an offset in it.
 pub(super) type Location = (usize, u64);
 
+/// Why a read gave no page.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum ReadError {
+    Damaged,
+    /// The page may be intact.
+    TimedOut,
+}
+
 pub(super) struct Disk {
     shared: Arc<Shared>,
     runtime: BackgroundRuntime,
     /// Whether the files are in tmpfs, whose reads wait for no disk.
     is_in_memory: bool,
-    /// The latest read that outlasted its timeout. No other starts until it ends.
-    overdue_read: Mutex<Option<JoinHandle<()>>>,
+    /// The reads that have outlasted their timeout.
+    overdue_reads: Mutex<Vec<JoinHandle<()>>>,
 }
 
 struct Shared {
+    directory: PathBuf,
     files: Vec<File>,
     queues: [(Mutex<WriteQueue>, Condvar); QUEUE_COUNT],
+    last_write_failure: Mutex<Option<Instant>>,
+}
+
+#[derive(Clone)]
+struct Write {
+    location: Location,
+    pages: Arc<[Page]>,
+    /// Receives the result if the caller waits for it. Otherwise the write was accepted.
+    is_written: Option<Arc<OnceLock<bool>>>,
 }
 
 #[derive(Default)]
 struct WriteQueue {
-    writes: VecDeque<(Location, Arc<[Page]>)>,
+    writes: VecDeque<Write>,
     byte_count: usize,
-    /// When the first write started, while a task serves the queue.
-    start_time: Option<Instant>,
-    /// The latest failure of the first write.
-    failure: Option<(Instant, Arc<io::Error>)>,
+    /// The wait for the running write, while a task serves the queue.
+    stall_timer: Option<StallTimer>,
+    /// The pages of accepted writes that failed, which are older than `writes`. While there is one,
+    /// each caller waits for its result, so they stay within [`MAX_QUEUE_BYTES`].
+    failed_pages: BTreeMap<Location, Arc<[Page]>>,
+    /// When a write of `failed_pages` last failed.
+    retry_failure_time: Option<Instant>,
+}
+
+/// Measures a wait without the pauses of this process. It must be read once in each [`WAIT_STEP`].
+struct StallTimer {
+    duration: Duration,
+    last_time: Instant,
+}
+
+impl StallTimer {
+    fn start() -> Self {
+        Self { duration: Duration::ZERO, last_time: Instant::now() }
+    }
+
+    fn has_reached(&mut self, timeout: Duration) -> bool {
+        let previous_time = std::mem::replace(&mut self.last_time, Instant::now());
+        self.duration += (self.last_time - previous_time).min(2 * WAIT_STEP);
+        self.duration >= timeout
+    }
 }
 
 impl Disk {
-    pub fn new(files: Vec<File>, is_in_memory: bool) -> io::Result<Self> {
+    /// `directory`, which holds `files`, is named in the log.
+    pub fn new(directory: PathBuf, files: Vec<File>, is_in_memory: bool) -> io::Result<Self> {
         let runtime = BackgroundRuntime::start_blocking_pool(QUEUE_COUNT + READ_THREAD_COUNT)?;
-        let (queues, overdue_read) = Default::default();
-        Ok(Self { shared: Arc::new(Shared { files, queues }), runtime, is_in_memory, overdue_read })
+        let (queues, last_write_failure, overdue_reads) = Default::default();
+        let shared = Arc::new(Shared { directory, files, queues, last_write_failure });
+        Ok(Self { shared, runtime, is_in_memory, overdue_reads })
     }
 
-    /// Queues the write of `pages`. Fails if an earlier write has recently failed, or if the queue is
-    /// full and has made no progress for `timeout`.
-    pub fn write_pages(
-        &self,
-        location: Location,
-        pages: &[Page],
-        timeout: Duration,
-    ) -> io::Result<()> {
+    /// Returns whether a write has failed within [`WRITE_FAILURE_PERIOD`].
+    pub fn is_failing(&self) -> bool {
+        is_recent(*self.shared.last_write_failure.lock())
+    }
+
+    /// Queues the write of `pages`, and returns whether reads will find them. It waits while the queue
+    /// is full, or for the result if the queue has failed pages, until the disk has made no progress
+    /// for `timeout`.
+    pub fn write_pages(&self, location: Location, pages: &[Page], timeout: Duration) -> bool {
         let (queue_index, pages) = (location.0 % QUEUE_COUNT, Arc::<[Page]>::from(pages));
         let (queue, write_ended) = &self.shared.queues[queue_index];
-        let mut queue = queue.lock();
-        loop {
-            if let Some((time, error)) = &queue.failure
-                && time.elapsed() < WRITE_FAILURE_PERIOD
-            {
-                return Err(io::Error::new(error.kind(), error.clone()));
-            }
-            let start_time = *queue.start_time.get_or_insert_with(|| {
-                let shared = self.shared.clone();
-                self.runtime.handle.spawn_blocking(move || shared.run_writes(queue_index));
-                Instant::now()
-            });
-            if queue.byte_count < MAX_QUEUE_BYTES && queue.failure.is_none() {
-                queue.byte_count += pages.len() * PAGE_SIZE;
-                queue.writes.push_back((location, pages));
-                return Ok(());
-            }
-            if start_time.elapsed() >= timeout {
+        let wait_for_progress = |queue: &mut MutexGuard<'_, WriteQueue>| {
+            let is_hung =
+                queue.stall_timer.as_mut().is_some_and(|timer| timer.has_reached(timeout));
+            if is_hung {
                 let message = format!("a write did not complete within {timeout:?}");
-                return Err(io::Error::new(ErrorKind::TimedOut, message));
+                self.shared.record_write_failure(&io::Error::new(ErrorKind::TimedOut, message));
+            } else {
+                write_ended.wait_for(queue, WAIT_STEP);
             }
-            write_ended.wait_until(&mut queue, start_time + timeout);
+            !is_hung
+        };
+        let mut queue = queue.lock();
+        while queue.byte_count >= MAX_QUEUE_BYTES {
+            if !wait_for_progress(&mut queue) {
+                return false;
+            }
         }
+        let is_written = (!queue.failed_pages.is_empty()).then(Arc::default);
+        queue.byte_count += pages.len() * PAGE_SIZE;
+        queue.writes.push_back(Write { location, pages, is_written: is_written.clone() });
+        queue.stall_timer.get_or_insert_with(|| {
+            let shared = self.shared.clone();
+            self.runtime.handle.spawn_blocking(move || shared.run_writes(queue_index));
+            StallTimer::start()
+        });
+        is_written.is_none_or(|is_written| {
+            while is_written.get().is_none() && wait_for_progress(&mut queue) {}
+            is_written.get() == Some(&true)
+        })
     }
 
-    /// Fills `page`, unless the read fails or outlasts [`IO_TIMEOUT`]. Returns whether it did.
-    pub fn read_page(&self, (file_index, offset): Location, page: &mut Page) -> bool {
+    /// Fills `page`, unless the read fails or outlasts [`READ_TIMEOUT`].
+    pub fn read_page(&self, location: Location, page: &mut Page) -> Result<(), ReadError> {
+        let (file_index, offset) = location;
         let queue = self.shared.queues[file_index % QUEUE_COUNT].0.lock();
-        let queued = queue.writes.iter().rev().find_map(|((other_index, start), pages)| {
-            let index = offset.checked_sub(*start).filter(|_| *other_index == file_index)?;
+        let queued = queue.writes.iter().rev().find_map(|Write { location, pages, .. }| {
+            let index = offset.checked_sub(location.1).filter(|_| location.0 == file_index)?;
             pages.get(index as usize / PAGE_SIZE)
         });
-        if let Some(queued) = queued {
+        if let Some(queued) = queued.or_else(|| queue.failed_pages.get(&location)?.first()) {
             *page = *queued;
-            return true;
+            return Ok(());
         }
         drop(queue);
         let file = &self.shared.files[file_index];
         if self.is_in_memory {
-            return file.read_exact_at(page, offset).is_ok();
+            return file.read_exact_at(page, offset).map_err(|_| ReadError::Damaged);
         }
-        read_cached_page(file, offset, page)
-            || self.read_on_other_thread((file_index, offset)).map(|it| *page = *it).is_some()
+        if !read_cached_page(file, offset, page) {
+            *page = *self.read_on_other_thread(location)?;
+        }
+        Ok(())
     }
 
-    fn read_on_other_thread(&self, (file_index, offset): Location) -> Option<Box<Page>> {
-        if self.overdue_read.lock().as_ref().is_some_and(|read| !read.is_finished()) {
-            return None;
+    fn read_on_other_thread(&self, (file_index, offset): Location) -> Result<Box<Page>, ReadError> {
+        let mut overdue_reads = self.overdue_reads.lock();
+        overdue_reads.retain(|read| !read.is_finished());
+        if overdue_reads.len() >= MAX_OVERDUE_READ_COUNT {
+            return Err(ReadError::TimedOut);
         }
+        drop(overdue_reads);
         let (shared, (sender, receiver)) = (self.shared.clone(), mpsc::channel());
         let read = self.runtime.handle.spawn_blocking(move || {
             let mut page = Box::new([0; PAGE_SIZE]);
             let result = shared.files[file_index].read_exact_at(&mut *page, offset);
             drop(sender.send(result.ok().map(|()| page)));
         });
-        receiver.recv_timeout(IO_TIMEOUT).unwrap_or_else(|_| {
-            *self.overdue_read.lock() = Some(read);
-            None
-        })
+        let mut timer = StallTimer::start();
+        while !timer.has_reached(READ_TIMEOUT) {
+            match receiver.recv_timeout(WAIT_STEP) {
+                Err(RecvTimeoutError::Timeout) => {}
+                result => return result.ok().flatten().ok_or(ReadError::Damaged),
+            }
+        }
+        self.overdue_reads.lock().push(read);
+        Err(ReadError::TimedOut)
     }
 
     /// Returns the files, once no write to them is queued.
     #[cfg(test)]
     pub fn get_idle_files(&self) -> &[File] {
         for (queue, write_ended) in &self.shared.queues {
-            write_ended.wait_while(&mut queue.lock(), |queue| queue.start_time.is_some());
+            write_ended.wait_while(&mut queue.lock(), |queue| queue.stall_timer.is_some());
         }
         &self.shared.files
+    }
+
+    #[cfg(test)]
+    pub fn end_failure_period(&self) {
+        let time = Instant::now().checked_sub(WRITE_FAILURE_PERIOD);
+        *self.shared.last_write_failure.lock() = time;
+        self.shared.queues.iter().for_each(|(queue, _)| queue.lock().retry_failure_time = time);
     }
 }
 
 impl Shared {
-    /// Runs the writes of a queue until it is empty, or one fails.
+    /// Runs the writes of a queue until it is empty, and then repeats the failed ones if that is due.
     fn run_writes(&self, queue_index: usize) {
         let (queue, write_ended) = &self.queues[queue_index];
         let mut queue = queue.lock();
-        while let Some(((file_index, offset), pages)) = queue.writes.front().cloned() {
-            queue.start_time = Some(Instant::now());
-            let write = || self.files[file_index].write_all_at(pages.as_flattened(), offset);
-            let result = MutexGuard::unlocked(&mut queue, write);
-            queue.failure = result.err().map(|error| (Instant::now(), Arc::new(error)));
-            if queue.failure.is_some() {
+        loop {
+            if let Some(Write { location, pages, is_written }) = queue.writes.front().cloned() {
+                let result = self.run_write(&mut queue, location, &pages);
+                queue.writes.pop_front();
+                queue.byte_count -= pages.len() * PAGE_SIZE;
+                if let Err(error) = &result {
+                    self.record_write_failure(error);
+                }
+                if let Some(is_written) = is_written {
+                    is_written.get_or_init(|| result.is_ok());
+                } else if result.is_err() {
+                    let copies = pages.iter().map(|page| Arc::from([*page]));
+                    queue.failed_pages.extend(iter_locations(location).zip(copies));
+                }
+                write_ended.notify_all();
+            } else if let Some((&location, page)) = queue.failed_pages.first_key_value()
+                && !is_recent(queue.retry_failure_time)
+            {
+                let page = page.clone();
+                if self.run_write(&mut queue, location, &page).is_err() {
+                    queue.retry_failure_time = Some(Instant::now());
+                }
+            } else {
                 break;
             }
-            queue.writes.pop_front();
-            queue.byte_count -= pages.len() * PAGE_SIZE;
-            write_ended.notify_all();
         }
-        queue.start_time = None;
+        queue.stall_timer = None;
         write_ended.notify_all();
     }
+
+    /// Writes `pages` without the lock of `queue`. If that succeeds, they replace its failed pages.
+    fn run_write(
+        &self,
+        queue: &mut MutexGuard<'_, WriteQueue>,
+        location: Location,
+        pages: &[Page],
+    ) -> io::Result<()> {
+        queue.stall_timer = Some(StallTimer::start());
+        let write = || self.files[location.0].write_all_at(pages.as_flattened(), location.1);
+        MutexGuard::unlocked(queue, write)?;
+        for location in iter_locations(location).take(pages.len()) {
+            queue.failed_pages.remove(&location);
+        }
+        Ok(())
+    }
+
+    fn record_write_failure(&self, error: &io::Error) {
+        let previous_time = self.last_write_failure.lock().replace(Instant::now());
+        if !is_recent(previous_time) {
+            let (directory, error) = (self.directory.display().to_string(), error.to_string());
+            crate::defer_log(move || {
+                tracing::warn!(%directory, %error, "cannot write to cache_directory; pages are fetched on demand");
+            });
+        }
+    }
+}
+
+fn is_recent(failure_time: Option<Instant>) -> bool {
+    failure_time.is_some_and(|time| time.elapsed() < WRITE_FAILURE_PERIOD)
+}
+
+/// Iterates over the locations of the pages from the given one on.
+fn iter_locations((file_index, offset): Location) -> impl Iterator<Item = Location> {
+    (offset..).step_by(PAGE_SIZE).map(move |offset| (file_index, offset))
 }
 
 /// Fills `page` and returns true if the kernel has it in memory.
@@ -173,4 +297,11 @@ fn read_cached_page(file: &File, offset: u64, page: &mut Page) -> bool {
     let length =
         unsafe { libc::preadv2(file.as_raw_fd(), &buffer, 1, offset as i64, libc::RWF_NOWAIT) };
     length == PAGE_SIZE as isize
+}
+
+#[test]
+fn pause_of_the_process_is_no_wait_for_the_disk() {
+    let mut timer = StallTimer::start();
+    std::thread::sleep(IO_TIMEOUT);
+    assert!(!timer.has_reached(IO_TIMEOUT));
 }

@@ -6,14 +6,14 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pagegate_protocol::{DatabaseName, PAGE_SIZE, Page, compute_checksum};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::disk::{Disk, IO_TIMEOUT, Location, WRITE_FAILURE_PERIOD};
+use super::disk::{Disk, IO_TIMEOUT, Location, ReadError};
 use crate::error::Error;
 
 /// A database leaves half of an extent unused on average, which counts against the limit.
@@ -38,7 +38,6 @@ pub struct LocalFiles {
     extent_limit: u32,
     hash_seed: u64,
     state: Mutex<Allocation>,
-    last_write_failure: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -95,21 +94,21 @@ impl LocalFiles {
         let directory = directory.map_or_else(find_default_directory, Path::to_owned);
         let create_disk = || -> std::io::Result<_> {
             if limit_bytes == 0 {
-                return Ok((Disk::new(Vec::new(), false)?, 0));
+                return Ok((Disk::new(directory.clone(), Vec::new(), false)?, 0));
             }
             std::fs::create_dir_all(&directory)?;
             let files = (0..FILE_COUNT).map(|_| tempfile::tempfile_in(&directory));
             let space = rustix::fs::statvfs(&directory)?;
-            let disk = Disk::new(files.collect::<Result<_, _>>()?, is_tmpfs(&directory))?;
+            let files = files.collect::<Result<_, _>>()?;
+            let disk = Disk::new(directory.clone(), files, is_tmpfs(&directory))?;
             Ok((disk, (space.f_bavail * space.f_frsize) as usize))
         };
         let (disk, free_bytes) =
             create_disk().map_err(Error::wrap_io("use cache_directory", &directory))?;
         let extent_limit =
             (limit_bytes.min(free_bytes / 2) / EXTENT_BYTES).try_into().unwrap_or(u32::MAX);
-        let (state, last_write_failure) = Default::default();
         let hash_seed = getrandom::u64().expect("getrandom failed");
-        Ok(Arc::new(Self { directory, disk, extent_limit, hash_seed, state, last_write_failure }))
+        Ok(Arc::new(Self { directory, disk, extent_limit, hash_seed, state: Mutex::default() }))
     }
 
     pub fn get_used_bytes(&self) -> usize {
@@ -139,20 +138,6 @@ impl LocalFiles {
 
     fn compute_hash(&self, page: &Page) -> u32 {
         xxh3_64_with_seed(page, self.hash_seed) as u32
-    }
-
-    fn is_failing(&self) -> bool {
-        self.last_write_failure.lock().is_some_and(|time| time.elapsed() < WRITE_FAILURE_PERIOD)
-    }
-
-    fn record_write_failure(&self, error: &std::io::Error) {
-        if !self.is_failing() {
-            let (directory, error) = (self.directory.display().to_string(), error.to_string());
-            crate::defer_log(move || {
-                tracing::warn!(%directory, %error, "cannot write to cache_directory; pages are fetched on demand");
-            });
-        }
-        *self.last_write_failure.lock() = Some(Instant::now());
     }
 
     fn locate_page(&self, extent: &Extent, slot: usize) -> Location {
@@ -207,22 +192,28 @@ impl LocalPages {
 
     /// Fills `page` and returns true, unless the page is absent, unreadable or corrupt.
     pub fn read(&self, page_index: u32, page: &mut Page) -> bool {
+        self.try_read(page_index, page).is_ok()
+    }
+
+    /// As [`Self::read`]. An absent page counts as damaged.
+    pub(super) fn try_read(&self, page_index: u32, page: &mut Page) -> Result<(), ReadError> {
         let (position, slot) = split_index(page_index);
-        let Some(Some(extent)) = self.extents.get(position) else { return false };
-        extent.checksums[slot] != ABSENT
-            && self.files.disk.read_page(self.files.locate_page(extent, slot), page)
-            && self.files.compute_hash(page) == extent.hashes[slot]
+        let extent = self.extents.get(position).and_then(Option::as_ref);
+        let extent = extent.filter(|it| it.checksums[slot] != ABSENT).ok_or(ReadError::Damaged)?;
+        self.files.disk.read_page(self.files.locate_page(extent, slot), page)?;
+        let is_intact = self.files.compute_hash(page) == extent.hashes[slot];
+        is_intact.then_some(()).ok_or(ReadError::Damaged)
     }
 
     /// Allocates the extent of `page_index` if needed. Returns false if the files are full, or if a
     /// write to them has recently failed.
     pub fn allocate(&mut self, page_index: u32) -> bool {
-        !self.files.is_failing() && self.allocate_missing_extent(page_index)
+        !self.is_failing() && self.allocate_missing_extent(page_index)
     }
 
     /// Returns whether a write to the files has recently failed.
     pub fn is_failing(&self) -> bool {
-        self.files.is_failing()
+        self.files.disk.is_failing()
     }
 
     fn allocate_missing_extent(&mut self, page_index: u32) -> bool {
@@ -260,8 +251,7 @@ impl LocalPages {
             let (run, remainder) =
                 pages.split_at(pages.len().min(MAX_WRITE_PAGE_COUNT - slot % MAX_WRITE_PAGE_COUNT));
             let location = self.files.locate_page(extent, slot);
-            if let Err(error) = self.files.disk.write_pages(location, run, timeout) {
-                self.files.record_write_failure(&error);
+            if !self.files.disk.write_pages(location, run, timeout) {
                 return false;
             }
             for (slot, page) in (slot..).zip(run) {
@@ -280,19 +270,28 @@ impl LocalPages {
         }
     }
 
-    /// Removes every page of the extent that holds the damaged `page_index`, and of each other
-    /// extent whose first stored page is damaged too. It reads one page of each extent.
-    pub fn remove_damaged_extents(&mut self, page_index: u32) {
-        let mut page = [0; PAGE_SIZE];
+    /// Removes every page of the extent that holds `page_index`, whose read ended with `error`. After
+    /// damage it also reads the first stored page of each other extent, and removes the damaged ones.
+    pub(super) fn remove_unreadable_extents(&mut self, page_index: u32, error: ReadError) {
+        self.clear_extent(split_index(page_index).0);
+        let (mut page, mut result) = ([0; PAGE_SIZE], Err(error));
         for position in 0..self.extents.len() {
-            let start_index = (position * EXTENT_PAGE_COUNT) as u32;
-            let is_damaged = position == split_index(page_index).0
-                || (start_index..start_index + EXTENT_PAGE_COUNT as u32)
-                    .find(|index| self.contains(*index))
-                    .is_some_and(|index| !self.read(index, &mut page));
-            if let Some(extent) = self.extents[position].as_mut().filter(|_| is_damaged) {
-                extent.checksums.fill(ABSENT);
+            if result == Err(ReadError::TimedOut) {
+                return;
             }
+            let start_index = (position * EXTENT_PAGE_COUNT) as u32;
+            let mut indexes = start_index..start_index + EXTENT_PAGE_COUNT as u32;
+            let first_index = indexes.find(|index| self.contains(*index));
+            result = first_index.map_or(Ok(()), |index| self.try_read(index, &mut page));
+            if result == Err(ReadError::Damaged) {
+                self.clear_extent(position);
+            }
+        }
+    }
+
+    fn clear_extent(&mut self, position: usize) {
+        if let Some(extent) = &mut self.extents[position] {
+            extent.checksums.fill(ABSENT);
         }
     }
 
@@ -346,9 +345,14 @@ fn compute_stored_checksum(page: &Page) -> u32 {
 #[cfg(test)]
 mod tests {
     use std::fs::File;
+    use std::os::fd::AsRawFd;
     use std::os::unix::fs::FileExt;
 
+    use rand::rngs::Xoshiro256PlusPlus;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
+    use crate::cache::disk::QUEUE_COUNT;
 
     #[test]
     fn lost_write_is_detected_between_versions_with_equal_checksums() {
@@ -367,38 +371,92 @@ mod tests {
         assert!(!pages.read(0, &mut page));
     }
 
-    /// An expected failure: a failed write stays at the head of a queue that several files share.
-    #[test]
-    #[should_panic(expected = "a write that would succeed is refused")]
-    fn failed_write_blocks_no_other_file() {
+    /// Returns local files of which the first is read-only, and that file.
+    fn create_files_with_one_failing() -> (Arc<LocalFiles>, tempfile::NamedTempFile) {
+        let mut files = LocalFiles::create(Some(&std::env::temp_dir()), 4 << 20).unwrap();
         let read_only = tempfile::NamedTempFile::new().unwrap();
         let writable = (1..FILE_COUNT).map(|_| tempfile::tempfile().unwrap());
-        let files = [File::open(read_only.path()).unwrap()].into_iter().chain(writable);
-        let disk = Disk::new(files.collect(), false).unwrap();
-        let write_page = |index| disk.write_pages((index, 0), &[[1; PAGE_SIZE]], Duration::ZERO);
-        write_page(0).unwrap();
-        disk.get_idle_files();
-        let is_accepted = (1..FILE_COUNT).all(|index| write_page(index).is_ok());
+        let disk_files = [File::open(read_only.path()).unwrap()].into_iter().chain(writable);
+        let disk = Disk::new(PathBuf::new(), disk_files.collect(), false).unwrap();
+        Arc::get_mut(&mut files).unwrap().disk = disk;
+        (files, read_only)
+    }
+
+    fn write_page(disk: &Disk, location: Location, value: u8) -> bool {
+        disk.write_pages(location, &[[value; PAGE_SIZE]], Duration::MAX)
+    }
+
+    #[test]
+    fn failed_write_blocks_no_other_file() {
+        let (files, _) = create_files_with_one_failing();
+        assert!(write_page(&files.disk, (0, 0), 1));
+        files.disk.get_idle_files();
+        let is_accepted = (1..FILE_COUNT).all(|index| write_page(&files.disk, (index, 0), 1));
         assert!(is_accepted, "a write that would succeed is refused");
+    }
+
+    /// Makes `file` refer to `path`, which it may write if `is_writable`.
+    fn reopen_file(file: &File, path: &Path, is_writable: bool) {
+        let other = File::options().read(true).write(is_writable).open(path).unwrap();
+        // SAFETY: both descriptors are open, and stay so.
+        assert!(unsafe { libc::dup2(other.as_raw_fd(), file.as_raw_fd()) } >= 0);
+    }
+
+    #[test]
+    fn reads_find_the_latest_accepted_write_under_any_failures() {
+        let (files, path) = create_files_with_one_failing();
+        let (disk, mut random) = (&files.disk, Xoshiro256PlusPlus::seed_from_u64(1));
+        let (file, mut values) = (&disk.get_idle_files()[0], [None; 12]);
+        for step in 0..5000_u32 {
+            match random.random_range(0..8) {
+                0 => reopen_file(file, path.path(), random.random()),
+                1 => disk.end_failure_period(),
+                2 => _ = disk.get_idle_files(),
+                _ => {
+                    let (start, count) = (random.random_range(0..9), random.random_range(1..=4));
+                    let (location, value) = ((0, (start * PAGE_SIZE) as u64), step as u8);
+                    let pages = vec![[value; PAGE_SIZE]; count];
+                    let is_accepted = disk.write_pages(location, &pages, Duration::MAX);
+                    values[start..][..count].fill(is_accepted.then_some(value));
+                }
+            }
+            for (index, value) in values.iter().enumerate().filter(|(_, value)| value.is_some()) {
+                let mut page = [0; PAGE_SIZE];
+                disk.read_page((0, (index * PAGE_SIZE) as u64), &mut page).unwrap();
+                assert!(page == [value.unwrap(); PAGE_SIZE], "step {step}, page {index}");
+            }
+        }
+    }
+
+    #[test]
+    fn failed_write_is_repeated_once_the_disk_works() {
+        let (files, path) = create_files_with_one_failing();
+        assert!(write_page(&files.disk, (0, 0), 1));
+        reopen_file(&files.disk.get_idle_files()[0], path.path(), true);
+        files.disk.end_failure_period();
+        assert!(write_page(&files.disk, (QUEUE_COUNT, 0), 2));
+        files.disk.get_idle_files();
+        assert!(std::fs::read(path.path()).unwrap() == [1; PAGE_SIZE]);
     }
 
     #[test]
     fn no_space_is_promised_for_a_period_after_a_failed_write() {
-        let mut files = LocalFiles::create(Some(&std::env::temp_dir()), 1 << 20).unwrap();
-        let read_only = tempfile::NamedTempFile::new().unwrap();
-        let disk_files = vec![File::open(read_only.path()).unwrap(), tempfile::tempfile().unwrap()];
-        Arc::get_mut(&mut files).unwrap().disk = Disk::new(disk_files, false).unwrap();
-        let (mut failing, mut other) =
-            (LocalPages::new(files.clone()), LocalPages::new(files.clone()));
-        assert!(failing.allocate(0) && other.allocate(0));
-        let mut page = [0; PAGE_SIZE];
+        let (files, _) = create_files_with_one_failing();
+        let mut databases: [_; FILE_COUNT] =
+            std::array::from_fn(|_| LocalPages::new(files.clone()));
+        assert!(databases.iter_mut().all(|database| database.allocate(0)));
+        let ([failing, others @ ..], mut page) = (&mut databases, [0; PAGE_SIZE]);
         assert!(failing.write(1, &[[2; PAGE_SIZE]]));
         files.disk.get_idle_files();
         assert!(failing.read(1, &mut page) && page == [2; PAGE_SIZE], "an accepted write is lost");
-        assert!(!failing.write(0, &[[1; PAGE_SIZE]]));
-        assert!(!failing.allocate(0) && !other.allocate(0));
-        assert!(other.write(0, &[[1; PAGE_SIZE]]), "an evicted page is still saved if it can be");
-        *files.last_write_failure.lock() = Instant::now().checked_sub(WRITE_FAILURE_PERIOD);
-        assert!(other.allocate(0));
+        assert!(!failing.allocate(0) && !others.iter_mut().any(|other| other.allocate(0)));
+        assert!(!failing.write(0, &[[1; PAGE_SIZE]]) && !failing.contains(0));
+        for other in &mut *others {
+            let is_saved = other.write_with_timeout(0, &[[1; PAGE_SIZE]], Duration::MAX);
+            assert!(is_saved, "an evicted page is still saved if it can be");
+        }
+        files.disk.get_idle_files();
+        files.disk.end_failure_period();
+        assert!(others.iter_mut().all(|other| other.allocate(0)));
     }
 }

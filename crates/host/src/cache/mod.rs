@@ -225,17 +225,18 @@ impl PageCache {
         let slot_index = self.claim_slot(page_index);
         let slot = &mut self.slots[slot_index];
         slot.is_saved = true;
-        if self.local.read(page_index, &mut slot.page) {
+        let Err(error) = self.local.try_read(page_index, &mut slot.page) else {
             return Some(slot_index);
-        }
+        };
         crate::defer_log(move || {
             tracing::warn!(
                 page_index,
+                ?error,
                 "the local copy of a page is damaged or unreadable and will be fetched again"
             );
         });
         // Damage is rarely confined to a page, and each page found alone would cost a round trip.
-        self.local.remove_damaged_extents(page_index);
+        self.local.remove_unreadable_extents(page_index, error);
         self.copy_index = Some(0);
         self.remove_slot(slot_index);
         for slot in &mut self.slots {

@@ -14,6 +14,12 @@ const MAX_POLL_BYTES: usize = 4 * MAX_CHANGE_BYTES;
 const SILENCE_STEP: Duration = Duration::from_millis(100);
 /// For this long after a timeout, polls prefer the other replicas.
 const SILENCE_PERIOD: Duration = Duration::from_secs(5);
+/// A download leaves a replica whose latency exceeds another's by this factor and this margin. Each
+/// change of the replica risks a request to one that lags.
+const SLOW_LATENCY_FACTOR: u32 = 3;
+const SLOW_LATENCY_MARGIN: Duration = Duration::from_millis(50);
+/// After this time a node's latency is unknown again, so that it gets another request.
+const LATENCY_LIFETIME: Duration = Duration::from_secs(10);
 
 pub(super) struct ReplicaTraffic {
     nodes: Mutex<FxHashMap<NodeId, NodeActivity>>,
@@ -24,6 +30,8 @@ pub(super) struct ReplicaTraffic {
 struct NodeActivity {
     reply_time: Option<Instant>,
     timeout_time: Option<Instant>,
+    /// When the latest request for pages ended, and its latency.
+    latency: Option<(Instant, Duration)>,
 }
 
 impl Default for ReplicaTraffic {
@@ -40,8 +48,29 @@ impl ReplicaTraffic {
     }
 
     pub fn record_reply(&self, node: NodeId) {
-        let activity = NodeActivity { reply_time: Some(Instant::now()), timeout_time: None };
-        self.nodes.lock().insert(node, activity);
+        let mut nodes = self.nodes.lock();
+        let activity = nodes.entry(node).or_default();
+        (activity.reply_time, activity.timeout_time) = (Some(Instant::now()), None);
+    }
+
+    pub fn record_latency(&self, node: NodeId, latency: Duration) {
+        self.nodes.lock().entry(node).or_default().latency = Some((Instant::now(), latency));
+    }
+
+    /// Returns the index in `members` of a node that sends pages much faster than `node`, or may.
+    pub fn find_faster_replica(&self, node: NodeId, members: &[NodeId]) -> Option<usize> {
+        let nodes = self.nodes.lock();
+        let get_latency = |node: &NodeId| {
+            let latency = nodes.get(node).and_then(|activity| activity.latency);
+            latency.filter(|it| it.0.elapsed() < LATENCY_LIFETIME).map_or(Duration::ZERO, |it| it.1)
+        };
+        let limit = get_latency(&node).saturating_sub(SLOW_LATENCY_MARGIN) / SLOW_LATENCY_FACTOR;
+        let candidates = (0..members.len()).filter(|index| {
+            let has_timed_out =
+                nodes.get(&members[*index]).is_some_and(|it| it.timeout_time.is_some());
+            !has_timed_out && get_latency(&members[*index]) < limit
+        });
+        candidates.min_by_key(|index| get_latency(&members[*index]))
     }
 
     pub fn record_timeout(&self, node: NodeId) {

@@ -224,10 +224,21 @@ impl PrefetchTask {
         };
         page_indexes.truncate(permit.get_page_count());
         let next_page_index = page_indexes.last().map_or(self.next_page_index, |last| last + 1);
+        let has_pages = !page_indexes.is_empty();
         let request = self.lock_copy().await.build_request(page_indexes);
+        // After a failure the replicas are asked in turn, because the fastest may lack this database.
+        if has_pages && self.failure_count == 0 {
+            self.replica_number = self.find_faster_replica().unwrap_or(self.replica_number);
+        }
         let (node, config_epoch) = self.select_replica();
         let progress_time = self.traffic.get_reply_time(None, wait_start);
-        let reason = match self.read_changes(node, config_epoch, request).await {
+        let send_time = Instant::now();
+        let result = self.read_changes(node, config_epoch, request).await;
+        if has_pages {
+            let latency = if result.is_ok() { send_time.elapsed() } else { MAX_REPLY_TIMEOUT };
+            self.traffic.record_latency(node, latency);
+        }
+        let reason = match result {
             Ok(changes) => match self.apply_changes(changes, next_page_index).await {
                 Ok(step) => {
                     permit.record_completion();
@@ -261,6 +272,13 @@ impl PrefetchTask {
         let map = self.store.cluster.get_map();
         let config = map.get_config(map.get_shard(self.name.to_id()));
         (config.members[self.replica_number % config.members.len()], config.epoch)
+    }
+
+    /// All prefetches share one window, so requests to a slow node would delay the others too.
+    fn find_faster_replica(&self) -> Option<usize> {
+        let map = self.store.cluster.get_map();
+        let members = &map.get_config(map.get_shard(self.name.to_id())).members;
+        self.traffic.find_faster_replica(self.select_replica().0, members)
     }
 
     async fn read_changes(
