@@ -288,7 +288,19 @@ impl LocalGeneration {
     }
 
     pub fn get_outcome(&self, ticket: TicketId) -> Result<Outcome, Error> {
-        let TicketId { generation, sequence, timeline, kind } = ticket;
+        match (self.get_last_call_outcome(ticket)?, ticket.first_sequence) {
+            (Outcome::Lost, Some(first_sequence)) => {
+                match self.get_last_call_outcome(ticket.with_sequence(first_sequence))? {
+                    Outcome::Survived => Err(Error::PartlyApplied(ticket.into())),
+                    outcome => Ok(outcome),
+                }
+            }
+            (outcome, _) => Ok(outcome),
+        }
+    }
+
+    fn get_last_call_outcome(&self, ticket: TicketId) -> Result<Outcome, Error> {
+        let TicketId { generation, sequence, timeline, kind, .. } = ticket;
         let newest = self.writer.progress.build_ticket_id(self.get_committed());
         match kind {
             TicketKind::Commits => {}

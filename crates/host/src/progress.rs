@@ -124,7 +124,7 @@ impl Progress {
     /// Returns the identifier of the commits up to `sequence`.
     pub fn build_ticket_id(&self, sequence: u64) -> TicketId {
         let Self { generation, timeline, .. } = *self;
-        TicketId { generation, sequence, timeline, kind: TicketKind::Commits }
+        TicketId { generation, sequence, timeline, kind: TicketKind::Commits, first_sequence: None }
     }
 
     #[inline]
