@@ -6,14 +6,24 @@
 
 **Cause.** The extension defined `like` for exactly 2 and 3 arguments, which SQLite prefers.
 
-**Fix.** It is defined as the weakest match: for any number of arguments, in an encoding other than the database's.
+**First fix.** It was defined as the weakest match that the API allows: for any number of arguments, in an encoding other than the database's. That had three defects.
 
-**Cost.** SQLite sets the planner's flag only on an exact match, so `LIKE 'prefix%'` no longer uses an index range in the extension. The model tester of the `clients2` report measured 35 ms against 0.12 ms for a prefix of 300,000 rows, in one run each. `PRAGMA case_sensitive_like = OFF` restores the range on a connection.
+- SQLite sets the planner's flag only on an exact match, so `LIKE 'prefix%'` used no index range. The model tester of the `clients2` report measured 35 ms against 0.12 ms for a prefix of 300,000 rows, in one run each.
+- The connection that creates a UTF-16 database had its definition before the encoding was known, and it still won there.
+- `PRAGMA case_sensitive_like` did not apply to a cached statement, because SQLite expires statements only when a definition is replaced. A model developer found that in `sqlite3CreateFunc`.
 
-**Tests.** `test_like_of_the_application_is_used`. `test_like_prefix_uses_an_index_range` asserts the plan: it passes after that pragma, and is an expected failure without it.
+**Fix.** `define_weak_like` defines it for any number of arguments, calls it once, and changes one field of SQLite's private `FuncDef`: it sets `SQLITE_FUNC_LIKE` and clears the encoding. The definition then has the lowest score of `matchQuality` in every database. The offsets are first verified with `sqlite3_user_data` on a mock context, and the field must have the expected value. The structures are the same in 3.40.1 and 3.55.0. With another layout the definition stays an ordinary one, without index ranges. The pragma now expires the statements.
 
-**No API gives both.** Only `sqlite3RegisterLikeFunctions` sets the flag, on a definition for exactly 2 or 3 arguments in UTF-8, or on the built-in one. Such a definition has the highest score of `matchQuality`, and stays in the connection's table even when it is deleted. Writing the flag into SQLite's private `FuncDef` would work, but the extension loads into any version and build. The fix stays, since a wrong `DELETE` is worse than a scan.
+A recent SQLite reads the schema for that call, so during the open the file shows an empty one, which is then discarded.
 
-**Rejected.** Without a definition, [another connection's pragma](false-results.md) makes `LIKE` skip rows again.
+**Cost.** A dependency on two private offsets. A statement that was prepared before the application defined `like` for 2 or 3 arguments keeps pagegate's. Stock SQLite does that only for a definition with any number of arguments or another encoding.
 
-**Still open.** The connection that creates a UTF-16 database has its definition before the encoding is known, and a deleted definition still hides the others. That parameter of the test is an expected failure.
+**Tests.** `test_like_of_the_application_is_used`, `test_like_prefix_uses_an_index_range`, `test_like_pragma_applies_to_a_cached_statement` and `weak_like_equals_the_built_in_one`.
+
+**Rejected.**
+
+| Option | Why not |
+|---|---|
+| Only the API | Only `sqlite3RegisterLikeFunctions` sets the flag, on a definition for exactly 2 or 3 arguments in UTF-8. That has the highest score, and hides the others even when it is deleted. |
+| Exact definitions that fail once a destructor reports an override | A driver that defines its functions only in UTF-16 could not override `like` at all. |
+| No definition | [Another connection's pragma](false-results.md) makes `LIKE` skip rows again. |

@@ -25,8 +25,7 @@ const LOG_INDEX: usize = 167;
 pub type Routines = *mut *const c_void;
 
 type EntryPoint = unsafe extern "C" fn(*mut sqlite3, *mut *mut c_char, Routines) -> c_int;
-pub type ScalarFunction =
-    unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
+type ScalarFunction = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
 
 static ROUTINES: AtomicPtr<*const c_void> = AtomicPtr::new(null_mut());
 
@@ -94,6 +93,7 @@ impl SqliteLibrary for LoadingSqlite {
                 result_error: get_routine(routines, 80),
                 result_int: get_routine(routines, 82),
                 strlike: get_routine(routines, 211),
+                user_data: get_routine(routines, 101),
                 value_bytes: get_routine(routines, 103),
                 value_text: get_routine(routines, 109),
                 value_type: get_routine(routines, 113),
@@ -115,7 +115,6 @@ macro_rules! declare_routines {
 }
 
 declare_routines! {
-    16: fn close(connection: *mut sqlite3) -> c_int;
     22: fn column_count(statement: *mut sqlite3_stmt) -> c_int;
     48: fn data_count(statement: *mut sqlite3_stmt) -> c_int;
     55: fn exec(connection: *mut sqlite3, sql: *const c_char, callback: *const c_void,
@@ -134,8 +133,6 @@ declare_routines! {
     113: fn value_type(value: *mut sqlite3_value) -> c_int;
     127: fn file_control(connection: *mut sqlite3, schema: *const c_char, operation: c_int,
         argument: *mut c_void) -> c_int;
-    135: fn open_v2(path: *const c_char, connection: *mut *mut sqlite3, flags: c_int,
-        vfs: *const c_char) -> c_int;
     141: fn vfs_find(name: *const c_char) -> *mut sqlite3_vfs;
     142: fn vfs_register(vfs: *mut sqlite3_vfs, is_default: c_int) -> c_int;
     146: fn result_error_code(context: *mut sqlite3_context, code: c_int);

@@ -16,6 +16,7 @@ use pagegate::binding::{MainFile, SharedFile, SqliteHeader, finish_read};
 use pagegate::rusqlite::ffi::{self, SQLITE_OK, sqlite3, sqlite3_file};
 
 use crate::error::SqlError;
+use crate::functions::register_functions;
 use crate::generation::SharedGeneration;
 use crate::process::run_blocking;
 use crate::registry::{self, ClusterId};
@@ -37,6 +38,9 @@ const SCHEMA_COOKIE_RANGE: Range<usize> = 40..44;
 /// The smallest page size. Only the first page has bytes before this offset.
 const MIN_PAGE_SIZE: u64 = 512;
 
+/// The first byte of a b-tree page of a table. With only zeros after it, the page has no rows.
+const TABLE_LEAF_TYPE: u8 = 13;
+
 /// The argument of `SQLITE_FCNTL_BUSYHANDLER`. The function waits, and returns 0 to give up.
 #[derive(Clone, Copy)]
 #[repr(C)]
@@ -54,8 +58,9 @@ pub struct ConnectionFile {
     /// The argument of `SQLITE_FCNTL_PDB`. It is set before the file is bound.
     connection: *const *mut sqlite3,
     busy_handler: Option<BusyHandler>,
-    /// From the binding until the open returns, SQLite sees a file with only this header. As on a
-    /// local file, the open thus takes no lock. The first real lock invalidates SQLite's cache.
+    /// From the binding until the open returns, SQLite sees a file with only the database's header and
+    /// an empty schema. As on a local file, the open thus takes no lock. The first real lock
+    /// invalidates SQLite's cache.
     initial_header: Option<[u8; SqliteHeader::SIZE]>,
 }
 
@@ -102,8 +107,8 @@ impl ConnectionFile {
         }
     }
 
-    /// Connects the file to the process's generation of its database, and returns its header.
-    pub fn bind(&mut self) -> Result<[u8; SqliteHeader::SIZE], SqlError> {
+    /// Connects the file to the process's generation of its database.
+    pub fn bind(&mut self) -> Result<(), SqlError> {
         process::check_not_forked()?;
         let target = self.target.as_ref().map_err(SqlError::clone)?;
         let convert = |error| SqlError::from_error(&error, &target.name, ffi::SQLITE_CANTOPEN);
@@ -126,7 +131,7 @@ impl ConnectionFile {
             serialized_bytes: None,
             last_sequence: None,
         });
-        Ok(header)
+        Ok(())
     }
 
     pub fn finish_open(&mut self) {
@@ -388,7 +393,8 @@ impl MainFile for ConnectionFile {
             return finish_read(buffer, 0);
         }
         if let Some(header) = &self.initial_header {
-            let bytes = header.get(offset as usize..).unwrap_or_default();
+            let page = [header.as_slice(), &[TABLE_LEAF_TYPE]].concat();
+            let bytes = page.get(offset as usize..).unwrap_or_default();
             let length = bytes.len().min(buffer.len());
             buffer[..length].copy_from_slice(&bytes[..length]);
             return finish_read(buffer, length);
@@ -469,6 +475,12 @@ impl MainFile for ConnectionFile {
             binding.has_compiled_page_count.set(true);
         } else if name.eq_ignore_ascii_case(b"journal_mode") {
             binding.write_transaction.as_ref()?.may_have_closed_journal.set(true);
+        } else if name.eq_ignore_ascii_case(b"case_sensitive_like") {
+            // SQLite expires the prepared statements only if a function is replaced. The pragma
+            // would do that to the built-in `like`, but does not replace the weak one.
+            let connection = self.connection;
+            // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
+            return Some(Box::new(move || drop(unsafe { register_functions(*connection) })));
         }
         None
     }

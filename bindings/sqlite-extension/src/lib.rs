@@ -10,7 +10,6 @@ mod error;
 mod file;
 mod functions;
 mod generation;
-mod like;
 mod misplaced_uri;
 mod process;
 mod registry;
@@ -22,18 +21,15 @@ use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{null, null_mut};
 use std::sync::atomic::{AtomicPtr, Ordering};
 
-use pagegate::binding::build_vfs;
+use pagegate::binding::{build_vfs, define_weak_like};
 use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_vfs};
 
-use crate::api::Routines;
+use crate::api::{LoadingSqlite, Routines};
 use crate::error::{SqlError, catch_panic};
 use crate::file::ConnectionFile;
 use crate::target::UriRouter;
 
 const VFS_NAME: &CStr = c"pagegate";
-
-/// The byte of the database header that is 1 for UTF-8, and 2 or 3 for UTF-16.
-const TEXT_ENCODING_OFFSET: usize = 59;
 
 static VFS: AtomicPtr<sqlite3_vfs> = AtomicPtr::new(null_mut());
 
@@ -110,11 +106,16 @@ unsafe fn bind_main_database(connection: *mut sqlite3) -> Result<(), SqlError> {
     // SAFETY: the caller's contract. The file is not used across another call of SQLite.
     unsafe {
         if let Some(file) = ConnectionFile::find_main_file(connection) {
-            let header = file.bind()?;
-            like::define_like(connection, header[TEXT_ENCODING_OFFSET] > 1)?;
+            file.bind()?;
+            SqlError::check_code(define_weak_like::<LoadingSqlite>(connection), "define LIKE")?;
             // The first statement overrides a default of the build. The second reads the page size,
-            // which the unbound file could not supply. If it fails, so does the first query.
-            for sql in [c"PRAGMA main.locking_mode = NORMAL", c"PRAGMA main.schema_version"] {
+            // which the unbound file could not supply. If it fails, so does the first query. The
+            // third discards the empty schema, which a recent SQLite has read for a SELECT.
+            for sql in [
+                c"PRAGMA main.locking_mode = NORMAL",
+                c"PRAGMA main.schema_version",
+                c"PRAGMA writable_schema = RESET",
+            ] {
                 api::exec(connection, sql.as_ptr(), null(), null(), null());
             }
             ConnectionFile::find_main_file(connection).expect("it is still open").finish_open();

@@ -213,19 +213,7 @@ def test_like_pragma_on_a_local_connection_changes_no_result(cluster: Cluster, n
 
 
 @pytest.mark.parametrize(
-    "pragma",
-    [
-        "PRAGMA case_sensitive_like = OFF",
-        pytest.param(
-            "",
-            id="default",
-            marks=pytest.mark.xfail(
-                reason="SQLite sets the planner's flag only on a like that hides the application's",
-                raises=AssertionError,
-                strict=True,
-            ),
-        ),
-    ],
+    "pragma", ["", "PRAGMA case_sensitive_like = OFF", "PRAGMA encoding = 'UTF-16le'"]
 )
 def test_like_prefix_uses_an_index_range(cluster: Cluster, name: str, pragma: str) -> None:
     db = connect(cluster.build_uri(name))
@@ -240,22 +228,23 @@ def test_like_prefix_uses_an_index_range(cluster: Cluster, name: str, pragma: st
     [("UTF-8", True), ("UTF-8", False), ("UTF-16le", True), ("UTF-16le", False)],
 )
 def test_like_of_the_application_is_used(
-    request: pytest.FixtureRequest,
-    cluster: Cluster,
-    name: str,
-    argument_count: int,
-    encoding: str,
-    is_creator: bool,
+    cluster: Cluster, name: str, argument_count: int, encoding: str, is_creator: bool
 ) -> None:
-    if (argument_count, encoding, is_creator) == (-1, "UTF-16le", True):
-        reason = "the extension has defined like before the database had an encoding"
-        request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
     db = connect(cluster.build_uri(name))
-    db.executescript(f"PRAGMA encoding = '{encoding}'; CREATE TABLE t AS SELECT 'Émile' AS v")
+    db.executescript(f"PRAGMA encoding = '{encoding}'; CREATE TABLE t (v TEXT COLLATE NOCASE UNIQUE)")
+    # An index range for the pattern would skip this row.
+    db.execute("INSERT INTO t VALUES ('Émile')")
     if not is_creator:
         db = connect(cluster.build_uri(name))
     db.create_function("like", argument_count, lambda pattern, text: pattern == text.lower())
     assert query_value(db, "SELECT count(*) FROM t WHERE v LIKE 'émile'") == 1
+
+
+def test_like_pragma_applies_to_a_cached_statement(cluster: Cluster, name: str) -> None:
+    db, sql = connect(cluster.build_uri(name)), "SELECT 'a' LIKE 'A'"
+    assert query_value(db, sql) == 1
+    db.execute("PRAGMA case_sensitive_like = ON")
+    assert query_value(db, sql) == 0
 
 
 def test_like_needs_two_or_three_arguments(cluster: Cluster, name: str) -> None:

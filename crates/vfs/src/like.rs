@@ -6,6 +6,9 @@
 //!
 //! The definition that the pragma itself creates is no substitute: it is not deterministic, so a
 //! schema with `LIKE` in a partial index or a generated column would be malformed.
+//!
+//! Among a connection's definitions SQLite prefers an exact argument count, then the database's
+//! encoding, and then the later one.
 
 use std::ffi::{CStr, CString, c_char, c_int, c_uint, c_void};
 use std::ptr::null_mut;
@@ -41,51 +44,15 @@ pub struct LikeRoutines {
     pub result_error: unsafe extern "C" fn(*mut sqlite3_context, *const c_char, c_int),
     pub result_int: unsafe extern "C" fn(*mut sqlite3_context, c_int),
     pub strlike: unsafe extern "C" fn(*const c_char, *const c_char, c_uint) -> c_int,
+    pub user_data: unsafe extern "C" fn(*mut sqlite3_context) -> *mut c_void,
     pub value_bytes: unsafe extern "C" fn(*mut sqlite3_value) -> c_int,
     pub value_text: unsafe extern "C" fn(*mut sqlite3_value) -> *const u8,
     pub value_type: unsafe extern "C" fn(*mut sqlite3_value) -> c_int,
 }
 
 /// A copy of SQLite: the linked one, or the one that has loaded the extension.
-pub trait SqliteLibrary: Sized {
+pub trait SqliteLibrary {
     fn get_like_routines() -> LikeRoutines;
-
-    /// Returns the equivalent of the built-in `like`, if it needs one, or a result code.
-    ///
-    /// # Safety
-    /// As for [`define_like`].
-    unsafe fn probe_like(connection: *mut sqlite3) -> Result<Option<Function>, c_int> {
-        let (exec, mut function) = (Self::get_like_routines().exec, None::<Function>);
-        let (callback, context) = (select_function::<Self> as RowCallback, &raw mut function);
-        // SAFETY: the caller's contract. The callback gets the context that it expects.
-        let code = unsafe {
-            exec(connection, PROBE_SQL.as_ptr(), Some(callback), context.cast(), null_mut())
-        };
-        if code == ffi::SQLITE_OK { Ok(function) } else { Err(code) }
-    }
-
-    /// Defines `like` as the result of [`Self::probe_like`], and returns a result code. It runs no
-    /// statement, and the planner turns no prefix into an index range for it.
-    ///
-    /// SQLite prefers an exact `argument_count` to -1, then the database's `encoding`, and then the
-    /// later definition.
-    ///
-    /// # Safety
-    /// As for [`define_like`].
-    unsafe fn create_like(
-        connection: *mut sqlite3,
-        function: Function,
-        argument_count: c_int,
-        encoding: c_int,
-    ) -> c_int {
-        let create = Self::get_like_routines().create_function_v2;
-        let flags = encoding | ffi::SQLITE_DETERMINISTIC | ffi::SQLITE_INNOCUOUS;
-        let (name, data) = (c"like".as_ptr(), WILDCARDS.as_ptr().cast_mut().cast());
-        // SAFETY: the caller's contract. The user data is static.
-        unsafe {
-            create(connection, name, argument_count, flags, data, Some(function), None, None, None)
-        }
-    }
 }
 
 pub(crate) struct LinkedSqlite;
@@ -100,6 +67,7 @@ impl SqliteLibrary for LinkedSqlite {
             result_error: ffi::sqlite3_result_error,
             result_int: ffi::sqlite3_result_int,
             strlike: ffi::sqlite3_strlike,
+            user_data: ffi::sqlite3_user_data,
             value_bytes: ffi::sqlite3_value_bytes,
             value_text: ffi::sqlite3_value_text,
             value_type: ffi::sqlite3_value_type,
@@ -115,26 +83,102 @@ static WILDCARDS: [u8; 3] = [b'%', b'_', 0];
 const PROBE_SQL: &CStr =
     c"SELECT CAST('a' AS BLOB) LIKE 'a' WHERE 'a' LIKE 'A' AND char(230) NOT LIKE char(198)";
 
-/// Defines `like` on `connection`, and returns a result code.
+const ANY_ARGUMENT_COUNT: c_int = -1;
+
+/// `SQLITE_FUNC_LIKE`, with which the planner turns a prefix into an index range.
+const INDEX_RANGE_FLAG: c_int = 0x4;
+
+/// The start of SQLite's private `FuncDef`.
+#[repr(C)]
+struct FunctionDefinition {
+    _argument_count: i16,
+    flags: c_int,
+    user_data: *mut c_void,
+}
+
+/// The index of `pFunc` among the pointers with which the private `sqlite3_context` starts.
+const DEFINITION_INDEX: usize = 1;
+
+/// Defines `like` on a connection that has no definition yet, and returns a result code. Every later
+/// definition overrides it, but does not make SQLite compile the prepared statements again.
+///
+/// # Safety
+/// As for [`define_like`].
+pub unsafe fn define_weak_like<L: SqliteLibrary>(connection: *mut sqlite3) -> c_int {
+    let exec = L::get_like_routines().exec;
+    // SAFETY: the caller's contract.
+    unsafe {
+        create_like::<L>(connection, &[ANY_ARGUMENT_COUNT], || {
+            exec(connection, c"SELECT like()".as_ptr(), None, null_mut(), null_mut())
+        })
+    }
+}
+
+/// Replaces the definitions of `like` for 2 and 3 arguments, and returns a result code.
 ///
 /// # Safety
 /// `connection` is an open connection of `L`, which this thread holds. No statement is running.
 pub unsafe fn define_like<L: SqliteLibrary>(connection: *mut sqlite3) -> c_int {
-    let api = L::get_like_routines();
+    let exec = L::get_like_routines().exec;
+    let callback = Some(enable_index_ranges::<L> as RowCallback);
     // SAFETY: the caller's contract. The callback gets the context that it expects.
     unsafe {
-        let function = match L::probe_like(connection) {
-            Ok(Some(function)) => function,
-            result => return result.err().unwrap_or(ffi::SQLITE_OK),
-        };
-        for count in 2..=3 {
-            let code = L::create_like(connection, function, count, ffi::SQLITE_UTF8);
-            if code != ffi::SQLITE_OK {
-                return code;
-            }
+        create_like::<L>(connection, &[2, 3], || {
+            exec(connection, c"SELECT 1".as_ptr(), callback, connection.cast(), null_mut())
+        })
+    }
+}
+
+/// Defines `like` for `argument_counts` and runs `set_flags`, unless [`PROBE_SQL`] returns no row.
+unsafe fn create_like<L: SqliteLibrary>(
+    connection: *mut sqlite3,
+    argument_counts: &[c_int],
+    set_flags: impl FnOnce() -> c_int,
+) -> c_int {
+    let (api, mut function) = (L::get_like_routines(), None::<Function>);
+    let (callback, context) = (select_function::<L> as RowCallback, &raw mut function);
+    let flags = ffi::SQLITE_UTF8 | ffi::SQLITE_DETERMINISTIC | ffi::SQLITE_INNOCUOUS;
+    let (name, data) = (c"like".as_ptr(), WILDCARDS.as_ptr().cast_mut().cast());
+    // SAFETY: the contract of `define_like`. The callback gets the context that it expects, and the
+    // user data is static.
+    unsafe {
+        let code =
+            (api.exec)(connection, PROBE_SQL.as_ptr(), Some(callback), context.cast(), null_mut());
+        if code != ffi::SQLITE_OK || function.is_none() {
+            return code;
         }
-        let callback = Some(enable_index_ranges::<L> as RowCallback);
-        (api.exec)(connection, c"SELECT 1".as_ptr(), callback, connection.cast(), null_mut())
+        let create = api.create_function_v2;
+        argument_counts
+            .iter()
+            .map(|&count| create(connection, name, count, flags, data, function, None, None, None))
+            .find(|&code| code != ffi::SQLITE_OK)
+            .unwrap_or_else(set_flags)
+    }
+}
+
+/// Gives the running definition [`INDEX_RANGE_FLAG`] and no encoding, so that it is the weakest match
+/// in every database. No API does either. Returns false if it has been changed before.
+///
+/// If this SQLite has another private layout, the definition stays an ordinary one.
+unsafe fn weaken_definition(api: &LikeRoutines, context: *mut sqlite3_context) -> bool {
+    // `sqlite3_user_data` follows the same two pointers, so a mock context verifies their offsets.
+    let marker = WILDCARDS.as_ptr().cast_mut().cast();
+    let mock_definition = FunctionDefinition { _argument_count: 0, flags: 0, user_data: marker };
+    let (zeros, expected_flags) = ([0_usize; 16], ffi::SQLITE_UTF8 | ffi::SQLITE_DETERMINISTIC);
+    let mut mock_context = [zeros.as_ptr().cast::<FunctionDefinition>(); 16];
+    mock_context[DEFINITION_INDEX] = &raw const mock_definition;
+    // SAFETY: the function only reads. The real definition has the verified layout, and belongs to
+    // the connection that this thread holds.
+    unsafe {
+        if (api.user_data)(mock_context.as_mut_ptr().cast()) != marker {
+            return true;
+        }
+        let definition = *context.cast::<*mut FunctionDefinition>().add(DEFINITION_INDEX);
+        let flags = (*definition).flags;
+        if flags == expected_flags {
+            (*definition).flags = ffi::SQLITE_DETERMINISTIC | INDEX_RANGE_FLAG;
+        }
+        flags & ffi::SQLITE_UTF8 != 0
     }
 }
 
@@ -176,6 +220,9 @@ unsafe extern "C" fn run_like<L: SqliteLibrary, const MATCHES_BLOBS: bool>(
     let api = L::get_like_routines();
     // SAFETY: SQLite passes a context and that many values, whose texts stay valid during the call.
     unsafe {
+        if argument_count == 0 && weaken_definition(&api, context) {
+            return;
+        }
         if !matches!(argument_count, 2 | 3) {
             let message = c"wrong number of arguments to function like()";
             return (api.result_error)(context, message.as_ptr(), -1);

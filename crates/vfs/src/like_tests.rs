@@ -2,7 +2,7 @@ use proptest::prelude::*;
 use rusqlite::types::Value;
 use rusqlite::{Connection, ffi, params_from_iter};
 
-use crate::like::{LinkedSqlite, define_like};
+use crate::like::{LinkedSqlite, define_like, define_weak_like};
 
 fn generate_value(pattern: &'static str) -> impl Strategy<Value = Value> {
     prop_oneof![
@@ -15,9 +15,18 @@ fn generate_value(pattern: &'static str) -> impl Strategy<Value = Value> {
 
 #[test]
 fn own_like_equals_the_built_in_one() {
+    compare_with_built_in_like(define_like::<LinkedSqlite>);
+}
+
+#[test]
+fn weak_like_equals_the_built_in_one() {
+    compare_with_built_in_like(define_weak_like::<LinkedSqlite>);
+}
+
+fn compare_with_built_in_like(define: unsafe fn(*mut ffi::sqlite3) -> std::ffi::c_int) {
     let [built_in, own] = [(); 2].map(|()| Connection::open_in_memory().unwrap());
     // SAFETY: the connection is open and idle.
-    assert_eq!(unsafe { define_like::<LinkedSqlite>(own.handle()) }, ffi::SQLITE_OK);
+    assert_eq!(unsafe { define(own.handle()) }, ffi::SQLITE_OK);
     let strategy = (
         generate_value(r"[aA1æÆ%_\\]{0,3}"),
         generate_value(r"[aAæ%%%__\\]{0,4}"),
