@@ -16,7 +16,7 @@ and databases without a table share none, because the first table fixes the layo
 
 **A first version** stopped the generation for any `ATTACH` or `DETACH`, even one that failed, and for a write that changed no page. The model tester of the `clients2` report found that (find 5).
 
-**Open.** An attached file keeps a commit that precedes the script's failure and its first write of the database; `failed_script_changes_no_attached_file` is expected to fail. Only refusing every such commit would prevent that.
+An attached file keeps a commit that precedes the script's failure, and [the call says so](bug-attached-file-commit.md).
 
 **Not built.** Copying `temp` before each script would avoid the stop, at a cost proportional to its size for every statement of the shell.
 

@@ -1,12 +1,27 @@
-# A barrier is `Lost` although some of its calls survived (open)
+# A barrier was `Lost` although some of its calls survived
 
 **Found by** an earlier model review of false results.
 
-**How it shows.** A barrier follows two calls. The first is durable, and a stop keeps the second from running. The barrier's outcome is `Lost`, so a program that repeats both applies the first twice.
+**How it showed.** A barrier follows two calls. The first is durable, and a stop keeps the second from running. The barrier's outcome was `Lost`, so a program that repeats both applied the first twice.
 
-**Cause.** A barrier covers every earlier call of its generation, and `Lost` means that at least one is absent. The library cannot know which calls the program attributes to it.
+**Cause.** The identifier named only the barrier's last commit, and `Lost` meant that at least one call was absent.
 
-**Why it stays.** The only other well-defined answer is a new outcome for a barrier with any surviving commit in its generation, which is nearly every one. A program that follows the manual, with one call before each
-barrier and a retry after `Lost`, would then stop retrying, and in Node.js no compiler would tell it. That trades a misreading for lost writes, so it was not built. Each call's own ticket has an exact outcome.
+**Fix.** Tickets divide a generation's calls into groups. A barrier's identifier also names the first commit since the previous `db.ticket()`, as the extension's tickets do. If that commit
+has survived and the barrier has not, `get_outcome` fails with `PartlyApplied`. It is an error and not a fifth outcome, because a program that only tests for `Lost` would take a new outcome for success, in Node.js
+without a compiler's warning. Two tickets without a call between them describe the same group, and `gate_value` ends none.
 
-**Test.** `lost_barrier_has_no_surviving_call` is expected to fail.
+**Other rules.**
+
+| The group begins at | Why not |
+|---|---|
+| The open | It needs no knowledge of the program, but nearly every generation has a surviving commit. A program with one call before each barrier would never get an answer again. |
+| The last commit that was durable when the barrier was taken | The program has not been told of it. The first call above can be that commit. |
+| The last result that the program has received | A program that pipelines calls and barriers always has a surviving commit behind that, and would get an error for each lost barrier. |
+
+The library cannot tell which task has taken a ticket. Tasks that share a database and each take barriers divide one another's groups, so the manual sends them to their calls' own tickets.
+
+**Cost.** The text of a barrier with several commits ends in `/FIRST`, which an earlier release refuses to parse. A program gets an error where it got `Lost`, also if it has awaited the group's surviving calls. `TicketId` has
+a new field, and `gate_value` allocates once more.
+
+**Tests.** In `host_api/results.rs`: `lost_barrier_has_no_surviving_call`, `outcome_of_each_barrier_describes_the_rows_of_its_calls` and `barrier_behind_a_discarded_failure_is_not_lost_with_a_surviving_call`.
+Two older tests that expect `Lost` now take a ticket behind their schema, whose commit would otherwise be in the group.

@@ -46,6 +46,7 @@ impl From<Error> for Failure {
             Error::StaleEpoch { .. } => "STALE_EPOCH",
             Error::InvalidName(_) => "INVALID_NAME",
             Error::InvalidTicket(_) => "INVALID_TICKET",
+            Error::PartlyApplied(_) | Error::FailedAfterFileCommit { .. } => "PARTLY_APPLIED",
             Error::InvalidFile { .. } => "INVALID_FILE",
             Error::Config(_) => "CONFIG",
             Error::Connect(_) => "CONNECT",

@@ -98,6 +98,17 @@ pub enum Error {
          attached file"
     )]
     PartlyApplied(Box<TicketId>),
+    /// A script has failed after it had committed to an attached file. The database has nothing of it,
+    /// and the generation stops.
+    #[error(
+        "the call failed after its commit to an attached file, which keeps that change: {cause}"
+    )]
+    FailedAfterFileCommit {
+        /// Its outcome is [`Self::PartlyApplied`].
+        ticket: Box<TicketId>,
+        /// The script's last SQL error, or the library's.
+        cause: String,
+    },
     /// The configuration is unreadable or invalid.
     #[error("{0}")]
     Config(String),

@@ -13,7 +13,7 @@ use crate::gated::{AppliedCall, FailureGuard, Gated};
 use crate::queue::{CallQueue, Continuation};
 use crate::reentrancy::check_not_in_closure;
 
-/// What awaiting a [`Call`] yields. The outer error means that nothing was applied.
+/// What awaiting a [`Call`] yields. The outer error means that nothing was applied to the database.
 pub(crate) type LocalResult<T, E> = Result<Gated<Result<T, E>>, Error>;
 
 /// Why a call has no durable value.
@@ -30,7 +30,8 @@ pub enum CallError<E> {
     /// this generation may accept it again.
     #[error(transparent)]
     NotApplied(Error),
-    /// The call committed locally, and the generation stopped before that was durable.
+    /// The call committed locally, and the generation stopped before that was durable. Or a script
+    /// failed after it had committed to an attached file.
     #[error("the outcome of commit {ticket} is unknown: {reason}")]
     Unknown {
         /// For the next generation's [`get_outcome`](crate::Database::get_outcome).
@@ -44,9 +45,9 @@ impl<E: Into<Error>> From<CallError<E>> for Error {
     fn from(error: CallError<E>) -> Self {
         match error {
             CallError::RolledBack(error) => match error.into() {
-                error @ (Self::Unknown { .. } | Self::MapFailed(_)) => {
-                    Self::Nested(Box::new(error))
-                }
+                error @ (Self::Unknown { .. }
+                | Self::MapFailed(_)
+                | Self::FailedAfterFileCommit { .. }) => Self::Nested(Box::new(error)),
                 error => error,
             },
             CallError::MapFailed(error) => Self::MapFailed(Box::new(error.into())),
@@ -307,6 +308,9 @@ impl<T, E> Call<T, E> {
         let result = ready!(self.poll_result(Stage::Durable, context));
         let mut gated = result.map_err(|error| match error {
             Error::Unknown { ticket, reason } => CallError::Unknown { ticket: *ticket, reason },
+            Error::FailedAfterFileCommit { ticket, .. } => {
+                CallError::Unknown { ticket: *ticket, reason: StopReason::ConnectionStateLost }
+            }
             error => CallError::NotApplied(error),
         })?;
         let Poll::Ready(flush) = gated.poll_release(context) else {

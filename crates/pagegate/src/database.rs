@@ -99,7 +99,8 @@ impl Database {
     /// far is durable. Each call's own result tells whether that call was applied.
     ///
     /// It fails after a stop, even if all commits were durable, and with [`Error::DiscardedCall`] if
-    /// an earlier call has failed and no caller has observed its error.
+    /// an earlier call has failed and no caller has observed its error. Its [outcome](Self::get_outcome)
+    /// is `Lost` only if every call since the previous ticket is lost.
     pub fn ticket(&self) -> Ticket {
         self.queue.issue_barrier()
     }
@@ -137,6 +138,8 @@ impl Database {
     /// # Errors
     /// [`Error::InvalidTicket`] for a ticket from the future or an undetermined one, and
     /// [`Error::Stopped`] for a failed ticket of this generation: only the next can answer for it.
+    /// [`Error::PartlyApplied`] if only some of a barrier's calls are lost, or if a lost call has
+    /// committed to an attached file.
     pub fn get_outcome(&self, ticket: TicketId) -> Result<Outcome, Error> {
         self.queue.generation.get_outcome(ticket)
     }

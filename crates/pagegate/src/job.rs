@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::call::{Call, CallCell, LocalResult};
 use crate::gated::Gated;
 use crate::lease::{CallEnd, CommitStep, Lease};
-use crate::queue::{CallQueue, Continuation, Entry, Job, Turn};
+use crate::queue::{BarrierKind, CallQueue, Continuation, Entry, Job, Turn};
 use crate::ticket::Ticket;
 
 pub(crate) struct ClosureJob<F> {
@@ -58,7 +58,7 @@ pub(crate) fn submit_value<T: Send + 'static, E: Send + 'static>(
         shared_cell.complete(Ok(Gated::new(Ok(value), ticket)), None, Continuation::default);
     };
     let build_entry = |failures| (Entry::Barrier(Box::new(release.clone()), failures), ());
-    if let Err(ticket) = queue.add_barrier(build_entry) {
+    if let Err(ticket) = queue.add_barrier(BarrierKind::Callback, build_entry) {
         release(ticket);
     }
     Call::new(cell, true)

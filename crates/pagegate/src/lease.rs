@@ -25,7 +25,7 @@ use tokio::sync::oneshot;
 use crate::gated::Gated;
 use crate::queue::{CallQueue, Continuation, Entry, Turn};
 use crate::reentrancy::run_as_closure;
-use crate::ticket::{Ticket, Verdict};
+use crate::ticket::{FILE_COMMIT_SEQUENCE, Ticket, Verdict};
 
 /// The end of a call: its ticket, and the SQL error for which its commit failed, if any.
 pub(crate) type CallEnd = (rusqlite::Result<()>, Ticket);
@@ -46,6 +46,8 @@ pub struct Lease {
     is_required: bool,
     is_pinned: bool,
     has_unpublished_commit: bool,
+    /// The call has committed to an attached file, so no result may say that nothing was applied.
+    has_file_commit: bool,
     /// Whether the call has been applied, or its failure has been accounted for.
     is_settled: bool,
     /// Taken by the commit, or at the end.
@@ -64,6 +66,7 @@ impl Lease {
             is_required: false,
             is_pinned: false,
             has_unpublished_commit: false,
+            has_file_commit: false,
             is_settled: false,
             timing: Some(timing),
             turn,
@@ -215,7 +218,9 @@ impl Lease {
     #[inline]
     pub(crate) fn try_commit(&mut self) -> Result<CommitStep, Failure> {
         let mut connection = self.connection.take().expect("the call has begun");
-        let step = connection.commit().and_then(|result| match result {
+        let result = connection.commit();
+        self.has_file_commit = connection.has_file_commit();
+        let step = result.and_then(|result| match result {
             Ok(Some(commit)) if commit.is_reserved() => {
                 let end = self.publish(commit)?;
                 connection.record_published();
@@ -226,6 +231,7 @@ impl Lease {
                 self.is_settled = true;
                 Ok(CommitStep::Ended((Ok(()), self.issue_ticket(Verdict::Prefix))))
             }
+            Err(error) if self.has_file_commit => Err(error.into()),
             Err(error) => {
                 Ok(CommitStep::Ended((Err(error), self.issue_ticket(Verdict::RolledBack))))
             }
@@ -267,6 +273,7 @@ impl Lease {
             let reservation = wait_for_backlog(&generation, &mut commit).await;
             self.spawn(move |mut lease| {
                 let result = reservation.and_then(|()| Ok(lease.publish(commit)?));
+                let result = result.map_err(|error| lease.convert_failure(error.into()));
                 finish(lease, result);
             });
         });
@@ -283,9 +290,15 @@ impl Lease {
 
     pub(crate) fn try_roll_back(&mut self) -> Result<Ticket, Failure> {
         if let Some(mut connection) = self.connection.take() {
+            let sql_error = connection.has_file_commit().then(|| connection.get_last_error());
             let result = connection.roll_back();
+            self.has_file_commit = connection.has_file_commit();
             self.release_connection(connection);
             result?;
+            if self.has_file_commit {
+                let cause = sql_error.flatten().unwrap_or_else(|| "its closure failed".into());
+                return Err(self.report_file_commit(cause).into());
+            }
         }
         Ok(self.issue_ticket(Verdict::RolledBack))
     }
@@ -294,21 +307,40 @@ impl Lease {
     fn release_connection(&mut self, connection: Box<SqlConnection>) {
         let Turn { queue, connections, .. } = &mut self.turn;
         connections.row_counts = connection.get_row_counts();
+        connections.has_file_commit |= self.has_file_commit;
         connections.release(connection);
         // A call that outlasts `idle_timeout` has loaded pages since the database was trimmed.
         queue.generation.mark_used();
     }
 
     fn issue_ticket(&self, verdict: Verdict) -> Ticket {
-        Ticket::new(self.get_generation().issue_ticket(), verdict)
+        let commits = self.get_generation().issue_ticket();
+        if !self.has_file_commit {
+            return Ticket::new(commits, verdict);
+        }
+        let verdict = if matches!(verdict, Verdict::Prefix) { Verdict::Commit } else { verdict };
+        Ticket::new(commits, verdict).with_first_sequence(FILE_COMMIT_SEQUENCE)
+    }
+
+    /// Returns the error of a call that has failed with `cause` after a commit to an attached file.
+    /// It is logged too, because a `CallError` has no place for `cause`.
+    #[cold]
+    fn report_file_commit(&self, cause: String) -> Error {
+        let ticket = self.issue_ticket(Verdict::RolledBack).id().into();
+        let error = Error::FailedAfterFileCommit { ticket, cause };
+        let (name, message) = (self.get_generation().get_name().clone(), error.to_string());
+        pagegate_host::defer_log(move || tracing::warn!(database = name.as_str(), "{message}"));
+        error
     }
 
     /// An admitted call runs or the generation stops, so a page that does not arrive stops it.
     pub(crate) fn convert_failure(&self, failure: Failure) -> Error {
-        match failure.into_error() {
+        let error = match failure.into_error() {
             Error::Unavailable(reason) => stop_for_timeout(self.get_generation(), &reason),
+            error @ Error::FailedAfterFileCommit { .. } => return error,
             error => error,
-        }
+        };
+        if self.has_file_commit { self.report_file_commit(error.to_string()) } else { error }
     }
 
     /// Continues the call on a library thread, where it may block.

@@ -91,6 +91,8 @@ pub(crate) struct ConnectionSource {
     pub row_counts: RowCounts,
     /// A connection has been closed that a new one cannot replace, so the generation must stop.
     pub has_lost_state: bool,
+    /// A call has committed to an attached file since the last barrier.
+    pub has_file_commit: bool,
     /// A call has fetched every page. If some are absent again, the host cannot keep all of them, and
     /// another such fetch would only evict other databases.
     pub has_fetched_all_pages: bool,

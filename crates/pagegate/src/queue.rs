@@ -21,7 +21,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 use crate::pool::{ConnectionPools, ConnectionSource};
-use crate::ticket::{BarrierGroup, BarrierResolver, Ticket, Verdict};
+use crate::ticket::{BarrierGroup, BarrierResolver, FILE_COMMIT_SEQUENCE, Ticket, Verdict};
 
 /// Each database may queue this many calls, whatever the others do.
 const RESERVED_CALL_COUNT: usize = 64;
@@ -53,6 +53,14 @@ pub(crate) trait Job: Send + Sync {
 }
 
 type BarrierCallback = Box<dyn FnOnce(Ticket) + Send>;
+
+/// Only a ticket ends the calls that later barriers describe. An application seldom asks for the
+/// outcome of a gated value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum BarrierKind {
+    Ticket,
+    Callback,
+}
 
 pub(crate) enum Entry {
     Job(Arc<dyn Job>),
@@ -92,13 +100,31 @@ struct State {
     close_reason: Option<StopReason>,
     /// Whether a call ahead of `entries` was refused because the generation is stopping.
     has_rejected_call: bool,
+    /// The first commit of the calls that a barrier's outcome describes: those since the previous
+    /// ticket. Barriers without a call between them describe the same ones.
+    first_sequence: u64,
+    /// The sequence of the previous ticket, until the next call.
+    ticket_sequence: Option<u64>,
 }
 
 impl State {
+    /// Records that a call has reached the front of the queue.
+    #[inline]
+    fn record_call(&mut self) {
+        if let Some(sequence) = self.ticket_sequence.take() {
+            self.first_sequence = sequence + 1;
+        }
+    }
+
+    fn record_rejection_at_front(&mut self) {
+        self.record_call();
+        self.has_rejected_call = true;
+    }
+
     #[cold]
     fn record_rejected_call(&mut self) {
         match self.entries.back() {
-            None => self.has_rejected_call = true,
+            None => self.record_rejection_at_front(),
             Some(Entry::RejectedCall) => {}
             Some(_) => self.entries.push_back(Entry::RejectedCall),
         }
@@ -129,9 +155,10 @@ impl CallQueue {
     ) -> Arc<Self> {
         let generation_working_set = generation.list_working_set();
         let affinity = context.queue_count.fetch_add(1, Relaxed);
+        let state = State { first_sequence: generation.get_committed() + 1, ..State::default() };
         let queue = Arc::new(Self {
             generation,
-            state: Mutex::default(),
+            state: Mutex::new(state),
             context,
             setup,
             affinity,
@@ -226,7 +253,7 @@ impl CallQueue {
 
     /// Returns a ticket for every call so far.
     pub fn issue_barrier(&self) -> Ticket {
-        match self.add_barrier(|failures| {
+        match self.add_barrier(BarrierKind::Ticket, |failures| {
             let (resolver, ticket) = Ticket::new_barrier(self.generation.issue_ticket());
             (Entry::Ticket(resolver, failures), ticket)
         }) {
@@ -237,6 +264,7 @@ impl CallQueue {
     /// Queues the barrier that `build_entry` returns, or returns the ticket if no call is ahead.
     pub fn add_barrier<T>(
         &self,
+        kind: BarrierKind,
         build_entry: impl FnOnce(CoveredFailures) -> (Entry, T),
     ) -> Result<T, Ticket> {
         let Some(failures) = self.generation.get_call_failures().map(|it| it.start_range()) else {
@@ -245,21 +273,33 @@ impl CallQueue {
         };
         let mut state = self.state.lock();
         if state.call_count == 0 {
-            return Err(self.resolve_barrier(&state, failures));
+            return Err(self.resolve_barrier(&mut state, kind, failures));
         }
         let (entry, value) = build_entry(failures);
         state.entries.push_back(entry);
         Ok(value)
     }
 
-    fn resolve_barrier(&self, state: &State, failures: CoveredFailures) -> Ticket {
+    fn resolve_barrier(
+        &self,
+        state: &mut State,
+        kind: BarrierKind,
+        failures: CoveredFailures,
+    ) -> Ticket {
         let commits = self.generation.issue_ticket();
-        if state.has_rejected_call || self.generation.has_abandoned_call() {
-            return Ticket::new(commits.into_failed(), Verdict::Abandoned);
+        if std::mem::take(&mut state.connections.has_file_commit) {
+            state.first_sequence = FILE_COMMIT_SEQUENCE;
         }
-        let failures = failures.end_range().map(Arc::new);
-        let verdict = failures.map_or(Verdict::Prefix, Verdict::FailedCalls);
-        Ticket::new(commits, verdict)
+        if kind == BarrierKind::Ticket {
+            state.ticket_sequence = Some(commits.get_id().sequence);
+        }
+        let ticket = if state.has_rejected_call || self.generation.has_abandoned_call() {
+            Ticket::new(commits.into_failed(), Verdict::Abandoned)
+        } else {
+            let failures = failures.end_range().map(Arc::new);
+            Ticket::new(commits, failures.map_or(Verdict::Prefix, Verdict::FailedCalls))
+        };
+        ticket.with_first_sequence(state.first_sequence)
     }
 
     /// Lets the admitted calls run, and then stops the generation because a required call was refused.
@@ -273,9 +313,9 @@ impl CallQueue {
             generation.stop_after_flush(StopReason::RequiredCallFailed);
         };
         self.state.lock().close_reason.get_or_insert(StopReason::RequiredCallFailed);
-        if let Err(ticket) =
-            self.add_barrier(|failures| (Entry::Barrier(Box::new(stop.clone()), failures), ()))
-        {
+        if let Err(ticket) = self.add_barrier(BarrierKind::Callback, |failures| {
+            (Entry::Barrier(Box::new(stop.clone()), failures), ())
+        }) {
             stop(ticket);
         }
     }
@@ -288,15 +328,16 @@ impl CallQueue {
         while let Some(entry) = state.entries.pop_front() {
             match entry {
                 Entry::Barrier(callback, failures) => {
-                    continuation.barriers.push((callback, self.resolve_barrier(state, failures)));
+                    let ticket = self.resolve_barrier(state, BarrierKind::Callback, failures);
+                    continuation.barriers.push((callback, ticket));
                 }
                 Entry::Ticket(resolver, failures) => {
-                    let ticket = self.resolve_barrier(state, failures);
+                    let ticket = self.resolve_barrier(state, BarrierKind::Ticket, failures);
                     resolver.set_ticket(ticket.clone(), barrier_group.get_or_insert_default());
                     continuation.barriers.push((Box::new(|_| drop(resolver)), ticket));
                 }
                 Entry::Close(sender) => continuation.closes.push(sender),
-                Entry::RejectedCall => state.has_rejected_call = true,
+                Entry::RejectedCall => state.record_rejection_at_front(),
                 Entry::Request(sender) if sender.is_closed() => self.count_ended_call(state),
                 Entry::Request(sender) => {
                     continuation.request = Some((sender, Turn::new(self.clone(), state)));
@@ -370,6 +411,7 @@ impl GenerationOwner for CallQueue {
 
 impl Turn {
     fn new(queue: Arc<CallQueue>, state: &mut State) -> Self {
+        state.record_call();
         Self { queue, connections: std::mem::take(&mut state.connections), has_ended: false }
     }
 
@@ -386,6 +428,7 @@ impl Turn {
         // A result can outlive its database for long, and keeps the queue alive.
         if state.call_count == 0 && state.close_reason.is_some() {
             let connections = std::mem::take(&mut state.connections);
+            state.connections.has_file_commit = connections.has_file_commit;
             drop(state);
             drop(connections);
         }

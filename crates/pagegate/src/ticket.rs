@@ -12,6 +12,11 @@ use pagegate_host::{CoveredFailures, Error, StopReason, TicketId, TicketKind, bl
 
 use crate::reentrancy::check_not_in_closure;
 
+const NO_FIRST_SEQUENCE: u64 = u64::MAX;
+
+/// The first sequence of calls that have committed to an attached file, which no loss undoes.
+pub(crate) const FILE_COMMIT_SEQUENCE: u64 = 0;
+
 /// What a ticket reports once the commits that it covers are durable.
 #[derive(Clone, Debug)]
 pub(crate) enum Verdict {
@@ -39,6 +44,8 @@ pub(crate) enum Verdict {
 pub struct Ticket {
     commits: pagegate_host::Ticket,
     verdict: Verdict,
+    /// See [`TicketId::first_sequence`]. It is [`NO_FIRST_SEQUENCE`] for an ordinary call.
+    first_sequence: u64,
     barrier: Option<Barrier>,
 }
 
@@ -86,7 +93,11 @@ impl BarrierResolver {
 impl Ticket {
     #[inline]
     pub(crate) fn new(commits: pagegate_host::Ticket, verdict: Verdict) -> Self {
-        Self { commits, verdict, barrier: None }
+        Self { commits, verdict, first_sequence: NO_FIRST_SEQUENCE, barrier: None }
+    }
+
+    pub(crate) fn with_first_sequence(self, first_sequence: u64) -> Self {
+        Self { first_sequence, ..self }
     }
 
     /// Returns a ticket that stands for the one that will be set. Until then it covers `commits`.
@@ -95,7 +106,7 @@ impl Ticket {
         let barrier = Barrier { replacement: Arc::default(), closed: receiver.shared() };
         let resolver =
             BarrierResolver { replacement: barrier.replacement.clone(), _sender: sender };
-        (resolver, Self { commits, verdict: Verdict::Undetermined, barrier: Some(barrier) })
+        (resolver, Self { barrier: Some(barrier), ..Self::new(commits, Verdict::Undetermined) })
     }
 
     fn inspect<T>(&self, inspect: impl FnOnce(&Self) -> T) -> T {
@@ -117,7 +128,7 @@ impl Ticket {
                 Verdict::Undetermined => TicketKind::Undetermined,
                 _ => TicketKind::NotApplied,
             };
-            TicketId { kind, ..ticket.commits.get_id() }
+            TicketId { kind, ..ticket.commits.get_id() }.with_first_sequence(ticket.first_sequence)
         })
     }
 
@@ -131,10 +142,11 @@ impl Ticket {
         matches!(self.verdict, Verdict::Commit)
     }
 
-    /// Returns whether the ticket succeeds exactly if its commits become durable.
+    /// Returns whether the ticket succeeds exactly if its commits become durable, and is lost otherwise.
     #[inline]
     pub(crate) fn is_unconditional(&self) -> bool {
         matches!(self.verdict, Verdict::Commit | Verdict::Prefix)
+            && self.first_sequence == NO_FIRST_SEQUENCE
     }
 
     #[inline]

@@ -88,11 +88,16 @@ fn advance_wakes_the_latest_task_of_each_resolved_ticket_once() {
 fn ticket_text_round_trips() {
     let ticket = create_ticket(create_progress(), 17);
     assert_eq!(ticket.to_string(), "00000000000000de@3.9.0000000000000abc:17");
-    for id in [ticket.id().to_not_applied(), TicketId { timeline: None, ..ticket.id() }] {
+    for id in [
+        ticket.id().to_not_applied(),
+        TicketId { timeline: None, ..ticket.id() },
+        ticket.id().with_first_sequence(16),
+        ticket.id().to_not_applied().with_first_sequence(17),
+    ] {
         assert_eq!(id.to_string().parse::<TicketId>().unwrap(), id);
     }
     assert_eq!(ticket.to_string().parse::<TicketId>().unwrap(), ticket.id());
-    for text in ["", "17", "3.9:17", "3.9.abc:", "3.9.abc:-1", "3.9.xyz:1"] {
+    for text in ["", "17", "3.9:17", "3.9.abc:", "3.9.abc:-1", "3.9.xyz:1", "3.9.abc:2/"] {
         assert!(matches!(text.parse::<TicketId>(), Err(Error::InvalidTicket(_))), "{text}");
     }
 }

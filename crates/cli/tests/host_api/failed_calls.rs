@@ -8,7 +8,8 @@ use futures_util::FutureExt;
 use pagegate::rusqlite::config::DbConfig;
 use pagegate::rusqlite::{self, ffi};
 use pagegate::{
-    CallError, ConnectionSetup, Database, Error, Host, OpenOptions, StopReason, Transaction,
+    BacklogPolicy, CallError, ConnectionSetup, Database, Error, Host, OpenOptions, Outcome,
+    StopReason, Transaction,
 };
 use pagegate_protocol::admin::Fault;
 use rand::rngs::StdRng;
@@ -321,7 +322,10 @@ async fn script_cannot_commit_to_an_attached_file_unnoticed() {
     assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM staged").await, 1);
 
     let mut db = host.open("room").await.unwrap();
-    run_failing_script(&mut db, &format!("{attach}; DELETE FROM staged")).await;
+    let result = try_sql(&mut db, &format!("{attach}; DELETE FROM staged; SELECT absent")).await;
+    let error = result.unwrap_err();
+    let has_cause = error.to_string().contains("absent");
+    assert!(has_cause && matches!(error, Error::FailedAfterFileCommit { .. }), "{error}");
     assert_state_lost(&db, "a commit to a file").await;
 }
 
@@ -412,16 +416,96 @@ async fn random_misses_in_virtual_tables_leave_the_rows_of_stock_sqlite() {
     );
 }
 
-/// A known issue: SQLite has committed the file before the script fails.
+/// SQLite cannot undo a commit to a file, so a program must not be told to repeat the call.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the attached file keeps the change of a failed script")]
-async fn failed_script_changes_no_attached_file() {
+async fn failed_script_changes_no_attached_file_or_reports_it() {
     let cluster = TestCluster::start().await;
-    let path = cluster.get_scratch_path("local.db");
-    let mut db = cluster.connect_host().await.open_or_create("room").await.unwrap();
-    let script = format!("ATTACH '{}' AS local; CREATE TABLE local.note (id)", path.display());
-    run_failing_script(&mut db, &script).await;
-    let has_table =
-        rusqlite::Connection::open(path).unwrap().prepare("SELECT id FROM note").is_ok();
-    assert!(!has_table, "the attached file keeps the change of a failed script");
+    let host = cluster.connect_host().await;
+    let endings = [
+        ("COMMIT; SELECT absent", true),
+        ("COMMIT; DETACH local; SELECT absent", true),
+        ("COMMIT; BEGIN; CREATE TABLE item (id)", true),
+        ("COMMIT; CREATE TABLE item (id); INSERT INTO local.note VALUES (1)", true),
+        ("SELECT absent", false),
+        ("CREATE TABLE item (id); COMMIT", false),
+    ];
+    for (index, (ending, keeps_change)) in endings.into_iter().enumerate() {
+        let (name, path) = (index.to_string(), cluster.get_scratch_path(format!("{index}.db")));
+        let db = host.open_or_create(&name).await.unwrap();
+        let script = format!(
+            "ATTACH '{}' AS local; BEGIN; CREATE TABLE local.note (id); {ending}",
+            path.display()
+        );
+        let result = db.execute(move |tx| tx.execute_batch(&script)).durable().await;
+        let file = rusqlite::Connection::open(path).unwrap();
+        assert_eq!(file.prepare("SELECT id FROM note").is_ok(), keeps_change, "{ending}");
+        let barrier = db.ticket();
+        let mut next = host.open(&name).await.unwrap();
+        assert_eq!(query_value::<i64>(&mut next, "SELECT count(*) FROM sqlite_schema").await, 0);
+        match result.unwrap_err() {
+            CallError::Unknown { ticket, .. } if keeps_change => {
+                for id in [ticket, barrier.id()] {
+                    let outcome = next.get_outcome(id);
+                    assert!(!matches!(outcome, Ok(Outcome::Lost)), "{ending}: {id}");
+                }
+                assert!(matches!(next.get_outcome(ticket), Err(Error::PartlyApplied(_))));
+            }
+            CallError::RolledBack(_) | CallError::NotApplied(_) if !keeps_change => {}
+            error => panic!("{ending}: {error:?}"),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn call_that_has_committed_to_an_attached_file_is_never_lost() {
+    let mut cluster = TestCluster::start().await;
+    let timeout = Duration::from_secs(5);
+    let host = cluster.connect_host_with(|config| config.durability_timeout = timeout).await;
+    let schema = format!(
+        "ATTACH '{}' AS local; CREATE TABLE local.note (id); CREATE TABLE item (id)",
+        cluster.get_scratch_path("local.db").display()
+    );
+    let db = create_database(&host, "room", &schema).await;
+    db.ticket().await.unwrap();
+    (0..3).for_each(|index| cluster.kill_node(index).unwrap());
+    let script = "INSERT INTO note VALUES (1); INSERT INTO item VALUES (1)";
+    let calls =
+        [db.execute(|tx| tx.execute_batch(script)), submit_sql(&db, "INSERT INTO note VALUES (2)")];
+    let barrier = db.ticket();
+    let mut ids = Vec::new();
+    for call in calls {
+        let result = call.durable().await;
+        let Err(CallError::Unknown { ticket, .. }) = result else { panic!("{result:?}") };
+        ids.push(ticket);
+    }
+    (0..3).for_each(|index| cluster.start_node(index).unwrap());
+    let next = cluster.connect_host().await.open("room").await.unwrap();
+    for id in ids.into_iter().chain([barrier.id()]) {
+        assert!(matches!(next.get_outcome(id), Err(Error::PartlyApplied(_))), "{id}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_transaction_keeps_no_attachment() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host_with(|config| {
+        (config.database_backlog_mib, config.backlog_policy) = (1, BacklogPolicy::Refuse);
+    });
+    let host = host.await;
+    let sql = "ATTACH '' AS other; INSERT INTO item SELECT count(*) FROM other.sqlite_schema";
+    for (name, preparation) in [("shared", ""), ("private", "ATTACH '' AS earlier")] {
+        let schema = format!("CREATE TABLE item (value); {preparation}");
+        let mut db = create_database(&host, name, &schema).await;
+        let result = submit_sql(&db, &format!("{sql}; SELECT absent")).durable().await;
+        assert!(matches!(result, Err(CallError::RolledBack(_))), "{result:?}");
+        cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+        let large = submit_sql(&db, "INSERT INTO item VALUES (randomblob(2000000))").await.unwrap();
+        let result = submit_sql(&db, sql).await;
+        assert!(matches!(result, Err(Error::Refused)), "{result:?}");
+        cluster.inject_fault(None, Fault::Clear).await;
+        large.durable().await.unwrap().unwrap();
+        submit_sql(&db, sql).durable().await.unwrap();
+        let query = "SELECT count(*) FROM pragma_database_list WHERE seq > 1";
+        assert_eq!(query_value::<i64>(&mut db, query).await, 1 + i64::from(name == "private"));
+    }
 }

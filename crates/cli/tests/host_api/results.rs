@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use pagegate::{
-    Call, CallError, Database, Error, OpenOptions, Outcome, OutputGate, StopReason, TicketKind,
-    rusqlite,
+    Call, CallError, Database, Error, OpenOptions, Outcome, OutputGate, StopReason, Ticket,
+    TicketKind, rusqlite,
 };
 use pagegate_protocol::admin::Fault;
 
@@ -224,6 +224,7 @@ async fn barrier_waits_for_queued_calls_and_has_no_outcome_before() {
 async fn barrier_behind_a_call_that_never_ran_does_not_survive() {
     let cluster = TestCluster::start().await;
     let (host, db) = create_room(&cluster).await;
+    db.ticket().await.unwrap();
     let release = block_queue(&db);
     let (call, ticket) = (submit_sql(&db, INSERT_ROW), db.ticket());
     let next = host.open("room").await.unwrap();
@@ -234,23 +235,94 @@ async fn barrier_behind_a_call_that_never_ran_does_not_survive() {
     assert_eq!(next.get_outcome(ticket.id()).unwrap(), Outcome::Lost);
 }
 
-/// A known issue: `Lost` says that the ticket's calls can be repeated, which holds only for one call.
+/// Returns the outcome of `ticket` after a round trip through its text, or `None` for a partial one.
+fn get_whole_outcome(db: &Database, ticket: &Ticket) -> Option<Outcome> {
+    match db.get_outcome(ticket.to_string().parse().unwrap()) {
+        Err(Error::PartlyApplied(_)) => None,
+        result => Some(result.unwrap()),
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the barrier is Lost, but one of its calls survived")]
 async fn lost_barrier_has_no_surviving_call() {
     let cluster = TestCluster::start().await;
     let (host, db) = create_room(&cluster).await;
-    let first_call = submit_sql(&db, INSERT_ROW).await.unwrap();
+    db.ticket().await.unwrap();
+    submit_sql(&db, INSERT_ROW).durable().await.unwrap();
+    db.gate_value::<_, Error>("a gated value does not end the calls").durable().await.unwrap();
     let release = block_queue(&db);
-    let (_second_call, barrier) = (submit_sql(&db, INSERT_ROW), db.ticket());
-    first_call.ticket().await.unwrap();
+    let (_second_call, first, repeated) = (submit_sql(&db, INSERT_ROW), db.ticket(), db.ticket());
+    let (_third_call, second) = (submit_sql(&db, INSERT_ROW), db.ticket());
     let mut next = host.open("room").await.unwrap();
     db.stopped().await;
+    let (_rejected_call, third) = (submit_sql(&db, INSERT_ROW), db.ticket());
     drop(release);
-    barrier.clone().await.unwrap_err();
-    let is_lost = next.get_outcome(barrier.id()).unwrap() == Outcome::Lost;
-    let row_count = query_value::<i64>(&mut next, COUNT_ROWS).await;
-    assert!(!is_lost || row_count == 0, "the barrier is Lost, but one of its calls survived");
+    third.clone().await.unwrap_err();
+    let outcomes = [first, repeated, second, third].map(|it| get_whole_outcome(&next, &it));
+    assert_eq!(outcomes, [None, None, Some(Outcome::Lost), Some(Outcome::Lost)]);
+    assert_eq!(query_value::<i64>(&mut next, COUNT_ROWS).await, 1);
+}
+
+/// Each case has groups of one to three calls with a barrier behind each, and loses the later commits.
+#[tokio::test(flavor = "multi_thread")]
+async fn outcome_of_each_barrier_describes_the_rows_of_its_calls() {
+    const GROUP_SIZES: [i64; 4] = [1, 3, 1, 2];
+    let mut cluster = TestCluster::start().await;
+    let timeout = Duration::from_secs(5);
+    let host = cluster.connect_host_with(|config| config.durability_timeout = timeout).await;
+    let mut rooms = Vec::new();
+    for durable_count in 0..GROUP_SIZES.iter().sum() {
+        let name = format!("room/{durable_count}");
+        let mut db = host.open_or_create(&name).await.unwrap();
+        run_durably(&mut db, "CREATE TABLE item (group_index)").await;
+        rooms.push((host.open(&name).await.unwrap(), durable_count, Vec::new()));
+    }
+    let calls = GROUP_SIZES.iter().enumerate().flat_map(|(group_index, &size)| {
+        (1..=size).map(move |call_number| (group_index, call_number == size))
+    });
+    for is_durable in [true, false] {
+        for (db, durable_count, barriers) in &mut rooms {
+            let calls = calls.clone().zip(0..).filter(|it| (it.1 < *durable_count) == is_durable);
+            for ((group_index, is_last), _) in calls {
+                let sql = format!("INSERT INTO item VALUES ({group_index})");
+                let gated = submit_sql(db, &sql).await.unwrap();
+                barriers.extend(is_last.then(|| db.ticket()));
+                if is_durable {
+                    gated.durable().await.unwrap().unwrap();
+                }
+            }
+        }
+        if is_durable {
+            (0..3).for_each(|index| cluster.kill_node(index).unwrap());
+        }
+    }
+    for (db, ..) in &rooms {
+        db.stopped().await;
+    }
+    (0..3).for_each(|index| cluster.start_node(index).unwrap());
+    let host = cluster.connect_host().await;
+    for (db, _, barriers) in rooms {
+        let mut next = host.open(db.name().as_str()).await.unwrap();
+        for (index, (barrier, size)) in barriers.iter().zip(GROUP_SIZES).enumerate() {
+            let sql = format!("SELECT count(*) FROM item WHERE group_index = {index}");
+            let expected = match query_value::<i64>(&mut next, &sql).await {
+                0 => Some(Outcome::Lost),
+                row_count => (row_count == size).then_some(Outcome::Survived),
+            };
+            assert_eq!(get_whole_outcome(&next, barrier), expected, "{db:?}, barrier {index}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn barrier_behind_a_discarded_failure_is_not_lost_with_a_surviving_call() {
+    let cluster = TestCluster::start().await;
+    let (_host, db) = create_room(&cluster).await;
+    db.ticket().await.unwrap();
+    drop((submit_sql(&db, VIOLATE_CHECK), submit_sql(&db, INSERT_ROW)));
+    let barrier = db.ticket();
+    assert!(matches!(barrier.clone().await, Err(Error::DiscardedCall(_))));
+    assert_eq!(get_whole_outcome(&db, &barrier), None);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -307,6 +379,7 @@ async fn queued_barrier_fails_for_a_failure_that_an_earlier_barrier_reports() {
 async fn held_failure_fails_barriers_and_the_close_until_it_is_observed() {
     let cluster = TestCluster::start().await;
     let (host, mut db) = create_room(&cluster).await;
+    db.ticket().await.unwrap();
     let is_unobserved = |result| matches!(result, Err(Error::DiscardedCall(_)));
     let call = submit_sql(&db, VIOLATE_CHECK);
     let (first, second) = (db.ticket(), db.ticket());

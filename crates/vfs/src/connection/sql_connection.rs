@@ -101,6 +101,7 @@ impl SqlConnection {
         let connection = state.failure.take().map_or_else(|| Ok(result?), Err)?;
         if let Some(setup) = setup {
             connection.run_setup(setup)?;
+            connection.count_initial_schemas();
         }
         let result = connection.define_default_like(setup.is_some());
         connection.check_failure()?;
@@ -226,6 +227,11 @@ impl SqlConnection {
         self.state.is_private.get()
     }
 
+    /// Returns whether this call has committed to an attached file.
+    pub fn has_file_commit(&self) -> bool {
+        self.state.side_effect.get() == SideEffect::File
+    }
+
     /// Returns whether a commit has changed the schema since [`Self::read_schema_key`].
     pub fn has_changed_schema(&self) -> bool {
         self.has_changed_schema
@@ -247,12 +253,16 @@ impl SqlConnection {
         self.is_discarded = false;
         self.state.side_effect.take();
         if self.has_earlier_state {
-            self.state.initial_schema_count.set(self.state.iter_schema_names().count());
+            self.count_initial_schemas();
         }
         let miss_policy = if self.has_earlier_state { MissPolicy::Block } else { miss_policy };
         let mut file = self.state.file.borrow_mut();
         file.bind(generation.clone(), miss_policy);
         file.prefetch_pages();
+    }
+
+    fn count_initial_schemas(&self) {
+        self.state.initial_schema_count.set(self.state.iter_schema_names().count());
     }
 
     /// Establishes invariant 2. A malformed schema is left for the call's statements to report.
@@ -432,6 +442,10 @@ impl SqlConnection {
     pub fn roll_back(&mut self) -> Result<(), Failure> {
         self.end_statements();
         self.state.phase.set(Phase::Library);
+        if self.mode == CallMode::Transaction && self.has_file_commit() {
+            // Its only commit has failed after the hook.
+            self.state.side_effect.take();
+        }
         let result = self.check_failure();
         self.discard_changes(result.as_ref().err());
         result
@@ -461,15 +475,18 @@ impl SqlConnection {
         self.is_discarded = self.mode == CallMode::Autocommit
             || state.has_compiled_schema_change.get() && !state.is_private.get()
             || matches!(failure, Some(Failure::AbsentPage(_) | Failure::Error(Error::Stopped(_))));
+        // No rollback undoes an `ATTACH`, which would fail when the call is repeated.
+        let mut result = self.detach_new_schemas();
         if let Some(flags) = self.initial_flags.take() {
-            let result = self.detach_new_schemas().and(flags.restore(self.get_connection()));
-            self.has_failed_cleanup |= result.is_err();
+            result = result.and(flags.restore(self.get_connection()));
         }
+        self.has_failed_cleanup |= result.is_err();
         state.failure.take();
     }
 
     fn detach_new_schemas(&self) -> rusqlite::Result<()> {
-        let new_names = self.state.iter_schema_names().skip(self.state.initial_schema_count.get());
+        let count = self.state.initial_schema_count.get().max(FIRST_ATTACHED_INDEX as usize);
+        let new_names = self.state.iter_schema_names().skip(count);
         let names: Vec<_> = new_names.map(|name| name.to_string_lossy().into_owned()).collect();
         names.iter().try_for_each(|name| {
             self.get_connection().execute_batch(&format!("DETACH {}", quote_name(name)))

@@ -1,0 +1,23 @@
+# A call that had changed an attached file was reported as not applied
+
+**Found by** a model review of the fix for [failed calls](bug-failed-call-state.md). The model tester of the `clients4` report had the lead on `ATTACH`.
+
+**How it showed.** A script committed to an attached file and then failed. It reported `RolledBack`, so a retry changed the file twice. By reading, and then by a test, the same held for a call that succeeded
+locally before a stop: its result was `NotApplied` if it had written only the file, and its outcome `Lost` otherwise. A refused `transaction` also kept its `ATTACH`, so its retry failed with "already in use".
+
+**Cause.** SQLite commits an attached file at once, and the results described only the main database.
+
+**Fix.** No result of a call that has committed to a file says that nothing was applied. A failure is `FailedAfterFileCommit`, and `durable()` reports `Unknown`. The identifier of the call, and that of its barrier, begin at
+commit 0, which always survives, so `get_outcome` answers `PartlyApplied` in place of `Lost`. Every failed call now detaches what it has attached.
+
+**The file keeps the change.** Each way to prevent that is worse:
+
+| Option | Result |
+|---|---|
+| Refuse every such commit in a script | Refuses the usual `ATTACH; CREATE TABLE other.t AS ...; DETACH`. A `transaction` that writes the file can still meet a stop. |
+| Hold the file's writes in the VFS until the call ends | Impossible for a file in WAL mode, whose index is shared memory. |
+| Restore a copy of the file | Takes time in proportion to its size, and undoes what another process has committed meanwhile. |
+
+**Cost.** Such a script's own error arrives as text, in `FailedAfterFileCommit` and in the log. Unlike on stock SQLite, a `transaction` that is rolled back loses its `ATTACH`.
+
+**Tests.** In `host_api/failed_calls.rs`: `failed_script_changes_no_attached_file_or_reports_it`, `call_that_has_committed_to_an_attached_file_is_never_lost` and `failed_transaction_keeps_no_attachment`.
