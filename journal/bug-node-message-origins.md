@@ -16,8 +16,4 @@ Failing every body that rolls back behind a message, as the review proposed, wou
 
 **Tests.** The first six cases of `message-origins.test.ts` fail on `f4ccd7a`; one compares seeded savepoint statements with the stored rows. The scripts pass.
 
-## Still open: a shared queue, and a loop over events
-
-The job passes through an array, which no hook sees. A program that adds it inside the failed body and one that adds it just before make the same events.
-The only sound rule was built: after a rollback, a message from outside a body closes its gate. It ended the recorded case, and failed 5 of 105 tests of correct programs.
-One player's refused purchase would disconnect the others, and the manual's "refused" could never be sent. It was not kept. Two expected failures in `message-origins.test.ts` show the bug.
+A shared queue is [still open](bug-node-woken-code.md#still-open-data-that-no-hook-sees).

@@ -17,24 +17,16 @@ A first version lost the position of a returned promise, because V8 calls no hoo
 **Tests.** In `message-origins.test.ts`: `an older bound listener sends nothing for a body that was rolled back`, `a savepoint does not withdraw the message of an earlier branch`,
 `ROLLBACK TO withdraws the later message of a branch that it undoes` and `a body recovers from a failed script with ROLLBACK TO`. Each fails on `f091e6c`. The tester's scripts pass.
 
-## Still open
+The [next fix](bug-node-sql-savepoint-messages.md) replaced the positions of finds 2, 3 and 7, and [another](bug-node-woken-code.md) extended find 1 to newer listeners.
 
-- A listener that other code binds after the body began makes the same events as a queued job, which the manual promises to send. A rolled-back body's branch or timer can still send through it.
-- Find 9: a message of a call that a body awaits on another database waits for that body, and holds its gate's later messages. To send it sooner would restore a false message, which is worse than a
-  delay. To let the others pass would break the gate's order.
+## Still open: a called database's gate waits
 
-Two expected failures in `message-origins.test.ts` show both.
+Find 9: a message of a call that a body awaits on another database waits for that body, and holds its gate's later messages. These two programs differ only in the text:
 
-## Still open: SQL savepoints and callbacks
+```js
+a.transaction(async (tx) => { await b.transaction(() => gateOfB.send("b has recorded it")); await rest(tx); });
+a.transaction(async (tx) => { await b.transaction(() => gateOfB.send("a has paid")); await rest(tx); });
+```
 
-**Found by** the model tester of the `host4` report, finds 1 and 2. No fix has been tried yet. The gate stays open in each case.
-
-| Find | How it showed | Cause |
-|---|---|---|
-| 1 | A body awaited statements that a driver submitted from `setImmediate`, and the message of an undone row left. With only the `ROLLBACK TO` deferred, the true message after it was skipped. The fix above caused both; `f4ccd7a` withdraws nothing, so it has only the first. | `resumeBranch` adds the alternative position only if `source.isResolved`. A promise that code without a scope resolves keeps the position of its creation, which then counts as certain. |
-| 1 | An application's savepoint named `pagegate_*` withdrew nothing. | The fix above identifies the package's own savepoints by that prefix. |
-| 2 | A function that a timer started ran `SAVEPOINT`, `INSERT`, `gate.send` and `ROLLBACK TO`, and the message left, as on `f4ccd7a`. | A callback has only the origin of its creation. Its statements do not move it. |
-
-**Tests.** Four expected failures in `message-origins.test.ts`: `ROLLBACK TO withdraws a message after a deferred SAVEPOINT`, `a message after a deferred ROLLBACK TO is sent`,
-`ROLLBACK TO withdraws a message of a savepoint named pagegate_a` and `ROLLBACK TO in a callback withdraws that callback's message`.
-`savepoint() withdraws only its own messages if it or its statement is deferred` checks the safe form.
+To send the first sooner would send the second although `rest` may fail, which is worse than a delay. To let the others pass would break the gate's order.
+An expected failure in `message-origins.test.ts` shows it.

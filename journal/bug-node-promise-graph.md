@@ -16,17 +16,4 @@ A first rule for find 6 required the receiving job to create a promise. It reope
 **Tests.** In `handled-errors.test.ts`: `a wrapped error of a statement that nothing receives rolls back`, `a body catches any number of errors one function up`,
 `a body does not retain the results of its statements` and `Promise.allSettled reports an error of the application in any order`. Each fails on `f091e6c`. The tester's scripts pass.
 
-## Still open: a handler that only returns
-
-`helper().catch(() => {})` and an expired timeout's `helper().then(resolve, reject).finally(...)` both fulfil a promise that has a consumer. For a wrapped error of a statement both
-now roll back, as on `f4ccd7a`. For the error that a savepoint's function throws both commit, also as on `f4ccd7a`: that savepoint has been undone, and the manual allows the first form.
-Telling them apart needs the causal path from the handler to the body's result, which was not built. Two expected failures in `handled-errors.test.ts` show both.
-
-## Still open: `Promise.allSettled` over a generator
-
-**Found by** the model tester of the `host4` report, find 5. No fix has been tried yet.
-
-A wrapped error of a statement ended in an ignored `Promise.allSettled` over a generator, and the rest of the body was durable. With an array, and on `f4ccd7a`, the body is rolled back.
-The cause, from reading only: `promise-graph.ts` takes the last created promise for the combinator, and a lazy iterable creates others in between.
-
-**Test.** In `handled-errors.test.ts`: `expected failure: a wrapped error in Promise.allSettled of a generator rolls back`. It also checks the array.
+The [next fix](bug-node-rejection-paths.md) replaced the rules of finds 4, 6 and 8.

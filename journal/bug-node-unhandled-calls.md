@@ -14,13 +14,4 @@ who reconnects would get the same state from memory.
 **Tests.** `an unhandled call fails the next ticket in each mode that is not fatal`, `a failure that is reported as unhandled in a later turn fails the next ticket` and
 `a message does not follow an unhandled call that failed in an earlier turn` in `process.test.ts` fail on `f4ccd7a`. Both scripts pass.
 
-## Still open: combinators, and the time inside `finally`
-
-V8's four promise hooks were recorded from the rejection on. A loser of `Promise.race` behind an `async` function gives the same events as `save().catch(() => {})`. A `finally` block that awaits gives the same as a `catch` block that awaits.
-
-A prototype counted a rejection as unhandled if one of its jobs had no effect and nothing read its `code`. It ended the recorded case of `Promise.all`, and was not kept. It failed two tests that examine
-`Promise.allSettled` correctly, and by the equal traces it must fail every silent `catch` on a wrapper, which then closes the room's gates. It also needs the parent of every promise of the process, and
-that second hook made a [stack overflow](bug-node-stack-overflow.md) fatal again. Node.js's `multipleResolves` event would name the loser, but is deprecated. Making a ticket wait for the function that holds the error
-deadlocks a `catch` block that awaits a ticket.
-
-Two expected failures in `process.test.ts` show both. `{ required: true }` is sound in each, and so is the call's own `durable()`.
+A combinator that discards an error, and the time inside `finally`, have [their own file](bug-node-discarded-calls.md).

@@ -20,6 +20,7 @@ import { getSavepointOperation, type Operation, writeSharedRequest } from "./que
 import { Queue } from "./queue.js";
 import { addChangedBody, isTimeSliceOver } from "./scheduler.js";
 import {
+  clearWakers,
   getCurrentScope,
   getPromiseNode,
   getPromiseScope,
@@ -28,6 +29,7 @@ import {
   Scope,
 } from "./scope.js";
 import type { Session } from "./session.js";
+import type { SavepointOperation } from "./sql-savepoints.js";
 import { StatementFailure } from "./statement-failure.js";
 import { TrackedPromise } from "./tracked-promise.js";
 import { Transaction, type TransactionBody } from "./transaction.js";
@@ -41,6 +43,7 @@ const TIME_CHECK_INTERVAL = 32;
 interface PendingStatement {
   readonly promise: TrackedPromise;
   readonly operation: Operation | undefined;
+  readonly record: SavepointOperation | undefined;
   /** Set while it is queued. */
   request: Uint8Array | undefined;
   error: unknown;
@@ -149,7 +152,7 @@ export class AsynchronousBody extends Body {
     promise: TrackedPromise,
     error: unknown,
     scope: Scope,
-    isAbandoned = false,
+    isAbandoned: boolean,
   ): void {
     if (this.hasSettled && this.state === "open" && !scope.isRolledBack) this.recordFailure(error);
     promise.rejectSilently(error);
@@ -243,17 +246,18 @@ export class AsynchronousBody extends Body {
     // The rollback of a savepoint must not discard the failure of a statement beside it.
     const current = getCurrentScope();
     const callerScope = current?.owner === this ? current : scope;
-    return this.#addPendingStatement(undefined, undefined, reason, callerScope);
+    return this.#addPendingStatement(undefined, undefined, undefined, reason, callerScope);
   }
 
   #addPendingStatement(
     operation: Operation | undefined,
+    record: SavepointOperation | undefined,
     request: Uint8Array | undefined,
     error: unknown,
     scope = this.#innermostScope,
   ): Promise<unknown> {
     const promise = TrackedPromise.create();
-    const statement = { promise, operation, request, error, scope, isAbandoned: false };
+    const statement = { promise, operation, record, request, error, scope, isAbandoned: false };
     (this.#pendingStatements ??= new Queue()).push(statement);
     return promise;
   }
@@ -264,25 +268,23 @@ export class AsynchronousBody extends Body {
     writeSharedRequest(operation, parameters);
     this.#requestRound();
     this.#isSubmitting = true;
-    this.recordSubmission(operation);
-    const promise = this.#submitStatement(operation);
+    const record = this.recordSubmission(operation, this.#innermostScope);
+    const promise = this.#submitStatement(operation, record);
     this.#isSubmitting = false;
     return promise;
   }
 
-  #submitStatement(operation: Operation): Promise<unknown> {
+  #submitStatement(operation: Operation, record: SavepointOperation | undefined): Promise<unknown> {
     const isQueued = this.#pendingStatements?.first !== undefined;
     const yields =
       !isQueued && ++this.#statementCount % TIME_CHECK_INTERVAL === 0 && isTimeSliceOver();
     if (yields) setImmediate(() => this.#startQueuedStatements());
     if (isQueued || yields)
-      return this.#addPendingStatement(operation, sharedWords.copyWords(), undefined);
+      return this.#addPendingStatement(operation, record, sharedWords.copyWords(), undefined);
     const response = this.session.submitOperation(RUN_STATEMENT);
     const error = response && this.#readStatus(response);
-    if (!response || error) return this.#addPendingStatement(operation, undefined, error);
-    const result = this.readResult(operation, response);
-    // Only a promise with a scope passes the statement's `SqlPosition` on.
-    return this.sqlSavepoints ? Promise.resolve(result) : resolveWithoutScope(result);
+    if (!response || error) return this.#addPendingStatement(operation, record, undefined, error);
+    return resolveWithoutScope(this.readResult(operation, record, response));
   }
 
   #readStatus(response: WordBuffer): Error | undefined {
@@ -309,7 +311,7 @@ export class AsynchronousBody extends Body {
     if (statement.error) return;
     this.#pendingStatements?.shift();
     statement.promise.resolve(
-      statement.operation && this.readResult(statement.operation, response),
+      statement.operation && this.readResult(statement.operation, statement.record, response),
     );
   }
 
@@ -327,9 +329,6 @@ export class AsynchronousBody extends Body {
   /** The caller has checked the scope. */
   runSavepoint(body: TransactionBody<unknown>): Promise<unknown> {
     const promise = TrackedPromise.create();
-    // The graph does not see the subscribers of a subclass; `StatementFailure` checks them.
-    const node = getPromiseNode(promise);
-    if (node) node.isConsumed = true;
     const parent = this.#innermostScope;
     const scope = (this.#innermostScope = new Scope(this, parent));
     this.#hasUsedSavepoint = true;
@@ -340,13 +339,16 @@ export class AsynchronousBody extends Body {
       },
       (error: unknown) => {
         this.#leaveScope(scope);
-        this.#deliverFailure(promise, error, parent);
+        // A timeout may have expired while the savepoint's function awaited.
+        this.#deliverFailure(promise, error, parent, getPromiseNode(promise) !== undefined);
       },
     );
     return promise;
   }
 
   #leaveScope(scope: Scope): void {
+    // The code that awaits the savepoint learns its outcome, and so does not depend on it.
+    clearWakers();
     if (this.#innermostScope === scope) this.#innermostScope = scope.parent ?? this.scope;
     this.#requestRound();
   }

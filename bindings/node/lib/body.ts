@@ -8,8 +8,9 @@
 import { AsyncResource } from "node:async_hooks";
 import { performance } from "node:perf_hooks";
 import { Call, readError } from "./call.js";
-import { type Condition, toIndirect } from "./callback-origin.js";
+import type { Condition } from "./callback-origin.js";
 import { createTerminationError, type StoppedError, UsageError } from "./errors.js";
+import { addSqlConditions } from "./message-origin.js";
 import {
   ABANDON,
   BEGIN,
@@ -21,9 +22,16 @@ import {
 } from "./native.js";
 import type { Operation } from "./query.js";
 import { isSchedulerOnStack, recordBodyStart, writeNextDatabaseIds } from "./scheduler.js";
-import { enableHook, getCurrentScope, invokeOwner, Scope, type ScopeOwner } from "./scope.js";
+import {
+  enableHook,
+  getCurrentScope,
+  invokeOwner,
+  recordStatement,
+  Scope,
+  type ScopeOwner,
+} from "./scope.js";
 import type { ActiveBody, Session, Task } from "./session.js";
-import { SqlSavepoints } from "./sql-savepoints.js";
+import { isOwnCommand, type SavepointOperation, SqlSavepoints } from "./sql-savepoints.js";
 import { sharedWords, type WordBuffer } from "./words.js";
 
 const NO_CALLERS: readonly Condition[] = [];
@@ -33,7 +41,7 @@ function listCallers(): readonly Condition[] {
   const scope = getCurrentScope();
   if (!scope) return NO_CALLERS;
   const openCallers = scope.owner.callers.filter((caller) => !caller.scope.owner.hasEnded);
-  return [...scope.listConditions().map(toIndirect), ...openCallers];
+  return [...addSqlConditions({ scope, isIndirect: true }), ...openCallers];
 }
 
 export abstract class Body implements Task, ActiveBody, ScopeOwner {
@@ -174,14 +182,22 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner {
   }
 
   /** Called for each statement that is submitted or queued, in the order of the calls. */
-  protected recordSubmission({ savepointCommands }: Operation): void {
-    if (savepointCommands) this.sqlSavepoints ??= new SqlSavepoints();
-    this.sqlSavepoints?.recordStatement(savepointCommands);
+  protected recordSubmission(operation: Operation, scope: Scope): SavepointOperation | undefined {
+    const commands = operation.savepointCommands;
+    const isOwn = commands?.every(isOwnCommand);
+    if (isOwn === false) this.sqlSavepoints ??= new SqlSavepoints();
+    const record = commands && this.sqlSavepoints?.recordOperation(commands);
+    if (!isOwn) recordStatement(scope);
+    return record;
   }
 
-  /** Returns the result of a statement that has succeeded. */
-  protected readResult(operation: Operation, response: WordBuffer): unknown {
-    if (operation.savepointCommands) this.sqlSavepoints?.recordSuccess();
+  /** Returns the result of a statement that has succeeded. `record` is that of `recordSubmission`. */
+  protected readResult(
+    operation: Operation,
+    record: SavepointOperation | undefined,
+    response: WordBuffer,
+  ): unknown {
+    if (record) record.hasSucceeded = true;
     return operation.readResult(response);
   }
 

@@ -1,3 +1,4 @@
+import { CallSubscribers, isCalledByCombinator, ObservedPromise } from "./call-subscribers.js";
 import { EncodedResult } from "./encoded-result.js";
 import { createError, createTerminationError, RetryableError, StoppedError } from "./errors.js";
 import { STATUS_FAILED } from "./native.js";
@@ -12,9 +13,17 @@ class Deferred<T> implements Waiter {
   sequence = 0;
   value: unknown;
   next: Waiter | undefined;
-  readonly promise = new Promise<T>(captureResolvers);
-  readonly resolve = capturedResolve as (value: T) => void;
-  readonly reject = capturedReject;
+  readonly promise: Promise<T>;
+  readonly resolve: (value: T) => void;
+  readonly reject: (error: unknown) => void;
+
+  constructor(subscribers?: CallSubscribers) {
+    this.promise = subscribers
+      ? new ObservedPromise<T>(captureResolvers, subscribers)
+      : new Promise<T>(captureResolvers);
+    this.resolve = capturedResolve as (value: T) => void;
+    this.reject = capturedReject;
+  }
 }
 
 let capturedResolve: (value: never) => void;
@@ -51,9 +60,26 @@ export class Call<T> extends LazyPromise<Gated<T>> {
   /** Set once the call has committed locally. */
   #sequence: number | undefined;
   #value: T | EncodedResult | undefined;
-  #isSubscribed = false;
+  /** Set once the application has subscribed, or has called `durable()`, before the commit. */
+  #subscribers: CallSubscribers | undefined;
   #local: Deferred<Gated<T>> | undefined;
   #durable: Deferred<T> | undefined;
+
+  static {
+    // A combinator reads `then` on its own stack, and calls it in a later job.
+    const { then } = LazyPromise.prototype as { then: unknown };
+    const getThen = function (this: Call<unknown>): unknown {
+      const mayFail = #sequence in this && this.#sequence === undefined;
+      return mayFail && isCalledByCombinator(getThen) ? this.#subscribeCombinator : then;
+    };
+    void Object.defineProperty(this.prototype, "then", {
+      configurable: true,
+      get: getThen,
+      set(this: object, value: unknown) {
+        Object.defineProperty(this, "then", { value, configurable: true, writable: true });
+      },
+    });
+  }
 
   /** @internal */
   constructor(session: Session, isRequired: boolean) {
@@ -66,14 +92,26 @@ export class Call<T> extends LazyPromise<Gated<T>> {
   /** Resolves with the call's value once its commit, and everything that it read, is durable. */
   durable(): Promise<T> {
     if (this.#sequence !== undefined) return this.#queueWaiter(new Deferred(), this.#sequence);
-    this.#isSubscribed = true;
-    if (this.#local) return this.#local.promise.then((gated) => gated.durable());
-    return (this.#durable ??= new Deferred()).promise;
+    const subscribers = (this.#subscribers ??= new CallSubscribers());
+    const local = this.#local?.promise;
+    if (!local) return (this.#durable ??= new Deferred(subscribers)).promise;
+    return new ObservedPromise<T>((resolve, reject) => {
+      local.then((gated) => resolve(gated.durable()), reject);
+    }, subscribers);
   }
 
   /** @internal */
   protected getPromise(): Promise<Gated<T>> {
-    this.#isSubscribed = true;
+    if (this.#sequence === undefined) (this.#subscribers ??= new CallSubscribers()).receiverCount++;
+    return this.#getLocalPromise();
+  }
+
+  #subscribeCombinator(resolve: (gated: Gated<T>) => void, reject: (error: unknown) => void): void {
+    const subscribers = (this.#subscribers ??= new CallSubscribers());
+    this.#getLocalPromise().then(resolve, subscribers.observeCombinator(reject));
+  }
+
+  #getLocalPromise(): Promise<Gated<T>> {
     if (!this.#local) {
       this.#local = new Deferred();
       if (this.#sequence !== undefined) this.#resolveLocal(this.#sequence);
@@ -156,7 +194,7 @@ export class Call<T> extends LazyPromise<Gated<T>> {
     // A caller that retries at once would otherwise keep the event loop from emptying the queue.
     const isDelayed = !isOwnError && error instanceof RetryableError;
     const reject = () => this.#rejectPromises(error);
-    calls.observeRejection(this.#index, error, reject, () => this.#isSubscribed, isDelayed);
+    calls.observeRejection(this.#index, error, reject, () => this.#subscribers, isDelayed);
   }
 
   #rejectPromises(error: unknown): (object | undefined)[] {

@@ -22,12 +22,6 @@ export type Origin = readonly Condition[];
 /** The resources that run one callback of their creator. Any other may serve later requests too. */
 const CALLBACK_TYPES = /^(PROMISE|Timeout|Immediate|TickObject|Microtask|ZLIB|QUERYWRAP)$|REQ/;
 
-/** Returns the conditions that have not been met, or `undefined` if there are none. */
-export function selectUnconfirmed(conditions: readonly Condition[]): Origin | undefined {
-  const unconfirmed = conditions.filter(({ scope }) => !scope.isDurable);
-  return unconfirmed.length > 0 ? unconfirmed : undefined;
-}
-
 /** Returns the origin of a resource that code with `origin` has created. */
 export function inheritOrigin(origin: Origin, type: string, resource: object): Origin {
   // Libraries use an `AsyncResource` to give a queued callback the context of its caller.

@@ -1,8 +1,9 @@
 import { isUint8Array } from "node:util/types";
 import type { Condition, Origin } from "./callback-origin.js";
 import { checkInteger, checkOptions, UsageError } from "./errors.js";
+import { getMessageOrigin } from "./message-origin.js";
 import { Queue } from "./queue.js";
-import { getUnconfirmedOrigin, getUnconfirmedScope } from "./scope.js";
+import { getUnconfirmedScope } from "./scope.js";
 import type { Session } from "./session.js";
 
 /** The close code after a stop or an unhandled call: unanswered requests have unknown outcomes. */
@@ -12,7 +13,8 @@ export const CLOSE_CODE_OVERFLOW = 4002;
 
 const INDIRECT_ORIGIN_WARNING =
   "a gate was closed: its message may depend on a body or an SQL savepoint that was rolled back; " +
-  "start shared sockets, processes and calls outside of a body, and use savepoint() beside other branches";
+  "start shared sockets, queues and calls outside of a body, emit events after the call, and use " +
+  "savepoint() beside other branches";
 
 const SOCKET_CONNECTING = 0;
 const SOCKET_OPEN = 1;
@@ -37,7 +39,7 @@ interface Message {
   /** Sends the data or closes the socket. */
   readonly release: () => void;
   readonly byteCount: number;
-  /** It is not sent if `UnhandledCalls.hasUnhandledCall` is true for these two. */
+  /** It is not sent if `UnhandledCalls.hasGateClosingCall` is true for these two. */
   readonly ignoredCallCount: number;
   readonly endCallIndex: number;
   /** The bodies for whose commits it also waits. */
@@ -123,7 +125,7 @@ export class OutputGate {
     const endCallIndex = isInBody ? 0 : nextCallIndex;
     if (scope && scope.owner.session !== this.#session && scope.owner.isRunning)
       throw new UsageError("a body cannot use the gate of another database");
-    const origin = getUnconfirmedOrigin();
+    const origin = getMessageOrigin();
     const message = {
       release,
       byteCount,
@@ -204,7 +206,7 @@ export class OutputGate {
   #releaseMessage(message: Message): void {
     if (this.#isClosed) return;
     const { unhandledCalls } = this.#session;
-    if (unhandledCalls.hasUnhandledCall(message.ignoredCallCount, message.endCallIndex)) {
+    if (unhandledCalls.hasGateClosingCall(message.ignoredCallCount, message.endCallIndex)) {
       this.#abort(CLOSE_CODE_STOPPED, "an earlier call failed");
       return;
     }

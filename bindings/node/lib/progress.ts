@@ -48,7 +48,9 @@ export class Progress {
 
   /** As `addWaiter`. */
   queueWaiter(waiter: Waiter): void {
-    if (waiter.sequence <= this.flushed) resolveWaiter(waiter);
+    // A waiter that `advance` is resolving can add another, which must not overtake the rest.
+    if (this.#firstWaiter && this.#firstWaiter.sequence <= this.flushed) this.#insertWaiter(waiter);
+    else if (waiter.sequence <= this.flushed) resolveWaiter(waiter);
     else if (this.stopError) this.#rejectWaiter(waiter, this.stopError);
     else this.#insertWaiter(waiter);
   }

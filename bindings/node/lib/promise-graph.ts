@@ -1,46 +1,68 @@
 /**
- * The promises that the code of one asynchronous body has created, and the jobs that ran for them.
- * It tells whether a rejection ended without an effect, as that of a loser of `Promise.race` does.
+ * The promises that the code of one asynchronous body has created. After a failure it follows their
+ * jobs, and tells whether each job that received a rejection has led to the body's result. That of
+ * a loser of `Promise.race`, or of a timeout that has expired, has not. An unseen path counts as absent.
  */
 
 import { inspect } from "node:util";
-import type { SqlPosition } from "./sql-savepoints.js";
 
 /** Settled promises are forgotten once the graph has this many more than after the last pruning. */
 const PRUNING_INTERVAL = 4096;
 
+const resolvedPromise = Promise.resolve();
+
 /** Only `inspect` reveals the state of a promise without counting as its handler. */
+function inspectPromise(promise: object, depth: number): string {
+  try {
+    const limits = { depth, maxStringLength: 16, maxArrayLength: 1 };
+    return inspect(promise, { ...limits, customInspect: false, colors: false, sorted: false });
+  } catch {
+    // A getter of its error has thrown.
+    return "{ <rejected>";
+  }
+}
+
 export function getPromiseState(promise: object): "pending" | "rejected" | "fulfilled" {
-  const options = { depth: 0, customInspect: false, colors: false, maxStringLength: 0 };
-  const match = /^[^{]*\{\s*<(pending|rejected)>/.exec(inspect(promise, options));
+  const match = /^[^{]*\{\s*<(pending|rejected)>/.exec(inspectPromise(promise, 0));
   return (match?.[1] as "pending" | "rejected" | undefined) ?? "fulfilled";
+}
+
+function isAllSettledResult(promise: object): boolean {
+  return /^[^{]*\{\s*\[\s*\{\s*status: '(fulfilled|rejected)'/.test(inspectPromise(promise, 2));
+}
+
+/** A vertex of an acyclic graph. It stands for the rejections that some code follows. */
+interface Trace {
+  readonly predecessors: readonly (Trace | undefined)[];
+  /** If set, the predecessors count only if this is the result of `Promise.allSettled`. */
+  readonly collector?: object | undefined;
+}
+
+function mergeTraces(first: Trace | undefined, second: Trace | undefined): Trace | undefined {
+  if (!first || !second || first === second) return first ?? second;
+  if (first.predecessors.includes(second) && !first.collector) return first;
+  if (second.predecessors.includes(first) && !second.collector) return second;
+  return { predecessors: [first, second] };
 }
 
 export interface PromiseNode {
   /** A strong reference would retain the result of every statement until the body ends. */
   readonly promise: WeakRef<object>;
   /** The promise whose `then` or `await` created this one, until the job for that has run. */
-  parent: PromiseNode | undefined;
-  /** If this is the subscription of a combinator such as `Promise.allSettled`, the promise of that. */
+  source: { readonly node: PromiseNode; readonly promise: object | undefined } | undefined;
+  /** If this is the subscription of a combinator such as `Promise.all`, the promise of that. */
   readonly combinator: PromiseNode | undefined;
-  /** It stays false if code outside the body resolves the promise. */
-  isResolved: boolean;
-  /** Whether the job of a subscription that names it as `combinator` has resolved it. */
-  isCombined: boolean;
-  /** Whether a job has received its result. */
-  isConsumed: boolean;
-  /** That of the code of the body which resolved it, or else created it. */
-  sqlPosition: SqlPosition | undefined;
+  hasSubscriber: boolean;
+  /** That of the jobs which have created and settled it. */
+  trace: Trace | undefined;
+  /** That of the subscriptions which name it as `combinator`. It counts if one of them settles it. */
+  elementTrace: Trace | undefined;
 }
 
-/** A job that has received the result of `source`, and has created no promise. */
 interface Job {
-  /** The result of its `then`. */
-  readonly node: PromiseNode;
-  readonly source: PromiseNode;
-  /** The combinator that was still collecting results. */
+  readonly trace: Trace | undefined;
   readonly combinator: PromiseNode | undefined;
-  readonly resolvedNodes: PromiseNode[];
+  readonly isRejection: boolean;
 }
 
 /** The `asyncId` of each promise of an open body that no code, in that body or not, has resolved. */
@@ -50,9 +72,9 @@ export function removePendingPromise(asyncId: number): void {
   pendingIds.delete(asyncId);
 }
 
-function isRejected(node: PromiseNode): boolean {
-  const promise = node.promise.deref();
-  return promise !== undefined && getPromiseState(promise) === "rejected";
+export function setSource(node: PromiseNode, source: PromiseNode): void {
+  node.source = { node: source, promise: source.promise.deref() };
+  source.hasSubscriber = true;
 }
 
 export class PromiseGraph {
@@ -60,21 +82,21 @@ export class PromiseGraph {
   promiseCount = 0;
   /** The promise of the body's function, which the package consumes. */
   root: PromiseNode | undefined;
-  /** Whether a rejection has ended in a combinator or in a `then` handler that only returned. */
-  hasAbsorbedRejection = false;
   readonly #nodes = new Map<number, PromiseNode>();
+  #callbackPromiseIds: Set<number> | undefined;
   #maxNodeCount = PRUNING_INTERVAL;
-  /** Undefined until `startTracing`. */
-  #jobs: Job[] | undefined;
+  /** That of each job which has received a rejection. Undefined until `startTracing`. */
+  #rejectionTraces: Trace[] | undefined;
+  /** The promises that those jobs have settled, or may have contributed to. */
+  readonly #rejectionTargets: (object | undefined)[] = [];
   #runningJob: Job | undefined;
-  #runningCombinator: PromiseNode | undefined;
-  /** Keeps alive the promises whose states the next round may read. */
-  readonly #tracedPromises: (object | undefined)[] = [];
+  /** That of the job which has enqueued the running one. */
+  #enqueuerTrace: Trace | undefined;
   /** The last two promises without a parent that the running job has created. */
   #lastNode: PromiseNode | undefined;
   #previousNode: PromiseNode | undefined;
-  /** For each rejection that had no effect at once, the combinator that may yet report it. */
-  readonly #combinators: (PromiseNode | undefined)[] = [];
+  #hasCollectedRejection: boolean | undefined;
+  #resultTraces: Set<Trace | undefined> | undefined;
 
   /** A combinator creates its promise, and then subscribes to each element or to a new wrapper of it. */
   addPromise(asyncId: number, parentId: number | undefined, promise: object): PromiseNode {
@@ -82,13 +104,13 @@ export class PromiseGraph {
     if (parent && parent === this.#lastNode) this.#lastNode = this.#previousNode;
     const node: PromiseNode = {
       promise: new WeakRef(promise),
-      parent,
+      source: undefined,
       combinator: parentId === undefined ? undefined : this.#lastNode,
-      isResolved: false,
-      isCombined: false,
-      isConsumed: false,
-      sqlPosition: undefined,
+      hasSubscriber: false,
+      trace: this.#runningJob?.trace,
+      elementTrace: undefined,
     };
+    if (parent) setSource(node, parent);
     if (parentId === undefined) {
       this.#previousNode = this.#lastNode;
       this.#lastNode = node;
@@ -96,70 +118,94 @@ export class PromiseGraph {
     this.promiseCount++;
     this.#nodes.set(asyncId, node);
     pendingIds.add(asyncId);
-    if (parent) this.#retainPromise(parent);
-    if (this.#runningJob) this.#jobs?.pop();
-    this.#runningJob = undefined;
     return node;
   }
 
-  #retainPromise(node: PromiseNode): void {
-    if (this.#jobs) this.#tracedPromises.push(node.promise.deref());
+  addCallbackPromise(asyncId: number): void {
+    (this.#callbackPromiseIds ??= new Set()).add(asyncId);
   }
 
-  recordResolution(asyncId: number, sqlPosition: SqlPosition | undefined): void {
-    const node = this.#nodes.get(asyncId);
-    if (!node) return;
-    node.isResolved = true;
-    node.isCombined = this.#runningCombinator === node;
-    node.sqlPosition = sqlPosition;
-    this.#retainPromise(node);
-    this.#runningJob?.resolvedNodes.push(node);
+  /** Returns whether the body or one of its callbacks has created that pending promise. */
+  hasPromise(asyncId: number): boolean {
+    return this.#nodes.has(asyncId) || Boolean(this.#callbackPromiseIds?.has(asyncId));
   }
 
-  /**
-   * Returns the promise whose result the job receives. V8 also names a pending
-   * async function as the parent of its wrapper for an awaited thenable.
-   */
-  recordJobStart(node: PromiseNode): PromiseNode | undefined {
-    const source = node.parent;
-    node.parent = this.#runningJob = this.#lastNode = this.#previousNode = undefined;
-    const combinator = node.combinator?.isResolved ? undefined : node.combinator;
-    this.#runningCombinator = combinator;
-    if (!source?.isResolved) return source;
-    source.isConsumed = true;
-    this.#jobs?.push((this.#runningJob = { node, source, combinator, resolvedNodes: [] }));
-    return source;
+  recordResolution(asyncId: number): void {
+    const [node, job] = [this.#nodes.get(asyncId), this.#runningJob];
+    if (node) node.source = undefined;
+    if (!node || !job) return;
+    node.trace = mergeTraces(node.trace, job.trace);
+    if (job.combinator === node) node.trace = mergeTraces(node.trace, node.elementTrace);
+    if (job.isRejection) this.#rejectionTargets.push(node.promise.deref());
   }
 
-  /** Makes `isComplete` cover the jobs from now on. */
+  /** The job runs a handler or the rest of an async function, or lets `node` adopt a thenable. */
+  recordJobStart(node: PromiseNode): void {
+    const { source, combinator } = node;
+    node.source = this.#lastNode = this.#previousNode = undefined;
+    if (!this.#rejectionTraces) return;
+    // V8 also names a pending async function as the parent of its wrapper for an awaited thenable.
+    const state = source?.promise ? getPromiseState(source.promise) : "pending";
+    const isRejection = state === "rejected";
+    let trace = mergeTraces(
+      node.trace,
+      state === "pending" ? this.#enqueuerTrace : source?.node.trace,
+    );
+    if (isRejection) this.#rejectionTraces.push((trace = { predecessors: [trace] }));
+    const collector = isRejection ? combinator?.promise.deref() : undefined;
+    if (collector) this.#rejectionTargets.push(collector);
+    if (combinator && (collector ?? !isRejection)) {
+      const elementTrace = collector ? { predecessors: [trace], collector } : trace;
+      combinator.elementTrace = mergeTraces(combinator.elementTrace, elementTrace);
+    }
+    this.#runningJob = { trace, combinator, isRejection };
+    if (trace) this.#markMicrotaskQueue(trace);
+  }
+
+  recordJobEnd(): void {
+    if (this.#runningJob?.trace) this.#markMicrotaskQueue(undefined);
+    this.#runningJob = undefined;
+  }
+
+  /** V8 calls no hook when a job returns a thenable. Only the order of the queue links the two jobs. */
+  #markMicrotaskQueue(trace: Trace | undefined): void {
+    void resolvedPromise.then(() => void (this.#enqueuerTrace = trace));
+  }
+
+  /** Makes the graph follow the jobs from now on. */
   startTracing(): void {
-    this.#jobs ??= [];
+    this.#rejectionTraces ??= [];
   }
 
   /** Called when the microtask queue is empty. */
   handleRound(): void {
-    this.#runningJob = undefined;
-    for (const { node: own, source, combinator, resolvedNodes } of this.#jobs?.splice(0) ?? []) {
-      if (!isRejected(source)) continue;
-      const consumedNodes = resolvedNodes.filter((node) => node.isConsumed || node === this.root);
-      if (consumedNodes.length === 0) this.#combinators.push(combinator);
-      this.hasAbsorbedRejection ||= !consumedNodes.some(
-        (node) => isRejected(node) || (node !== own && !node.isCombined),
-      );
-    }
-    this.#tracedPromises.length = 0;
     if (this.#nodes.size <= this.#maxNodeCount) return;
     for (const asyncId of this.#nodes.keys())
       if (!pendingIds.has(asyncId)) this.#nodes.delete(asyncId);
     this.#maxNodeCount = 2 * this.#nodes.size + PRUNING_INTERVAL;
   }
 
-  /** Returns whether every rejection has had an effect, and no promise could still be carrying one. */
+  /** Returns whether the body's result follows `trace`. The body's function has settled. */
+  leadsToResult(trace: Trace | undefined): boolean {
+    if (!this.#resultTraces) {
+      const traces = (this.#resultTraces = new Set([this.root?.trace]));
+      for (const next of traces)
+        if (next && (!next.collector || isAllSettledResult(next.collector)))
+          for (const predecessor of next.predecessors) traces.add(predecessor);
+    }
+    return trace !== undefined && this.#resultTraces.has(trace);
+  }
+
+  /** Returns whether every rejection has led to the body's result, and no promise could still be carrying one. */
   isComplete(): boolean {
     for (const asyncId of this.#nodes.keys()) if (pendingIds.has(asyncId)) return false;
-    return this.#combinators.every(
-      (node) => node?.isCombined && (node.isConsumed || node === this.root) && !isRejected(node),
-    );
+    return this.#rejectionTraces?.every((trace) => this.leadsToResult(trace)) ?? true;
+  }
+
+  /** Returns whether a rejection has ended in `Promise.allSettled`, whose result the body may ignore. */
+  hasCollectedRejection(): boolean {
+    const isCollector = (promise?: object) => promise && isAllSettledResult(promise);
+    return (this.#hasCollectedRejection ??= this.#rejectionTargets.some(isCollector));
   }
 
   close(): void {

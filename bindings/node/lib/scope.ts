@@ -15,17 +15,26 @@ import {
   createHook,
   executionAsyncId,
   executionAsyncResource,
+  triggerAsyncId,
 } from "node:async_hooks";
+import { type Condition, inheritOrigin, type Origin, toIndirect } from "./callback-origin.js";
 import {
-  type Condition,
-  inheritOrigin,
-  type Origin,
-  selectUnconfirmed,
-  toIndirect,
-} from "./callback-origin.js";
+  addWakers,
+  type Cause,
+  getJobCause,
+  getLatestSqlTime,
+  NO_CAUSE,
+  recordSettlement,
+  removeWakers,
+} from "./causes.js";
 import { invokeBody, isInsideBody } from "./native.js";
-import { type PromiseGraph, type PromiseNode, removePendingPromise } from "./promise-graph.js";
-import { selectLaterPosition, type SqlPosition, type SqlSavepoints } from "./sql-savepoints.js";
+import {
+  type PromiseGraph,
+  type PromiseNode,
+  removePendingPromise,
+  setSource,
+} from "./promise-graph.js";
+import type { SqlSavepoints } from "./sql-savepoints.js";
 
 export interface ScopeOwner {
   readonly session: object;
@@ -77,6 +86,11 @@ export class Scope {
     );
   }
 
+  /** Whether it stands for one position among the SQL savepoints of `parent`. */
+  get isSqlPosition(): boolean {
+    return this.isUndoneBySql !== undefined;
+  }
+
   /** Whether its statements have been committed. */
   get isApplied(): boolean {
     return this.owner.hasCommitted && !this.isRolledBack;
@@ -90,90 +104,102 @@ export class Scope {
   markRolledBack(): void {
     this.#isRolledBack = true;
   }
-
-  /** Returns the conditions of the running code's message, which a later `ROLLBACK TO` may also undo. */
-  listConditions(): Condition[] {
-    const { owner } = this;
-    const savepoints = owner.sqlSavepoints;
-    const position = savepoints?.branchPosition;
-    if (!savepoints || !position || (position.index === 0 && !position.alternative))
-      return [{ scope: this, isIndirect: false }];
-    return [
-      { scope: new Scope(owner, this, () => savepoints.isUndone(position)), isIndirect: false },
-      { scope: new Scope(owner, this, () => savepoints.mayBeUndone(position)), isIndirect: true },
-    ];
-  }
 }
 
 let currentScope: Scope | undefined;
 /** The origin of the running callback. With a scope, that of a bound callback which the body has called. */
 let currentOrigin: Origin | undefined;
+let currentCause = NO_CAUSE;
 /** The body whose function is on the stack, unless it was terminated. Bodies never nest there. */
 let invokedOwner: ScopeOwner | undefined;
 /** Whether a `vm` timeout could terminate `invokedOwner`. */
 let isTerminable = false;
 /** The origin of the caller of `invokedOwner`. */
 let invokedOuterOrigin: Origin | undefined;
-/** The scope and the origin outside each callback on the stack. A `vm` script nests microtasks too. */
+/** The scope, the origin and the cause outside each callback on the stack. A `vm` script nests microtasks too. */
 const outerScopes: (Scope | undefined)[] = [];
 const outerOrigins: (Origin | undefined)[] = [];
+const outerCauses: Cause[] = [];
 let lastAsyncId = 0;
 
 const CONTEXT = Symbol("pagegate.context");
 
+interface Context {
+  readonly scope: Scope | undefined;
+  readonly origin: Origin | undefined;
+  readonly node: PromiseNode | undefined;
+  /** The `asyncId` of the promise to which this one has subscribed. */
+  readonly sourceId: number | undefined;
+  readonly cause: Cause;
+}
+
 interface Resource {
-  [CONTEXT]?: {
-    scope?: Scope;
-    origin: Origin | undefined;
-    node?: PromiseNode | undefined;
-    sqlPosition?: SqlPosition | undefined;
-  };
+  [CONTEXT]?: Context;
 }
 
 function handleInit(asyncId: number, type: string, triggerId: number, resource: Resource): void {
   lastAsyncId = asyncId;
   const scope = currentScope;
+  if (!scope && !currentOrigin && currentCause === NO_CAUSE) return;
   const isPromise = type === "PROMISE";
+  // The trigger of a promise is its parent, or else the running callback.
+  const sourceId = isPromise && triggerId !== executionAsyncId() ? triggerId : undefined;
+  // A loop would otherwise keep its wakers for ever.
+  const cause = removeWakers(currentCause);
   if (isPromise && scope && !scope.owner.isSynchronous && !scope.isDurable) {
-    // The trigger of a promise is its parent, or else the running callback.
-    const parentId = triggerId === executionAsyncId() ? undefined : triggerId;
-    const node = scope.owner.graph?.addPromise(asyncId, parentId, resource);
-    const sqlPosition = scope.owner.sqlSavepoints?.branchPosition;
-    if (node) node.sqlPosition = sqlPosition;
-    resource[CONTEXT] = { scope, origin: currentOrigin, node, sqlPosition };
+    const node = scope.owner.graph?.addPromise(asyncId, sourceId, resource);
+    resource[CONTEXT] = { scope, origin: currentOrigin, node, sourceId, cause };
     return;
   }
-  const origin = (scope ?? currentOrigin) && getUnconfirmedOrigin();
-  if (!origin) return;
-  resource[CONTEXT] = { origin: inheritOrigin(origin, type, resource) };
-  if (!isPromise) return;
-  if (scope) scope.owner.promises?.push(resource);
-  else for (const { scope } of origin) scope.owner.promises?.push(resource);
+  const ownOrigin = getUnconfirmedOrigin();
+  const origin = ownOrigin && inheritOrigin(ownOrigin, type, resource);
+  if (!origin && cause.sqlTime === 0) return;
+  resource[CONTEXT] = { scope: undefined, origin, node: undefined, sourceId, cause };
+  if (!isPromise || !origin) return;
+  for (const { owner } of scope ? [scope] : origin.map((condition) => condition.scope)) {
+    owner.promises?.push(resource);
+    owner.graph?.addCallbackPromise(asyncId);
+  }
+}
+
+function isOlderThanBody(asyncId: number, { owner }: Scope): boolean {
+  return asyncId <= owner.startAsyncId;
 }
 
 /**
- * Returns whether the running callback was bound before the body of `scope` began, as a listener is.
- * One that was bound later is taken for a job in a queue that the body has started.
+ * A bound callback may be a listener that its caller notifies, or another's job in a queue that the
+ * caller has started. It depends on the caller unless a later body has bound it, as the manual asks of jobs.
  */
-function isBoundBefore({ owner }: Scope): boolean {
-  return executionAsyncId() <= owner.startAsyncId;
+function listCallerConditions(context: Context | undefined, detachedScope: Scope | undefined) {
+  const conditions = [...(currentOrigin ?? [])];
+  if (detachedScope) conditions.push({ scope: detachedScope, isIndirect: false });
+  const isInherited = ({ scope, isIndirect }: Condition) =>
+    isOlderThanBody(executionAsyncId(), scope) || !(isIndirect || context?.origin);
+  return conditions.filter(isInherited).map(toIndirect);
 }
 
-/** A callback that an open body calls, or that is older than the calling body, depends on it too. */
-function handleBefore(): void {
-  const context = (executionAsyncResource() as Resource)[CONTEXT];
+function handleBefore(asyncId: number): void {
+  const resource = executionAsyncResource();
+  const context = (resource as Resource)[CONTEXT];
   const outerScope = currentScope && isScopeOnStack() ? currentScope : undefined;
+  const isNested = outerScopes.length > 0;
   outerScopes.push(outerScope);
   outerOrigins.push(currentOrigin);
-  const isDetached = outerScope?.owner.hasEnded && !isBoundBefore(outerScope);
+  outerCauses.push(currentCause);
+  const isDetached = outerScope?.owner.hasEnded && !isOlderThanBody(asyncId, outerScope);
+  const inherited =
+    (isDetached || currentOrigin) &&
+    listCallerConditions(context, isDetached ? outerScope : undefined);
+  // The graph's own microtasks must not belong to a body.
+  currentScope = currentOrigin = undefined;
+  if (context?.node) context.scope?.owner.graph?.recordJobStart(context.node);
   currentScope = context?.scope ?? (isDetached ? undefined : outerScope);
-  // It may also be an older job of a debouncer whose timer that body has restarted.
-  const inherited = currentOrigin?.filter(({ scope }) => isBoundBefore(scope)).map(toIndirect);
   currentOrigin = inherited?.length ? [...inherited, ...(context?.origin ?? [])] : context?.origin;
-  if (!context?.scope) return;
-  const { graph, sqlSavepoints } = context.scope.owner;
-  const source = context.node && graph?.recordJobStart(context.node);
-  sqlSavepoints?.resumeBranch(context.sqlPosition, source);
+  const cause = context?.cause ?? NO_CAUSE;
+  const sourceId = !context && resource instanceof Promise ? triggerAsyncId() : context?.sourceId;
+  if (sourceId !== undefined) currentCause = getJobCause(cause, sourceId);
+  else if (!isNested || context?.scope || context?.origin) currentCause = cause;
+  if (context?.scope) clearWakers();
 }
 
 /** Returns false if `currentScope` is only that of a body which was terminated. */
@@ -182,14 +208,30 @@ function isScopeOnStack(): boolean {
 }
 
 function handleAfter(): void {
+  const graph = currentScope?.owner.graph;
   currentScope = outerScopes.pop();
   currentOrigin = outerOrigins.pop();
+  currentCause = outerCauses.pop() ?? NO_CAUSE;
+  if (!currentScope) graph?.recordJobEnd();
 }
 
+/** Without a graph, only a promise's age tells that. */
+function isForeignPromise(asyncId: number, scope: Scope): boolean {
+  const { graph } = scope.owner;
+  return graph ? !graph.hasPromise(asyncId) : isOlderThanBody(asyncId, scope);
+}
+
+/** A body that settles a promise of other code wakes that code, as an event wakes its consumer. */
 function handleResolution(asyncId: number): void {
   removePendingPromise(asyncId);
-  const owner = currentScope?.owner;
-  owner?.graph?.recordResolution(asyncId, owner.sqlSavepoints?.branchPosition);
+  let cause = currentCause;
+  currentScope?.owner.graph?.recordResolution(asyncId);
+  if (currentScope && isForeignPromise(asyncId, currentScope))
+    cause = addWakers(cause, [currentScope]);
+  if (currentOrigin)
+    for (const { scope, isIndirect } of currentOrigin)
+      if (!isIndirect && isForeignPromise(asyncId, scope)) cause = addWakers(cause, [scope]);
+  if (cause !== NO_CAUSE) recordSettlement(asyncId, cause);
 }
 
 const hook = createHook({
@@ -208,16 +250,45 @@ export function enableHook(): void {
   isHookEnabled = true;
 }
 
-/** Returns the commits on which a message of the running code depends, unless all are durable. */
+/** Code from an SQL savepoint that was undone still depends on its body once that is durable. */
+function isUnconfirmed({ scope }: Condition): boolean {
+  if (!scope.isDurable) return true;
+  const savepoints = scope.owner.sqlSavepoints;
+  return savepoints !== undefined && savepoints.areUndone([currentCause.sqlTime]) !== false;
+}
+
+/** Returns the commits on which the running code and its callbacks depend, unless all are durable. */
 export function getUnconfirmedOrigin(): Origin | undefined {
-  if (!currentScope) return currentOrigin && selectUnconfirmed(currentOrigin);
-  const own = currentScope.listConditions();
-  return selectUnconfirmed([...own, ...currentScope.owner.callers, ...(currentOrigin ?? [])]);
+  const own = currentScope && { scope: currentScope, isIndirect: false };
+  const conditions = own
+    ? [own, ...own.scope.owner.callers, ...(currentOrigin ?? [])]
+    : currentOrigin;
+  const unconfirmed = conditions?.filter(isUnconfirmed);
+  return unconfirmed?.length ? unconfirmed : undefined;
+}
+
+export function getLastAsyncId(): number {
+  return lastAsyncId;
+}
+
+export function clearWakers(): void {
+  currentCause = removeWakers(currentCause);
+}
+
+export function getCurrentCause(): Cause {
+  return currentCause;
+}
+
+/** The running code has submitted a statement of `scope`, and so follows every earlier one. */
+export function recordStatement(scope: Scope): void {
+  if (scope.owner.sqlSavepoints) currentCause = { ...currentCause, sqlTime: getLatestSqlTime() };
+  if (currentScope?.owner !== scope.owner) currentCause = addWakers(currentCause, [scope]);
 }
 
 /** Called by a callback of this package that serves other calls than the one that scheduled it. */
 export function clearCallbackOrigin(): void {
   currentOrigin = undefined;
+  currentCause = NO_CAUSE;
 }
 
 /** Returns whether a body's function is on the stack. It first fails one that was terminated. */
@@ -253,11 +324,27 @@ export function getPromiseNode(promise: object): PromiseNode | undefined {
   return (promise as Resource)[CONTEXT]?.node;
 }
 
-/** V8 names no parent for the `then` of a subclass, so its job would not follow `source`. */
-export function inheritSqlPosition(derived: object, source: object): void {
-  const [context, sourceContext] = [(derived as Resource)[CONTEXT], (source as Resource)[CONTEXT]];
-  if (sourceContext?.sqlPosition && context && context.scope?.owner === sourceContext.scope?.owner)
-    context.sqlPosition = selectLaterPosition(context.sqlPosition, sourceContext.sqlPosition);
+/**
+ * V8 names no parent for the `then` of a subclass, so the job of `derived` would not follow `source`.
+ * `sourceCause` is that of the code which created `source`.
+ */
+export function recordSubscription(
+  derived: object,
+  source: object,
+  sourceId: number,
+  sourceCause: Cause,
+): void {
+  const { scope, origin, node, cause = NO_CAUSE } = (derived as Resource)[CONTEXT] ?? {};
+  const sourceNode = getPromiseNode(source);
+  if (node && sourceNode) setSource(node, sourceNode);
+  const sqlTime = Math.max(cause.sqlTime, sourceCause.sqlTime);
+  (derived as Resource)[CONTEXT] = {
+    scope,
+    origin,
+    node,
+    sourceId,
+    cause: { ...sourceCause, sqlTime },
+  };
 }
 
 function callInvokedFunction(): void {
@@ -266,18 +353,19 @@ function callInvokedFunction(): void {
 
 /** Calls the function of the body that owns `scope`. No other body is on the stack. */
 export function invokeOwner(scope: Scope, canBeTerminated: boolean): void {
-  const outerScope = currentScope;
+  const [outerScope, outerCause] = [currentScope, currentCause];
   invokedOuterOrigin = currentOrigin;
   scope.owner.startAsyncId = lastAsyncId;
   invokedOwner = scope.owner;
   currentScope = scope;
-  currentOrigin = undefined;
+  clearCallbackOrigin();
   isTerminable = canBeTerminated;
   if (canBeTerminated) invokeBody(callInvokedFunction);
   else scope.owner.callFunction();
   invokedOwner = undefined;
   currentScope = outerScope;
   currentOrigin = invokedOuterOrigin;
+  currentCause = outerCause;
   invokedOuterOrigin = undefined;
 }
 

@@ -1,118 +1,133 @@
 /**
- * Follows the savepoints that a body's SQL opens, as a query builder's nested transactions do, so
- * that `ROLLBACK TO` withdraws the messages since its `SAVEPOINT`. Each branch of the body has its
- * own position among them: that of its last statement, or of the code that it has awaited.
+ * Tells which parts of a body the SQL `ROLLBACK TO` has undone, as in a query builder's nested
+ * transaction. It records the savepoint commands, and replays them once the body has ended.
  */
 
-import type { PromiseNode } from "./promise-graph.js";
+import { randomBytes } from "node:crypto";
+import { advanceSqlTime } from "./causes.js";
 import type { SavepointCommand } from "./sql-text.js";
 
-/** The statements from a `SAVEPOINT` or a `ROLLBACK TO` on. */
-export class SqlSavepoint {
-  #isRolledBack = false;
+/** No savepoint of the application has it. The scopes of `savepoint()` follow that one's messages. */
+export const OWN_SAVEPOINT_PREFIX = `pagegate_${randomBytes(8).toString("hex")}_`;
 
-  constructor(
-    readonly name: string,
-    readonly parent: SqlSavepoint | undefined,
-  ) {}
+/** Beyond this number of possible histories, every part of the body is in doubt. */
+const MAX_HISTORY_COUNT = 64;
 
-  get isRolledBack(): boolean {
-    let isRolledBack = this.#isRolledBack;
-    for (let outer = this.parent; outer && !isRolledBack; outer = outer.parent)
-      isRolledBack = outer.#isRolledBack;
-    return isRolledBack;
-  }
-
-  markRolledBack(): void {
-    this.#isRolledBack = true;
-  }
+/** A statement or a script with savepoint commands. */
+export interface SavepointOperation {
+  readonly commands: readonly SavepointCommand[];
+  readonly sqlTime: number;
+  hasSucceeded: boolean;
 }
 
-/** The scopes of `savepoint()` follow its messages, so its SQL savepoints own none. */
-export const OWN_SAVEPOINT_PREFIX = "pagegate_";
-
-export interface SqlPosition {
-  /** The number of operations with a command before it, from the application's first one on. */
-  readonly index: number;
-  /** The innermost savepoint of the application. */
-  readonly savepoint: SqlSavepoint | undefined;
-  /** A later position that the branch may have reached unseen, as through `Promise.all`. */
-  readonly alternative?: SqlPosition;
+interface OpenSavepoint {
+  readonly name: string;
+  readonly startTime: number;
+  readonly outer: OpenSavepoint | undefined;
 }
 
-const INITIAL_POSITION: SqlPosition = { index: 0, savepoint: undefined };
+interface UndoneInterval {
+  readonly startTime: number;
+  /** Exclusive. */
+  readonly endTime: number;
+  readonly previous: UndoneInterval | undefined;
+}
 
-export function selectLaterPosition(
-  first = INITIAL_POSITION,
-  second = INITIAL_POSITION,
-): SqlPosition {
-  return second.index > first.index ? second : first;
+/** The result of one possible sequence of commands. A failed script may have run any prefix of its own. */
+interface History {
+  readonly innermost: OpenSavepoint | undefined;
+  readonly lastUndone: UndoneInterval | undefined;
+}
+
+export function isOwnCommand({ name }: SavepointCommand): boolean {
+  return name.startsWith(OWN_SAVEPOINT_PREFIX);
+}
+
+/** Returns `undefined` if SQLite would refuse `command`. */
+function applyCommand(history: History, command: SavepointCommand, sqlTime: number) {
+  const { innermost, lastUndone } = history;
+  const { verb, name } = command;
+  if (verb === "savepoint")
+    return { innermost: { name, startTime: sqlTime, outer: innermost }, lastUndone };
+  let target = innermost;
+  while (target && target.name !== name) target = target.outer;
+  // An own savepoint is absent if it preceded the application's first command.
+  if (isOwnCommand(command))
+    return { innermost: verb === "release" ? target?.outer : target, lastUndone };
+  if (!target) return undefined;
+  if (verb === "release") return { innermost: target.outer, lastUndone };
+  let previous = lastUndone;
+  while (previous && previous.startTime >= target.startTime) previous = previous.previous;
+  return {
+    innermost: { ...target, startTime: sqlTime },
+    lastUndone: { startTime: target.startTime, endTime: sqlTime, previous },
+  };
+}
+
+function applyOperation(initial: History, operation: SavepointOperation): History[] {
+  const prefixes = [initial];
+  let history: History | undefined = initial;
+  for (const command of operation.commands) {
+    history &&= applyCommand(history, command, operation.sqlTime);
+    if (history) prefixes.push(history);
+  }
+  return operation.hasSucceeded ? (history ? [history] : []) : prefixes;
 }
 
 export class SqlSavepoints {
-  /** The position of the branch that is running. */
-  branchPosition = INITIAL_POSITION;
-  #lastPosition = INITIAL_POSITION;
-  #innermost: SqlSavepoint | undefined;
-  /** The operations with a command that have been submitted, and are not known to have succeeded. */
-  #unconfirmedCount = 0;
-  /** The index of the position after the application's last `ROLLBACK TO`. */
-  #rollbackIndex = 0;
+  readonly #operations: SavepointOperation[] = [];
+  /** For each possible history, the times of the operations after which it has undone the rows. */
+  #undoneTimes: Set<number>[] | undefined;
 
-  /** Called for each statement of the body, in their order, before it runs. */
-  recordStatement(commands: readonly SavepointCommand[] | undefined): void {
-    if (commands) this.#applyCommands(commands);
-    this.branchPosition = this.#lastPosition;
+  /** Called in the order of the statements, before each runs. */
+  recordOperation(commands: readonly SavepointCommand[]): SavepointOperation {
+    const operation = { commands, sqlTime: advanceSqlTime(), hasSucceeded: false };
+    this.#operations.push(operation);
+    return operation;
   }
 
-  #applyCommands(commands: readonly SavepointCommand[]): void {
-    const index = this.#lastPosition.index + 1;
-    const isOwn = commands.every(({ name }) => name.startsWith(OWN_SAVEPOINT_PREFIX));
-    this.#unconfirmedCount++;
-    for (const { verb, name } of commands) {
-      if (verb === "savepoint") {
-        this.#innermost = new SqlSavepoint(name, this.#innermost);
-        continue;
-      }
-      if (verb === "rollback" && !isOwn) this.#rollbackIndex = index;
-      let target = this.#innermost;
-      while (target && target.name !== name) target = target.parent;
-      if (!target) continue;
-      if (verb === "rollback") target.markRolledBack();
-      this.#innermost = verb === "rollback" ? new SqlSavepoint(name, target.parent) : target.parent;
+  /**
+   * Returns whether the statements at all of `sqlTimes` were undone, or none of them, or `undefined`
+   * if they differ or a failed script hides the answer. The body has ended.
+   */
+  areUndone(sqlTimes: readonly number[]): boolean | undefined {
+    const startTimes = sqlTimes.map((sqlTime) => this.#findStartTime(sqlTime));
+    const results = (this.#undoneTimes ??= this.#replayOperations()).flatMap((undoneTimes) =>
+      startTimes.map((startTime) => undoneTimes.has(startTime)),
+    );
+    return results.every((result) => result === results[0]) ? results[0] : undefined;
+  }
+
+  /** Returns the time of the last operation up to `sqlTime`, or 0. */
+  #findStartTime(sqlTime: number): number {
+    let [low, high] = [0, this.#operations.length];
+    while (low < high) {
+      const middle = (low + high) >> 1;
+      if ((this.#operations[middle]?.sqlTime ?? 0) <= sqlTime) low = middle + 1;
+      else high = middle;
     }
-    let savepoint = this.#innermost;
-    while (savepoint?.name.startsWith(OWN_SAVEPOINT_PREFIX)) savepoint = savepoint.parent;
-    if (!isOwn || savepoint !== this.#lastPosition.savepoint)
-      this.#lastPosition = { index, savepoint };
+    return this.#operations[low - 1]?.sqlTime ?? 0;
   }
 
-  recordSuccess(): void {
-    this.#unconfirmedCount--;
-  }
-
-  /** Starts the job of a promise that has the position `created`, and receives the result of `source`. */
-  resumeBranch(created: SqlPosition | undefined, source: PromiseNode | undefined): void {
-    const position = selectLaterPosition(created, source?.sqlPosition);
-    const isBehind = source?.isResolved && position.index < this.#lastPosition.index;
-    this.branchPosition = isBehind ? { ...position, alternative: this.#lastPosition } : position;
-  }
-
-  /** Returns whether a message from `position` is certainly undone, once the body has ended. */
-  isUndone(position: SqlPosition): boolean {
-    const { savepoint, alternative } = position;
-    if (!savepoint?.isRolledBack || this.#isAmbiguous(position)) return false;
-    return !alternative || this.isUndone(alternative);
-  }
-
-  mayBeUndone(position: SqlPosition): boolean {
-    const { savepoint, alternative } = position;
-    if (savepoint?.isRolledBack || this.#isAmbiguous(position)) return true;
-    return alternative !== undefined && this.mayBeUndone(alternative);
-  }
-
-  /** A failed script hides which commands have run, and so what a later `ROLLBACK TO` has undone. */
-  #isAmbiguous({ index }: SqlPosition): boolean {
-    return this.#unconfirmedCount > 0 && index > 0 && index < this.#rollbackIndex;
+  #replayOperations(): Set<number>[] {
+    const isRollback = (command: SavepointCommand) =>
+      command.verb === "rollback" && !isOwnCommand(command);
+    const endIndex = this.#operations.findLastIndex(({ commands }) => commands.some(isRollback));
+    const operations = this.#operations.slice(0, endIndex + 1);
+    let histories: History[] = [{ innermost: undefined, lastUndone: undefined }];
+    for (const operation of operations) {
+      histories = histories.flatMap((history) => applyOperation(history, operation));
+      if (histories.length > MAX_HISTORY_COUNT) histories = [];
+    }
+    const sqlTimes = operations.map(({ sqlTime }) => sqlTime).reverse();
+    if (histories.length === 0) return [new Set(), new Set(sqlTimes.slice(1))];
+    return histories.map(({ lastUndone: interval }) => {
+      const undoneTimes = new Set<number>();
+      for (const sqlTime of sqlTimes) {
+        while (interval && interval.startTime > sqlTime) interval = interval.previous;
+        if (interval && sqlTime < interval.endTime) undoneTimes.add(sqlTime);
+      }
+      return undoneTimes;
+    });
   }
 }

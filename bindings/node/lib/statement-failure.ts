@@ -3,7 +3,7 @@
 import { PagegateError } from "./errors.js";
 import { getPromiseState, type PromiseGraph } from "./promise-graph.js";
 import { getPromiseNode, type Scope } from "./scope.js";
-import type { TrackedPromise } from "./tracked-promise.js";
+import type { Receiver, TrackedPromise } from "./tracked-promise.js";
 
 const UNHANDLED_HINT =
   " (the body did not handle this error: catch it where the statement is awaited, or read its code)";
@@ -12,9 +12,10 @@ export class StatementFailure {
   #isHandled = false;
   /** Whether a receiver has caught the error and thrown another. */
   #isReplaced = false;
+  readonly #fulfilledReceivers: Receiver[] = [];
   #removeCodeAccessor: (() => void) | undefined;
 
-  /** `isAbandoned` tells that the body continued with other work while the statement ran. */
+  /** `isAbandoned` tells that the body may have continued with other work while the statement ran. */
   constructor(
     readonly error: unknown,
     private readonly promise: TrackedPromise,
@@ -46,27 +47,33 @@ export class StatementFailure {
    * already have reported their unhandled rejections. A subscription to a pending one would hide its own.
    */
   checkReceivers(): void {
-    for (const { promise, isCatch } of this.promise.receivers.splice(0)) {
-      // A hand-written timeout passes the error to a promise that has settled, and has no consumer.
-      if (this.isAbandoned && !isCatch && !getPromiseNode(promise)?.isConsumed) continue;
-      if (getPromiseState(promise) === "pending") continue;
-      promise.then(
-        () => (this.#isHandled = true),
+    for (const receiver of this.promise.receivers.splice(0)) {
+      if (getPromiseState(receiver.promise) === "pending") continue;
+      receiver.promise.then(
+        () => this.#fulfilledReceivers.push(receiver),
         (error: unknown) => (this.#isReplaced ||= error !== this.error),
       );
     }
   }
 
+  /** A hand-written timeout is fulfilled too, after it has passed the error to a promise that has settled. */
+  #hasCaught({ promise, kind }: Receiver, graph: PromiseGraph | undefined): boolean {
+    if (!this.isAbandoned || kind === "catch") return true;
+    const node = getPromiseNode(promise);
+    if (kind === "await" && (node?.hasSubscriber || node === graph?.root)) return true;
+    return graph?.leadsToResult(node?.trace) ?? false;
+  }
+
   /**
    * An error that the application threw itself may be caught in any function above. It counts as
-   * handled if the body's graph, which sees only the body's own promises, has lost no rejection.
-   * One that replaces a statement's error must end in a `catch` block, because a `then` handler which
-   * only returns looks like that of an expired timeout, and `Promise.allSettled` may be ignored.
+   * handled if every rejection of the body's own promises has led to the body's result. One that
+   * replaces a statement's error must not end in `Promise.allSettled`, as that error itself must not.
    */
   isHandled(graph: PromiseGraph | undefined, isGraphComplete: () => boolean): boolean {
     if (this.#isHandled || this.scope.isRolledBack) return true;
+    if (this.#fulfilledReceivers.some((receiver) => this.#hasCaught(receiver, graph))) return true;
     const isOwnError = !(this.error instanceof PagegateError) && this.promise.isSubscribed;
-    if (!isOwnError && (!this.#isReplaced || graph?.hasAbsorbedRejection)) return false;
+    if (!isOwnError && (!this.#isReplaced || graph?.hasCollectedRejection())) return false;
     return getPromiseNode(this.promise) !== undefined && isGraphComplete();
   }
 

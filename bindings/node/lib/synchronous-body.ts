@@ -110,13 +110,13 @@ export class SynchronousBody extends Body {
 
   runOperation(operation: Operation, parameters?: unknown[]): unknown {
     writeSharedRequest(operation, parameters);
-    this.recordSubmission(operation);
+    const record = this.recordSubmission(operation, this.#innermostScope);
     const response = this.session.submitOperation(RUN_STATEMENT);
     if (!response) throw new Error("a statement of a synchronous body left the event loop");
     const status = response.readNumber();
     response.readNumber();
     if (status !== STATUS_OK) throw this.readStatementError(response);
-    return this.readResult(operation, response);
+    return this.readResult(operation, record, response);
   }
 
   runSavepoint<T>(body: () => T): T {

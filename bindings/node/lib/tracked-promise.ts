@@ -4,12 +4,12 @@
  */
 
 import { promiseHooks } from "node:v8";
-import { inheritSqlPosition, runInScope } from "./scope.js";
+import { getCurrentCause, getLastAsyncId, recordSubscription, runInScope } from "./scope.js";
 
 export interface Receiver {
   readonly promise: Promise<unknown>;
-  /** Whether it is the result of the statement's own `catch`, which need have no consumer. */
-  readonly isCatch: boolean;
+  /** `catch` is that of the statement's own promise, and `handler` any other rejection handler. */
+  readonly kind: "await" | "catch" | "handler";
 }
 
 /** Set from the start of an `await` until that creates its first promise. */
@@ -25,7 +25,7 @@ function observeNextAwait(promise: TrackedPromise): void {
     const removeHook = promiseHooks.onInit((_, parent: Promise<unknown> | undefined) => {
       removeHook();
       if (parent && parent !== awaitedPromise)
-        awaitedPromise?.receivers.push({ promise: parent, isCatch: false });
+        awaitedPromise?.receivers.push({ promise: parent, kind: "await" });
       awaitedPromise = undefined;
     }) as () => void;
   }
@@ -33,7 +33,7 @@ function observeNextAwait(promise: TrackedPromise): void {
 }
 
 /** The resolving functions of promises and of combinators are native and anonymous. */
-function isApplicationFunction(value: unknown): boolean {
+export function isApplicationFunction(value: unknown): boolean {
   if (typeof value !== "function") return false;
   return value.name !== "" || !Function.prototype.toString.call(value).includes("[native code]");
 }
@@ -47,6 +47,8 @@ export class TrackedPromise extends Promise<unknown> {
    */
   receivers: Receiver[] = [];
   resolve!: (value: unknown) => void;
+  readonly #asyncId = getLastAsyncId();
+  readonly #cause = getCurrentCause();
   #reject!: (error: unknown) => void;
 
   static {
@@ -76,10 +78,13 @@ export class TrackedPromise extends Promise<unknown> {
   ): Promise<Value | Alternative> {
     this.isSubscribed = isSubscribing = true;
     const derived = super.then(onFulfilled, onRejected);
-    inheritSqlPosition(derived, this);
+    recordSubscription(derived, this, this.#asyncId, this.#cause);
     if (!onRejected) void Object.assign(derived, { receivers: this.receivers, isDerived: true });
     else if (isApplicationFunction(onRejected))
-      this.receivers.push({ promise: derived, isCatch: !onFulfilled && !this.isDerived });
+      this.receivers.push({
+        promise: derived,
+        kind: onFulfilled || this.isDerived ? "handler" : "catch",
+      });
     return derived;
   }
 

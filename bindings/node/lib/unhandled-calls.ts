@@ -4,6 +4,7 @@
  */
 
 import { setImmediate } from "node:timers";
+import type { CallSubscribers } from "./call-subscribers.js";
 import { PagegateError } from "./errors.js";
 import { Queue } from "./queue.js";
 import { clearCallbackOrigin } from "./scope.js";
@@ -25,6 +26,8 @@ export class UnhandledCalls {
   readonly #undecidedCalls = new Map<number, () => boolean>();
   /** In ascending order. */
   readonly #unhandledCallIndexes: number[] = [];
+  /** Those of them whose error no combinator has discarded. */
+  readonly #gateClosingIndexes: number[] = [];
 
   /** Whether a call has been rejected, and Node.js may yet report that as unhandled. */
   get isUndecided(): boolean {
@@ -56,22 +59,33 @@ export class UnhandledCalls {
     return (this.#unhandledCallIndexes[initialCount] ?? Infinity) < endCallIndex;
   }
 
+  /**
+   * As `hasUnhandledCall`, without the errors that a combinator has discarded. Its caller sees a
+   * failure or a timeout, and must be able to send that.
+   */
+  hasGateClosingCall(initialCount: number, endCallIndex: number): boolean {
+    const firstIndex = this.#unhandledCallIndexes[initialCount];
+    if (firstIndex === undefined) return false;
+    return (this.#gateClosingIndexes.findLast((index) => index < endCallIndex) ?? -1) >= firstIndex;
+  }
+
   #countCallsBefore(endCallIndex: number): number {
     return this.#unhandledCallIndexes.findLastIndex((index) => index < endCallIndex) + 1;
   }
 
   /**
    * Calls `reject`, now or with `isDelayed` in the next turn, and observes the promises that it returns.
-   * `isSubscribed` covers a rejection that Node.js reports to no listener of this package.
+   * `getSubscribers` covers a rejection that Node.js reports to no listener of this package.
    */
   observeRejection(
     callIndex: number,
     error: unknown,
     reject: () => (object | undefined)[],
-    isSubscribed: () => boolean,
+    getSubscribers: () => CallSubscribers | undefined,
     isDelayed: boolean,
   ): void {
     let isUnhandled = false;
+    const isSubscribed = () => getSubscribers() !== undefined;
     const observer = {
       hasDeliveredError: (isReason: (error: unknown) => boolean) => isReason(error),
       handleUnhandledRejection: () => (isUnhandled = true),
@@ -81,6 +95,8 @@ export class UnhandledCalls {
       this.#undecidedCalls.delete(callIndex);
       const recordUnhandled = () => this.#recordUnhandledCall(callIndex, error);
       if (isUnhandled || !isSubscribed()) recordUnhandled();
+      else if (getSubscribers()?.isErrorDiscarded)
+        this.#recordUnhandledCall(callIndex, error, false);
       else observeLateRejection(error, recordUnhandled);
     };
     const entry = { action: decide, isDue: false };
@@ -96,11 +112,13 @@ export class UnhandledCalls {
   }
 
   /** A call that is older than one which has been reported takes the next position after that. */
-  #recordUnhandledCall(callIndex: number, error: unknown): void {
+  #recordUnhandledCall(callIndex: number, error: unknown, closesGates = true): void {
     const indexes = this.#unhandledCallIndexes;
     const minIndex = indexes[this.reportedCount - 1] ?? 0;
     const index = Math.max(callIndex, minIndex);
     indexes.splice(this.#countCallsBefore(index + 1), 0, index);
+    const closing = this.#gateClosingIndexes;
+    if (closesGates) closing.splice(closing.findLastIndex((other) => other <= index) + 1, 0, index);
     this.#lastError = error;
   }
 

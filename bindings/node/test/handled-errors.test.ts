@@ -7,7 +7,7 @@ import { setImmediate as waitForImmediate } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import type { Transaction } from "pagegate";
-import { assertKnownIssue, waitUntil } from "./cluster.js";
+import { waitUntil } from "./cluster.js";
 import {
   CHECK_ERROR,
   cluster,
@@ -58,8 +58,6 @@ testBothPaths("an error of the application may be caught in any function above",
   let count = 0;
   for (const action of [translateError, failSavepoint]) {
     for (const handle of handlers) {
-      // An expected failure below has this combination.
-      if (action === translateError && handle === handlers[1]) continue;
       await db.transaction(async (tx) => {
         await handle(() => action(tx));
         await Promise.all([tx.run(INSERT, count++), tx.get("SELECT 1")]);
@@ -120,27 +118,17 @@ testBothPaths("a wrapped error of a statement that nothing receives rolls back",
   assert.deepEqual(await readLog(db), []);
 });
 
-test("expected failure: catch on a helper handles the error that wraps a statement's", async () => {
-  const db = await createDatabase();
-  const call = db.transaction(async (tx) => {
-    await translateError(tx).catch(ignoreError);
-    await tx.run(INSERT, 1);
-  });
-  await call.catch(ignoreError);
-  assertKnownIssue(await readLog(db), [1], []);
-});
-
-test("expected failure: a savepoint's error behind an expired timeout rolls back", async () => {
+test("a savepoint's error behind an expired timeout rolls back", async () => {
   const db = await createDatabase();
   const call = db.transaction(async (tx) => {
     await tx.run(INSERT, 1);
     await applyExpiredTimeout(failSavepoint(tx));
   });
-  await call.catch(ignoreError);
-  assertKnownIssue(await readLog(db), [], [1]);
+  await assert.rejects(call, /refused/);
+  assert.deepEqual(await readLog(db), []);
 });
 
-test("expected failure: a wrapped error in Promise.allSettled of a generator rolls back", async () => {
+test("a wrapped error in Promise.allSettled of a generator rolls back", async () => {
   function* startStatements(tx: Transaction): Generator<Promise<unknown>> {
     yield (async () => await tx.run(INSERT, 1))();
     yield translateError(tx);
@@ -153,8 +141,8 @@ test("expected failure: a wrapped error in Promise.allSettled of a generator rol
   const generatorCall = db.transaction(async (tx) => {
     await Promise.allSettled(startStatements(tx));
   });
-  await generatorCall.catch(ignoreError);
-  assertKnownIssue(await readLog(db), [], [1]);
+  await assert.rejects(generatorCall, CHECK_ERROR);
+  assert.deepEqual(await readLog(db), []);
 });
 
 testBothPaths("a body does not retain the results of its statements", async (db) => {

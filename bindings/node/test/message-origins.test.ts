@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { AsyncResource } from "node:async_hooks";
 import { execFile } from "node:child_process";
-import { EventEmitter, EventEmitterAsyncResource, on } from "node:events";
+import { EventEmitter, EventEmitterAsyncResource, on, once } from "node:events";
 import { test } from "node:test";
 import { setImmediate as waitForImmediate } from "node:timers/promises";
 import { runInNewContext } from "node:vm";
@@ -198,11 +198,13 @@ testBothPaths("a savepoint does not withdraw the message of an earlier branch", 
       gate.send("end");
     });
     await db.ticket();
-    assert.deepEqual([socket.messages, socket.closeCode], [["outer", "end"], undefined]);
+    // The branch cannot be told from one that has polled for the SQL savepoint's row.
+    const expected = isSql ? [[], CLOSE_CODE_STOPPED] : [["outer", "end"], undefined];
+    assert.deepEqual([socket.messages, socket.closeCode], expected);
   }
 });
 
-testBothPaths("ROLLBACK TO withdraws the later message of a branch that it undoes", async (db) => {
+testBothPaths("a gate closes at the later message of a branch that is undone", async (db) => {
   const { socket, gate } = createGate(db);
   const { opened, open } = createLatch();
   await db.transaction(async (tx) => {
@@ -220,7 +222,7 @@ testBothPaths("ROLLBACK TO withdraws the later message of a branch that it undoe
     gate.send("end");
   });
   await db.ticket();
-  assert.deepEqual([socket.messages, socket.closeCode], [["refused", "end"], undefined]);
+  assert.deepEqual([socket.messages, socket.closeCode], [["refused"], CLOSE_CODE_STOPPED]);
 });
 
 test("a gate closes if Promise.all hides whether a message is inside an SQL savepoint", async () => {
@@ -293,19 +295,42 @@ test("expected failure: a waiting body does not delay the gate of a database tha
   assertKnownIssue(earlyMessages, ["first", "unrelated"], []);
 });
 
-test("expected failure: a listener that is newer than a rolled-back body sends nothing for it", async () => {
+/** Returns the gate's socket after a rolled-back body has called a listener that `runBinding` has bound since. */
+async function callNewerListener(
+  runBinding: (db: Database, bind: () => void) => unknown,
+  isTimer = false,
+) {
   const db = await createDatabase();
   const { socket, gate } = createGate(db);
-  const { opened, open } = createLatch();
-  const listeners: (() => void)[] = [];
-  let branch: Promise<void> | undefined;
+  let [listener, hasSent] = [undefined as (() => void) | undefined, false];
+  const pollListener = () => {
+    if (listener) listener();
+    else setTimeout(pollListener);
+  };
   await runBody(db, -1, () => {
-    branch = opened.then(() => listeners.forEach((listener) => listener()));
+    if (isTimer) setTimeout(pollListener);
+    else void waitUntil(() => listener !== undefined).then(() => listener?.());
   });
-  listeners.push(AsyncResource.bind(() => gate.send("saved")));
-  open();
-  await branch;
+  await runBinding(db, () => {
+    listener = AsyncResource.bind(() => {
+      hasSent = true;
+      gate.send("saved");
+    });
+  });
+  await waitUntil(() => hasSent);
   await db.ticket();
+  return socket;
+}
+
+test("a listener that is newer than a rolled-back body sends nothing for it", async () => {
+  for (const isTimer of [false, true]) {
+    const socket = await callNewerListener((_, bind) => bind(), isTimer);
+    assert.deepEqual([socket.messages, socket.closeCode], [[], CLOSE_CODE_STOPPED]);
+  }
+});
+
+test("expected failure: a listener that a later body has bound sends nothing for a rolled-back one", async () => {
+  const socket = await callNewerListener((db, bind) => db.transaction(bind));
   assertKnownIssue(socket.messages, [], ["saved"]);
 });
 
@@ -319,18 +344,65 @@ test("expected failure: a job of a rolled-back body in a shared queue sends noth
   assertKnownIssue(socket.messages, [], ["saved"]);
 });
 
-test("expected failure: a loop that consumes a rolled-back body's event sends nothing", async () => {
+test("a loop that consumes a rolled-back body's event sends nothing", async () => {
+  const db = await createDatabase();
+  const emitter = new EventEmitter();
+  const consumeEvents = async () => {
+    for await (const [send] of on(emitter, "saved"))
+      await Promise.resolve().then(send as () => void);
+  };
+  void consumeEvents();
+  for (const isSynchronous of [false, true]) {
+    for (const n of [-1, 1]) {
+      const { socket, gate } = createGate(db);
+      const emit = () => void emitter.emit("saved", () => gate.send("saved"));
+      const body = () => (emit(), db.prepare(INSERT).run(n));
+      await (isSynchronous ? db.transaction(body).catch(ignoreError) : runBody(db, n, emit));
+      await waitUntil(() => gate.isClosed || socket.messages.length > 0);
+      const expected = n < 0 ? [[], CLOSE_CODE_STOPPED] : [["saved"], undefined];
+      assert.deepEqual([socket.messages, socket.closeCode], expected);
+    }
+  }
+});
+
+testBothPaths(
+  "code that runs a body's statements from outside depends on that body",
+  async (db) => {
+    for (const isCommitted of [false, true]) {
+      const [early, late] = [createGate(db), createGate(db)];
+      const emitter = new EventEmitter();
+      const started = once(emitter, "begin") as Promise<[Transaction]>;
+      const call = db.transaction((tx) => (emitter.emit("begin", tx), once(emitter, "commit")));
+      const [tx] = await started;
+      await waitForImmediate();
+      await tx.run(INSERT, 1);
+      early.gate.send("saved");
+      emitter.emit(isCommitted ? "commit" : "error", new Error("refused"));
+      await call.catch(ignoreError);
+      late.gate.send("ended");
+      await db.ticket();
+      const expected = isCommitted ? [["saved"], undefined] : [[], CLOSE_CODE_STOPPED];
+      assert.deepEqual([early.socket.messages, early.socket.closeCode], expected);
+      assert.deepEqual(late.socket.messages, ["ended"]);
+    }
+  },
+);
+
+test("a failed script in a loop of SQL savepoints leaves the other messages certain", async () => {
   const db = await createDatabase();
   const { socket, gate } = createGate(db);
-  const emitter = new EventEmitter();
-  const consumer = on(emitter, "saved")
-    .next()
-    .then(() => gate.send("saved"));
-  await waitForImmediate();
-  await runBody(db, -1, () => emitter.emit("saved"));
-  await consumer;
+  await db.transaction(() => {
+    for (const n of [1, -2, 3, -4]) {
+      try {
+        db.exec(`SAVEPOINT a; INSERT INTO log VALUES (${n}); RELEASE a`);
+        gate.send(String(n));
+      } catch {
+        db.exec("ROLLBACK TO a; RELEASE a");
+      }
+    }
+  });
   await db.ticket();
-  assertKnownIssue(socket.messages, [], ["saved"]);
+  assert.deepEqual([socket.messages, socket.closeCode], [["1", "3"], undefined]);
 });
 
 /** Calls `action` from a `setImmediate` callback, and settles with its result. */
@@ -351,7 +423,7 @@ async function collectMessages(
   return socket.messages.slice(0, -1);
 }
 
-test("expected failure: ROLLBACK TO withdraws a message after a deferred SAVEPOINT", async () => {
+test("ROLLBACK TO withdraws a message after a deferred SAVEPOINT", async () => {
   const messages = await collectMessages(async (tx, send) => {
     await runDeferred(() => tx.exec("SAVEPOINT a"));
     await runDeferred(() => tx.run(INSERT, 1));
@@ -359,20 +431,20 @@ test("expected failure: ROLLBACK TO withdraws a message after a deferred SAVEPOI
     await runDeferred(() => tx.exec("ROLLBACK TO a"));
     send("refused");
   });
-  assertKnownIssue(messages, ["refused"], ["saved", "refused"]);
+  assert.deepEqual(messages, ["refused"]);
 });
 
-test("expected failure: a message after a deferred ROLLBACK TO is sent", async () => {
+test("a message after a deferred ROLLBACK TO is sent", async () => {
   const messages = await collectMessages(async (tx, send) => {
     await tx.exec("SAVEPOINT a");
     await tx.run(INSERT, 1);
     await runDeferred(() => tx.exec("ROLLBACK TO a"));
     send("refused");
   });
-  assertKnownIssue(messages, ["refused"], []);
+  assert.deepEqual(messages, ["refused"]);
 });
 
-test("expected failure: ROLLBACK TO in a callback withdraws that callback's message", async () => {
+test("ROLLBACK TO in a callback withdraws that callback's message", async () => {
   const messages = await collectMessages((tx, send) =>
     runDeferred(async () => {
       await tx.exec("SAVEPOINT a");
@@ -381,17 +453,17 @@ test("expected failure: ROLLBACK TO in a callback withdraws that callback's mess
       await tx.exec("ROLLBACK TO a");
     }),
   );
-  assertKnownIssue(messages, [], ["saved"]);
+  assert.deepEqual(messages, []);
 });
 
-test("expected failure: ROLLBACK TO withdraws a message of a savepoint named pagegate_a", async () => {
+test("ROLLBACK TO withdraws a message of a savepoint named pagegate_a", async () => {
   const messages = await collectMessages(async (tx, send) => {
     await tx.exec("SAVEPOINT pagegate_a");
     await tx.run(INSERT, 1);
     send("saved");
     await tx.exec("ROLLBACK TO pagegate_a");
   });
-  assertKnownIssue(messages, [], ["saved"]);
+  assert.deepEqual(messages, []);
 });
 
 test("savepoint() withdraws only its own messages if it or its statement is deferred", async () => {

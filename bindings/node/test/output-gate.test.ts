@@ -9,7 +9,7 @@ import {
   type OutputGateOptions,
 } from "pagegate";
 import { WebSocket, WebSocketServer } from "ws";
-import { Cluster, isPending, waitUntil } from "./cluster.js";
+import { Cluster, isPending, RecordingSocket, waitUntil } from "./cluster.js";
 
 const cluster = await Cluster.start();
 const host = await cluster.connectHost("database_backlog_mib = 1");
@@ -73,6 +73,23 @@ test("messages wait for their commits, keep their order and are sent once", asyn
   assert.equal(await closeCode, 1000);
   assert.equal(runCount, 1);
   assert.deepEqual(messages, ["at once", "binary", "delayed", "after the waiting call"]);
+});
+
+test("a socket that uses its gate from send does not overtake earlier messages", async () => {
+  const db = await host.openOrCreate("reentrant");
+  const socket = new RecordingSocket();
+  const gate = db.gate(socket);
+  socket.send = (data) => {
+    if (socket.messages.push(String(data)) > 1) return;
+    gate.send("third");
+    gate.close();
+  };
+  await db.transaction(() => {
+    writeBytes(db, 1);
+    for (const text of ["first", "second"]) gate.send(text);
+  });
+  await waitUntil(() => gate.isClosed);
+  assert.deepEqual([socket.messages, socket.closeCode], [["first", "second", "third"], 1000]);
 });
 
 test("a failed ticket closes the socket and sends nothing", async () => {

@@ -441,12 +441,40 @@ test("expected failure: a ticket fails while a finally block holds an unhandled 
   assertKnownIssue(await collectResults("finally", statements), ["DISCARDED_CALL"], ["ok"]);
 });
 
-test("expected failure: a ticket fails behind a call whose error Promise.all discarded", async () => {
+test("a ticket fails behind a call whose error a combinator discarded", async () => {
   const statements = `
-    const first = Promise.reject(new Error("first"));
-    await Promise.all([first, db.execute("SELECT missing")]).catch(() => undefined);
+    const gate = db.gate(socket);
+    const combinators = [
+      (call) => Promise.all([Promise.reject(new Error("first")), call]),
+      (call) => Promise.race([0, call]),
+      (call) => Promise.any([call, 0]),
+      (call) => Promise.all([0, call]),
+      (call) => Promise.race([call, new Promise(() => undefined)]),
+      (call) => Promise.allSettled([call, db.batch([])]),
+      async (call) => { await Promise.race([0, call]); await call; },
+      (call) => (call.catch(() => undefined), Promise.race([0, call])),
+      (call) => Promise.all([Promise.resolve().then(() => call).catch(() => undefined)]),
+    ];
+    const starters = [() => db.execute("SELECT missing"), () => db.transaction(() => db.exec("SELECT missing"))];
+    for (const startCall of [...starters, ...starters.map((start) => () => start().durable())])
+      for (const combine of combinators) {
+        await combine(startCall()).catch(() => undefined);
+        gate.send("refused");
+        await recordResult(db.ticket());
+      }`;
+  const codes = [...Array<string>(3).fill("DISCARDED_CALL"), ...Array<string>(6).fill("ok")];
+  const expected = Array<string[]>(4)
+    .fill(codes.flatMap((code) => ["refused", code]))
+    .flat();
+  assert.deepEqual(await collectResults("combinator", statements), expected);
+});
+
+test("expected failure: a ticket fails behind a helper whose error Promise.all discarded", async () => {
+  const statements = `
+    const save = async () => await db.execute("SELECT missing");
+    await Promise.all([Promise.reject(new Error("first")), save()]).catch(() => undefined);
     await recordResult(db.ticket());`;
-  assertKnownIssue(await collectResults("combinator", statements), ["DISCARDED_CALL"], ["ok"]);
+  assertKnownIssue(await collectResults("helper", statements), ["DISCARDED_CALL"], ["ok"]);
 });
 
 test("a required call stops the generation even if nothing receives its error", async () => {
@@ -512,6 +540,19 @@ test("two instances of the package that share the addon keep their databases apa
     const calls = [db, other].map((it) => it.transaction((tx) => tx.get("SELECT n FROM saved")));
     for (const call of calls) console.log((await call).getValueWithoutDurability().n);`;
   assert.equal((await runNode(writeProgram("instances", ending))).stdout, "42\n1\n");
+});
+
+test("a gate follows the bodies of another instance of the package", async () => {
+  await runProgram("cp", ["-al", "node_modules/pagegate", "node_modules/second"], { cwd });
+  const statements = `
+    const other = await (await (await import("second")).Host.connect()).openOrCreate("followed/other");
+    const gate = db.gate(socket);
+    for (const sql of ["SELECT missing", "SELECT 1"])
+      await other.transaction(async (tx) => { gate.send(sql); await tx.exec(sql); }).catch(String);
+    await other.ticket();
+    await db.ticket();
+    await waitForTimer();`;
+  assert.deepEqual(await collectResults("followed", statements), ["SELECT 1"]);
 });
 
 test("a method of the addon that returns nothing, as in a terminated worker, has failed", async () => {

@@ -1,0 +1,36 @@
+# A ticket passed a call whose error `Promise.all` had discarded
+
+**Found by** the fifth and ninth reviews of false results.
+
+**How it showed.** Two calls failed in one `Promise.all`, or one failed after it had lost a `Promise.race`. Its database's `db.ticket()` succeeded without the write.
+
+**Cause.** A combinator subscribes to every element, and any subscriber counted as a handler.
+
+**Fix.** A call and the promise of its `durable()` recognize `all`, `race` and `any` by the caller's stack frame, since their handlers look like those of `await` and `allSettled`.
+Such a subscriber counts only if the error rejects the combinator. Otherwise the next ticket or close fails with `DISCARDED_CALL`.
+
+An earlier prototype judged every job of the process by its effect. It failed correct uses of `Promise.allSettled` and every silent `catch` on a wrapper, and its second hook made a
+[stack overflow](bug-node-stack-overflow.md) fatal again. Node.js's `multipleResolves` event would name the loser, but is deprecated.
+
+**Cost.** One captured stack frame for each `await` of a call that has not committed yet, and for each element of a combinator. `await call.durable()` captures none.
+A program that catches the first of two errors from `Promise.all` sees its next ticket fail.
+
+**Test.** `a ticket fails behind a call whose error a combinator discarded` in `process.test.ts` fails on `4400739`. The recorded case passes.
+
+## Still open: helpers, messages and `finally`
+
+In each pair the first program is correct. V8's four promise hooks give the same events for both from the rejection on, and the package receives the same calls.
+
+```js
+save().catch(() => {}); await db.ticket();                 // save is async, and awaits the call.
+await Promise.race([save(), 0]); await db.ticket();
+
+await Promise.race([call, timeout]); gate.send("timed out");
+await Promise.race([call, timeout]); gate.send("saved");
+
+try { await call; } catch { await db.ticket(); }
+try { await call; } finally { await db.ticket(); }
+```
+
+Closing the gate in the second pair would also disconnect a client whose two requests are refused in one `Promise.all`, at every retry. A ticket that waited for the function of the third would deadlock.
+Two expected failures in `process.test.ts` show the first and the third. `{ required: true }` is sound in each, and so is the call's own `durable()`.

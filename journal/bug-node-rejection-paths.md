@@ -1,0 +1,19 @@
+# A body committed although a timeout or `Promise.allSettled` had discarded its error
+
+**Found by** the model testers of the `host4` report, find 5, and of the `node2` report, in a probe beside find 6. An [earlier fix](bug-node-promise-graph.md) caused the first.
+
+**How it showed.** A wrapped statement error ended in an ignored `Promise.allSettled` over a generator, or a savepoint's error in an expired hand-written timeout. The rest of the body was durable.
+Conversely, `await helper().catch(...)` rolled a body back.
+
+**Cause.** A job that received a rejection counted as its handler if it had any effect, and a list of exceptions said which effects did not count.
+
+**Fix.** The evidence is positive: the body's own result must follow each job that received a rejection. A job passes its trace to the promises that it creates and settles. A path that
+the hooks miss rolls the body back. `Promise.allSettled` is recognized by its value, and no longer by the order of creation. V8 calls no hook when a job returns a thenable, so two
+microtasks around each job mark what it has enqueued.
+
+**Cost.** After a body's first failure, each of its jobs takes two more microtasks and one `inspect`. An application's error that is caught above the awaiting function rolls back if the handler
+is in a branch that the body does not await, or in an element other than the last of a combinator over a generator. So does one that `Promise.any` discards.
+
+**Tests.** In `handled-errors.test.ts`: `a savepoint's error behind an expired timeout rolls back`, `a wrapped error in Promise.allSettled of a generator rolls back`, and the restored combination of
+`an error of the application may be caught in any function above`. `a body commits if and only if it has discarded no error` in `random-bodies.test.ts` combines seeded helpers, handlers and timeouts.
+All fail on `4400739`. The testers' scripts pass.
