@@ -7,12 +7,14 @@ Conversely, `await helper().catch(...)` rolled a body back.
 
 **Cause.** A job that received a rejection counted as its handler if it had any effect, and a list of exceptions said which effects did not count.
 
-**Fix.** The evidence is positive: the body's own result must follow each job that received a rejection. A job passes its trace to the promises that it creates and settles. A path that
+**Fix.** The evidence is positive: the body's own result must follow each job that received a rejection. A job passes its trace to the promises and callbacks that it creates, and the promises that it settles. A path that
 the hooks miss rolls the body back. `Promise.allSettled` is recognized by its value, and no longer by the order of creation. V8 calls no hook when a job returns a thenable, so two
 microtasks around each job mark what it has enqueued.
 
 **Cost.** After a body's first failure, each of its jobs takes two more microtasks and one `inspect`. An application's error that is caught above the awaiting function rolls back if the handler
-is in a branch that the body does not await, or in an element other than the last of a combinator over a generator. So does one that `Promise.any` discards.
+is in a branch that the body does not await, or in an element other than the last of a combinator over a generator. So does one that `Promise.any` discards,
+and one that passes through `p-limit` or `p-map` 7, which leave a handler or a promise behind. Through `p-queue`, `async-mutex`, `p-timeout` and `p-retry` it commits.
+A first version did not follow callbacks, and rolled back bodies that used `pipeline` or `nextTick`.
 
 **Tests.** In `handled-errors.test.ts`: `a savepoint's error behind an expired timeout rolls back`, `a wrapped error in Promise.allSettled of a generator rolls back`, and the restored combination of
 `an error of the application may be caught in any function above`. `a body commits if and only if it has discarded no error` in `random-bodies.test.ts` combines seeded helpers, handlers and timeouts.

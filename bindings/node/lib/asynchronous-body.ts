@@ -340,7 +340,7 @@ export class AsynchronousBody extends Body {
       (error: unknown) => {
         this.#leaveScope(scope);
         // A timeout may have expired while the savepoint's function awaited.
-        this.#deliverFailure(promise, error, parent, getPromiseNode(promise) !== undefined);
+        this.#deliverFailure(promise, error, parent, getPromiseScope(promise) !== undefined);
       },
     );
     return promise;

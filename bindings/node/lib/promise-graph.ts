@@ -1,5 +1,5 @@
 /**
- * The promises that the code of one asynchronous body has created. After a failure it follows their
+ * The promises that one asynchronous body and its callbacks have created. After a failure it follows their
  * jobs, and tells whether each job that received a rejection has led to the body's result. That of
  * a loser of `Promise.race`, or of a timeout that has expired, has not. An unseen path counts as absent.
  */
@@ -32,7 +32,7 @@ function isAllSettledResult(promise: object): boolean {
 }
 
 /** A vertex of an acyclic graph. It stands for the rejections that some code follows. */
-interface Trace {
+export interface Trace {
   readonly predecessors: readonly (Trace | undefined)[];
   /** If set, the predecessors count only if this is the result of `Promise.allSettled`. */
   readonly collector?: object | undefined;
@@ -45,6 +45,15 @@ function mergeTraces(first: Trace | undefined, second: Trace | undefined): Trace
   return { predecessors: [first, second] };
 }
 
+/** Returns `lastTraces` and every trace that they follow. */
+function collectTraces(lastTraces: (Trace | undefined)[]): Set<Trace | undefined> {
+  const traces = new Set(lastTraces);
+  for (const trace of traces)
+    if (trace && (!trace.collector || isAllSettledResult(trace.collector)))
+      for (const predecessor of trace.predecessors) traces.add(predecessor);
+  return traces;
+}
+
 export interface PromiseNode {
   /** A strong reference would retain the result of every statement until the body ends. */
   readonly promise: WeakRef<object>;
@@ -52,6 +61,10 @@ export interface PromiseNode {
   source: { readonly node: PromiseNode; readonly promise: object | undefined } | undefined;
   /** If this is the subscription of a combinator such as `Promise.all`, the promise of that. */
   readonly combinator: PromiseNode | undefined;
+  /** Whether a handler or an async function waits for it to have a job. */
+  isSubscription: boolean;
+  /** Whether the job of a subscription that names it as `combinator` has settled it. */
+  isCombined: boolean;
   hasSubscriber: boolean;
   /** That of the jobs which have created and settled it. */
   trace: Trace | undefined;
@@ -61,7 +74,8 @@ export interface PromiseNode {
 
 interface Job {
   readonly trace: Trace | undefined;
-  readonly combinator: PromiseNode | undefined;
+  /** The promise that it runs for, unless it is a callback. */
+  readonly node?: PromiseNode;
   readonly isRejection: boolean;
 }
 
@@ -74,22 +88,23 @@ export function removePendingPromise(asyncId: number): void {
 
 export function setSource(node: PromiseNode, source: PromiseNode): void {
   node.source = { node: source, promise: source.promise.deref() };
-  source.hasSubscriber = true;
+  node.isSubscription = source.hasSubscriber = true;
 }
 
 export class PromiseGraph {
-  /** The number of promises so far, which grows whenever the body continues. */
+  /** The number of promises of the body itself, which grows whenever the body continues. */
   promiseCount = 0;
   /** The promise of the body's function, which the package consumes. */
   root: PromiseNode | undefined;
   readonly #nodes = new Map<number, PromiseNode>();
-  #callbackPromiseIds: Set<number> | undefined;
   #maxNodeCount = PRUNING_INTERVAL;
   /** That of each job which has received a rejection. Undefined until `startTracing`. */
   #rejectionTraces: Trace[] | undefined;
   /** The promises that those jobs have settled, or may have contributed to. */
   readonly #rejectionTargets: (object | undefined)[] = [];
+  /** Set only while tracing. */
   #runningJob: Job | undefined;
+  #runningCombinator: PromiseNode | undefined;
   /** That of the job which has enqueued the running one. */
   #enqueuerTrace: Trace | undefined;
   /** The last two promises without a parent that the running job has created. */
@@ -97,6 +112,7 @@ export class PromiseGraph {
   #previousNode: PromiseNode | undefined;
   #hasCollectedRejection: boolean | undefined;
   #resultTraces: Set<Trace | undefined> | undefined;
+  #tracesBeforeLoss: Set<Trace | undefined> | undefined;
 
   /** A combinator creates its promise, and then subscribes to each element or to a new wrapper of it. */
   addPromise(asyncId: number, parentId: number | undefined, promise: object): PromiseNode {
@@ -106,6 +122,8 @@ export class PromiseGraph {
       promise: new WeakRef(promise),
       source: undefined,
       combinator: parentId === undefined ? undefined : this.#lastNode,
+      isSubscription: parentId !== undefined,
+      isCombined: false,
       hasSubscriber: false,
       trace: this.#runningJob?.trace,
       elementTrace: undefined,
@@ -115,27 +133,29 @@ export class PromiseGraph {
       this.#previousNode = this.#lastNode;
       this.#lastNode = node;
     }
-    this.promiseCount++;
     this.#nodes.set(asyncId, node);
     pendingIds.add(asyncId);
     return node;
   }
 
-  addCallbackPromise(asyncId: number): void {
-    (this.#callbackPromiseIds ??= new Set()).add(asyncId);
+  /** The trace that a callback which is scheduled now will follow. */
+  get runningTrace(): Trace | undefined {
+    return this.#runningJob?.trace;
   }
 
   /** Returns whether the body or one of its callbacks has created that pending promise. */
   hasPromise(asyncId: number): boolean {
-    return this.#nodes.has(asyncId) || Boolean(this.#callbackPromiseIds?.has(asyncId));
+    return this.#nodes.has(asyncId);
   }
 
   recordResolution(asyncId: number): void {
     const [node, job] = [this.#nodes.get(asyncId), this.#runningJob];
-    if (node) node.source = undefined;
-    if (!node || !job) return;
-    node.trace = mergeTraces(node.trace, job.trace);
-    if (job.combinator === node) node.trace = mergeTraces(node.trace, node.elementTrace);
+    if (!node) return;
+    node.source = undefined;
+    node.isCombined = this.#runningCombinator === node;
+    if (!job) return;
+    node.trace = node === job.node ? job.trace : mergeTraces(node.trace, job.trace);
+    if (node.isCombined) node.trace = mergeTraces(node.trace, node.elementTrace);
     if (job.isRejection) this.#rejectionTargets.push(node.promise.deref());
   }
 
@@ -143,6 +163,7 @@ export class PromiseGraph {
   recordJobStart(node: PromiseNode): void {
     const { source, combinator } = node;
     node.source = this.#lastNode = this.#previousNode = undefined;
+    this.#runningCombinator = combinator;
     if (!this.#rejectionTraces) return;
     // V8 also names a pending async function as the parent of its wrapper for an awaited thenable.
     const state = source?.promise ? getPromiseState(source.promise) : "pending";
@@ -158,13 +179,20 @@ export class PromiseGraph {
       const elementTrace = collector ? { predecessors: [trace], collector } : trace;
       combinator.elementTrace = mergeTraces(combinator.elementTrace, elementTrace);
     }
-    this.#runningJob = { trace, combinator, isRejection };
+    this.#runningJob = { trace, node, isRejection };
     if (trace) this.#markMicrotaskQueue(trace);
+  }
+
+  recordCallbackStart(trace: Trace | undefined): void {
+    this.#lastNode = this.#previousNode = undefined;
+    if (!trace) return;
+    this.#runningJob = { trace, isRejection: false };
+    this.#markMicrotaskQueue(trace);
   }
 
   recordJobEnd(): void {
     if (this.#runningJob?.trace) this.#markMicrotaskQueue(undefined);
-    this.#runningJob = undefined;
+    this.#runningJob = this.#runningCombinator = undefined;
   }
 
   /** V8 calls no hook when a job returns a thenable. Only the order of the queue links the two jobs. */
@@ -187,18 +215,26 @@ export class PromiseGraph {
 
   /** Returns whether the body's result follows `trace`. The body's function has settled. */
   leadsToResult(trace: Trace | undefined): boolean {
-    if (!this.#resultTraces) {
-      const traces = (this.#resultTraces = new Set([this.root?.trace]));
-      for (const next of traces)
-        if (next && (!next.collector || isAllSettledResult(next.collector)))
-          for (const predecessor of next.predecessors) traces.add(predecessor);
-    }
+    this.#resultTraces ??= collectTraces([this.root?.trace]);
     return trace !== undefined && this.#resultTraces.has(trace);
   }
 
-  /** Returns whether every rejection has led to the body's result, and no promise could still be carrying one. */
+  /** Returns whether a further rejection follows `trace`, and has not led to the body's result. */
+  leadsToLoss(trace: Trace | undefined): boolean {
+    this.#tracesBeforeLoss ??= collectTraces(
+      this.#rejectionTraces?.flatMap((it) => (this.leadsToResult(it) ? [] : it.predecessors)) ?? [],
+    );
+    return trace !== undefined && this.#tracesBeforeLoss.has(trace);
+  }
+
+  /**
+   * Returns whether every rejection has led to the body's result, and no code that follows one is
+   * still waiting, as a `finally` block may be. The subscription of a race to its loser runs no code.
+   */
   isComplete(): boolean {
-    for (const asyncId of this.#nodes.keys()) if (pendingIds.has(asyncId)) return false;
+    for (const [asyncId, { trace, isSubscription, combinator }] of this.#nodes)
+      if (trace && isSubscription && !combinator?.isCombined && pendingIds.has(asyncId))
+        return false;
     return this.#rejectionTraces?.every((trace) => this.leadsToResult(trace)) ?? true;
   }
 

@@ -33,6 +33,7 @@ import {
   type PromiseNode,
   removePendingPromise,
   setSource,
+  type Trace,
 } from "./promise-graph.js";
 import type { SqlSavepoints } from "./sql-savepoints.js";
 
@@ -120,6 +121,9 @@ let invokedOuterOrigin: Origin | undefined;
 const outerScopes: (Scope | undefined)[] = [];
 const outerOrigins: (Origin | undefined)[] = [];
 const outerCauses: Cause[] = [];
+/** The graph that follows the running job or callback, and the number of callbacks outside of that. */
+let runningGraph: PromiseGraph | undefined;
+let runningGraphDepth = 0;
 let lastAsyncId = 0;
 
 const CONTEXT = Symbol("pagegate.context");
@@ -127,7 +131,10 @@ const CONTEXT = Symbol("pagegate.context");
 interface Context {
   readonly scope: Scope | undefined;
   readonly origin: Origin | undefined;
+  /** The body whose graph follows it: with `node` if it is a promise, and otherwise with `trace`. */
+  readonly owner: ScopeOwner | undefined;
   readonly node: PromiseNode | undefined;
+  readonly trace: Trace | undefined;
   /** The `asyncId` of the promise to which this one has subscribed. */
   readonly sourceId: number | undefined;
   readonly cause: Cause;
@@ -147,19 +154,30 @@ function handleInit(asyncId: number, type: string, triggerId: number, resource: 
   // A loop would otherwise keep its wakers for ever.
   const cause = removeWakers(currentCause);
   if (isPromise && scope && !scope.owner.isSynchronous && !scope.isDurable) {
-    const node = scope.owner.graph?.addPromise(asyncId, sourceId, resource);
-    resource[CONTEXT] = { scope, origin: currentOrigin, node, sourceId, cause };
+    const { owner } = scope;
+    const node = owner.graph?.addPromise(asyncId, sourceId, resource);
+    if (owner.graph) owner.graph.promiseCount++;
+    resource[CONTEXT] = {
+      scope,
+      origin: currentOrigin,
+      owner,
+      node,
+      trace: undefined,
+      sourceId,
+      cause,
+    };
     return;
   }
   const ownOrigin = getUnconfirmedOrigin();
   const origin = ownOrigin && inheritOrigin(ownOrigin, type, resource);
   if (!origin && cause.sqlTime === 0) return;
-  resource[CONTEXT] = { scope: undefined, origin, node: undefined, sourceId, cause };
+  const owner = origin?.find((it) => !it.isIndirect && it.scope.owner.graph)?.scope.owner;
+  const node = isPromise ? owner?.graph?.addPromise(asyncId, sourceId, resource) : undefined;
+  const trace = owner?.graph?.runningTrace;
+  resource[CONTEXT] = { scope: undefined, origin, owner, node, trace, sourceId, cause };
   if (!isPromise || !origin) return;
-  for (const { owner } of scope ? [scope] : origin.map((condition) => condition.scope)) {
-    owner.promises?.push(resource);
-    owner.graph?.addCallbackPromise(asyncId);
-  }
+  if (scope) scope.owner.promises?.push(resource);
+  else for (const { scope } of origin) scope.owner.promises?.push(resource);
 }
 
 function isOlderThanBody(asyncId: number, { owner }: Scope): boolean {
@@ -192,7 +210,11 @@ function handleBefore(asyncId: number): void {
     listCallerConditions(context, isDetached ? outerScope : undefined);
   // The graph's own microtasks must not belong to a body.
   currentScope = currentOrigin = undefined;
-  if (context?.node) context.scope?.owner.graph?.recordJobStart(context.node);
+  if (!runningGraph && context?.owner?.graph) {
+    [runningGraph, runningGraphDepth] = [context.owner.graph, outerScopes.length - 1];
+    if (context.node) runningGraph.recordJobStart(context.node);
+    else runningGraph.recordCallbackStart(context.trace);
+  }
   currentScope = context?.scope ?? (isDetached ? undefined : outerScope);
   currentOrigin = inherited?.length ? [...inherited, ...(context?.origin ?? [])] : context?.origin;
   const cause = context?.cause ?? NO_CAUSE;
@@ -208,11 +230,12 @@ function isScopeOnStack(): boolean {
 }
 
 function handleAfter(): void {
-  const graph = currentScope?.owner.graph;
   currentScope = outerScopes.pop();
   currentOrigin = outerOrigins.pop();
   currentCause = outerCauses.pop() ?? NO_CAUSE;
-  if (!currentScope) graph?.recordJobEnd();
+  if (outerScopes.length > runningGraphDepth) return;
+  runningGraph?.recordJobEnd();
+  runningGraph = undefined;
 }
 
 /** Without a graph, only a promise's age tells that. */
@@ -225,7 +248,7 @@ function isForeignPromise(asyncId: number, scope: Scope): boolean {
 function handleResolution(asyncId: number): void {
   removePendingPromise(asyncId);
   let cause = currentCause;
-  currentScope?.owner.graph?.recordResolution(asyncId);
+  (currentScope?.owner.graph ?? runningGraph)?.recordResolution(asyncId);
   if (currentScope && isForeignPromise(asyncId, currentScope))
     cause = addWakers(cause, [currentScope]);
   if (currentOrigin)
@@ -319,7 +342,7 @@ export function getPromiseScope(promise: object): Scope | undefined {
   return (promise as Resource)[CONTEXT]?.scope;
 }
 
-/** Returns `undefined` unless an open asynchronous body has created `promise`. */
+/** Returns `undefined` unless an open asynchronous body or its callback has created `promise`. */
 export function getPromiseNode(promise: object): PromiseNode | undefined {
   return (promise as Resource)[CONTEXT]?.node;
 }
@@ -334,14 +357,16 @@ export function recordSubscription(
   sourceId: number,
   sourceCause: Cause,
 ): void {
-  const { scope, origin, node, cause = NO_CAUSE } = (derived as Resource)[CONTEXT] ?? {};
+  const { scope, origin, owner, node, cause = NO_CAUSE } = (derived as Resource)[CONTEXT] ?? {};
   const sourceNode = getPromiseNode(source);
   if (node && sourceNode) setSource(node, sourceNode);
   const sqlTime = Math.max(cause.sqlTime, sourceCause.sqlTime);
   (derived as Resource)[CONTEXT] = {
     scope,
     origin,
+    owner,
     node,
+    trace: undefined,
     sourceId,
     cause: { ...sourceCause, sqlTime },
   };

@@ -58,10 +58,12 @@ export class StatementFailure {
 
   /** A hand-written timeout is fulfilled too, after it has passed the error to a promise that has settled. */
   #hasCaught({ promise, kind }: Receiver, graph: PromiseGraph | undefined): boolean {
-    if (!this.isAbandoned || kind === "catch") return true;
     const node = getPromiseNode(promise);
-    if (kind === "await" && (node?.hasSubscriber || node === graph?.root)) return true;
-    return graph?.leadsToResult(node?.trace) ?? false;
+    if (kind === "catch" || graph?.leadsToResult(node?.trace)) return true;
+    if (kind === "handler") return !this.isAbandoned && !graph?.leadsToLoss(node?.trace);
+    return (
+      !this.isAbandoned || (node !== undefined && (node.hasSubscriber || node === graph?.root))
+    );
   }
 
   /**

@@ -185,6 +185,22 @@ testBothPaths("an error of the application that loses a race rolls the body back
   assert.deepEqual(await readLog(db), []);
 });
 
+testBothPaths(
+  "a handler that passes a statement's error to a race's loser does not count",
+  async (db) => {
+    const call = db.transaction(async (tx) => {
+      const loser = new Promise((resolve, reject) => {
+        tx.run(FAILING_INSERT).then(resolve, (cause: unknown) =>
+          reject(new Error("failed", { cause })),
+        );
+      });
+      await Promise.race([Promise.resolve(), loser]);
+      await tx.run(INSERT, 1);
+    });
+    await assert.rejects(call, CHECK_ERROR);
+  },
+);
+
 test("a handler counts although another branch continued while its statement was remote", async () => {
   const actions: Action[] = [
     (tx) => tx.run(SLOW_FAILING_INSERT).catch(ignoreError),

@@ -164,7 +164,16 @@ const THENABLE = { then: (resolve: () => void) => resolve() };
 
 /** Each passes the error of `action` on. */
 const LAYERS: Runner[] = [
-  ...RUNNERS.slice(0, 3),
+  ...RUNNERS,
+  (action) => Promise.race([action(), new Promise(ignoreError)]),
+  (action) =>
+    new Promise(
+      (resolve, reject) =>
+        void action().then(
+          (value) => setImmediate(resolve, value),
+          (error: unknown) => setImmediate(reject, error),
+        ),
+    ),
   async (action) => action(),
   (action) => action().then(String),
   (action) => action().finally(waitForImmediate),
