@@ -3,7 +3,7 @@
 **Found by** the model testers of the `host4` report, find 5, and of the `node2` report, in a probe beside find 6. An [earlier fix](bug-node-promise-graph.md) caused the first.
 
 **How it showed.** A wrapped statement error ended in an ignored `Promise.allSettled` over a generator, or a savepoint's error in an expired hand-written timeout. The rest of the body was durable.
-Conversely, `await helper().catch(...)` rolled a body back.
+Conversely, `await helper().catch(...)` rolled a body back, and so did a `catch` handler that rethrew a savepoint's error through a promise (the model tester of the `clients5` report, find 2).
 
 **Cause.** A job that received a rejection counted as its handler if it had any effect, and a list of exceptions said which effects did not count.
 

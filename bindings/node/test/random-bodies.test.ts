@@ -176,6 +176,7 @@ const LAYERS: Runner[] = [
     ),
   async (action) => action(),
   (action) => action().then(String),
+  (action) => action().catch((error: unknown) => Promise.reject(error as Error)),
   (action) => action().finally(waitForImmediate),
   (action) => Promise.all([Promise.resolve(), action()]),
   (action) => new Promise((resolve, reject) => void action().then(resolve, reject)),
