@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use pagegate::binding::{estimate_import_size, list_available_databases};
-use pagegate::{Error, Host};
+use pagegate::{Error, Host, StopReason};
 use pagegate_protocol::{DatabaseName, MAX_FILE_SIZE};
 
 use super::file_names::{choose_paths, decode_file_name, is_name_file, write_name_file};
@@ -180,6 +180,9 @@ async fn export_database(host: &Host, name: &DatabaseName, path: &Path) -> Resul
 }
 
 /// Runs every transfer, even after one fails. Each is atomic by itself. `refusals` count as failed.
+///
+/// On a slow link a transfer can time out behind the data of the others, so it is repeated alone. A
+/// timeout of that attempt means that the store is unavailable, and ends the repetitions.
 async fn run_transfers<'a, F: Future<Output = Result<Transfer>>>(
     past_participle: &str,
     transfers: &'a Transfers,
@@ -189,12 +192,8 @@ async fn run_transfers<'a, F: Future<Output = Result<Transfer>>>(
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} databases, {eta} remaining")?;
     let total_count = transfers.len() + refusals.len();
     let progress = ProgressBar::new(total_count as u64).with_style(style);
-    let results = stream::iter(transfers)
-        .map(|(name, path)| transfer(name, path))
-        .buffer_unordered(CONCURRENT_TRANSFER_COUNT);
-    let mut results = stream::iter(refusals).map(Err).chain(results);
     let (mut completed_count, mut failure_count) = (0, 0);
-    while let Some(result) = results.next().await {
+    let mut report_result = |result: Result<Transfer>| {
         match result {
             Ok(Transfer::Completed) => completed_count += 1,
             Ok(Transfer::Skipped(note)) => progress.suspend(|| print_diagnostic(note)),
@@ -205,11 +204,49 @@ async fn run_transfers<'a, F: Future<Output = Result<Transfer>>>(
             }
         }
         progress.inc(1);
+    };
+    refusals.into_iter().map(Err).for_each(&mut report_result);
+    let transfer = &transfer;
+    let mut results = stream::iter(transfers)
+        .map(|(name, path)| async move { (name, path, transfer(name, path).await) })
+        .buffer_unordered(CONCURRENT_TRANSFER_COUNT);
+    let mut timeouts = Vec::new();
+    while let Some((name, path, result)) = results.next().await {
+        match result {
+            Err(error) if is_timeout(&error) => {
+                let note = format!("will be repeated: {}", format_error(&error));
+                progress.suspend(|| print_diagnostic(note));
+                timeouts.push((name, path, error));
+            }
+            result => report_result(result),
+        }
+    }
+    let mut is_store_available = true;
+    for (name, path, first_error) in timeouts {
+        let result = match is_store_available {
+            true => transfer(name, path).await,
+            false => Err(first_error),
+        };
+        is_store_available = !result.as_ref().is_err_and(is_timeout);
+        report_result(result.map_err(|error| match error.downcast_ref() {
+            Some(Error::AlreadyExists(_)) => {
+                error.context("the attempt that timed out may have created it")
+            }
+            _ => error,
+        }));
     }
     progress.finish_and_clear();
     print_line(format_args!("{past_participle} {completed_count} databases"))?;
     ensure!(failure_count == 0, "{failure_count} of {total_count} databases failed");
     Ok(())
+}
+
+fn is_timeout(error: &anyhow::Error) -> bool {
+    use StopReason::{DurabilityTimeout, ImportTimeout};
+    error.downcast_ref().is_some_and(|error: &Error| {
+        error.is_retryable()
+            || matches!(error, Error::Stopped(DurabilityTimeout | ImportTimeout(_)))
+    })
 }
 
 fn normalize_prefix(prefix: &str) -> String {
@@ -280,4 +317,42 @@ fn derive_name(
     );
     let relative_name = decode_file_name(path, stem.unwrap_or(file_name))?;
     Ok(format!("{prefix}{relative_name}").parse()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// Runs 20 transfers, each of which times out beside `capacity` others. Returns the result and
+    /// the number of attempts.
+    async fn run_on_link(capacity: usize) -> (Result<()>, usize) {
+        let build_entry = |index| (format!("room-{index}").parse().unwrap(), PathBuf::new());
+        let transfers: Transfers = (0..20).map(build_entry).collect();
+        let (running_count, attempt_count) = (&Cell::new(0), &Cell::new(0));
+        let result = run_transfers("copied", &transfers, Vec::new(), |_, _| async move {
+            attempt_count.set(attempt_count.get() + 1);
+            let other_count = running_count.replace(running_count.get() + 1);
+            tokio::task::yield_now().await;
+            running_count.set(running_count.get() - 1);
+            ensure!(other_count < capacity, Error::Unavailable("timeout".into()));
+            Ok(Transfer::Completed)
+        });
+        (result.await, attempt_count.get())
+    }
+
+    #[tokio::test]
+    async fn transfer_that_times_out_beside_others_is_repeated_alone() {
+        let (result, attempt_count) = run_on_link(1).await;
+        result.unwrap();
+        assert!((21..40).contains(&attempt_count), "{attempt_count}");
+    }
+
+    #[tokio::test]
+    async fn unavailable_store_costs_one_repetition() {
+        let (result, attempt_count) = run_on_link(0).await;
+        assert_eq!(result.unwrap_err().to_string(), "20 of 20 databases failed");
+        assert_eq!(attempt_count, 21);
+    }
 }

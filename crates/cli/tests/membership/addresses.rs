@@ -15,12 +15,12 @@ fn get_address(cluster: &TestCluster, index: usize) -> String {
 }
 
 /// Returns a free port on the loopback address of the running node `index`.
-async fn choose_address(cluster: &TestCluster, index: usize) -> String {
+pub(super) async fn choose_address(cluster: &TestCluster, index: usize) -> String {
     let current: std::net::SocketAddr = get_address(cluster, index).parse().unwrap();
     TcpListener::bind((current.ip(), 0)).await.unwrap().local_addr().unwrap().to_string()
 }
 
-fn build_set_address(cluster: &TestCluster, index: usize, address: &str) -> Invocation {
+pub(super) fn build_set_address(cluster: &TestCluster, index: usize, address: &str) -> Invocation {
     let id = index.to_string();
     cluster.build_command(&["cluster", "set-address", "--node", &id, "--address", address])
 }

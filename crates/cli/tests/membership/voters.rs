@@ -5,6 +5,9 @@ use std::path::Path;
 
 use pagegate_controller::message::WaitReason;
 
+use pagegate_protocol::admin::ShardCondition;
+
+use super::addresses::{build_set_address, choose_address};
 use super::*;
 
 pub fn copy_directory(source: &Path, target: &Path) {
@@ -162,4 +165,35 @@ async fn loss_of_every_state_file_does_not_start_a_second_history() {
     })
     .await;
     load.verify(&cluster).await;
+}
+
+/// The manual's procedure for "The controller is down".
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_lost_machines_of_three_are_replaced_after_a_reset() {
+    let mut cluster = start_cluster(3).await;
+    cluster.run_sql("room", "CREATE TABLE t AS SELECT 7").await;
+    cluster.wait_until_ready().await.unwrap();
+    let addresses = [choose_address(&cluster, 0).await, choose_address(&cluster, 1).await];
+    [0, 1].into_iter().for_each(|id| destroy_node(&mut cluster, NodeId(id)));
+    wait_for_status(&cluster, "no node leads", |status| status.controller.is_none()).await;
+    cluster.build_command(&["cluster", "reset-controller", "--lost", "0,1"]).expect_success().await;
+
+    for (index, address) in addresses.iter().enumerate() {
+        build_set_address(&cluster, index, address).expect_success().await;
+    }
+    cluster.synchronize_nodes().unwrap();
+    [0, 1].into_iter().for_each(|index| cluster.start_node(index).unwrap());
+    wait_for_status(&cluster, "every replica reports the loss", |status| {
+        let statuses = status.nodes.iter().filter_map(|node| node.status.as_ref());
+        let conditions = statuses.flat_map(|status| &status.incomplete_shards);
+        let losses = conditions.filter(|it| matches!(it.1, ShardCondition::WaitingForOperator(_)));
+        losses.count() == list_replica_counts(status).into_iter().sum::<u32>() as usize
+    })
+    .await;
+    cluster.build_command(&["cluster", "accept-loss"]).expect_success().await;
+    wait_for_status(&cluster, "the controller has three voters", |status| {
+        status.is_controller_idle() && get_leader(status).voters.len() == 3
+    })
+    .await;
+    assert_eq!(cluster.run_sql("room", "SELECT * FROM t").await, "7\n");
 }
