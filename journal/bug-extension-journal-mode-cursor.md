@@ -6,8 +6,8 @@
 
 **Cause.** That fix counted the pragma as an unobserved change only if a write was running when it was compiled. The pragma itself is the running write afterwards. It closes the observed journal, and a schema change leaves `total_changes` as it is, so the transaction looked unchanged.
 
-**Fix.** That condition is removed. The pragma always counts under a write lock, so the rollback stops the generation.
+**Fix.** At first the pragma always counted under a write lock, so one that a reader refused stopped the generation although it lost nothing. A pragma that was compiled before the lock still escaped, which a model developer found by reading and then reproduced. Now a change of the mode is declined under a provisional lock, so the journal stays observed. Only a pragma that is compiled and has not run when the lock is taken counts as an unobserved change.
 
-**Cost.** A `PRAGMA journal_mode` that a reader refuses under a kept lock stops the generation again, although it lost nothing. `test_refused_journal_mode_under_a_kept_lock_stops_nothing` is now an expected failure, except on SQLite 3.40, which does not keep that lock.
+**Cost.** Under such a lock the pragma returns the current mode, as SQLite's does once a page has changed. That includes `BEGIN IMMEDIATE` with an attached file.
 
-**Test.** `test_open_journal_mode_cursor_hides_no_rollback`.
+**Tests.** `test_open_journal_mode_cursor_hides_no_rollback`, `test_journal_mode_that_precedes_a_kept_lock_hides_no_rollback` and `test_refused_journal_mode_under_a_kept_lock_stops_nothing`.

@@ -16,4 +16,4 @@
 
 **Checked.** `node-sqlite3` 5 does not reset a prepared statement after `SQLITE_BUSY`, so a write behind one is plain use there. In a run with it, tickets failed while that write was open, and the generation stopped at its rollback. JDBC was not run. The seeded load of C API calls found no false ticket in 599 seeds on 3.40.1 and 600 on 3.55.
 
-**Side effect.** The journal is opened early to observe it. A build with `SQLITE_DEBUG` then fails an assertion in `writeJournalHdr` under `journal_mode = MEMORY`, as with the library.
+**Side effect.** The journal is opened early to observe it. That [failed an assertion](bug-extension-debug-assertion.md) of a build with `SQLITE_DEBUG`.

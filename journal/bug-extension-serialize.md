@@ -8,8 +8,10 @@
 
 **Fix.** It does fail if the step of its `PRAGMA "main".page_count` fails. When that statement takes its lock, the file reads the whole database, and serves the later reads from that copy.
 
-**Cost.** A second copy in memory. An application's pragma with exactly that text reads the database too.
+Under a lock that is already held, that statement makes no call. Its compilation then fails if the generation has stopped, and a read that times out is repeated.
 
-**Tests.** `test_serialize_reports_a_failed_read`.
+**Cost.** A second copy in memory. An application's pragma with exactly that text reads the database too. Under an earlier lock the call waits for the store without a timeout.
 
-**Still open.** Under a lock that is already held, the only earlier call is `SQLITE_FCNTL_PRAGMA`, which cannot be told from an ordinary `PRAGMA page_count`. Waiting instead of failing still gives zeros at a stop. The connection and its ticket fail there. The expected failure is `test_serialize_in_a_transaction_reports_a_failed_read`.
+**Tests.** `test_serialize_reports_a_failed_read`, `test_serialize_in_a_transaction_returns_no_zeros_after_a_timeout` and `test_serialize_in_a_transaction_fails_after_a_stop`.
+
+**Still open.** A stop during the call, under an earlier lock, still gives zeros, and the ticket fails. The expected failure is `test_serialize_in_a_transaction_reports_a_stop_during_the_call`. Only a read of the whole database at `SQLITE_FCNTL_PRAGMA` would end that, but the call cannot be told from an ordinary `PRAGMA page_count`: the statement has no text yet, and an expiry that would compile it again is cleared by `sqlite3VdbeMakeReady`.

@@ -1,11 +1,35 @@
-# The reset of a suspended statement undoes later writes, and their ticket resolves (open)
+# A statement rollback undid other statements' writes, and their ticket resolved
 
-**Found by** the model tester of the `clients4` report (find 3). `f4ccd7a` has it too.
+**Found by** the model tester of the `clients4` report (find 3). A model developer found the other two variants, one with a copy of that tester's fuzzer and one by reading. `f4ccd7a` has all three.
 
-**How it showed.** On SQLite 3.40 and 3.53, inside `BEGIN` or beside an open `RETURNING` cursor, an `INSERT ... SELECT` from a locked attached file got `SQLITE_BUSY` and was not reset. Another `INSERT` succeeded. After the first statement's reset, the commit succeeded and the ticket resolved without the second row. SQLite 3.55 ends a statement at `SQLITE_BUSY`, and keeps the row.
+**How it showed.** On SQLite 3.40 and 3.53, a write succeeded, the commit succeeded, the ticket resolved, and the rows were absent. SQLite loses the same rows on a local file, and 3.55 keeps them.
 
-**Cause.** Inferred from SQLite's `OP_Transaction`: the suspended statement has opened a statement journal, and its reset rolls back to it. No unlock or error reaches the extension. The tester saw SQLite lose the same row on a local file.
+**Cause.** SQLite treats statement journals as a stack, although write statements can overlap. A rollback to the wrong one makes no unlock, returns no error, and reads pages from memory.
 
-**Fix.** None, and none was tried. The manual claimed that such a rollback stops the generation or is an ordinary error. It now states the exception, and how to avoid it: reset the statement before the next write.
+| Variant | Trigger | State |
+|---|---|---|
+| Suspension | A write gets `SQLITE_BUSY` from an attached file after it has opened its journal. Its reset undoes the writes in between. | Fixed, with one gap |
+| `BEGIN` | An autocommit `RETURNING` write beside a cursor has a journal. `BEGIN` sets `nStatement` to 0 but leaves the pager's savepoint, so the next statement that fails rolls back to it. | Fixed |
+| Two cursors | Two `RETURNING` cursors end in the order in which they began. A write in between leaves a savepoint, with the same effect. | Open |
 
-**Test.** `test_reset_of_a_suspended_statement_hides_no_rollback` is an expected failure before SQLite 3.55.
+**Fix.** The rollback cannot be seen, but the first two triggers can, and such a transaction does not commit. The extension observes the locks of attached files (`attached_file.rs`). After a write's `SQLITE_BUSY`, the transaction commits only if that statement has ended or resumed before the counters of changed rows and page accesses moved (`suspension.rs`). A `COMMIT` of rows that a write with a journal returned before the `BEGIN` is refused, which stops the generation.
+
+**Cost.** Before 3.55, a program that resets the busy write and continues its transaction with another statement gets an error at the commit, although it lost nothing. The documentation of `sqlite3_step` asks for a rollback there. A retry, a commit, a rollback and a successful wait of the busy handler work as before. The refusal after `BEGIN` does not depend on whether a statement failed.
+
+**Tests.** `tests/test_suspended_writes.py` and `test_failed_statement_after_a_later_begin_hides_no_rollback`. The fuzzer, with more attached files and retries, found no false ticket in 8,649 seeds on 3.40.1 and 7,759 on 3.53.2. Before the fix it found the first variant within 120 seeds. The tester's script did not expect a refused commit. A copy that accepts one still shows the bug on `f4ccd7a`, and passes. Its control, which resets the statement and then writes, is the refused correct program above.
+
+**Still open.** Both have an expected failure before 3.55.
+
+- A file whose URI names another VFS is observed only from the next lock of `main`, and never with `cache=shared`. Refusing every commit with an unobserved file would refuse correct programs, and a `DETACH` would still escape (`test_reset_without_a_lock_of_main_hides_no_rollback`).
+- With two cursors, no statement need call the VFS: a page that is already in the journal changes in memory (`test_failed_statement_after_two_returning_cursors_hides_no_rollback`).
+
+**Rejected**, from SQLite's source.
+
+| Option | Why not |
+|---|---|
+| Return another code than `SQLITE_BUSY`, which ends the statement | It breaks every retry loop, also one that rolls back. |
+| `sqlite3_interrupt` at the suspension | It fails the `ROLLBACK` of a driver that does not reset, and every open cursor. |
+| Observe the statement journal | It stays in memory up to 64 KiB, and only a process-wide setting before the initialization changes that. |
+| A virtual table with `xRollbackTo` | It joins a transaction only through a statement of its own, which the application's authorizer, trace and `changes()` would see. It cannot tell which writes were undone either. |
+
+**No bug of pagegate.** On a local file too, SQLite 3.53 crashes at the next step of a suspended statement whose file was detached. The fuzzer omits that. An `ATTACH` that gets `SQLITE_BUSY` beside an open FTS4 write leaves the same malformed index on both.

@@ -1,6 +1,7 @@
 #!/bin/sh
 # Builds the current SQLite that rusqlite bundles as libsqlite3.so.0, in the directory $1. With that
-# directory in LD_LIBRARY_PATH and PATH, Python uses it instead of the system's.
+# directory in LD_LIBRARY_PATH and PATH, Python uses it instead of the system's. $2 is an optional
+# flag for the compiler.
 set -eu
 cd "$(dirname "$0")"
 manifest_path=$(cargo metadata --locked --format-version 1 --filter-platform host-tuple |
@@ -8,7 +9,7 @@ manifest_path=$(cargo metadata --locked --format-version 1 --filter-platform hos
 packages = json.load(sys.stdin)["packages"]
 print(next(it["manifest_path"] for it in packages if it["name"] == "libsqlite3-sys"))')
 mkdir -p "$1"
-cc -shared -fPIC -o "$1/libsqlite3.so.0" "$(dirname "$manifest_path")/sqlite3/sqlite3.c" -lm \
+cc -shared -fPIC -o "$1/libsqlite3.so.0" "$(dirname "$manifest_path")/sqlite3/sqlite3.c" -lm ${2:+"$2"} \
     -DSQLITE_ENABLE_COLUMN_METADATA -DSQLITE_ENABLE_DBSTAT_VTAB -DSQLITE_ENABLE_FTS4 \
     -DSQLITE_ENABLE_FTS5 -DSQLITE_ENABLE_MATH_FUNCTIONS -DSQLITE_ENABLE_RTREE -DSQLITE_USE_URI
 

@@ -4,7 +4,6 @@
 //! The locking mode is always NORMAL: each transaction then begins with a lock, which checks that
 //! the generation is running, and ends with an unlock, which drops whatever it did not commit.
 
-use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::ptr::{NonNull, null, null_mut};
@@ -12,14 +11,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use pagegate::Error;
-use pagegate::binding::{MainFile, SharedFile, SqliteHeader, finish_read};
+use pagegate::binding::{MainFile, SharedFile, SqliteHeader, decline_mode, finish_read};
 use pagegate::rusqlite::ffi::{self, SQLITE_OK, sqlite3, sqlite3_file};
 
+use crate::attached_file::{ConnectionHandle, observe_attached_files};
 use crate::error::SqlError;
 use crate::functions::register_functions;
 use crate::generation::SharedGeneration;
 use crate::process::run_blocking;
 use crate::registry::{self, ClusterId};
+use crate::suspension::Suspension;
 use crate::target::Target;
 use crate::ticket::{GenerationToken, Ticket};
 use crate::transaction::{
@@ -37,6 +38,9 @@ const SCHEMA_COOKIE_RANGE: Range<usize> = 40..44;
 
 /// The smallest page size. Only the first page has bytes before this offset.
 const MIN_PAGE_SIZE: u64 = 512;
+
+/// The oldest version known to fail `sqlite3_serialize` if a read fails.
+const CHECKED_SERIALIZE_VERSION_NUMBER: c_int = 3_055_000;
 
 /// The first byte of a b-tree page of a table. With only zeros after it, the page has no rows.
 const TABLE_LEAF_TYPE: u8 = 13;
@@ -77,11 +81,13 @@ pub struct Binding {
     write_transaction: Option<WriteTransaction>,
     /// Whether the generation counts `write_transaction` as an open deferred commit.
     is_deferred_commit: bool,
+    suspension: Suspension,
+    handle: ConnectionHandle,
     /// Set when a failure made SQLite roll back a transaction that the application may believe to
     /// be open, or when SQLite may ignore it. The connection then fails for good.
     failure: Option<SqlError>,
     /// Whether the connection has compiled the pragma that `sqlite3_serialize` runs.
-    has_compiled_page_count: Cell<bool>,
+    has_compiled_page_count: bool,
     /// The file from [`MIN_PAGE_SIZE`] on, during `sqlite3_serialize`. Before SQLite 3.55 that returns
     /// zeros for a page that it cannot read, but it does fail if its lock fails.
     serialized_bytes: Option<Vec<u8>>,
@@ -126,8 +132,11 @@ impl ConnectionFile {
             generation,
             write_transaction: None,
             is_deferred_commit: false,
+            suspension: Suspension::default(),
+            // SAFETY: the pointer is set.
+            handle: Arc::new(unsafe { *self.connection }.into()),
             failure: None,
-            has_compiled_page_count: Cell::new(false),
+            has_compiled_page_count: false,
             serialized_bytes: None,
             last_sequence: None,
         });
@@ -140,6 +149,14 @@ impl ConnectionFile {
 
     pub fn get_binding(&self) -> Option<&Binding> {
         self.binding.as_ref()
+    }
+
+    /// Records the result `code` of a lock of one of the connection's attached files.
+    pub fn record_attached_lock(&mut self, code: c_int) {
+        if let Some(binding) = &mut self.binding {
+            // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
+            unsafe { binding.suspension.record_attached_lock(code, *self.connection) };
+        }
     }
 
     /// Implements `pagegate_ticket`.
@@ -248,6 +265,27 @@ impl Binding {
         }
     }
 
+    /// A change of the mode closes the journal that a provisional transaction observes. A build with
+    /// `SQLITE_DEBUG` asserts that the journal of the mode `MEMORY` is its own.
+    fn must_keep_journal_mode(&self, mode: &[u8]) -> bool {
+        // SAFETY: the name is a C string.
+        let is_debug_build = unsafe { api::compileoption_used(c"DEBUG".as_ptr()) } != 0;
+        self.write_transaction.as_ref().is_some_and(WriteTransaction::is_provisional)
+            || is_debug_build && b"memory".starts_with(&mode.to_ascii_lowercase())
+    }
+
+    fn is_serializing(&self, connection: *mut sqlite3) -> bool {
+        // SAFETY: SQLite calls the file on the thread that holds the connection.
+        self.has_compiled_page_count && unsafe { is_serializing(connection) }
+    }
+
+    /// Returns whether `sqlite3_serialize` would return zeros for a page whose read fails now.
+    fn can_serialize_zeros(&self, connection: *mut sqlite3) -> bool {
+        // SAFETY: the function has no precondition.
+        self.is_serializing(connection)
+            && unsafe { api::libversion_number() } < CHECKED_SERIALIZE_VERSION_NUMBER
+    }
+
     fn lock(
         &mut self,
         level: c_int,
@@ -256,15 +294,16 @@ impl Binding {
     ) -> Result<c_int, Error> {
         self.generation.database.check_running()?;
         self.serialized_bytes = None;
+        // SAFETY: SQLite calls the file on the thread that holds the connection.
+        unsafe {
+            observe_attached_files(&self.handle);
+            self.suspension.record_main_access(connection);
+        }
         if !self.file.lock(level) {
             return Ok(ffi::SQLITE_BUSY);
         }
         self.is_locked.store(true, SeqCst);
-        if level == ffi::SQLITE_LOCK_SHARED
-            && self.has_compiled_page_count.get()
-            // SAFETY: SQLite calls the file on the thread that holds the connection.
-            && unsafe { is_serializing(connection) }
-        {
+        if level == ffi::SQLITE_LOCK_SHARED && self.is_serializing(connection) {
             let mut bytes = vec![0; self.file.get_size().saturating_sub(MIN_PAGE_SIZE) as usize];
             let result = run_blocking(|| self.file.read(MIN_PAGE_SIZE, &mut bytes));
             result.inspect_err(|_| self.unlock(ffi::SQLITE_LOCK_NONE))?;
@@ -272,8 +311,10 @@ impl Binding {
         }
         if level == ffi::SQLITE_LOCK_RESERVED && self.write_transaction.is_none() {
             // SAFETY: as above.
-            let (transaction, is_exclusive) =
-                unsafe { (WriteTransaction::begin(connection), needs_exclusive_lock(connection)) };
+            let (transaction, is_exclusive) = unsafe {
+                self.suspension.begin_transaction(connection);
+                (WriteTransaction::begin(connection), needs_exclusive_lock(connection))
+            };
             // Both locks are taken or neither.
             while is_exclusive && !self.file.lock(ffi::SQLITE_LOCK_EXCLUSIVE) {
                 if !call_busy_handler(busy_handler) {
@@ -330,7 +371,12 @@ impl Binding {
         self.end_deferred_commit();
     }
 
-    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<c_int, Error> {
+    fn read(
+        &mut self,
+        offset: u64,
+        buffer: &mut [u8],
+        connection: *mut sqlite3,
+    ) -> Result<c_int, Error> {
         let find_serialized = || {
             let start = offset.checked_sub(MIN_PAGE_SIZE)? as usize;
             self.serialized_bytes.as_ref()?.get(start..start + buffer.len())
@@ -339,9 +385,33 @@ impl Binding {
             buffer.copy_from_slice(bytes);
             return Ok(SQLITE_OK);
         }
-        self.generation.database.check_running()?;
-        let length = run_blocking(|| self.file.read(offset, buffer))?;
-        Ok(finish_read(buffer, length))
+        loop {
+            self.generation.database.check_running()?;
+            match run_blocking(|| self.file.read(offset, buffer)) {
+                // Each attempt has waited for `durability_timeout`.
+                Err(Error::Unavailable(_)) if self.can_serialize_zeros(connection) => {}
+                result => return Ok(finish_read(buffer, result?)),
+            }
+        }
+    }
+
+    /// Fails if SQLite may have undone a successful write of the transaction.
+    fn check_complete(&self, connection: *mut sqlite3) -> Result<(), Error> {
+        // SAFETY: SQLite calls the file on the thread that holds the connection.
+        let is_undone = |it: &WriteTransaction| unsafe { it.may_have_undone_result(connection) };
+        if !self.suspension.can_commit() {
+            Err(Error::Unsupported(
+                "before SQLite 3.55, a transaction that continued after a write got SQLITE_BUSY \
+                 from an attached file",
+            ))
+        } else if self.write_transaction.as_ref().is_some_and(is_undone) {
+            Err(Error::Unsupported(
+                "before SQLite 3.55, a BEGIN beside the cursor of an autocommit RETURNING write \
+                 and another cursor",
+            ))
+        } else {
+            Ok(())
+        }
     }
 
     fn sync(
@@ -350,7 +420,15 @@ impl Binding {
         busy_handler: Option<BusyHandler>,
         connection: *mut sqlite3,
     ) -> Result<c_int, Error> {
-        let is_admitted = run_blocking(|| self.file.try_admit(writes_other_database))?;
+        // A rollback syncs too. The file fails only a commit.
+        let completeness = self.check_complete(connection);
+        let is_refused = writes_other_database || completeness.is_err();
+        let is_admitted =
+            run_blocking(|| self.file.try_admit(is_refused)).map_err(|error| {
+                match (error, completeness) {
+                    (Error::Unsupported(_), Err(error)) | (error, _) => error,
+                }
+            })?;
         if !is_admitted && self.can_refuse_commit(connection)? {
             self.file.sync(writes_other_database, || call_busy_handler(busy_handler))?;
         }
@@ -399,7 +477,25 @@ impl MainFile for ConnectionFile {
             buffer[..length].copy_from_slice(&bytes[..length]);
             return finish_read(buffer, length);
         }
-        self.run_operation(ffi::SQLITE_IOERR_READ, |binding, _| binding.read(offset, buffer))
+        self.run_operation(ffi::SQLITE_IOERR_READ, |binding, connection| {
+            binding.read(offset, buffer, connection)
+        })
+    }
+
+    /// An open cursor or transaction keeps its lock, so this is the only call of a statement whose
+    /// pages are cached. A write transaction needs no check: its commit fails.
+    fn check_page_access(&mut self) -> c_int {
+        if self.binding.as_ref().is_none_or(|it| it.generation.database.check_running().is_ok()) {
+            return SQLITE_OK;
+        }
+        self.run_operation(ffi::SQLITE_IOERR_READ, |binding, connection| {
+            let is_writing =
+                binding.write_transaction.as_ref().is_some_and(|it| !it.is_provisional());
+            if !is_writing && !binding.can_serialize_zeros(connection) {
+                binding.generation.database.check_running()?;
+            }
+            Ok(SQLITE_OK)
+        })
     }
 
     fn write(&mut self, offset: u64, bytes: &[u8]) -> c_int {
@@ -452,7 +548,9 @@ impl MainFile for ConnectionFile {
     }
 
     fn commit(&mut self) -> c_int {
-        let code = self.run_operation(ffi::SQLITE_IOERR_COMMIT_ATOMIC, |binding, _| {
+        let code = self.run_operation(ffi::SQLITE_IOERR_COMMIT_ATOMIC, |binding, connection| {
+            // A transaction that has changed no page does not sync.
+            binding.check_complete(connection)?;
             // The connection's lock excludes other commits. One without a change has no sequence.
             let previous_sequence = binding.generation.database.get_committed();
             run_blocking(|| binding.file.commit())?;
@@ -469,20 +567,35 @@ impl MainFile for ConnectionFile {
         }
     }
 
-    fn get_pragma_hook(&self, name: &[u8]) -> Option<Box<dyn FnOnce()>> {
-        let binding = self.binding.as_ref()?;
-        if name.eq_ignore_ascii_case(b"page_count") {
-            binding.has_compiled_page_count.set(true);
-        } else if name.eq_ignore_ascii_case(b"journal_mode") {
-            binding.write_transaction.as_ref()?.may_have_closed_journal.set(true);
-        } else if name.eq_ignore_ascii_case(b"case_sensitive_like") {
-            // SQLite expires the prepared statements only if a function is replaced. The pragma
-            // would do that to the built-in `like`, but does not replace the weak one.
-            let connection = self.connection;
-            // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
-            return Some(Box::new(move || drop(unsafe { register_functions(*connection) })));
+    fn check_pragma(&mut self, name: &[u8], value: &mut [u8]) -> c_int {
+        let connection = self.connection;
+        let Ok(binding) = self.get_usable_binding() else { return SQLITE_OK };
+        // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
+        unsafe { binding.suspension.record_main_access(*connection) };
+        match name {
+            // Under a lock, this is the last call that can fail `sqlite3_serialize`.
+            b"page_count" => {
+                binding.has_compiled_page_count = true;
+                return binding.check_usable().err().map_or(SQLITE_OK, |error| error.code);
+            }
+            b"journal_mode" if binding.must_keep_journal_mode(value) => decline_mode(value),
+            // Any other size would disable `check_page_access`.
+            b"mmap_size" if !matches!(value.first(), Some(b'1'..=b'9')) => {
+                value.iter_mut().zip(b"1\0").for_each(|(byte, replacement)| *byte = *replacement);
+            }
+            _ => {}
         }
-        None
+        SQLITE_OK
+    }
+
+    /// SQLite expires the prepared statements only if a function is replaced. `case_sensitive_like`
+    /// would do that to the built-in `like`, but does not replace the weak one.
+    fn get_pragma_hook(&self, name: &[u8]) -> Option<Box<dyn FnOnce()>> {
+        let connection = self.connection;
+        // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
+        let replace_functions = move || drop(unsafe { register_functions(*connection) });
+        (self.binding.is_some() && name == b"case_sensitive_like")
+            .then(|| Box::new(replace_functions) as _)
     }
 
     fn find_observed_journal(&self) -> Option<NonNull<sqlite3_file>> {
@@ -520,6 +633,9 @@ impl MainFile for ConnectionFile {
 
 impl Drop for ConnectionFile {
     fn drop(&mut self) {
+        if let Some(binding) = &self.binding {
+            binding.handle.store(null_mut(), SeqCst);
+        }
         if process::is_forked() {
             std::mem::forget(self.binding.take());
         } else if let Some(binding) = &self.binding {

@@ -6,6 +6,7 @@
 //! and it can report an error message, which a VFS cannot.
 
 mod api;
+mod attached_file;
 mod error;
 mod file;
 mod functions;
@@ -13,6 +14,7 @@ mod generation;
 mod misplaced_uri;
 mod process;
 mod registry;
+mod suspension;
 mod target;
 mod ticket;
 mod transaction;
@@ -110,11 +112,13 @@ unsafe fn bind_main_database(connection: *mut sqlite3) -> Result<(), SqlError> {
             SqlError::check_code(define_weak_like::<LoadingSqlite>(connection), "define LIKE")?;
             // The first statement overrides a default of the build. The second reads the page size,
             // which the unbound file could not supply. If it fails, so does the first query. The
-            // third discards the empty schema, which a recent SQLite has read for a SELECT.
+            // third discards the empty schema, which a recent SQLite has read for a SELECT. The
+            // fourth enables `ConnectionFile::check_page_access`.
             for sql in [
                 c"PRAGMA main.locking_mode = NORMAL",
                 c"PRAGMA main.schema_version",
                 c"PRAGMA writable_schema = RESET",
+                c"PRAGMA main.mmap_size = 1",
             ] {
                 api::exec(connection, sql.as_ptr(), null(), null(), null());
             }

@@ -16,7 +16,6 @@
 //! The driver owns the hooks, so everything here only inspects the connection. Each function
 //! requires that the connection is open and that this thread holds it.
 
-use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{NonNull, null, null_mut};
 
@@ -24,15 +23,13 @@ use pagegate::binding::find_first_keyword;
 use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_stmt};
 
 use crate::api;
+use crate::suspension::can_suspend_statements;
 
 /// The index of the first attached schema, after `main` and `temp`.
 const FIRST_ATTACHED_INDEX: c_int = 2;
 
 /// The oldest version known to keep the row of a statement until its next step returns.
 const KEPT_ROW_VERSION_NUMBER: c_int = 3_042_000;
-
-/// The oldest version known to end a statement at `SQLITE_BUSY` from a lock, and not to suspend it.
-const NO_SUSPENSION_VERSION_NUMBER: c_int = 3_055_000;
 
 /// The instructions that a statement runs until it finds a changed schema of `main`: `Init` and
 /// `Transaction`. A later step that returns runs at least three more.
@@ -44,8 +41,11 @@ pub struct WriteTransaction {
     committer: Committer,
     is_provisional: bool,
     could_suspend_write: bool,
-    /// Set by `PRAGMA journal_mode`, after which a page can change unobserved.
-    pub may_have_closed_journal: Cell<bool>,
+    /// Whether a `PRAGMA journal_mode` may run, after which a page can change unobserved. One that is
+    /// compiled later is declined.
+    can_close_journal: bool,
+    /// See [`has_statement_journal_with_rows`].
+    has_statement_journal: bool,
 }
 
 /// What ends a transaction.
@@ -70,21 +70,25 @@ struct StatementState {
     can_return_row: bool,
 }
 
-/// Iterates over the statements that have started, and have neither finished nor been reset.
-unsafe fn iter_running_statements(
-    connection: *mut sqlite3,
-) -> impl Iterator<Item = *mut sqlite3_stmt> {
-    // SAFETY: the module's contract. `statement` is null or one of the connection's statements.
-    unsafe {
-        let get_next = move |statement| {
-            Some(api::next_stmt(connection, statement)).filter(|next| !next.is_null())
-        };
-        std::iter::successors(get_next(null_mut()), move |statement| get_next(*statement))
-            .filter(|statement| api::stmt_busy(*statement) != 0)
-    }
+unsafe fn iter_statements(connection: *mut sqlite3) -> impl Iterator<Item = *mut sqlite3_stmt> {
+    let get_next = move |statement| {
+        // SAFETY: the module's contract. `statement` is null or one of the connection's statements.
+        Some(unsafe { api::next_stmt(connection, statement) }).filter(|next| !next.is_null())
+    };
+    std::iter::successors(get_next(null_mut()), move |statement| get_next(*statement))
 }
 
-unsafe fn iter_running_writes(connection: *mut sqlite3) -> impl Iterator<Item = *mut sqlite3_stmt> {
+/// Iterates over the statements that have started, and have neither finished nor been reset.
+pub unsafe fn iter_running_statements(
+    connection: *mut sqlite3,
+) -> impl Iterator<Item = *mut sqlite3_stmt> {
+    // SAFETY: the module's contract.
+    unsafe { iter_statements(connection).filter(|statement| api::stmt_busy(*statement) != 0) }
+}
+
+pub unsafe fn iter_running_writes(
+    connection: *mut sqlite3,
+) -> impl Iterator<Item = *mut sqlite3_stmt> {
     // SAFETY: the module's contract.
     unsafe {
         iter_running_statements(connection).filter(|statement| api::stmt_readonly(*statement) == 0)
@@ -196,6 +200,17 @@ pub unsafe fn needs_exclusive_lock(connection: *mut sqlite3) -> bool {
     }
 }
 
+/// Returns whether a `PRAGMA journal_mode` is compiled and has not run. Each later run compiles it again.
+unsafe fn has_pending_journal_mode(connection: *mut sqlite3) -> bool {
+    // SAFETY: the module's contract.
+    unsafe {
+        iter_statements(connection)
+            .filter(|statement| api::stmt_status(*statement, ffi::SQLITE_STMTSTATUS_RUN, 0) == 0)
+            .map(|statement| get_text(statement))
+            .any(|text| starts_with_keyword(text, "PRAGMA") && contains_word(text, "journal_mode"))
+    }
+}
+
 fn is_incremental_vacuum(text: &[u8]) -> bool {
     starts_with_keyword(text, "PRAGMA") && contains_word(text, "incremental_vacuum")
 }
@@ -216,8 +231,19 @@ unsafe fn iter_write_states(connection: *mut sqlite3) -> impl Iterator<Item = St
 /// Returns whether a write that holds the lock of `main` can get `SQLITE_BUSY` and keep running.
 unsafe fn can_suspend_write(connection: *mut sqlite3) -> bool {
     // SAFETY: the module's contract.
+    can_suspend_statements() && unsafe { has_attached_file(connection) }
+}
+
+/// Returns whether an autocommit write may return rows with its statement journal open. Before SQLite
+/// 3.55 a `BEGIN` then forgets that journal, and the next statement that fails rolls it back.
+unsafe fn has_statement_journal_with_rows(connection: *mut sqlite3) -> bool {
+    // SAFETY: the module's contract.
     unsafe {
-        api::libversion_number() < NO_SUSPENSION_VERSION_NUMBER && has_attached_file(connection)
+        can_suspend_statements()
+            && api::get_autocommit(connection) != 0
+            && iter_running_writes(connection)
+                .any(|it| api::column_count(it) > 0 && contains_word(get_text(it), "RETURNING"))
+            && has_several_running_statements(connection)
     }
 }
 
@@ -309,8 +335,9 @@ impl WriteTransaction {
                 total_change_count: api::total_changes64(connection),
                 committer,
                 is_provisional,
+                has_statement_journal: has_statement_journal_with_rows(connection),
                 could_suspend_write: is_provisional && can_suspend_write(connection),
-                may_have_closed_journal: Cell::new(false),
+                can_close_journal: is_provisional && has_pending_journal_mode(connection),
             }
         }
     }
@@ -337,6 +364,7 @@ impl WriteTransaction {
     pub unsafe fn begin_journal(&mut self, connection: *mut sqlite3) -> bool {
         // SAFETY: the caller's contract.
         unsafe {
+            self.has_statement_journal |= has_statement_journal_with_rows(connection);
             let current = find_committer(connection);
             let is_nested =
                 matches!(current, Committer::Unknown) || self.is_explicit_commit(connection);
@@ -415,10 +443,21 @@ impl WriteTransaction {
         unsafe {
             // A virtual table can hold its changes in memory until the commit.
             let is_unchanged = self.is_provisional
-                && !self.may_have_closed_journal.get()
+                && !self.can_close_journal
                 && api::total_changes64(connection) == self.total_change_count;
             !is_unchanged && !self.is_committer_running(connection)
         }
+    }
+
+    /// Returns whether a `COMMIT` is running, and a failed statement may have undone rows that were
+    /// returned before the `BEGIN`.
+    ///
+    /// # Safety
+    /// See the module's comment.
+    pub unsafe fn may_have_undone_result(&self, connection: *mut sqlite3) -> bool {
+        // SAFETY: the caller's contract.
+        self.has_statement_journal
+            && unsafe { has_running_commit(connection) && self.has_returned_result(connection) }
     }
 
     /// Returns whether a caller may see the transaction succeed if it is rolled back now.
@@ -513,12 +552,14 @@ unsafe fn has_attached_file(connection: *mut sqlite3) -> bool {
     unsafe { iter_attached_schemas(connection).any(|schema| has_path(connection, schema)) }
 }
 
-unsafe fn has_path(connection: *mut sqlite3, schema: *const c_char) -> bool {
+pub unsafe fn has_path(connection: *mut sqlite3, schema: *const c_char) -> bool {
     // SAFETY: the module's contract. The result is a C string or null.
     unsafe { api::db_filename(connection, schema).as_ref().is_some_and(|byte| *byte != 0) }
 }
 
-unsafe fn iter_attached_schemas(connection: *mut sqlite3) -> impl Iterator<Item = *const c_char> {
+pub unsafe fn iter_attached_schemas(
+    connection: *mut sqlite3,
+) -> impl Iterator<Item = *const c_char> {
     // SAFETY: the module's contract.
     let get_name = move |index| unsafe { api::db_name(connection, index) };
     (FIRST_ATTACHED_INDEX..).map(get_name).take_while(|schema| !schema.is_null())

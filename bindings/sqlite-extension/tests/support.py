@@ -104,11 +104,15 @@ class RawConnection:
     def execute(self, sql: str) -> int:
         return int(self.api.sqlite3_exec(self.handle, sql.encode(), None, None, None))
 
-    def start_statement(self, sql: str, expected_code: int) -> ctypes.c_void_p:
-        """Returns the statement after its first step."""
+    def prepare_statement(self, sql: str) -> ctypes.c_void_p:
         statement = ctypes.c_void_p()
         output = ctypes.byref(statement)
         assert self.api.sqlite3_prepare_v2(self.handle, sql.encode(), -1, output, None) == 0
+        return statement
+
+    def start_statement(self, sql: str, expected_code: int) -> ctypes.c_void_p:
+        """Returns the statement after its first step."""
+        statement = self.prepare_statement(sql)
         assert self.api.sqlite3_step(statement) == expected_code
         return statement
 

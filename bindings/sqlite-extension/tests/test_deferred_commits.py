@@ -372,12 +372,6 @@ def test_returned_row_of_a_recompiled_nested_write_hides_no_rollback(
     assert get_error_name(other, TICKET) == STOPPED
 
 
-@pytest.mark.xfail(
-    sqlite3.sqlite_version_info >= (3, 42),
-    reason="a page can change unobserved after the pragma",
-    raises=AssertionError,
-    strict=True,
-)
 def test_refused_journal_mode_under_a_kept_lock_stops_nothing(cluster: Cluster, name: str) -> None:
     db, other = open_virtual_tables(cluster, name), connect(cluster.build_uri(name), 0)
     db.execute("DELETE FROM audit")
@@ -452,35 +446,61 @@ def test_write_behind_a_recompiled_and_suspended_statement(cluster: Cluster, nam
     assert (error_name, rows) in [(STOPPED, []), (None, ["w"])]
 
 
-@pytest.mark.xfail(
-    sqlite3.sqlite_version_info < (3, 55),
-    reason="the reset of a suspended statement undoes later writes without an unlock",
-    raises=AssertionError,
-    strict=True,
-)
-@pytest.mark.parametrize("is_explicit", [False, True])
-def test_reset_of_a_suspended_statement_hides_no_rollback(
-    cluster: Cluster, name: str, is_explicit: bool
+def test_journal_mode_that_precedes_a_kept_lock_hides_no_rollback(
+    cluster: Cluster, name: str
 ) -> None:
     other = open_database(cluster, name)
     db, catalog = attach_catalog(cluster, name)
-    if is_explicit:
-        assert db.execute("BEGIN") == 0
-    else:
-        cursor = db.start_statement(
-            "INSERT INTO t (id) VALUES (3) RETURNING id", sqlite3.SQLITE_ROW
-        )
+    pragma = db.prepare_statement("PRAGMA main.journal_mode = MEMORY")
     catalog.execute("BEGIN EXCLUSIVE")
     statement = db.start_statement("INSERT INTO t (id) SELECT v FROM item", sqlite3.SQLITE_BUSY)
-    assert db.execute("INSERT INTO t (id) VALUES (5)") == 0
+    catalog.execute("COMMIT")
+    assert db.api.sqlite3_step(pragma) == sqlite3.SQLITE_ROW
+    db.api.sqlite3_finalize(pragma)
+    assert db.execute("CREATE TABLE u (v)") == 0
     db.api.sqlite3_reset(statement)
-    if is_explicit:
-        assert db.execute("COMMIT") == 0
-    else:
-        assert db.api.sqlite3_step(cursor) == sqlite3.SQLITE_DONE
     error_name = get_error_name(other, "SELECT pagegate_wait(pagegate_ticket())")
-    rows = cluster.recover_rows(name, "SELECT id FROM t WHERE id = 5")
-    assert (error_name, rows) in [(STOPPED, []), (None, ["5"])]
+    rows = cluster.recover_rows(name, "SELECT name FROM sqlite_schema WHERE name = 'u'")
+    assert (error_name, rows) in [(STOPPED, []), (None, ["u"])]
+
+
+@pytest.mark.parametrize("has_read_cursor", [False, True])
+def test_failed_statement_after_a_later_begin_hides_no_rollback(
+    cluster: Cluster, name: str, has_read_cursor: bool
+) -> None:
+    db = open_database(cluster, name)
+    cursors = [db.execute("SELECT * FROM t")] if has_read_cursor else []
+    cursors.append(start_insert(db))
+    db.execute("BEGIN")
+    for cursor in cursors:
+        cursor.close()
+    assert get_error_name(db, "INSERT INTO t (id) VALUES (5), (1)") is not None
+    get_error_name(db, "COMMIT")
+    error_name = get_error_name(db, "SELECT pagegate_wait(pagegate_ticket())")
+    outcome = (error_name, cluster.recover_rows(name, "SELECT count(*) FROM t"))
+    is_undone = has_read_cursor and sqlite3.sqlite_version_info < (3, 55)
+    assert outcome == ((STOPPED, ["2"]) if is_undone else (None, ["4"]))
+
+
+@pytest.mark.xfail(
+    sqlite3.sqlite_version_info < (3, 55),
+    reason="SQLite rolls back to an earlier statement's journal, without a call of the VFS",
+    raises=AssertionError,
+    strict=True,
+)
+def test_failed_statement_after_two_returning_cursors_hides_no_rollback(
+    cluster: Cluster, name: str
+) -> None:
+    db = open_database(cluster, name)
+    db.execute("BEGIN")
+    first = start_insert(db)
+    second = db.execute("INSERT INTO t (id) VALUES (5), (6) RETURNING id")
+    first.close()
+    db.execute("INSERT INTO t (id) VALUES (7), (8)")
+    second.close()
+    assert get_error_name(db, "INSERT INTO t (id) VALUES (9), (1)") is not None
+    is_committed = get_error_name(db, "COMMIT") is None
+    assert cluster.recover_rows(name, "SELECT count(*) FROM t") == ["8" if is_committed else "2"]
 
 
 def test_release_that_rolled_back_cannot_be_repeated_into_a_ticket(

@@ -1,10 +1,11 @@
 """Failed page reads that SQLite does not report."""
 
 import sqlite3
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support import STOPPED, Cluster, connect, get_error_name, query_value
+from support import STOPPED, Cluster, connect, get_error_name, query_value, wait_until
 
 TICKET = "SELECT pagegate_ticket()"
 READ_ERROR = "SQLITE_IOERR_READ"
@@ -135,15 +136,60 @@ def test_serialize_reports_a_failed_read(cluster: Cluster, name: str) -> None:
     assert query_value(copy, "SELECT count(*) FROM replay") == 2000
 
 
-@pytest.mark.xfail(
-    sqlite3.sqlite_version_info < (3, 55),
-    reason="SQLite returns zeros for the page, and makes no earlier call that could fail",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
-def test_serialize_in_a_transaction_reports_a_failed_read(cluster: Cluster, name: str) -> None:
+def serialize_and_check(db: sqlite3.Connection) -> str:
+    """Returns "failed", or the first row of the image's integrity check."""
+    copy = connect(":memory:")
+    try:
+        copy.deserialize(db.serialize())
+    except sqlite3.OperationalError:
+        return "failed"
+    return get_error_name(copy, "SELECT count(*) FROM replay") or str(
+        query_value(copy, "PRAGMA integrity_check(1)")
+    )
+
+
+def test_serialize_in_a_transaction_returns_no_zeros_after_a_timeout(
+    cluster: Cluster, name: str
+) -> None:
+    db, other = open_evicted_database(cluster, name)
+    db.executescript("BEGIN; SELECT * FROM player")
+    with ThreadPoolExecutor(1) as executor, cluster.inject_fault("stall"):
+        result = executor.submit(serialize_and_check, db)
+        # Two reads outlast `durability_timeout`.
+        for _ in range(2):
+            assert get_error_name(other, "SELECT sum(length(hex(v))) FROM replay") == READ_ERROR
+        cluster.run_command("fault", "clear")
+    assert result.result() in ["ok", "failed"]
+
+
+def test_serialize_in_a_transaction_fails_after_a_stop(cluster: Cluster, name: str) -> None:
     db, _ = open_evicted_database(cluster, name)
     db.executescript("BEGIN; SELECT * FROM player")
-    with cluster.inject_fault("stall"), pytest.raises(sqlite3.Error, match="unable to serialize"):
-        db.serialize()
-        assert get_error_name(db, TICKET) is not None
+    connect(":memory:").execute("SELECT pagegate_close(?)", [name]).fetchall()
+    assert serialize_and_check(db) == "failed"
+
+
+@pytest.mark.xfail(
+    sqlite3.sqlite_version_info < (3, 55),
+    reason="SQLite returns zeros for the page, and makes no later call that could fail",
+    raises=AssertionError,
+    strict=True,
+)
+def test_serialize_in_a_transaction_reports_a_stop_during_the_call(
+    cluster: Cluster, name: str
+) -> None:
+    db, other = open_evicted_database(cluster, name)
+    db.executescript("BEGIN; SELECT * FROM player")
+
+    traced_statements: list[str] = []
+
+    def fence_generation(sql: str) -> None:
+        traced_statements.append(sql)
+        # Python serializes twice, first without a copy.
+        if len(traced_statements) == 2:
+            cluster.run_command("sql", name)
+            wait_until(lambda: get_error_name(other, TICKET) == STOPPED)
+
+    # SQLite traces the pragma under which it reads the pages.
+    db.set_trace_callback(fence_generation)
+    assert serialize_and_check(db) == "failed"

@@ -231,7 +231,9 @@ def test_like_of_the_application_is_used(
     cluster: Cluster, name: str, argument_count: int, encoding: str, is_creator: bool
 ) -> None:
     db = connect(cluster.build_uri(name))
-    db.executescript(f"PRAGMA encoding = '{encoding}'; CREATE TABLE t (v TEXT COLLATE NOCASE UNIQUE)")
+    db.executescript(
+        f"PRAGMA encoding = '{encoding}'; CREATE TABLE t (v TEXT COLLATE NOCASE UNIQUE)"
+    )
     # An index range for the pattern would skip this row.
     db.execute("INSERT INTO t VALUES ('Émile')")
     if not is_creator:

@@ -315,15 +315,15 @@ def test_open_cursor_serves_no_read_after_its_generation_is_replaced(
     assert get_error_name(cursor.connection, "SELECT v FROM t") == STOPPED
 
 
-@pytest.mark.xfail(reason="SQLite makes no call of the VFS", raises=AssertionError, strict=True)
-def test_open_cursor_serves_no_read_after_a_stop(cluster: Cluster, name: str) -> None:
+@pytest.mark.parametrize("pragma", ["", "PRAGMA mmap_size = 0", "PRAGMA main.mmap_size = -1"])
+def test_open_cursor_serves_no_read_after_a_stop(cluster: Cluster, name: str, pragma: str) -> None:
     cursor = open_cursor(cluster, name)
+    cursor.connection.execute(pragma)
     cluster.run_command("sql", name, stdin="DELETE FROM t")
     wait_until(lambda: get_error_name(cursor.connection, "SELECT pagegate_ticket()") is not None)
-    assert get_error_name(cursor.connection, "SELECT v FROM t") is not None
+    assert get_error_name(cursor.connection, "SELECT v FROM t") == STOPPED
 
 
-@pytest.mark.xfail(reason="SQLite clears the interrupt", raises=AssertionError, strict=True)
 def test_open_transaction_serves_no_read_after_its_generation_is_replaced(
     cluster: Cluster, name: str
 ) -> None:
@@ -331,7 +331,7 @@ def test_open_transaction_serves_no_read_after_its_generation_is_replaced(
     db.executescript("CREATE TABLE t AS SELECT 1 AS v; BEGIN; SELECT v FROM t")
     connect(":memory:").execute("SELECT pagegate_reopen(?, 1)", [name]).fetchall()
     connect(cluster.build_uri(name)).execute("DELETE FROM t")
-    assert get_error_name(db, "SELECT v FROM t") is not None
+    assert get_error_name(db, "SELECT v FROM t") == STOPPED
 
 
 @pytest.mark.parametrize("is_reopen", [False, True])

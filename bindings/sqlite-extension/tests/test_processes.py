@@ -212,3 +212,20 @@ SELECT count(*) FROM (SELECT DISTINCT v FROM t ORDER BY hex(v) LIMIT 4999);
         assert cluster.run_program([*environment, *command], stdin).stdout == "4999\n"
     os.close(descriptor)
     assert cluster.recover_rows(name, "SELECT count(*) FROM t") == ["5000"]
+
+
+def test_debug_build_of_sqlite_passes_its_assertions(cluster: Cluster, name: str) -> None:
+    program = """
+db = connect()
+db.executescript("PRAGMA journal_mode = MEMORY; CREATE TABLE t AS VALUES (1), (2)")
+assert db.execute("SELECT sqlite_compileoption_used('DEBUG')").fetchall() == [(1,)]
+cursor = db.execute("SELECT * FROM t WHERE column1 LIKE '%'")
+db.execute("INSERT INTO t VALUES (3)")
+"""
+    directory = Path("debug-sqlite").resolve()
+    cluster.run_program(
+        [PACKAGE_DIRECTORY / "build-bundled-sqlite.sh", directory, "-DSQLITE_DEBUG"]
+    )
+    arguments = [sys.executable, "-c", PYTHON_PROLOGUE + program, name]
+    cluster.run_program(["env", f"LD_LIBRARY_PATH={directory}", *arguments])
+    assert cluster.recover_rows(name, "SELECT count(*) FROM t") == ["3"]

@@ -23,6 +23,11 @@ thread_local! {
 pub trait MainFile: Send {
     /// `xRead`. It ends with [`finish_read`].
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> c_int;
+    /// `xFetch`, which maps nothing. With a positive `mmap_size`, SQLite calls it before a read
+    /// cursor uses any page but the first, even one in its cache.
+    fn check_page_access(&mut self) -> c_int {
+        SQLITE_OK
+    }
     /// `xWrite`.
     fn write(&mut self, offset: u64, bytes: &[u8]) -> c_int;
     /// `xTruncate`.
@@ -37,6 +42,11 @@ pub trait MainFile: Send {
     fn sync(&mut self, has_super_journal: bool) -> c_int;
     /// `SQLITE_FCNTL_COMMIT_PHASETWO`.
     fn commit(&mut self) -> c_int;
+    /// Runs before SQLite compiles the pragma `name`, which is in lower case. It may change `value`,
+    /// which is empty for a query. An error fails the statement.
+    fn check_pragma(&mut self, _name: &[u8], _value: &mut [u8]) -> c_int {
+        SQLITE_OK
+    }
     /// Returns what is to run before SQLite compiles the pragma `name`. That may run statements, and
     /// thereby call this file's methods.
     fn get_pragma_hook(&self, _name: &[u8]) -> Option<Box<dyn FnOnce()>> {
@@ -109,7 +119,7 @@ pub(super) struct OpenFile {
 }
 
 static IO_METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
-    iVersion: 1,
+    iVersion: 3,
     xClose: Some(close_file),
     xRead: Some(read_bytes),
     xWrite: Some(write_bytes),
@@ -126,8 +136,8 @@ static IO_METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
     xShmLock: None,
     xShmBarrier: None,
     xShmUnmap: None,
-    xFetch: None,
-    xUnfetch: None,
+    xFetch: Some(fetch_page),
+    xUnfetch: Some(release_page),
 };
 
 /// # Safety
@@ -200,6 +210,24 @@ unsafe extern "C" fn read_bytes(
             finish_read(buffer, length)
         }
     }
+}
+
+unsafe extern "C" fn fetch_page(
+    file: *mut sqlite3_file,
+    _offset: i64,
+    _length: c_int,
+    mapping: *mut *mut c_void,
+) -> c_int {
+    // SAFETY: see the module's comment. Without a mapping SQLite uses its cache or `xRead`.
+    unsafe {
+        *mapping = std::ptr::null_mut();
+        let Contents::Database(file) = get_contents(file) else { return SQLITE_OK };
+        run_operation(file, |file| file.check_page_access())
+    }
+}
+
+unsafe extern "C" fn release_page(_: *mut sqlite3_file, _offset: i64, _: *mut c_void) -> c_int {
+    SQLITE_OK
 }
 
 unsafe extern "C" fn write_bytes(
@@ -315,12 +343,25 @@ unsafe extern "C" fn control_file(
         ffi::SQLITE_FCNTL_COMMIT_PHASETWO => file.commit(),
         ffi::SQLITE_FCNTL_PRAGMA => {
             // SAFETY: for this operation the argument is an array of a result, a name and a value.
-            unsafe {
-                let arguments: [*mut c_char; 3] = *argument.cast();
-                decline_pragma(arguments);
-                pragma_hook = file.get_pragma_hook(CStr::from_ptr(arguments[1]).to_bytes());
+            // The name is a C string, and the value is null or SQLite's writable copy of one.
+            let (name, value) = unsafe {
+                let [_, name, value]: [*mut c_char; 3] = *argument.cast();
+                let value = NonNull::new(value).map(|it| {
+                    let length = CStr::from_ptr(it.as_ptr()).count_bytes();
+                    std::slice::from_raw_parts_mut(it.as_ptr().cast(), length)
+                });
+                (CStr::from_ptr(name).to_bytes().to_ascii_lowercase(), value.unwrap_or_default())
+            };
+            if is_unsupported_mode(&name, value) {
+                decline_mode(value);
             }
-            ffi::SQLITE_NOTFOUND
+            match file.check_pragma(&name, value) {
+                SQLITE_OK => {
+                    pragma_hook = file.get_pragma_hook(&name);
+                    ffi::SQLITE_NOTFOUND
+                }
+                code => code,
+            }
         }
         // SAFETY: SQLite passes the argument that belongs to the operation.
         _ => unsafe { file.control(operation, argument) },
@@ -330,30 +371,21 @@ unsafe extern "C" fn control_file(
     result.map_or(ffi::SQLITE_IOERR, |()| code)
 }
 
-/// Turns a pragma that selects an unsupported mode into a query. SQLite answers a mode that it does
-/// not know with the current one, as it answers a mode that it cannot enter.
-///
 /// WAL's commits bypass the database file, `journal_mode=OFF` cannot roll back, and exclusive locking
 /// never validates its cache. SQLite accepts any prefix of a journal mode's name.
-///
-/// # Safety
-/// `name` is a C string, and `value` is null or SQLite's writable copy of the pragma's value.
-unsafe fn decline_pragma([_, name, value]: [*mut c_char; 3]) {
-    if value.is_null() {
-        return;
-    }
-    // SAFETY: the caller's contract.
-    let [name, mode] =
-        [name, value].map(|text| unsafe { CStr::from_ptr(text) }.to_bytes().to_ascii_lowercase());
-    let is_declined = match name.as_slice() {
+fn is_unsupported_mode(name: &[u8], value: &[u8]) -> bool {
+    let mode = value.to_ascii_lowercase();
+    match name {
         b"journal_mode" => b"wal".starts_with(&mode) || b"off".starts_with(&mode),
         b"locking_mode" => mode == b"exclusive",
         _ => false,
-    };
-    if is_declined && !mode.is_empty() {
-        // SAFETY: the value is not empty.
-        unsafe { *value = b'?' as c_char };
     }
+}
+
+/// Turns a pragma that selects the mode `value` into a query. SQLite answers a mode that it does not
+/// know with the current one, as it answers a mode that it cannot enter.
+pub fn decline_mode(value: &mut [u8]) {
+    value.fill(b'?');
 }
 
 unsafe extern "C" fn get_sector_size(_file: *mut sqlite3_file) -> c_int {

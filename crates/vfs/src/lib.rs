@@ -30,7 +30,7 @@ pub use connection::{
 };
 pub use file::{DatabaseFile, Failure, MissPolicy};
 pub use header::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};
-pub use io_methods::{MainFile, finish_read};
+pub use io_methods::{MainFile, decline_mode, finish_read};
 pub use like::{LikeRoutines, SqliteLibrary, define_like, define_weak_like};
 pub use locks::LockTable;
 pub use read_ahead::fetch_with_read_ahead;

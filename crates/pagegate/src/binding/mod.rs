@@ -16,7 +16,7 @@ use pagegate_protocol::cpu_cache::AddressRange;
 pub use pagegate_protocol::cpu_cache::prefetch;
 pub use pagegate_vfs::{
     CallMode, LikeRoutines, MainFile, Router, SqliteHeader, SqliteLibrary, UNSUPPORTED_CODE,
-    build_vfs, define_weak_like, find_first_keyword, finish_read,
+    build_vfs, decline_mode, define_weak_like, find_first_keyword, finish_read,
 };
 use rusqlite::ffi;
 pub use shared::*;

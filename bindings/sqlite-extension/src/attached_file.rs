@@ -1,0 +1,153 @@
+//! Reports the locks of attached local files to the main database's file. The `suspension` module
+//! needs them.
+//!
+//! Such a file belongs to another VFS, so it gets a copy of its methods in which a few are replaced.
+//! A file that is opened through the `pagegate` VFS gets that copy at once. One whose URI names
+//! another VFS gets it at the next lock of the main database.
+
+use std::cell::Cell;
+use std::ffi::{CStr, c_int, c_void};
+use std::ptr::{null, null_mut};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicPtr, Ordering::SeqCst};
+
+use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_io_methods};
+
+use crate::api;
+use crate::file::ConnectionFile;
+use crate::suspension::can_suspend_statements;
+use crate::transaction::{has_path, iter_attached_schemas};
+
+/// The address of a connection, or null once it has been closed.
+pub type ConnectionHandle = Arc<AtomicPtr<sqlite3>>;
+
+#[repr(C)]
+struct ObservedMethods {
+    methods: sqlite3_io_methods,
+    original: *const sqlite3_io_methods,
+    /// The argument of `SQLITE_FCNTL_PDB`, if the file was observed in time for that.
+    connection: Cell<*const *mut sqlite3>,
+    /// The connection otherwise. A file in a shared cache can outlive it.
+    handle: Option<ConnectionHandle>,
+}
+
+/// # Safety
+/// `file` is an open database file, and SQLite is in none of its methods.
+pub unsafe fn observe_file(file: *mut sqlite3_file, handle: Option<&ConnectionHandle>) {
+    // SAFETY: the caller's contract. `close_file` frees the copy.
+    unsafe {
+        let original = (*file).pMethods;
+        let Some(&methods) = original.as_ref().filter(|_| can_suspend_statements()) else { return };
+        let lock = lock_file as unsafe extern "C" fn(_, _) -> _;
+        if methods.xLock.is_some_and(|it| std::ptr::fn_addr_eq(it, lock)) {
+            return;
+        }
+        let methods = sqlite3_io_methods {
+            xLock: Some(lock),
+            xShmLock: methods.xShmLock.map(|_| lock_wal as _),
+            xFileControl: Some(control_file),
+            xClose: Some(close_file),
+            ..methods
+        };
+        let (connection, handle) = (Cell::new(null()), handle.cloned());
+        let observed = ObservedMethods { methods, original, connection, handle };
+        (*file).pMethods = Box::into_raw(Box::new(observed)).cast();
+    }
+}
+
+/// # Safety
+/// `handle` has an open connection, and this thread holds it.
+pub unsafe fn observe_attached_files(handle: &ConnectionHandle) {
+    let connection = handle.load(SeqCst);
+    // SAFETY: the caller's contract. The operation stores a file, and a parameter is a C string or
+    // null.
+    unsafe {
+        for schema in iter_attached_schemas(connection).filter(|it| has_path(connection, *it)) {
+            // Another connection's thread may take the locks of a shared cache.
+            let cache = api::uri_parameter(api::db_filename(connection, schema), c"cache".as_ptr());
+            if !cache.is_null() && CStr::from_ptr(cache) == c"shared" {
+                continue;
+            }
+            let (mut file, operation) =
+                (null_mut::<sqlite3_file>(), ffi::SQLITE_FCNTL_FILE_POINTER);
+            api::file_control(connection, schema, operation, (&raw mut file).cast());
+            if !file.is_null() {
+                observe_file(file, Some(handle));
+            }
+        }
+    }
+}
+
+/// # Safety
+/// `file` has the methods of [`observe_file`], and stays open for `'a`.
+unsafe fn get_observed<'a>(file: *mut sqlite3_file) -> &'a ObservedMethods {
+    // SAFETY: the caller's contract.
+    unsafe { &*(*file).pMethods.cast() }
+}
+
+/// Reports the result `code` of a lock of `file`, and returns it.
+unsafe fn report_lock(file: *mut sqlite3_file, code: c_int) -> c_int {
+    // SAFETY: SQLite calls the file on the thread that holds the connection, and is in no method of
+    // the main database's file.
+    unsafe {
+        let observed = get_observed(file);
+        let connection = match &observed.handle {
+            Some(handle) => handle.load(SeqCst),
+            None => observed.connection.get().as_ref().copied().unwrap_or_default(),
+        };
+        if !connection.is_null()
+            && let Some(main_file) = ConnectionFile::find_main_file(connection)
+        {
+            main_file.record_attached_lock(code);
+        }
+    }
+    code
+}
+
+unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
+    // SAFETY: SQLite's arguments are passed on unchanged.
+    unsafe {
+        let lock = (*get_observed(file).original).xLock;
+        report_lock(file, lock.map_or(ffi::SQLITE_MISUSE, |lock| lock(file, level)))
+    }
+}
+
+unsafe extern "C" fn lock_wal(
+    file: *mut sqlite3_file,
+    offset: c_int,
+    count: c_int,
+    flags: c_int,
+) -> c_int {
+    // SAFETY: as in `lock_file`.
+    unsafe {
+        let lock = (*get_observed(file).original).xShmLock;
+        let code = lock.map_or(ffi::SQLITE_MISUSE, |lock| lock(file, offset, count, flags));
+        if flags & ffi::SQLITE_SHM_LOCK == 0 { code } else { report_lock(file, code) }
+    }
+}
+
+unsafe extern "C" fn control_file(
+    file: *mut sqlite3_file,
+    operation: c_int,
+    argument: *mut c_void,
+) -> c_int {
+    // SAFETY: as in `lock_file`.
+    unsafe {
+        let observed = get_observed(file);
+        if operation == ffi::SQLITE_FCNTL_PDB {
+            observed.connection.set(argument.cast());
+        }
+        let control = (*observed.original).xFileControl;
+        control.map_or(ffi::SQLITE_NOTFOUND, |control| control(file, operation, argument))
+    }
+}
+
+unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
+    // SAFETY: `observe_file` has allocated the methods, and SQLite does not use the file again.
+    unsafe {
+        let original =
+            Box::from_raw((*file).pMethods.cast::<ObservedMethods>().cast_mut()).original;
+        (*file).pMethods = original;
+        (*original).xClose.map_or(ffi::SQLITE_OK, |close| close(file))
+    }
+}

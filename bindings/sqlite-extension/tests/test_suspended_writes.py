@@ -1,0 +1,143 @@
+"""Writes that get SQLITE_BUSY from an attached file, and keep running before SQLite 3.55."""
+
+import sqlite3
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support import STOPPED, Cluster, RawConnection, connect, get_error_name, wait_for_durability
+
+CAN_SUSPEND = sqlite3.sqlite_version_info < (3, 55)
+SCHEMA = """
+CREATE TABLE t (id INTEGER PRIMARY KEY);
+CREATE VIRTUAL TABLE words USING fts5 (v, content = '', columnsize = 0);
+"""
+ATTACH = "ATTACH 'file:catalog.db?mode=ro' AS catalog; SELECT * FROM item"
+ATTACH_WITH_VFS = ATTACH.replace("mode=ro", "mode=ro&vfs=unix")
+COPY_ITEMS = "INSERT INTO t SELECT v FROM item"
+INSERT_ROW = "INSERT INTO t VALUES (5)"
+COUNT_ROWS = "SELECT count(*) FROM t WHERE id = 5"
+WAIT = "SELECT pagegate_wait(pagegate_ticket())"
+
+
+def open_databases(
+    cluster: Cluster, name: str, script: str
+) -> tuple[RawConnection, sqlite3.Connection, sqlite3.Connection]:
+    """Returns a connection that has run `script`, another one, and one that locks the catalog."""
+    other, catalog = connect(cluster.build_uri(name)), connect("catalog.db")
+    other.executescript(SCHEMA)
+    catalog.execute("CREATE TABLE item AS SELECT 9 AS v")
+    db = RawConnection(cluster.build_uri(name))
+    assert db.execute(script) == 0
+    catalog.execute("BEGIN EXCLUSIVE")
+    return db, other, catalog
+
+
+@pytest.mark.parametrize("is_retried", [False, True])
+@pytest.mark.parametrize(
+    ("script", "sql", "query"),
+    [
+        (f"{ATTACH}; BEGIN", INSERT_ROW, COUNT_ROWS),
+        (f"{ATTACH_WITH_VFS}; BEGIN", INSERT_ROW, COUNT_ROWS),
+        (f"BEGIN; INSERT INTO t VALUES (1); {ATTACH.split(';')[0]}", INSERT_ROW, COUNT_ROWS),
+        (f"{ATTACH}; BEGIN", "PRAGMA user_version = 1", "PRAGMA user_version"),
+        (f"{ATTACH}; BEGIN", "CREATE TABLE u (v)", "SELECT count(*) FROM pragma_table_info('u')"),
+        (
+            f"{ATTACH}; BEGIN",
+            "INSERT INTO words (rowid, v) VALUES (1, 'a')",
+            "SELECT count(*) FROM words('a')",
+        ),
+    ],
+)
+def test_reset_in_a_transaction_hides_no_rollback(
+    cluster: Cluster, name: str, script: str, sql: str, query: str, is_retried: bool
+) -> None:
+    db, other, catalog = open_databases(cluster, name, script)
+    statement = db.start_statement(COPY_ITEMS, sqlite3.SQLITE_BUSY)
+    catalog.execute("COMMIT")
+    assert db.execute(sql) == 0
+    db.api.sqlite3_reset(statement)
+    if is_retried:
+        assert db.api.sqlite3_step(statement) == sqlite3.SQLITE_DONE
+    is_committed = db.execute("COMMIT") == 0
+    assert is_committed != CAN_SUSPEND
+    assert db.execute("BEGIN; INSERT INTO t VALUES (7); COMMIT") == 0
+    wait_for_durability(other)
+    assert cluster.recover_rows(name, query) == [str(int(is_committed))]
+
+
+def test_reset_beside_a_returning_cursor_hides_no_rollback(cluster: Cluster, name: str) -> None:
+    db, other, _catalog = open_databases(cluster, name, ATTACH)
+    cursor = db.start_statement("INSERT INTO t VALUES (3) RETURNING id", sqlite3.SQLITE_ROW)
+    statement = db.start_statement(COPY_ITEMS, sqlite3.SQLITE_BUSY)
+    assert db.execute(INSERT_ROW) == 0
+    for handle in [statement, cursor]:
+        db.api.sqlite3_reset(handle)
+    outcome = (get_error_name(other, WAIT), cluster.recover_rows(name, COUNT_ROWS))
+    assert outcome == ((STOPPED, ["0"]) if CAN_SUSPEND else (None, ["1"]))
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"{ATTACH}; CREATE TEMP TABLE t (id UNIQUE); BEGIN",
+        pytest.param(
+            f"BEGIN; INSERT INTO t VALUES (1); {ATTACH_WITH_VFS.split(';')[0]}",
+            marks=pytest.mark.xfail(
+                CAN_SUSPEND,
+                reason="the extension gets no call between the ATTACH and the commit",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+    ids=["temporary table", "another VFS after the first write"],
+)
+def test_reset_without_a_lock_of_main_hides_no_rollback(
+    cluster: Cluster, name: str, script: str
+) -> None:
+    db, other, _catalog = open_databases(cluster, name, script)
+    statement = db.start_statement(COPY_ITEMS, sqlite3.SQLITE_BUSY)
+    assert db.execute("INSERT INTO main.t SELECT 5 UNION SELECT 6") == 0
+    db.api.sqlite3_reset(statement)
+    is_committed = db.execute("COMMIT") == 0
+    wait_for_durability(other)
+    assert cluster.recover_rows(name, COUNT_ROWS) == [str(int(is_committed))]
+
+
+@pytest.mark.parametrize("attach", [ATTACH, ATTACH_WITH_VFS], ids=["default", "another VFS"])
+@pytest.mark.parametrize("recovery", ["step", "reset and step", "prepare", "commit", "roll back"])
+def test_transaction_recovers_from_a_busy_attached_file(
+    cluster: Cluster, name: str, attach: str, recovery: str
+) -> None:
+    db, other, catalog = open_databases(cluster, name, f"{attach}; BEGIN; {INSERT_ROW}")
+    cursor = db.start_statement("SELECT * FROM t", sqlite3.SQLITE_ROW)
+    statement = db.start_statement(COPY_ITEMS, sqlite3.SQLITE_BUSY)
+    assert db.api.sqlite3_step(statement) == sqlite3.SQLITE_BUSY
+    catalog.execute("COMMIT")
+    if recovery != "step":
+        db.api.sqlite3_reset(statement)
+    if "step" in recovery:
+        assert db.api.sqlite3_step(statement) == sqlite3.SQLITE_DONE
+    elif recovery == "prepare":
+        assert db.execute(COPY_ITEMS) == 0
+    elif recovery == "roll back":
+        assert db.execute(f"ROLLBACK; BEGIN; {INSERT_ROW}; {COPY_ITEMS}") == 0
+    db.api.sqlite3_reset(cursor)
+    assert db.execute("COMMIT") == 0
+    wait_for_durability(other)
+    expected_ids = ["5"] if recovery == "commit" else ["5", "9"]
+    assert cluster.recover_rows(name, "SELECT id FROM t") == expected_ids
+
+
+def test_wait_for_a_busy_attached_file_suspends_nothing(cluster: Cluster, name: str) -> None:
+    script = f"{ATTACH}; PRAGMA busy_timeout = 300000; BEGIN"
+    db, other, catalog = open_databases(cluster, name, script)
+    with ThreadPoolExecutor(1) as executor:
+        code = executor.submit(db.execute, f"{COPY_ITEMS}; {INSERT_ROW}; COMMIT")
+        with pytest.raises(TimeoutError):
+            code.result(0.3)
+        catalog.execute("COMMIT")
+    assert code.result() == 0
+    wait_for_durability(other)
+    assert cluster.recover_rows(name, "SELECT id FROM t") == ["5", "9"]
