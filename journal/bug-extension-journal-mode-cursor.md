@@ -6,7 +6,7 @@
 
 **Cause.** That fix counted the pragma as an unobserved change only if a write was running when it was compiled. The pragma itself is the running write afterwards. It closes the observed journal, and a schema change leaves `total_changes` as it is, so the transaction looked unchanged.
 
-**Fix.** At first the pragma always counted under a write lock, so one that a reader refused stopped the generation although it lost nothing. A pragma that was compiled before the lock still escaped, which a model developer found by reading and then reproduced. Now a change of the mode is declined under a provisional lock, so the journal stays observed. Only a pragma that is compiled and has not run when the lock is taken counts as an unobserved change.
+**Fix.** At first the pragma always counted under a write lock, so one that a reader refused stopped the generation although it lost nothing. A pragma that was compiled before the lock still escaped, which the model tester of the `clients5` report (find 3) and a model developer each found. Now a change of the mode is declined under a provisional lock, so the journal stays observed. Only a pragma that is compiled and has not run when the lock is taken counts as an unobserved change.
 
 **Cost.** Under such a lock the pragma returns the current mode, as SQLite's does once a page has changed. That includes `BEGIN IMMEDIATE` with an attached file.
 

@@ -368,7 +368,11 @@ impl WriteTransaction {
             let current = find_committer(connection);
             let is_nested =
                 matches!(current, Committer::Unknown) || self.is_explicit_commit(connection);
-            if self.has_returned_result(connection) {
+            // A blob handle changes pages after its step has returned.
+            let has_blob = iter_running_writes(connection).any(|it| get_text(it).is_empty());
+            if self.has_returned_result(connection)
+                || has_blob && !matches!(current, Committer::Explicit)
+            {
                 self.committer = Committer::Unknown;
             } else if !(is_nested && self.is_committer_running(connection)) {
                 self.committer = match current {

@@ -503,6 +503,19 @@ def test_failed_statement_after_two_returning_cursors_hides_no_rollback(
     assert cluster.recover_rows(name, "SELECT count(*) FROM t") == ["8" if is_committed else "2"]
 
 
+@pytest.mark.parametrize("sql", ["SELECT * FROM t", "ATTACH 'catalog.db' AS catalog"])
+def test_blob_write_under_a_provisional_lock_hides_no_rollback(
+    cluster: Cluster, name: str, sql: str
+) -> None:
+    db, reader = open_database(cluster, name), connect(cluster.build_uri(name))
+    cursors = [db.execute(sql), reader.execute("SELECT * FROM t")]
+    with db.blobopen("t", "v", 1) as blob:
+        blob.write(b"x")
+    for cursor in cursors:
+        cursor.close()
+    assert get_error_name(reader, TICKET) == STOPPED
+
+
 def test_release_that_rolled_back_cannot_be_repeated_into_a_ticket(
     cluster: Cluster, name: str
 ) -> None:
