@@ -13,6 +13,8 @@ An earlier prototype judged every job of the process by its effect. It failed co
 [stack overflow](bug-node-stack-overflow.md) fatal again. Node.js's `multipleResolves` event would name the loser, but is deprecated.
 
 **Cost.** One captured stack frame for each `await` of a call that has not committed yet, and for each element of a combinator. `await call.durable()` captures none.
+The event loop's CPU for an awaited call of three statements went from 6.3-7.0 to 12.7-13.1 µs for a batch, and from 33-34 to 44-45 for an asynchronous body. With `durable()` it went
+from 11.6-12.8 to 11.9-13.1, and from 29-32 to 31-35. Those are three alternating runs of 40,000 calls on 200 databases, at a load average of 90, and include the fixes to the hooks.
 A program that catches the first of two errors from `Promise.all` sees its next ticket fail.
 
 **Test.** `a ticket fails behind a call whose error a combinator discarded` in `process.test.ts` fails on `4400739`. The recorded case passes.

@@ -172,6 +172,8 @@ class Room implements GateSocket {
 
   /** The body's message must never leave, and its error arrives only once it is durable. */
   async #rollBack(id: number, script: Script): Promise<unknown> {
+    // The outcome of the next ticket then describes only this call.
+    void this.db.ticket();
     try {
       return await callScript(this.db, script, (result) => {
         this.#gate.send(String(id));

@@ -22,6 +22,7 @@ export type ErrorCode =
   | "DEADLOCK"
   | "DISCARDED_CALL"
   | "INTERRUPTED"
+  | "PARTLY_APPLIED"
   | "NOT_FOUND"
   | "ALREADY_EXISTS"
   | "STALE_EPOCH"

@@ -50,7 +50,7 @@ export interface NativeDatabase {
   getGeneration(): string;
   getTimeline(): string;
   getFlushed(): number;
-  formatTicketId(sequence: number, isApplied: boolean): string;
+  formatTicketId(sequence: number, isApplied: boolean, firstSequence?: number): string;
   getOutcome(ticketId: string): Outcome;
   confirmOwnership(): Promise<void>;
   close(): Promise<void>;

@@ -26,14 +26,31 @@ export class Progress {
   #firstWaiter: Waiter | undefined;
   #lastWaiter: Waiter | undefined;
 
+  /** The latest barrier whose calls have ended. */
+  #lastBarrier: { endCallIndex: number; firstSequence: number; sequence: number };
+
   constructor(readonly native: NativeDatabase) {
-    this.committed = this.flushed = native.getFlushed();
+    const sequence = (this.committed = this.flushed = native.getFlushed());
+    this.#lastBarrier = { endCallIndex: 0, firstSequence: sequence + 1, sequence };
+  }
+
+  /**
+   * Returns the first commit of the calls since the previous barrier, which the outcome of a new one
+   * describes. Barriers without a call between them describe the same calls.
+   */
+  recordBarrier(endCallIndex: number, sequence: number): number {
+    const last = this.#lastBarrier;
+    const firstSequence = endCallIndex > last.endCallIndex ? last.sequence + 1 : last.firstSequence;
+    this.#lastBarrier = { endCallIndex, firstSequence, sequence };
+    return firstSequence;
   }
 
   /** Returns the error of one call. If it was applied locally, `sequence` is that of its ticket. */
-  describeStop({ code, message }: StoppedError, sequence: number, isApplied: boolean) {
-    const ticketId = this.native.formatTicketId(sequence, isApplied);
-    return new StoppedError(code, message, isApplied ? "unknown" : "not-applied", ticketId);
+  describeStop(error: StoppedError, sequence: number, isApplied: boolean, firstSequence?: number) {
+    const ticketId = this.native.formatTicketId(sequence, isApplied, firstSequence);
+    const outcome =
+      isApplied || (firstSequence ?? Infinity) <= sequence ? "unknown" : "not-applied";
+    return new StoppedError(error.code, error.message, outcome, ticketId);
   }
 
   /** Calls `resolve(value)` or `reject`, at once if the result is known. Neither may throw. */

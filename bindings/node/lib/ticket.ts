@@ -37,6 +37,8 @@ export class Ticket extends LazyPromise<void> {
   readonly #progress: Progress;
   /** Undefined until every earlier call has ended. */
   #sequence: number | undefined;
+  /** For a ticket of `Database.ticket()`, the first commit that its outcome describes. */
+  #firstSequence: number | undefined;
   /** The stop that preceded the ticket's turn. */
   #stopError: StoppedError | undefined;
   #isApplied = true;
@@ -63,6 +65,8 @@ export class Ticket extends LazyPromise<void> {
    */
   assignSequence(sequence: number, stopError?: StoppedError, isApplied = true): this {
     this.#sequence = sequence;
+    if (this.#reportedCallCount !== undefined)
+      this.#firstSequence = this.#progress.recordBarrier(this.#endCallIndex, sequence);
     this.#stopError = stopError;
     this.#isApplied = isApplied;
     this.#startWait?.();
@@ -89,7 +93,7 @@ export class Ticket extends LazyPromise<void> {
       throw new UsageError(
         "the ticket follows a call that has just rejected; await the ticket first",
       );
-    return this.#progress.native.formatTicketId(sequence, isApplied);
+    return this.#progress.native.formatTicketId(sequence, isApplied, this.#firstSequence);
   }
 
   /** Returns whether every call of the ticket has committed, or has had its failure observed. */
@@ -118,7 +122,8 @@ export class Ticket extends LazyPromise<void> {
       };
       const handleStop = (error: StoppedError) => {
         this.#progress.unhandledCalls.runWhenDecided(() => {
-          reject(this.#progress.describeStop(error, this.sequence, this.#areCallsApplied(false)));
+          const isApplied = this.#areCallsApplied(false);
+          reject(this.#progress.describeStop(error, this.sequence, isApplied, this.#firstSequence));
         });
       };
       const handleDurable = () => {

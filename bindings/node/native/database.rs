@@ -186,9 +186,15 @@ impl NativeDatabase {
     }
 
     #[napi]
-    pub fn format_ticket_id(&self, sequence: f64, is_applied: bool) -> String {
+    pub fn format_ticket_id(
+        &self,
+        sequence: f64,
+        is_applied: bool,
+        first_sequence: Option<f64>,
+    ) -> String {
         let id = self.ticket_id.with_sequence(sequence as u64);
-        if is_applied { id } else { id.to_not_applied() }.to_string()
+        let id = if is_applied { id } else { id.to_not_applied() };
+        first_sequence.map_or(id, |first| id.with_first_sequence(first as u64)).to_string()
     }
 
     #[napi]

@@ -87,6 +87,26 @@ test("a ticket behind an interrupted call never resolves as survived", async () 
   assert.deepEqual(outcomes, ["survived", "lost", "lost"]);
 });
 
+test("a ticket is not lost if one of its calls has survived", async () => {
+  const db = await createDatabase(host, "partly-applied");
+  db.on("stop", () => undefined);
+  await db.ticket();
+  await appendRow(db, 1).durable();
+  const stopped = once(db, "stop");
+  const successor = await host.open("partly-applied");
+  await stopped;
+  await getStoppedError(appendRow(db, 2));
+  for (const ticket of [db.ticket(), db.ticket()]) {
+    const error = await getStoppedError(ticket);
+    assert.equal(error.outcome, "unknown");
+    for (const id of [error, ticket.id])
+      assert.throws(() => successor.getOutcome(id), { code: "PARTLY_APPLIED" });
+  }
+  await getStoppedError(appendRow(db, 3));
+  assert.equal(successor.getOutcome(await getStoppedError(db.ticket())), "lost");
+  assert.deepEqual(await readLog(successor), [1]);
+});
+
 test("a message behind a call that a stop refused is not sent", async () => {
   const db = await createDatabase(host, "refused-message");
   const socket = new RecordingSocket();
@@ -222,8 +242,15 @@ test("a required call that fails, in any way, stops the generation before the ne
     const failure = assert.rejects(makeFailingCall(db));
     gate.send("tick 6");
     const later = [db.ticket(), db.batch([[INSERT, [7, 0]]]), appendRow(db, 8)];
-    for (const error of await Promise.all(later.map(getStoppedError)))
-      assert.deepEqual([error.code, error.outcome], ["STOPPED_REQUIRED_CALL", "not-applied"]);
+    const errors = await Promise.all(later.map(getStoppedError));
+    // The ticket also covers the first call, which has committed.
+    assert.deepEqual(
+      errors.map(({ code, outcome }) => [code, outcome]),
+      ["unknown", "not-applied", "not-applied"].map((outcome) => [
+        "STOPPED_REQUIRED_CALL",
+        outcome,
+      ]),
+    );
     await Promise.all([first, failure, stop]);
     assert.deepEqual([await readLog(await host.open(db.name)), socket.messages], [[5], []]);
   }
