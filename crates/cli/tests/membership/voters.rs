@@ -187,7 +187,7 @@ async fn two_lost_machines_of_three_are_replaced_after_a_reset() {
         let statuses = status.nodes.iter().filter_map(|node| node.status.as_ref());
         let conditions = statuses.flat_map(|status| &status.incomplete_shards);
         let losses = conditions.filter(|it| matches!(it.1, ShardCondition::WaitingForOperator(_)));
-        losses.count() == list_replica_counts(status).into_iter().sum::<u32>() as usize
+        losses.count() == list_replica_counts(status).into_iter().sum::<usize>()
     })
     .await;
     cluster.build_command(&["cluster", "accept-loss"]).expect_success().await;
