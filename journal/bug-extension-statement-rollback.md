@@ -30,6 +30,7 @@
 | Return another code than `SQLITE_BUSY`, which ends the statement | It breaks every retry loop, also one that rolls back. |
 | `sqlite3_interrupt` at the suspension | It fails the `ROLLBACK` of a driver that does not reset, and every open cursor. |
 | Observe the statement journal | It stays in memory up to 64 KiB, and only a process-wide setting before the initialization changes that. |
+| Open the statement journal early, as the rollback journal is | Its address is private, it could no longer spill to a file, and a record does not tell whose write it is. Refusing any two open cursors would refuse nested loops, which lose nothing. |
 | A virtual table with `xRollbackTo` | It joins a transaction only through a statement of its own, which the application's authorizer, trace and `changes()` would see. It cannot tell which writes were undone either. |
 
 **No bug of pagegate.** On a local file too, SQLite 3.53 crashes at the next step of a suspended statement whose file was detached. The fuzzer omits that. An `ATTACH` that gets `SQLITE_BUSY` beside an open FTS4 write leaves the same malformed index on both.

@@ -242,7 +242,7 @@ unsafe fn has_statement_journal_with_rows(connection: *mut sqlite3) -> bool {
         can_suspend_statements()
             && api::get_autocommit(connection) != 0
             && iter_running_writes(connection)
-                .any(|it| api::column_count(it) > 0 && contains_word(get_text(it), "RETURNING"))
+                .any(|it| api::column_count(it) > 0 && !starts_with_keyword(get_text(it), "PRAGMA"))
             && has_several_running_statements(connection)
     }
 }

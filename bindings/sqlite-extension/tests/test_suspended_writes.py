@@ -141,3 +141,23 @@ def test_wait_for_a_busy_attached_file_suspends_nothing(cluster: Cluster, name: 
     assert code.result() == 0
     wait_for_durability(other)
     assert cluster.recover_rows(name, "SELECT id FROM t") == ["5", "9"]
+
+
+@pytest.mark.parametrize("parameters", ["", "vfs=unix", "cache=shared", "vfs=unix&cache=shared"])
+@pytest.mark.parametrize("journal_mode", ["DELETE", "WAL"])
+def test_observed_file_outlives_its_first_connection(
+    cluster: Cluster, name: str, parameters: str, journal_mode: str
+) -> None:
+    connections = [connect(cluster.build_uri(name)) for _ in range(2)]
+    connections[0].executescript(SCHEMA)
+    connect("catalog.db").executescript(
+        f"PRAGMA journal_mode = {journal_mode}; CREATE TABLE item (v)"
+    )
+    for db in connections:
+        db.execute("ATTACH ? AS catalog", [f"file:catalog.db?{parameters}"])
+    for index, db in enumerate(connections):
+        db.execute("INSERT INTO item VALUES (?)", [index])
+        db.execute("INSERT INTO t SELECT max(v) FROM item")
+        wait_for_durability(db)
+        db.close()
+    assert cluster.recover_rows(name, "SELECT id FROM t") == ["0", "1"]
