@@ -45,33 +45,39 @@ ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t offset) {
     return syscall(SYS_pread64, descriptor, buffer, length, offset);
 }
 
+static int is_directory_of_node_0(int directory) {
+    char link[64], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", directory);
+    const char *name = readlink(link, path, sizeof path - 1) > 0 ? strrchr(path, '/') : NULL;
+    return name && strcmp(name, "/node-0") == 0;
+}
+
 // The fault "inode-NAME" damages the inode of node 0's file NAME. As on ext4, the name is still listed.
-static int has_damaged_inode(const char *path) {
+static int has_damaged_inode(int directory, const char *name) {
     char fault[512];
-    const char *name = strstr(path, "/node-0/");
-    if (!name) return 0;
-    snprintf(fault, sizeof fault, "inode-%s", name + strlen("/node-0/"));
-    if (!is_active(fault)) return 0;
+    snprintf(fault, sizeof fault, "inode-%s", name);
+    if (!is_directory_of_node_0(directory) || !is_active(fault)) return 0;
     errno = EUCLEAN;
     return 1;
 }
 
-int open64(const char *path, int flags, ...) {
+int openat(int directory, const char *name, int flags, ...) {
     va_list arguments;
     va_start(arguments, flags);
     int mode = flags & O_CREAT ? va_arg(arguments, int) : 0;
     va_end(arguments);
-    if (strstr(path, "/node-0/segment-") && is_active("fail-segment-opens")) {
+    if (strncmp(name, "segment-", 8) == 0 && is_directory_of_node_0(directory) && is_active("fail-segment-opens")) {
         errno = EMFILE;
         return -1;
     }
-    return has_damaged_inode(path) ? -1 : syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+    return has_damaged_inode(directory, name) ? -1 : syscall(SYS_openat, directory, name, flags, mode);
 }
 
-int rename(const char *from, const char *to) {
-    return has_damaged_inode(from) || has_damaged_inode(to) ? -1 : renameat(AT_FDCWD, from, AT_FDCWD, to);
+int renameat(int from_directory, const char *from, int to_directory, const char *to) {
+    if (has_damaged_inode(from_directory, from) || has_damaged_inode(to_directory, to)) return -1;
+    return syscall(SYS_renameat2, from_directory, from, to_directory, to, 0);
 }
 
-int unlink(const char *path) {
-    return has_damaged_inode(path) ? -1 : unlinkat(AT_FDCWD, path, 0);
+int unlinkat(int directory, const char *name, int flags) {
+    return has_damaged_inode(directory, name) ? -1 : syscall(SYS_unlinkat, directory, name, flags);
 }

@@ -1,13 +1,16 @@
 //! A [`Disk`] on the real file system.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use nix::fcntl::{OFlag, openat, renameat};
+use nix::sys::stat::Mode;
+use nix::unistd::{UnlinkatFlags, unlinkat};
 use rand::TryRng;
 use rand::rngs::SysRng;
 use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, StatxFlags};
@@ -20,6 +23,9 @@ use crate::NodeError;
 const ALIGNED_BUFFER_BYTES: usize = 1 << 20;
 
 /// A directory of the real file system, locked against other processes while this value lives.
+///
+/// Every operation is relative to the locked descriptor. A disk that is mounted at `path` later has
+/// files that the node has not read, and must not change.
 pub struct DirectoryDisk {
     path: PathBuf,
     directory: File,
@@ -82,9 +88,9 @@ impl DirectoryDisk {
         is_new: bool,
     ) -> io::Result<Box<dyn DiskFile>> {
         let path = self.path.join(name);
-        let mut options = File::options();
-        options.read(true).write(true).create(is_new).truncate(is_new).mode(0o600);
-        let file = options.open(&path)?;
+        let mut flags = OFlag::O_RDWR | OFlag::O_CLOEXEC;
+        flags.set(OFlag::O_CREAT | OFlag::O_TRUNC, is_new);
+        let file = File::from(openat(&self.directory, name, flags, Mode::S_IRUSR | Mode::S_IWUSR)?);
         let access = match mode {
             // The engine reads exact ranges. Readahead would add up to several MiB to each.
             CacheMode::Cached => {
@@ -112,16 +118,17 @@ impl Disk for DirectoryDisk {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        let entries = fs::read_dir(&self.path)?;
-        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        let entries = rustix::fs::Dir::read_from(&self.directory)?;
+        let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        names.filter(|name| !matches!(name.as_deref(), Ok("." | ".."))).collect()
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        Ok(renameat(&self.directory, from, &self.directory, to)?)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        Ok(unlinkat(&self.directory, name, UnlinkatFlags::NoRemoveDir)?)
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -299,6 +306,25 @@ mod tests {
         assert!(open.read_range(0, bytes.len()).unwrap() == bytes);
         assert_eq!(closed.metadata().unwrap().len(), 0);
         assert!(directory.list().unwrap().is_empty());
+    }
+
+    #[test]
+    fn a_directory_that_later_appears_at_the_path_does_not_change() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("data");
+        let disk = DirectoryDisk::lock(&path).unwrap();
+        std::fs::rename(&path, parent.path().join("hidden")).unwrap();
+        std::fs::create_dir(&path).unwrap();
+        let names = ["root", "segment"];
+        names.iter().for_each(|name| std::fs::write(path.join(name), name).unwrap());
+
+        assert!(disk.list().unwrap().is_empty());
+        assert!(disk.open("root", CacheMode::Cached).is_err() && disk.remove("segment").is_err());
+        let file = disk.create("root", CacheMode::Cached).unwrap();
+        assert!(!file.is_at_path().unwrap());
+        disk.rename("root", "segment").unwrap();
+        assert_eq!(disk.list().unwrap(), ["segment"]);
+        assert_eq!(names.map(|name| std::fs::read_to_string(path.join(name)).unwrap()), names);
     }
 
     #[test]
