@@ -33,6 +33,7 @@ above version 1 need an `accept-loss`, which loses nothing. A cluster of 0.1.0 c
 
 **Not covered.** Three members that lose their markers with their disks, while the map has version 1, look like founders. So do all initial nodes together under any
 map, if they start before an added node does (`core2`, find 4): until then, nothing that they can see differs from a first start.
+See [the second founding](bug-second-founding.md) for what follows.
 
 **Tests.** The simulator gave every empty disk the first map, and never emptied three. It now has start markers, in half of its seeds.
 `three_missing_mounts_return_in_turn` failed with `durable write lost` before the fix, and `two_missing_mounts_return_in_turn` with `no progress`;

@@ -25,8 +25,8 @@ No message changed its encoding.
 A node reports lag and recovery as one condition, and a new one would make the previous release discard its status during a rolling upgrade.
 The expected failure is `a_shard_is_unavailable_while_its_second_member_copies_a_database`.
 
-The model tester of the `core3` report (find 7) found that `declare-intact` skips a joining node whose move then completes. The command fails, and a second run succeeds. No fix was tried.
-The expected failure is `a_declaration_covers_a_joining_node_whose_move_then_completes`.
+The model tester of the `core3` report (find 7) found that `declare-intact` skips a joining node whose move then completes. The command failed, and a second run succeeded. A joining node now
+keeps the declaration, which takes effect once it is a member. The test is `a_declaration_covers_a_joining_node_whose_move_then_completes`.
 
 **Tests.** `a_disk_that_is_declared_intact_gives_up_a_record_of_a_peer_that_was_lost_after_its_summary`,
 `migrated_pages_wait_for_a_peer_that_is_down_until_the_disk_is_declared_intact`, `status_fails_for_a_database_that_no_member_has_intact` and

@@ -40,11 +40,7 @@ new rule let a second old disk join the acceptance that the first had begun; a n
 **Cost.** `accept-loss` takes up to 5 s longer, until the survivor's next announcement. It waits for a learner that is down, until the controller
 aborts that move. A shard that has had a loss has up to 12 more bytes in each vote. While a node of the previous release is in the shard, its old disks are not detected.
 
-**Not covered.** The model tester of the `operator1` report (find 3) followed the manual's way to start over, which deleted the start markers. The second founding has the identity and the
-marker of the first, so an old disk is still mixed with it. The manual now prescribes `cluster init`, whose nodes refuse the old directories. A founding time as the marker was rejected:
-three members that have lost their markers would then erase their intact disks. The expected failure is `an_old_disk_does_not_replace_the_history_of_members_that_lost_their_start_markers`.
-A loss that the previous release accepted raised no incarnations, so there an old disk can still outrank the current ones if it knows higher numbers. The expected failure is
-`abandoned_disks_do_not_make_a_current_disk_look_old_after_a_marker_without_a_clock`.
+**Not covered by this fix:** a second founding, a loss that the previous release accepted, and a wrong clock. See [the second founding](bug-second-founding.md).
 
 **Tests.** `crates/simulation/tests/simulation/losses.rs`: before the fix, its scenarios failed with `durable write lost`, a contradiction or a
 fenced owner. The deliberate bugs `KeepAbandonedLogs` and `AcceptLossWithoutLearner` keep that shown.

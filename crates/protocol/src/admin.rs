@@ -116,7 +116,8 @@ pub enum ShardCondition {
     /// The node restarted or is joining, and needs an answer from each of these members before it
     /// votes on every database.
     WaitingForPeers(Vec<NodeId>),
-    /// These members lost state, which is more than the failure model covers.
+    /// These members lost state, which is more than the failure model covers, or have disks of
+    /// another history of the shard.
     WaitingForOperator(Vec<NodeId>),
     /// This many databases lag behind a peer or have damaged or unconfirmed pages.
     CatchingUp(u32),
@@ -149,6 +150,12 @@ impl fmt::Display for ShardCondition {
             Self::WaitingForPeers(nodes) => {
                 write!(formatter, "restarted, and waiting for {}", join(nodes))
             }
+            Self::WaitingForOperator(nodes) if nodes.len() == 1 => write!(
+                formatter,
+                "{} has a disk of another history; mount disks of one history on all members, or run \
+                 `pagegate cluster accept-loss`, which erases that node's copy",
+                join(nodes)
+            ),
             Self::WaitingForOperator(nodes) => write!(
                 formatter,
                 "{} lost state; restore a disk, or run `pagegate cluster accept-loss`",

@@ -90,6 +90,8 @@ pub struct DatabaseId {
 }
 
 impl DatabaseId {
+    pub const MAX: Self = Self { high: u64::MAX, low: u64::MAX };
+
     pub fn from_bytes(bytes: [u8; 16]) -> Self {
         let value = u128::from_be_bytes(bytes);
         Self { high: (value >> 64) as u64, low: value as u64 }

@@ -66,6 +66,7 @@ pub enum Bug {
     TrustEmptyDirectory,
     AnnounceDuringDoubleLoss,
     KeepAbandonedLogs,
+    IgnoreForeignDisks,
     AcceptLossWithoutLearner,
     RetryOpenWithSameSource,
 }
@@ -133,6 +134,7 @@ impl Bug {
         Self::TrustEmptyDirectory,
         Self::AnnounceDuringDoubleLoss,
         Self::KeepAbandonedLogs,
+        Self::IgnoreForeignDisks,
         Self::AcceptLossWithoutLearner,
         Self::RetryOpenWithSameSource,
     ];

@@ -11,7 +11,8 @@ use pagegate_protocol::{
     ShardSummary, Snapshot, Transfer, TransferSplitter, patch,
 };
 use pagegate_replication::replica::{
-    BasePages, Change, ConnectionId, Log, ReadTask, Replica, ReplicaOutput, TICK_INTERVAL,
+    BasePages, Change, ConnectionId, Log, PROBE_PAGE, ReadTask, Replica, ReplicaOutput,
+    TICK_INTERVAL,
 };
 
 const NONCE: u64 = 1 << 20;
@@ -98,26 +99,22 @@ impl Receiver {
         let (shard, token, now) = (SHARD, NONCE, Duration::ZERO);
         let (mut incarnations, mut nonces) =
             (Incarnations { config_epoch: 1, slots: [0; 4] }, [0; 4]);
-        for peer in PEERS {
-            replica.handle_link(peer, true, now, &mut output);
-            let reply = Reply::Probed { shard, token, is_complete: true, incarnations, nonces };
-            replica.handle_reply(peer, reply, now, &mut output);
-        }
-        (incarnations.slots[slot], nonces[slot]) = (1, NONCE);
-        for peer in PEERS {
-            let (loss_marker, has_lost_state, mut logs) = (0, false, logs.to_vec());
+        PEERS.into_iter().for_each(|peer| replica.handle_link(peer, true, now, &mut output));
+        for (page, mut logs) in [(PROBE_PAGE, Vec::new()), (ListPage::First, logs.to_vec())] {
             logs.sort_by_key(|log| log.database);
             let summary = ShardSummary {
                 incarnations,
                 nonces,
-                loss_marker,
-                has_lost_state,
+                loss_marker: 0,
+                has_lost_state: false,
                 is_recovered: true,
                 logs,
             };
-            let reply =
-                Reply::Summary { shard, token, summary, page: Some(ListPage::First), next: None };
-            replica.handle_reply(peer, reply, now, &mut output);
+            let reply = Reply::Summary { shard, token, summary, page: Some(page), next: None };
+            for peer in PEERS {
+                replica.handle_reply(peer, reply.clone(), now, &mut output);
+            }
+            (incarnations.slots[slot], nonces[slot]) = (1, NONCE);
         }
         let mut receiver = Self { replica, output, now };
         receiver.run_for(TICK_INTERVAL, None);

@@ -54,8 +54,8 @@ pub(crate) struct Oracle {
     chain: Vec<Position>,
     tickets: BTreeMap<Generation, IssuedTickets>,
     existence_claims: Vec<ExistenceClaim>,
-    /// The highest loss marker that a replica has had when it replied.
-    pub loss_marker: u32,
+    /// Whether an operator has accepted a loss.
+    pub has_abandoned_history: bool,
 }
 
 impl Oracle {
@@ -70,7 +70,7 @@ impl Oracle {
             chain: vec![Position::default()],
             tickets: BTreeMap::new(),
             existence_claims: Vec::new(),
-            loss_marker: 0,
+            has_abandoned_history: false,
         }
     }
 
@@ -293,6 +293,7 @@ impl Oracle {
     /// Withdraws every claim, after an operator accepted a loss. Later opens must still return
     /// the contents of some commit.
     pub fn accept_loss(&mut self) {
+        self.has_abandoned_history = true;
         self.chain.truncate(1);
         self.tickets.values_mut().for_each(|tickets| tickets.is_withdrawn = true);
         self.existence_claims.clear();

@@ -6,6 +6,7 @@ use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{NodeId, SessionId};
 use pagegate_replication::client::{ClientOptions, OpenMode, StopReason};
 use pagegate_replication::instrumentation::count_branch;
+use pagegate_replication::replica::build_acceptance_marker;
 
 use crate::faults::UNRELIABLE_NODES;
 use crate::random::Distributions;
@@ -196,6 +197,13 @@ impl Simulation {
         });
     }
 
+    /// Stops every host, and withdraws the promises of every database, without a command to a node.
+    pub fn abandon_history(&mut self) {
+        (0..self.hosts.len()).for_each(|host| self.crash_host(host));
+        self.discard_frames_in_flight();
+        self.oracles.iter_mut().for_each(|oracle| oracle.accept_loss());
+    }
+
     /// Accepts the loss of the shards that wait for an operator, after stopping every host.
     pub fn accept_loss(&mut self) {
         self.accept_loss_on(&Vec::from_iter(0..self.nodes.len()));
@@ -223,8 +231,9 @@ impl Simulation {
         }
         for &node in nodes {
             // The nodes' clocks differ.
-            let clock_ms = self.now.as_millis() as u32 + node as u32;
-            let min_marker = if self.profile.has_wall_clock { clock_ms } else { 0 };
+            let time = self.start_unix_time + self.now.as_millis() as u64 + node as u64;
+            let min_marker =
+                u32::from(self.profile.has_wall_clock) * build_acceptance_marker(time, 0);
             self.update_node(node, |core, _| core.accept_loss(min_marker));
         }
     }

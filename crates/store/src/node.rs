@@ -82,6 +82,11 @@ impl Node {
         }
     }
 
+    /// Sets the marker of the shards that this process founds.
+    pub fn set_founding_marker(&mut self, marker: u32) {
+        self.replica.set_founding_marker(marker);
+    }
+
     /// Returns the newest map, which may not be fsynced yet.
     pub fn get_map(&self) -> &Arc<ClusterMap> {
         self.replica.get_map()

@@ -157,6 +157,35 @@ async fn a_disk_that_returns_after_an_accepted_loss_does_not_replace_later_commi
     verify_counts(&cluster, &close_ledgers(vec![room]).await).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_of_an_earlier_founding_waits_for_the_operator() {
+    let mut cluster = TestCluster::start().await;
+    close_ledgers(vec![Ledger::create(&cluster.connect_host().await, "room").await]).await;
+    // A restart makes node 0 catch up, so that its disk has the database.
+    cluster.kill_node(0).unwrap();
+    cluster.start_node(0).unwrap();
+    cluster.wait_until_ready().await.unwrap();
+    (0..3).for_each(|index| cluster.kill_node(index).unwrap());
+    for index in 0..3 {
+        fs::remove_file(cluster.get_node_config_path(index).with_extension("started")).unwrap();
+        swap_directory(&mut cluster, index, "old", "new");
+    }
+    cluster.wait_until_ready().await.unwrap();
+    let mut room = Ledger::create(&cluster.connect_host().await, "room").await;
+    room.commit_durably(10).await;
+
+    cluster.kill_node(0).unwrap();
+    swap_directory(&mut cluster, 0, "new", "old");
+    wait_for_operator(&cluster, 0, 1).await;
+    let report = cluster.build_command(&["status"]).run().await.stdout;
+    assert!(report.contains("node 0 has a disk of another history"), "{report}");
+    room.commit_durably(10).await;
+    cluster.build_command(&["cluster", "accept-loss"]).expect_success().await;
+    cluster.wait_until_ready().await.unwrap();
+    cluster.kill_node(2).unwrap();
+    verify_counts(&cluster, &close_ledgers(vec![room]).await).await;
+}
+
 #[tokio::test]
 async fn empty_directories_found_no_cluster_with_an_authority_of_release_0_1() {
     let mut cluster = TestCluster::prepare_with(|_| {});

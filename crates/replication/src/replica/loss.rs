@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 
 use pagegate_protocol::{NodeId, ShardId, ShardSummary};
 
+use super::probe::get_min_incarnation;
 use super::shard::{Phase, Shard};
 use super::{LogChange, Replica, ReplicaOutput, ShardRecord};
 use crate::instrumentation::{Bug, count_branch, has_bug};
@@ -31,6 +32,8 @@ pub(super) struct LossState {
     has_new_peer: bool,
     /// Once the operator has accepted the loss, the lowest marker of the new history.
     min_marker: Option<u32>,
+    /// The nodes that the status named then. The loss of any other needs another command.
+    given_up_nodes: Vec<NodeId>,
     /// Whether this node has taken part in raising the marker since its last merge.
     is_marker_raised: bool,
 }
@@ -44,6 +47,17 @@ impl LossState {
         self.min_marker.is_some()
     }
 
+    /// Returns whether the operator has accepted the loss of each of `nodes`.
+    pub fn covers_nodes(&self, nodes: &[NodeId]) -> bool {
+        nodes.iter().all(|node| self.given_up_nodes.contains(node))
+    }
+
+    /// Returns the state of a new process that has received the same command of the operator.
+    pub fn keep_acceptance(&self) -> Self {
+        let (min_marker, given_up_nodes) = (self.min_marker, self.given_up_nodes.clone());
+        Self { min_marker, given_up_nodes, ..Self::default() }
+    }
+
     pub fn is_marker_raised(&self) -> bool {
         self.is_marker_raised
     }
@@ -55,6 +69,7 @@ impl LossState {
 
     pub fn record_recovery(&mut self) {
         self.min_marker = None;
+        self.given_up_nodes.clear();
     }
 }
 
@@ -73,7 +88,7 @@ impl Shard {
         let mut record = ShardRecord { loss_marker, ..self.record };
         if loss_marker > self.record.loss_marker && !matches!(self.phase, Phase::CheckingLoss(_)) {
             let own = &mut record.incarnations.slots[self.get_own_slot()];
-            *own = loss_marker.max(*own);
+            *own = get_min_incarnation(loss_marker).max(*own);
         }
         self.write_record(record, output);
     }
@@ -114,7 +129,7 @@ impl Shard {
     /// Returns whether a restart may use `summaries`, of which two members have lost state. The
     /// first merge needs a raised marker, and so does a later one if it `lowers_rank`.
     pub fn check_acceptance(&mut self, lowers_rank: bool, output: &mut impl ReplicaOutput) -> bool {
-        let Some(min_marker) = self.loss.min_marker else {
+        let Some(min_marker) = self.loss.min_marker.filter(|_| self.lost_members.is_empty()) else {
             count_branch("restart: two members lost state");
             return false;
         };
@@ -129,6 +144,21 @@ impl Shard {
 }
 
 impl Replica {
+    pub(super) fn has_records(&self, id: ShardId) -> bool {
+        let mut databases = self.databases.range(self.map.get_id_range(id));
+        databases.any(|(_, database)| database.log.get_head().position.index > 0)
+    }
+
+    pub(super) fn discard_logs(&mut self, id: ShardId, output: &mut impl ReplicaOutput) {
+        self.databases.update_range(self.map.get_id_range(id), |database| {
+            self.pulls.cancel(database);
+            if !database.log.is_empty() {
+                count_branch("restart: abandoned log discarded");
+                database.write(LogChange::Remove, output);
+            }
+        });
+    }
+
     /// Gives a node that does not vote the highest marker of `summaries`, and discards its logs if
     /// they are abandoned. Returns false if that must wait for its peers or for the operator.
     pub(super) fn check_history(
@@ -137,6 +167,7 @@ impl Replica {
         summaries: &Summaries,
         output: &mut impl ReplicaOutput,
     ) -> bool {
+        let has_records = self.has_records(id);
         let shard = self.shards.get_mut(&id).expect("the caller found the shard");
         let record = shard.record;
         let markers = summaries.values().map(|summary| summary.loss_marker);
@@ -150,10 +181,7 @@ impl Replica {
         let is_same_loss = shard.loss.checked_lost_nodes.as_ref().is_some_and(|checked| {
             has_lost_peer && (!shard.loss.has_new_peer || *checked == lost_nodes)
         });
-        let ids = self.map.get_id_range(id);
-        let has_records =
-            self.databases.range(ids.clone()).any(|(_, it)| it.log.get_head().position.index > 0);
-        let is_learner = shard.is_joining() && !record.config.is_joint();
+        let is_learner = shard.is_learner();
         // Its logs may be those of an earlier membership, whose marker is gone.
         let has_unknown_history = is_learner && record.has_lost_state;
         if !has_unknown_history
@@ -172,14 +200,9 @@ impl Replica {
             if has_records && !is_learner && !is_single_loss && !shard.loss.is_accepted() {
                 return false;
             }
-            self.databases.update_range(ids, |database| {
-                self.pulls.cancel(database);
-                if !database.log.is_empty() {
-                    count_branch("restart: abandoned log discarded");
-                    database.write(LogChange::Remove, output);
-                }
-            });
+            self.discard_logs(id, output);
         }
+        let shard = self.shards.get_mut(&id).expect("the caller found the shard");
         shard.write_marker(loss_marker, output);
         shard.loss.checked_lost_nodes = (!has_unknown_history).then_some(lost_nodes);
         shard.loss.has_new_peer = false;
@@ -192,7 +215,7 @@ impl Replica {
     pub fn accept_loss(&mut self, min_marker: u32) -> u32 {
         let mut shard_count = 0;
         for shard in self.shards.values_mut().filter(|shard| !shard.lost_members.is_empty()) {
-            shard.lost_members.clear();
+            shard.loss.given_up_nodes = std::mem::take(&mut shard.lost_members);
             shard.loss.min_marker = Some(min_marker);
             shard_count += 1;
         }

@@ -17,7 +17,7 @@ use pagegate_protocol::{
 
 use super::shard::Shard;
 use super::{Change, LogChange, Replica, ReplicaOutput, ShardRecord};
-use crate::instrumentation::count_branch;
+use crate::instrumentation::{Bug, count_branch, has_bug};
 
 /// The interval at which one peer, in turn, is asked for its map.
 const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
@@ -79,18 +79,27 @@ impl Replica {
         }
         // A founder receives version 1. A later map makes only a node that has run before a member.
         let has_missed_start = self.map.version == 0 && map.version > 1;
+        let has_missed_move = changed.iter().any(|id| self.misses_replacement(*id, &map));
         self.apply_map(map);
+        if has_missed_move {
+            // The whole disk is an old one, or that of a second founding of the cluster.
+            count_branch("membership: completed replacement missed");
+            for shard in self.shards.values_mut().filter(|shard| !shard.record.has_lost_state) {
+                let record = ShardRecord { has_lost_state: true, ..shard.record };
+                shard.return_to_probe(record, self.start_token, output);
+            }
+        }
         if self.has_lost_map {
             self.report_lost_state(output);
         }
         for id in &changed {
+            let has_records = self.has_records(*id);
             let Some(shard) = self.shards.get_mut(id) else { continue };
             let config = shard.record.config;
             // Any other member was a learner, and has announced itself unless its disk lost that. A
             // learner's retired logs may be from before an accepted loss.
-            let is_suspect = if shard.is_joining() && !config.is_joint() {
-                let mut databases = self.databases.range(self.map.get_id_range(*id));
-                databases.any(|(_, database)| database.log.get_head().position.index > 0)
+            let is_suspect = if shard.is_learner() {
+                has_records
             } else {
                 has_missed_start || config.get_join_epoch(self.node) > Some(1)
             };
@@ -108,6 +117,17 @@ impl Replica {
             }
         }
         Ok(true)
+    }
+
+    /// Returns whether `map` has completed a replacement in shard `id` that this node, which stays,
+    /// has never seen. The joining node needed its summaries, so its disk has lost them.
+    fn misses_replacement(&self, id: ShardId, map: &ClusterMap) -> bool {
+        let (old, new) = (self.map.get_config(id), map.get_config(id));
+        let stays = |node: &NodeId| old.get_join_epoch(*node) == new.get_join_epoch(*node);
+        self.shards.get(&id).is_some_and(|shard| !shard.record.has_lost_state)
+            && stays(&self.node)
+            && !new.members.iter().all(stays)
+            && !has_bug(Bug::IgnoreForeignDisks)
     }
 
     /// Replaces the map, and joins, leaves or reconfigures each shard accordingly.

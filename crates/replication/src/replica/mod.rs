@@ -12,6 +12,7 @@ mod log;
 mod loss;
 mod membership;
 mod pages;
+mod probe;
 mod pulls;
 mod records;
 mod requests;
@@ -41,6 +42,7 @@ use self::database::Database;
 pub use self::interface::*;
 pub use self::log::{BasePages, Log, PageCondition};
 use self::membership::Membership;
+pub use self::probe::{PROBE_PAGE, build_acceptance_marker, build_founding_marker};
 use self::shard::Shard;
 pub use self::shard_record::ShardRecord;
 use self::silent_nodes::SilentNodes;
@@ -59,6 +61,7 @@ pub struct Replica {
     map: Arc<ClusterMap>,
     /// Whether the node lost state, and does not know yet which shards it had.
     has_lost_map: bool,
+    founding_marker: Option<u32>,
     membership: Membership,
     shards: BTreeMap<ShardId, Shard>,
     databases: Databases,
@@ -87,6 +90,7 @@ impl Replica {
             node,
             map,
             has_lost_map: false,
+            founding_marker: None,
             membership: Membership::default(),
             databases: Databases::default(),
             pulls: Pulls::default(),
@@ -176,13 +180,10 @@ impl Replica {
         self.pulls.sources.record_reply(node);
         self.silent_nodes.record_reply(node);
         match reply {
-            Reply::Probed { shard, token, is_complete, incarnations, nonces }
+            Reply::Probed { shard, token, is_complete: true, incarnations, .. }
                 if self.is_current(shard, token, incarnations) =>
             {
-                self.handle_probed(node, shard, (incarnations, nonces), output);
-                if is_complete {
-                    self.handle_complete_member(node, shard, output);
-                }
+                self.handle_complete_member(node, shard, output);
             }
             Reply::Summary { shard, token, summary, page, next }
                 if self.is_current(shard, token, summary.incarnations) =>
@@ -243,6 +244,11 @@ impl Replica {
     pub fn has_unreachable_peer(&self) -> bool {
         let mut peers = self.shards.values().flat_map(Shard::iter_peers);
         peers.any(|peer| !self.last_heard.contains_key(&peer))
+    }
+
+    /// Returns whether this node has merged its peers' summaries of `shard` since its start.
+    pub fn is_voting(&self, shard: ShardId) -> bool {
+        self.shards.get(&shard).is_some_and(|shard| shard.get_vote().is_some())
     }
 
     pub fn count_logs(&self) -> usize {

@@ -57,7 +57,7 @@ impl Replica {
     }
 
     fn is_learner(&self, shard: ShardId) -> bool {
-        self.shards.get(&shard).is_some_and(|it| it.is_joining() && !it.record.config.is_joint())
+        self.shards.get(&shard).is_some_and(|it| it.is_learner())
     }
 
     /// Returns why the logs of `shard` are incomplete, if any is.

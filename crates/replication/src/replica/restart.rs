@@ -1,7 +1,8 @@
 //! Restores a shard's member after a start.
 //!
 //! A node cannot tell an intact disk from an old one, so every start takes these steps:
-//! 1. **Probe** both peers, and pick an incarnation above any that they know for this member.
+//! 1. **Probe** both peers. If all three disks are of one [history](super::probe), pick an
+//!    incarnation above any that the peers know for this member.
 //! 2. **Announce** it. Each peer fsyncs it and only then summarizes its logs. Any vote of an older
 //!    incarnation is thus either reflected in a summary or excluded by [`Votes`](crate::Votes).
 //! 3. Merge the incarnations and promises. Vote on a database once its log has the best rank.
@@ -23,12 +24,12 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    DatabaseId, Incarnations, ListPage, NodeId, ProcessNonces, Reply, Request, ShardConfig,
-    ShardId, ShardSummary,
+    DatabaseId, Incarnations, ListPage, NodeId, Reply, Request, ShardConfig, ShardId, ShardSummary,
 };
 
 use super::joining::BestLogs;
 use super::loss::Summaries;
+use super::probe::{PROBE_PAGE, get_min_incarnation};
 use super::shard::{CopyState, Phase, Shard};
 use super::summary_pages::{AssemblyStep, SummaryAssembler};
 use super::{ConnectionId, Replica, ReplicaOutput, ShardRecord};
@@ -39,7 +40,8 @@ const RESTART_INTERVAL: Duration = Duration::from_millis(250);
 const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Replica {
-    /// Answers a `Probe`. Returns false if this node is not a member in `config`.
+    /// Answers a `Probe`, unless this node has found a foreign disk. Returns false if it is not a
+    /// member in `config`.
     pub(super) fn handle_probe(
         &self,
         connection: ConnectionId,
@@ -53,27 +55,14 @@ impl Replica {
         if config != shard.record.config && !(is_early && has_bug(Bug::CopyBeforeJointEpoch)) {
             return false;
         }
+        if matches!(shard.phase, Phase::Probing(_)) && !shard.lost_members.is_empty() {
+            return true;
+        }
         let ShardRecord { incarnations, nonces, .. } = shard.record.convert(config);
         let is_complete = self.is_complete(shard);
         let reply = Reply::Probed { shard: id, token, is_complete, incarnations, nonces };
         output.send_reply(connection, &reply);
         true
-    }
-
-    pub(super) fn handle_probed(
-        &mut self,
-        node: NodeId,
-        shard: ShardId,
-        known: (Incarnations, ProcessNonces),
-        output: &mut impl ReplicaOutput,
-    ) {
-        if let Some(shard) = self.shards.get_mut(&shard)
-            && let Phase::Probing(replies) = &mut shard.phase
-        {
-            // If the reply is outdated, the announcement is refused and the restart repeats.
-            replies.entry(node).or_insert(known);
-            shard.finish_probe(self.start_token, output);
-        }
     }
 
     /// Answers the `Announce` of `node`, once this member knows whether it has lost state itself.
@@ -91,7 +80,18 @@ impl Replica {
         let is_current = config_epoch == record.config.epoch
             || config_epoch > record.config.epoch && has_bug(Bug::CopyBeforeJointEpoch);
         let Some(slot) = record.config.find_slot(node).filter(|_| is_current) else { return false };
+        if page == Some(PROBE_PAGE) {
+            let mut summary = shard.build_probe_answer();
+            summary.incarnations.config_epoch = config_epoch;
+            let reply = Reply::Summary { shard: shard_id, token, summary, page, next: None };
+            output.send_reply(connection, &reply);
+            return true;
+        }
         if matches!(shard.phase, Phase::Probing(_)) {
+            if self.founding_marker.is_some() {
+                // The founder has its marker now, and the previous release answers a probe only now.
+                shard.poll_peers(self.start_token, |peer| *peer == node, output);
+            }
             return true;
         }
         let known = record.incarnations.slots[slot];
@@ -132,6 +132,9 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) {
         let Some(shard) = self.shards.get_mut(&shard_id) else { return };
+        if page == Some(PROBE_PAGE) || shard.has_other_founding(summary.loss_marker) {
+            return self.handle_probe_answer(node, shard_id, summary, output);
+        }
         if let Phase::CheckingLoss(_) = shard.phase {
             shard.summaries.insert(node, summary);
             return self.merge_summaries(shard_id, now, output);
@@ -194,15 +197,18 @@ impl Replica {
         }
         let lost_members = shard.list_lost_members(&summaries);
         let has_two_losses = !lost_members.is_empty();
-        shard.lost_members = if shard.loss.is_accepted() { Vec::new() } else { lost_members };
+        let is_accepted = shard.loss.covers_nodes(&lost_members);
+        // Of three lost members, the acceptance that this one has joined may concern only the others.
+        let may_announce = is_accepted || lost_members.len() == 2;
+        shard.lost_members = if is_accepted { Vec::new() } else { lost_members };
         if !is_current {
             return None;
         }
         let may_continue = !has_two_losses || shard.check_acceptance(lowers_rank, output);
         if let Phase::CheckingLoss(number) = shard.phase {
-            if !has_two_losses || shard.loss.is_marker_raised() {
+            if !has_two_losses || shard.loss.is_marker_raised() && may_announce {
                 count_branch("restart: withheld incarnation announced");
-                let number = number.max(shard.record.loss_marker);
+                let number = number.max(get_min_incarnation(shard.record.loss_marker));
                 shard.announce_incarnation(number, self.start_token, output);
             }
             return None;
@@ -327,6 +333,14 @@ impl Replica {
                 shard.next_poll = now + interval;
                 let is_connected = |peer: &NodeId| self.last_heard.contains_key(peer);
                 shard.poll_peers(self.start_token, is_connected, output);
+                // A peer that has found a conflict answers only probes.
+                if matches!(shard.phase, Phase::CheckingLoss(_) | Phase::Announcing)
+                    && self.founding_marker.is_some()
+                {
+                    for peer in shard.list_missing_peers().into_iter().filter(is_connected) {
+                        output.send_request(peer, &shard.build_probe(self.start_token));
+                    }
+                }
             }
         }
         recovering.into_iter().for_each(|id| self.finish_recovery(id, output));
@@ -401,19 +415,19 @@ impl Replica {
     }
 
     /// Accepts the operator's word that this disk lost nothing: each shard that waits for its
-    /// peers, for their logs or for their digests then needs only one. Returns the number of such shards.
+    /// peers, for their logs or for their digests then needs only one. A joining node does so
+    /// once its move is complete. Returns the number of such shards.
     pub fn declare_intact(&mut self, now: Duration, output: &mut impl ReplicaOutput) -> u32 {
         let is_eligible = |shard: &&Shard| {
             (!shard.is_recovered() || self.find_confirmation_condition(shard.id).is_some())
                 && !shard.record.has_lost_state
-                && !shard.is_joining()
         };
         let ids: Vec<_> = self.shards.values().filter(is_eligible).map(|shard| shard.id).collect();
         for id in &ids {
             let shard = self.shards.get_mut(id).expect("listed above");
             shard.is_declared_intact = true;
             shard.next_poll = shard.next_poll.min(now + RESTART_INTERVAL);
-            shard.finish_probe(self.start_token, output);
+            self.finish_probe(*id, output);
             self.merge_summaries(*id, now, output);
         }
         ids.len() as u32

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    DatabaseId, Incarnations, JOINING_SLOT, NodeId, ProcessNonces, REPLICA_COUNT, Rank, Request,
-    ShardConfig, ShardId, ShardSummary,
+    DatabaseId, Incarnations, JOINING_SLOT, NodeId, REPLICA_COUNT, Rank, Request, ShardConfig,
+    ShardId, ShardSummary,
 };
 
 use super::loss::LossState;
@@ -17,8 +17,8 @@ use crate::instrumentation::{Bug, count_branch, has_bug};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Phase {
-    /// With what each peer knows of the incarnations.
-    Probing(BTreeMap<NodeId, (Incarnations, ProcessNonces)>),
+    /// With the peers' answers; see [`probe`](super::probe).
+    Probing(BTreeMap<NodeId, ShardSummary>),
     /// A member that has lost state withholds this number while a second member has too. Once a
     /// peer knew it, the member's own disk would look like an old one when it returns.
     CheckingLoss(u32),
@@ -47,7 +47,7 @@ pub(super) struct Shard {
     /// The peers' summaries since the last merge, while [`Self::needs_summaries`] holds.
     pub summaries: BTreeMap<NodeId, ShardSummary>,
     pub assembler: SummaryAssembler,
-    /// The members that lost state, if they are more than one.
+    /// The members that lost state, if they are more than one, or the foreign nodes.
     pub lost_members: Vec<NodeId>,
     /// On the joining node, its progress in the current epoch.
     pub copy: CopyState,
@@ -109,6 +109,16 @@ impl Shard {
         let mut record = self.record;
         record.has_lost_state |= known > self.get_own_incarnation();
         record.set_incarnation(self.get_own_slot(), known.saturating_add(1), token);
+        self.return_to_probe(record, token, output);
+    }
+
+    /// Stores `record`, and begins the restart as a new process would.
+    pub fn return_to_probe(
+        &mut self,
+        record: ShardRecord,
+        token: u64,
+        output: &mut impl ReplicaOutput,
+    ) {
         self.write_record(record, output);
         *self = Self { record, ..Self::new(self.id, self.node, record.config) };
         self.poll_peers(token, |_| true, output);
@@ -149,6 +159,14 @@ impl Shard {
     /// Returns whether a vote or a replacement waits for the peers' replies.
     pub fn is_waiting_for_summaries(&self) -> bool {
         self.get_wait().is_some() || self.needs_final_merge() && self.copy == CopyState::Started
+    }
+
+    pub fn get_node(&self) -> NodeId {
+        self.node
+    }
+
+    pub fn is_learner(&self) -> bool {
+        self.is_joining() && !self.record.config.is_joint()
     }
 
     pub fn get_own_slot(&self) -> usize {
@@ -224,7 +242,7 @@ impl Shard {
             .then(|| ShardCondition::WaitingForPeers(self.list_missing_peers()))
     }
 
-    fn list_missing_peers(&self) -> Vec<NodeId> {
+    pub fn list_missing_peers(&self) -> Vec<NodeId> {
         let is_missing = |peer: &NodeId| match &self.phase {
             Phase::Probing(replies) => !replies.contains_key(peer),
             _ => !self.summaries.contains_key(peer),
@@ -261,15 +279,17 @@ impl Shard {
             || has_bug(Bug::CopyFromOldIncarnation)
     }
 
-    /// Lists the nodes that lost state, if any set of members has more than one.
+    /// Lists the nodes that lost state, of each set of members that has more than one.
     pub fn list_lost_members(&self, summaries: &BTreeMap<NodeId, ShardSummary>) -> Vec<NodeId> {
         let has_lost_state = |member: &NodeId| match summaries.get(member) {
             Some(summary) => summary.has_lost_state,
             None => *member == self.node && self.record.has_lost_state,
         };
-        let mut lost =
-            self.iter_own_sets().map(|set| set.into_iter().filter(has_lost_state).collect());
-        lost.find(|members: &Vec<_>| members.len() > 1).unwrap_or_default()
+        let sets = self
+            .iter_own_sets()
+            .filter(|set| set.iter().filter(|it| has_lost_state(it)).count() > 1);
+        let nodes: Vec<_> = sets.flatten().filter(has_lost_state).collect();
+        self.record.config.iter_nodes().filter(|node| nodes.contains(node)).collect()
     }
 
     pub fn write_record(&mut self, record: ShardRecord, output: &mut impl ReplicaOutput) {
@@ -292,7 +312,7 @@ impl Shard {
         for peer in self.list_missing_peers().into_iter().filter(is_selected) {
             let page = self.needs_summaries().then(|| self.assembler.get_next_page(peer));
             let request = match self.phase {
-                Phase::Probing(_) => Request::Probe { shard, config, token },
+                Phase::Probing(_) => self.build_probe(token),
                 _ => Request::Announce {
                     shard,
                     config_epoch: config.epoch,
@@ -303,36 +323,6 @@ impl Shard {
             };
             output.send_request(peer, &request);
         }
-    }
-
-    /// Picks the new incarnation once the peers have answered the probe.
-    pub fn finish_probe(&mut self, token: u64, output: &mut impl ReplicaOutput) {
-        let Phase::Probing(replies) = &self.phase else { return };
-        let (mut record, own_slot) = (self.record, self.get_own_slot());
-        for (incarnations, nonces) in replies.values() {
-            record.merge_incarnations(own_slot, *incarnations, *nonces);
-        }
-        // An incarnation is fsynced here before a peer learns it.
-        let own = self.record.incarnations.slots[own_slot];
-        let known = replies.values().map(|(known, _)| known.slots[own_slot]).max().unwrap_or(0);
-        if known > own && !record.has_lost_state {
-            count_branch("restart: rollback detected");
-            self.write_record(ShardRecord { has_lost_state: true, ..self.record }, output);
-            record.has_lost_state = true;
-        }
-        if !self.has_enough_peers() {
-            return;
-        }
-        // A number that no peer has learned is used again rather than exceeded. No announcement in
-        // flight can then be above the number that this member picks after losing its disk.
-        let number =
-            if has_bug(Bug::ReuseIncarnation) { known.max(1) } else { known.saturating_add(1) };
-        self.write_record(record, output);
-        if record.has_lost_state && !self.is_joining() && !has_bug(Bug::AnnounceDuringDoubleLoss) {
-            self.phase = Phase::CheckingLoss(own.max(number));
-            return self.poll_peers(token, |_| true, output);
-        }
-        self.announce_incarnation(own.max(number), token, output);
     }
 
     pub fn announce_incarnation(

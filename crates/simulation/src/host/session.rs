@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use pagegate_protocol::{FetchedPage, Generation, Position, RecordKind, Request, SessionId};
+use pagegate_protocol::{
+    FetchedPage, Generation, NodeId, Position, RecordKind, Request, SessionId,
+};
 use pagegate_replication::client::{Event, OpenError, OpenMode, OpenRequest, Opened, StopReason};
 use pagegate_replication::instrumentation::count_branch;
+use pagegate_replication::replica::Replica;
 
 use super::prefetch::Prefetch;
 use crate::Simulation;
@@ -148,15 +151,22 @@ impl Session {
 
 impl Simulation {
     /// Adds the claims of `node`, which is about to reply, that its logs are durable up to an index.
-    /// A disk from before an accepted loss claims nothing until the node has its shard's marker.
+    /// After an accepted loss, an injected disk and retired logs may be of the abandoned history,
+    /// and claim nothing until the node votes.
     pub(crate) fn observe_durable_indexes(&mut self, node: usize) {
         for database in 0..self.oracles.len() {
             let shard = self.map.get_shard(self.oracles[database].id);
-            let loss_marker = self.get_loss_marker(node, shard);
-            if loss_marker < self.oracles[database].loss_marker {
+            let may_be_abandoned = |replica: &Replica| {
+                let config = replica.get_map().get_config(shard);
+                let has_retired_logs = !config.contains(NodeId(node as u32))
+                    || self.nodes[node].has_rejoined_with_logs(shard, config.epoch);
+                !replica.is_voting(shard) && (self.nodes[node].is_damaged || has_retired_logs)
+            };
+            if self.oracles[database].has_abandoned_history
+                && self.get_replica(node).is_some_and(may_be_abandoned)
+            {
                 continue;
             }
-            self.oracles[database].loss_marker = loss_marker;
             let log = self.get_replica(node).and_then(|it| it.get_log(self.oracles[database].id));
             if let Some(head) = log.and_then(|log| log.find_head(log.get_durable_index())) {
                 self.oracles[database].mark_durable(head.position);

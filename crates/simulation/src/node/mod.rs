@@ -4,14 +4,14 @@ mod audit;
 mod disk_work;
 mod incarnations;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::{NodeId, Request, Role, ShardId};
 use pagegate_replication::instrumentation::count_branch;
-use pagegate_replication::replica::{ConnectionId, Log, Replica};
+use pagegate_replication::replica::{ConnectionId, Log, Replica, build_founding_marker};
 use pagegate_store::{
     CommitLoop, Directory, Identity, JobContext, Node, NodeError, StorageError, recover_node,
 };
@@ -65,6 +65,8 @@ pub(crate) struct StorageNode {
     maintenance_stall_end: Duration,
     synced_marks: LogMarks,
     incarnation_history: IncarnationHistory,
+    /// Each shard and epoch in which the node became a learner while it had retired logs.
+    rejoins_with_logs: BTreeSet<(ShardId, u32)>,
 }
 
 impl StorageNode {
@@ -83,6 +85,7 @@ impl StorageNode {
             maintenance_stall_end: Duration::ZERO,
             synced_marks: LogMarks::default(),
             incarnation_history: IncarnationHistory::default(),
+            rejoins_with_logs: BTreeSet::new(),
         }
     }
 
@@ -99,6 +102,10 @@ impl StorageNode {
     pub fn has_lost_open_file(&self) -> bool {
         let check = self.process.as_ref().map(|process| process.commit_loop.get_path_check());
         check.is_some_and(|check| check.verify_paths().is_err())
+    }
+
+    pub fn has_rejoined_with_logs(&self, shard: ShardId, epoch: u32) -> bool {
+        self.rejoins_with_logs.contains(&(shard, epoch))
     }
 
     pub fn mark_damaged(&mut self) {
@@ -159,8 +166,11 @@ impl Simulation {
         let has_start_marker = self.profile.has_start_markers && self.nodes[node].has_start_marker;
         let is_founder = node < self.profile.node_count && !has_start_marker;
         let map = if is_founder { self.initial_map.clone() } else { self.build_seed_map() };
-        let (mut core, commit_loop) =
-            recover_node(directory, identity, map, options, self.random.u64(..))?;
+        let nonce = self.random.u64(..);
+        let (mut core, commit_loop) = recover_node(directory, identity, map, options, nonce)?;
+        if self.profile.has_wall_clock {
+            core.set_founding_marker(build_founding_marker(nonce));
+        }
         if has_start_marker && core.get_map().version == 0 {
             core.report_missing_data();
         }
@@ -246,6 +256,7 @@ impl Simulation {
         let start_count = self.nodes[node].start_count;
         let process = self.nodes[node].process.as_mut()?;
         let now = self.now - process.start_time;
+        let previous_map = process.node.get_map().clone();
         let result = update(&mut process.node, now);
         let mut pause = None;
         process.unread_frames.retain(|connection, (role, frames)| {
@@ -277,6 +288,9 @@ impl Simulation {
             scheduled.push((self.profile.max_wal_delay, DiskWork::CommitGroup(marks)));
         }
         scheduled.extend(pause.map(|pause| (8 * pause, DiskWork::RetryRead)));
+        if process.node.get_map().version > previous_map.version {
+            self.record_rejoins(node, &previous_map);
+        }
         for (max_delay, work) in scheduled {
             let delay = self.random.draw_duration(max_delay);
             self.schedule_event(delay, Event::Disk { node, start_count, work });

@@ -8,7 +8,8 @@ use rayon::prelude::*;
 
 use crate::membership_safety::*;
 use crate::{
-    exports, fault_matrix, idle_tails, losses, membership, page_store, prefetches, restarts,
+    exports, fault_matrix, histories, idle_tails, losses, membership, page_store, prefetches,
+    restarts,
 };
 
 const MAX_SEED_COUNT: u64 = 5000;
@@ -61,6 +62,9 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
             LOST_WRITE,
             Some(losses::two_old_disks_wait_for_the_operator_and_then_yield_to_the_third),
         ),
+        Bug::IgnoreForeignDisks => {
+            ("a foreign disk", Some(histories::a_disk_of_another_founding_waits_for_the_operator))
+        }
         Bug::AcceptLossWithoutLearner => {
             (LOST_WRITE, Some(losses::an_accepted_loss_keeps_the_commits_of_a_learner))
         }

@@ -13,13 +13,13 @@ use rayon::prelude::*;
 use crate::support::*;
 
 /// Longer than the intervals of checkpoints, announcements and comparisons.
-const IDLE_TIME: Duration = Duration::from_secs(6);
+pub const IDLE_TIME: Duration = Duration::from_secs(6);
 /// The scheduler epoch of the commits that are given up, so that they outrank all later ones.
-const ABANDONED_EPOCH: u64 = 7;
+pub const ABANDONED_EPOCH: u64 = 7;
 
 /// Restarts `node` on `disk`, or on an empty one, and gives it the map, as a node of other shards
 /// would. Returns the disk that it had.
-fn swap_disk(
+pub fn swap_disk(
     simulation: &mut Simulation,
     node: usize,
     disk: Option<SimulatedDisk>,
@@ -31,14 +31,14 @@ fn swap_disk(
     previous
 }
 
-fn wait_for_operator(simulation: &mut Simulation, nodes: &[usize]) {
+pub fn wait_for_operator(simulation: &mut Simulation, nodes: &[usize]) {
     simulation.wait_until("the nodes wait for the operator", |simulation| {
         let mut conditions = nodes.iter().map(|node| find_condition(simulation, *node));
         conditions.all(|condition| matches!(condition, Some(ShardCondition::WaitingForOperator(_))))
     });
 }
 
-fn build_profile() -> Profile {
+pub fn build_profile() -> Profile {
     Profile {
         has_start_markers: true,
         has_wall_clock: true,
@@ -119,7 +119,7 @@ fn three_missing_mounts_wait_although_their_first_map_is_an_old_one() {
 }
 
 /// Confirms commits without C, which stays down. Returns the last one.
-fn commit_without_c(simulation: &mut Simulation, epoch: Option<u64>) -> u64 {
+pub fn commit_without_c(simulation: &mut Simulation, epoch: Option<u64>) -> u64 {
     simulation.stop_node(C, Termination::Crash);
     let session = simulation.start_open_with(1, 0, OpenMode::Existing, epoch, 0);
     simulation.wait_for_session(session);
@@ -132,7 +132,7 @@ fn commit_without_c(simulation: &mut Simulation, epoch: Option<u64>) -> u64 {
 }
 
 /// Empties the disks of `nodes` and accepts their loss. Returns the old disks.
-fn abandon_disks(simulation: &mut Simulation, nodes: &[usize]) -> Vec<SimulatedDisk> {
+pub fn abandon_disks(simulation: &mut Simulation, nodes: &[usize]) -> Vec<SimulatedDisk> {
     let disks = nodes.iter().map(|node| swap_disk(simulation, *node, None)).collect();
     simulation.end_faults();
     wait_for_operator(simulation, nodes);
@@ -142,7 +142,7 @@ fn abandon_disks(simulation: &mut Simulation, nodes: &[usize]) -> Vec<SimulatedD
 }
 
 /// Returns a session with `commit_count` commits that every member has folded.
-fn commit_after_loss(simulation: &mut Simulation, commit_count: usize) -> SessionId {
+pub fn commit_after_loss(simulation: &mut Simulation, commit_count: usize) -> SessionId {
     let session = simulation.open_database(1, 0);
     (0..commit_count).for_each(|_| _ = simulation.write_durably(session, Write::Small));
     simulation.run_for(IDLE_TIME);
@@ -150,7 +150,7 @@ fn commit_after_loss(simulation: &mut Simulation, commit_count: usize) -> Sessio
 }
 
 /// Checks that `session` was not stopped, and that its commits are the database's.
-fn check_commits_after_loss(mut simulation: Simulation, session: SessionId) {
+pub fn check_commits_after_loss(mut simulation: Simulation, session: SessionId) {
     let sequence = simulation.write_durably(session, Write::Small);
     simulation.run_for(2 * IDLE_TIME);
     simulation.wait_until_complete();
@@ -260,10 +260,9 @@ fn the_incarnations_of_abandoned_disks_do_not_make_a_current_disk_look_old() {
     check_return_beside_restored_survivor(true);
 }
 
-/// Known issue: the previous release raised the marker by 1, and so raised no incarnation.
+/// The previous release raised the marker by 1, and so raised no incarnation.
 #[test]
-#[should_panic(expected = "WaitingForOperator")]
-fn abandoned_disks_do_not_make_a_current_disk_look_old_after_a_marker_without_a_clock() {
+pub fn abandoned_disks_do_not_make_a_current_disk_look_old_after_a_marker_without_a_clock() {
     check_return_beside_restored_survivor(false);
 }
 
@@ -296,16 +295,35 @@ fn a_damaged_survivor_that_restarts_during_an_acceptance_keeps_the_only_copy() {
     simulation.check_recovery();
 }
 
-/// Known issue: three members that lose their start markers with their disks look like founders.
+/// The survivor starts without its mount before, during or after the exchange that follows the command.
 #[test]
-#[should_panic(expected = "durable write lost")]
-fn an_old_disk_does_not_replace_the_history_of_members_that_lost_their_start_markers() {
-    let (mut simulation, _) = start_cluster_with(Profile::default(), 0);
-    simulation.crash_host(0);
-    let [disk, ..] = [A, B, C].map(|node| swap_disk(&mut simulation, node, None));
-    let session = commit_after_loss(&mut simulation, 2);
-    swap_disk(&mut simulation, A, Some(disk));
-    check_commits_after_loss(simulation, session);
+fn an_acceptance_for_two_disks_does_not_give_up_the_third() {
+    for delay_ms in (0..270).step_by(3).chain([1000, 6000]) {
+        let mut profile = Profile { database_count: 2, ..build_profile() };
+        // The copy of the second database starts after 32 s.
+        profile.storage.repair_bytes_per_s = 512.try_into().unwrap();
+        let (mut simulation, _) = start_cluster_with(profile, 0);
+        let session = simulation.open_database(0, 1);
+        simulation.write_durably(session, Write::Fill(4));
+        simulation.run_for(SETTLE_TIME);
+        [A, B].into_iter().for_each(|node| _ = swap_disk(&mut simulation, node, None));
+        wait_for_operator(&mut simulation, &[A, B]);
+        simulation.accept_loss();
+        simulation.run_for(Duration::from_millis(delay_ms));
+        simulation.stop_node(C, Termination::PowerLoss);
+        let disk = swap_disk(&mut simulation, C, None);
+        simulation.run_for(2 * IDLE_TIME);
+        wait_for_operator(&mut simulation, &[C]);
+        swap_disk(&mut simulation, C, Some(disk));
+        simulation.wait_until("every member is complete", |simulation| {
+            simulation.accept_loss();
+            (A..=C).all(|node| find_condition(simulation, node).is_none())
+        });
+        for database in 0..2 {
+            let session = simulation.open_database(2, database);
+            assert_eq!(simulation.get_session(session).flushed, 1, "after {delay_ms} ms");
+        }
+    }
 }
 
 /// Returns a cluster in which only the learner D has the returned commit, and A and B have lost it.

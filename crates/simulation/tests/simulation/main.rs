@@ -12,6 +12,7 @@ mod exports;
 mod fault_matrix;
 mod fencing;
 mod flushing;
+mod histories;
 mod idle_tails;
 mod losses;
 mod membership;

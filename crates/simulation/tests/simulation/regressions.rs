@@ -5,7 +5,9 @@ use std::time::Duration;
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_replication::client::{OpenError, OpenMode};
 use pagegate_simulation::Endpoint::{Host, Node};
-use pagegate_simulation::{Envelope, LinkMode, SessionState, Simulation, Termination, Write};
+use pagegate_simulation::{
+    Envelope, LinkMode, Profile, SessionState, Simulation, Termination, Write,
+};
 
 use crate::support::*;
 
@@ -124,11 +126,13 @@ fn a_late_announcement_of_a_lost_disk_does_not_exclude_its_successor() {
 }
 
 /// Wipes A and B. Then delivers to C a late announcement that exceeds A's new incarnation.
-fn deliver_announcement_after_two_disk_losses(simulation: &mut Simulation) {
-    let [to_b, _] = intercept_announcements(simulation);
+fn deliver_announcement_after_two_disk_losses() -> Simulation {
+    let profile = Profile { has_wall_clock: false, ..Profile::default() };
+    let (mut simulation, _) = start_cluster_with(profile, 0);
+    let [to_b, _] = intercept_announcements(&mut simulation);
     simulation.deliver_frames(to_b);
     simulation.run_for(SETTLE_TIME);
-    let [_, to_c] = intercept_announcements(simulation);
+    let [_, to_c] = intercept_announcements(&mut simulation);
     [A, B].into_iter().for_each(|node| simulation.replace_disk(node, None));
     simulation.end_faults();
     simulation.run_for(Duration::from_secs(1));
@@ -136,12 +140,12 @@ fn deliver_announcement_after_two_disk_losses(simulation: &mut Simulation) {
     simulation.wait_until_complete();
     simulation.deliver_frames(to_c);
     simulation.run_for(SETTLE_TIME);
+    simulation
 }
 
 #[test]
 pub fn a_member_exceeds_the_incarnation_of_a_late_announcement_after_two_disk_losses() {
-    let (mut simulation, _) = start_cluster();
-    deliver_announcement_after_two_disk_losses(&mut simulation);
+    let mut simulation = deliver_announcement_after_two_disk_losses();
     let get_incarnation_of_a = |simulation: &Simulation, node| {
         let (_, record) =
             simulation.get_replica(node).unwrap().iter_shard_records().next().unwrap();
@@ -160,8 +164,7 @@ pub fn a_member_exceeds_the_incarnation_of_a_late_announcement_after_two_disk_lo
 
 #[test]
 fn the_vote_of_a_stopped_member_does_not_block_the_quorum_of_the_other_two() {
-    let (mut simulation, _) = start_cluster();
-    deliver_announcement_after_two_disk_losses(&mut simulation);
+    let mut simulation = deliver_announcement_after_two_disk_losses();
     // C's votes carry the higher incarnation of A, and C stops before A has learned of it.
     simulation.set_link_mode(Node(C), Node(A), LinkMode::Drop);
     let session = simulation.open_database(1, 0);

@@ -274,9 +274,7 @@ fn a_loss_that_is_accepted_during_a_copy_changes_the_timeline() {
     simulation.check_recovery();
 }
 
-/// Known issue: the declaration skips a joining node, although the next map makes it a member.
 #[test]
-#[should_panic(expected = "the new member needs a second declaration")]
 fn a_declaration_covers_a_joining_node_whose_move_then_completes() {
     let (mut simulation, _) = start_cluster_before_joint_epoch();
     simulation.finish_epoch(D);

@@ -4,6 +4,7 @@ use std::time::UNIX_EPOCH;
 
 use pagegate_protocol::Role;
 use pagegate_protocol::admin::{AdminReply, AdminRequest, NodeStatus};
+use pagegate_replication::replica::build_acceptance_marker;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Server;
@@ -23,7 +24,8 @@ pub(super) fn handle_request(server: &Server, role: Role, request: AdminRequest)
         }
         AdminRequest::AcceptLoss => {
             let unix_time_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-            server.update_node(|node, _| node.accept_loss(unix_time_s.try_into().unwrap_or(0)))
+            let min_marker = build_acceptance_marker(unix_time_s, rand::random());
+            server.update_node(|node, _| node.accept_loss(min_marker))
         }
         AdminRequest::InjectFault(fault) => {
             if let Err(reason) = server.faults.inject(fault) {

@@ -31,6 +31,7 @@ use std::time::{Duration, Instant};
 use pagegate_controller::{Controller, ControllerOptions};
 use pagegate_protocol::NodeId;
 use pagegate_protocol::admin::NodeStatus;
+use pagegate_replication::replica::build_founding_marker;
 use pagegate_transport::{Link, NodeConfig};
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use tokio::sync::{mpsc, oneshot};
@@ -175,6 +176,7 @@ pub async fn run_node(
     let (mut node, commit_loop) = tokio::task::block_in_place(|| {
         recover_node(&directory, identity, map, options.clone(), rand::random())
     })?;
+    node.set_founding_marker(build_founding_marker(rand::random()));
     if node.get_map().version == 0 && !start_marker.is_first_start() {
         node.report_missing_data();
     }

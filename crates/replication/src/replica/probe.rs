@@ -1,0 +1,361 @@
+//! The first step of a start: whether this disk and those of the peers are of one history.
+//!
+//! The loss marker names a history, and its range tells how that began:
+//!
+//! | Marker | History |
+//! |---|---|
+//! | 0 | Founded by an earlier release, or not founded yet |
+//! | Below [`FOUNDING_MARKERS`] | Begun by a loss that an earlier release accepted |
+//! | In [`FOUNDING_MARKERS`] | Founded with this random marker |
+//! | Above [`FOUNDING_MARKERS`] | Begun by an accepted loss |
+//!
+//! Only an accepted loss replaces a history, with a higher marker; see [`loss`](super::loss). Any
+//! other pair of markers is a *conflict*, and the nodes that do not have the prevailing one are *foreign*.
+//!
+//! Invariants:
+//! 1. A process that finds a conflict stays in `Phase::Probing`. It announces nothing and sends no
+//!    ordinary summary, so the members that vote learn neither its marker nor its incarnations.
+//! 2. A foreign node erases its records only after the operator has accepted that.
+//! 3. The incarnations of a replaced history are no evidence of a rollback.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use pagegate_protocol::{
+    DatabaseId, ListPage, NodeId, Request, ShardConfig, ShardId, ShardSummary,
+};
+
+use super::loss::Summaries;
+use super::shard::{Phase, Shard};
+use super::{Replica, ReplicaOutput, ShardRecord};
+use crate::instrumentation::{Bug, count_branch, has_bug};
+
+const FOUNDING_MARKERS: Range<u32> = 1 << 24..1 << 30;
+
+/// The page of the `Announce` with which a start probes. It follows every log, and a node answers
+/// it in every phase. Unlike `Reply::Probed`, the answer has the marker, in every release.
+pub const PROBE_PAGE: ListPage = ListPage::After(DatabaseId::MAX);
+
+/// Returns the argument of [`Replica::set_founding_marker`] for a random `nonce`.
+pub fn build_founding_marker(nonce: u64) -> u32 {
+    FOUNDING_MARKERS.start + (nonce % FOUNDING_MARKERS.len() as u64) as u32
+}
+
+/// Returns the argument of [`Replica::accept_loss`]. A random `nonce` stands in for a clock that
+/// is before 2012.
+pub fn build_acceptance_marker(unix_time_s: u64, nonce: u64) -> u32 {
+    let floor = FOUNDING_MARKERS.end + (nonce % (1 << 28)) as u32;
+    i32::try_from(unix_time_s).map_or(floor, |time| floor.max(time as u32))
+}
+
+/// Returns the lowest incarnation under `loss_marker`.
+pub(super) fn get_min_incarnation(loss_marker: u32) -> u32 {
+    if FOUNDING_MARKERS.contains(&loss_marker) { 0 } else { loss_marker }
+}
+
+/// What each node of a shard has answered to a probe, the prober included.
+struct Answers<'a> {
+    config: &'a ShardConfig,
+    summaries: Summaries,
+}
+
+impl Answers<'_> {
+    fn get_slot(&self, node: NodeId) -> usize {
+        self.config.find_slot(node).expect("only the shard's nodes answer")
+    }
+
+    fn get_own_incarnation(&self, node: NodeId) -> u32 {
+        self.summaries[&node].incarnations.slots[self.get_slot(node)]
+    }
+
+    /// Returns whether `node` has a disk that belongs to no history yet.
+    fn is_blank(&self, node: NodeId) -> bool {
+        self.summaries[&node].loss_marker == 0 && self.get_own_incarnation(node) == 0
+    }
+
+    fn count(&self, is_counted: impl Fn(&ShardSummary) -> bool) -> usize {
+        self.summaries.values().filter(|summary| is_counted(summary)).count()
+    }
+
+    fn count_intact(&self, marker: u32) -> usize {
+        self.count(|it| it.loss_marker == marker && !it.has_lost_state)
+    }
+
+    fn count_voting(&self, marker: u32) -> usize {
+        self.count(|it| it.loss_marker == marker && !it.has_lost_state && it.is_recovered)
+    }
+
+    /// Returns whether a node knows a higher incarnation of `node` than its own disk does.
+    fn is_exceeded(&self, node: NodeId) -> bool {
+        let (slot, own) = (self.get_slot(node), self.get_own_incarnation(node));
+        self.count(|it| it.incarnations.slots[slot] > own) > 0
+    }
+
+    fn iter_markers(&self) -> impl Iterator<Item = (NodeId, u32)> + Clone {
+        let named = self.summaries.iter().filter(|(node, _)| !self.is_blank(**node));
+        named.map(|(node, summary)| (*node, summary.loss_marker))
+    }
+
+    /// Returns the marker of the nodes that vote, or else that of the most intact disks.
+    fn find_prevailing_marker(&self) -> Option<u32> {
+        self.iter_markers().map(|(_, marker)| marker).max_by_key(|marker| {
+            let disk_count = self.count(|summary| summary.loss_marker == *marker);
+            (self.count_voting(*marker), self.count_intact(*marker), disk_count, *marker)
+        })
+    }
+
+    /// Lists the foreign nodes, if there is a conflict.
+    fn list_foreign_nodes(&self) -> Vec<NodeId> {
+        let markers = self.iter_markers().map(|(_, marker)| marker);
+        // An acceptance needs two lost members, and ends only once every node has its marker. So if
+        // the others vote under a lower one, a clock was wrong or the shard was founded again.
+        let lost_count = self.count(|summary| summary.has_lost_state);
+        let has_conflict = markers.clone().any(|lower| {
+            markers.clone().filter(|higher| *higher > lower).any(|higher| {
+                FOUNDING_MARKERS.contains(&higher) || self.count_voting(lower) > lost_count
+            })
+        });
+        let prevailing = self.find_prevailing_marker();
+        let foreign = self.iter_markers().filter(|it| has_conflict && Some(it.1) != prevailing);
+        foreign.map(|(node, _)| node).collect()
+    }
+
+    /// Returns whether all nodes have one marker of an earlier release, and `node` alone knows no
+    /// process that another knows. Such markers repeat, so its disk is an old copy or of another history.
+    fn is_unrelated(&self, node: NodeId) -> bool {
+        let are_related = |left: &ShardSummary, right: &ShardSummary| {
+            left.nonces.iter().zip(right.nonces).any(|(left, right)| *left == right && right != 0)
+        };
+        let own = &self.summaries[&node];
+        let peers = self.summaries.iter().filter(|it| *it.0 != node).map(|(_, summary)| summary);
+        own.loss_marker < FOUNDING_MARKERS.start
+            && self.summaries.len() > 2
+            && self.summaries.keys().all(|node| self.get_own_incarnation(*node) > 0)
+            && peers.clone().all(|peer| {
+                peer.loss_marker == own.loss_marker
+                    && !peer.has_lost_state
+                    && !are_related(own, peer)
+                    && peers.clone().all(|other| are_related(peer, other))
+            })
+    }
+}
+
+impl Shard {
+    pub fn build_probe(&self, token: u64) -> Request {
+        let (shard, config_epoch) = (self.id, self.record.config.epoch);
+        Request::Announce { shard, config_epoch, token, incarnation: 0, page: Some(PROBE_PAGE) }
+    }
+
+    /// Returns the answer to a probe. Its `is_recovered` tells whether this node votes.
+    pub fn build_probe_answer(&self) -> ShardSummary {
+        let ShardRecord { incarnations, nonces, loss_marker, has_lost_state, .. } = self.record;
+        let is_recovered = self.get_vote().is_some();
+        ShardSummary {
+            incarnations,
+            nonces,
+            loss_marker,
+            has_lost_state,
+            is_recovered,
+            logs: vec![],
+        }
+    }
+
+    /// Returns whether this node and a peer with `loss_marker` are of different foundings.
+    pub fn has_other_founding(&self, loss_marker: u32) -> bool {
+        let own = self.record.loss_marker;
+        own != loss_marker
+            && FOUNDING_MARKERS.contains(&own.max(loss_marker))
+            && !has_bug(Bug::IgnoreForeignDisks)
+    }
+
+    /// Returns the record with no incarnation but this node's own.
+    fn build_record_without_peers(&self) -> ShardRecord {
+        let (mut record, slot) = (self.record, self.get_own_slot());
+        (record.incarnations.slots, record.nonces) = Default::default();
+        record.set_incarnation(slot, self.get_own_incarnation(), self.record.nonces[slot]);
+        record
+    }
+
+    /// Picks the new incarnation from `answers` without a conflict, and stores `loss_marker`.
+    fn take_incarnation(
+        &mut self,
+        answers: &Answers<'_>,
+        loss_marker: u32,
+        token: u64,
+        output: &mut impl ReplicaOutput,
+    ) {
+        let (mut record, own_slot) =
+            (ShardRecord { loss_marker, ..self.record }, self.get_own_slot());
+        let own = self.get_own_incarnation();
+        let intact = answers.summaries.iter().filter(|(_, summary)| !summary.has_lost_state);
+        let is_replaced = intact.clone().any(|(node, summary)| {
+            summary.loss_marker > self.record.loss_marker
+                && record.incarnations.slots[answers.get_slot(*node)]
+                    > answers.get_own_incarnation(*node)
+        });
+        if is_replaced {
+            // These numbers would make the current disks look old.
+            count_branch("restart: incarnations of a replaced history dropped");
+            record = ShardRecord { loss_marker, ..self.build_record_without_peers() };
+            record.has_lost_state = true;
+        }
+        let min_marker = intact.map(|(_, summary)| summary.loss_marker).max().unwrap_or(0);
+        let mut known = 0;
+        for (node, peer) in answers.summaries.iter().filter(|(node, _)| **node != self.get_node()) {
+            // Its equal numbers would erase the nonces by which that peer finds itself unrelated.
+            let mut numbers = peer.incarnations.slots.iter().zip(self.record.incarnations.slots);
+            let is_ignored = answers.is_unrelated(*node) && numbers.all(|(peer, own)| *peer <= own);
+            known = known.max(peer.incarnations.slots[own_slot]);
+            if peer.loss_marker >= min_marker && !is_ignored {
+                record.merge_incarnations(own_slot, peer.incarnations, peer.nonces);
+                // An incarnation is fsynced here before a peer learns it.
+                record.has_lost_state |= peer.incarnations.slots[own_slot] > own;
+            }
+        }
+        // A number that no peer has learned is used again rather than exceeded. No announcement in
+        // flight can then be above the number that this member picks after losing its disk.
+        let number =
+            if has_bug(Bug::ReuseIncarnation) { known.max(1) } else { known.saturating_add(1) };
+        self.lost_members.clear();
+        self.write_record(record, output);
+        if record.has_lost_state && !self.is_joining() && !has_bug(Bug::AnnounceDuringDoubleLoss) {
+            self.phase = Phase::CheckingLoss(own.max(number));
+            return self.poll_peers(token, |_| true, output);
+        }
+        self.announce_incarnation(own.max(number), token, output);
+    }
+}
+
+impl Replica {
+    /// Sets the marker of the shards that this process founds. Without one they have marker 0, as
+    /// those of an earlier release do.
+    pub fn set_founding_marker(&mut self, marker: u32) {
+        self.founding_marker = Some(marker);
+    }
+
+    pub(super) fn handle_probe_answer(
+        &mut self,
+        node: NodeId,
+        id: ShardId,
+        summary: ShardSummary,
+        output: &mut impl ReplicaOutput,
+    ) {
+        let Some(shard) = self.shards.get_mut(&id) else { return };
+        let (record, own) = (shard.record, shard.get_own_incarnation());
+        let known = summary.incarnations.slots[shard.get_own_slot()];
+        let Phase::Probing(answers) = &mut shard.phase else {
+            // The peer has started on another disk since this node's probe.
+            if shard.get_vote().is_none() && shard.has_other_founding(summary.loss_marker) {
+                shard.return_to_probe(record, self.start_token, output);
+            }
+            return;
+        };
+        // If the answer is outdated, the announcement is refused and the restart repeats.
+        let is_same_history = summary.loss_marker == record.loss_marker || own == 0;
+        answers.entry(node).or_insert(summary);
+        if known > own && is_same_history && !record.has_lost_state {
+            count_branch("restart: rollback detected");
+            shard.write_record(ShardRecord { has_lost_state: true, ..record }, output);
+        }
+        self.finish_probe(id, output);
+    }
+
+    /// Leaves `Phase::Probing` once enough peers have answered, unless there is a conflict.
+    pub(super) fn finish_probe(&mut self, id: ShardId, output: &mut impl ReplicaOutput) {
+        let (shard, own_id, has_records) = (&self.shards[&id], self.node, self.has_records(id));
+        let Phase::Probing(peers) = &shard.phase else { return };
+        if !shard.has_enough_peers() {
+            return;
+        }
+        let (config, mut summaries) = (shard.record.config, peers.clone());
+        summaries.insert(own_id, shard.build_probe_answer());
+        let answers = Answers { config: &config, summaries };
+        let mut foreign_nodes = answers.list_foreign_nodes();
+        let mut may_erase = !has_records;
+        if answers.is_unrelated(own_id) {
+            let (slot, own) = (shard.get_own_slot(), shard.get_own_incarnation());
+            let known = peers.values().map(|it| it.incarnations.slots[slot]).max();
+            let has_intact_peers = !peers.keys().any(|it| answers.is_exceeded(*it));
+            let has_voting_peers = peers.values().all(|it| it.is_recovered);
+            if has_intact_peers && known > Some(own) {
+                // Beside two intact members, an old copy is no better than an empty disk.
+                (foreign_nodes, may_erase) = (vec![own_id], true);
+            } else if shard.record.nonces[slot] != 0
+                // An intact disk is unrelated only after a start that no peer has learned of.
+                && (has_voting_peers || has_intact_peers && known != Some(own - 1))
+            {
+                foreign_nodes = vec![own_id];
+            }
+        }
+        if !foreign_nodes.is_empty() && !has_bug(Bug::IgnoreForeignDisks) {
+            let marker = answers.find_prevailing_marker().expect("a foreign node has a marker");
+            if foreign_nodes.contains(&own_id) && !has_records && marker < FOUNDING_MARKERS.end {
+                // A fault during the founding has led to two markers, or this disk is an unused one
+                // that has taken the place of another.
+                let mut record = shard.build_record_without_peers();
+                let slot = shard.get_own_slot();
+                record.loss_marker = marker;
+                record.has_lost_state |= answers.summaries.values().any(|peer| {
+                    peer.is_recovered && ![0, record.nonces[slot]].contains(&peer.nonces[slot])
+                });
+                let shard = self.shards.get_mut(&id).expect("found above");
+                return shard.return_to_probe(record, self.start_token, output);
+            }
+            return self.handle_conflict(id, foreign_nodes, may_erase, output);
+        }
+
+        let mut loss_marker = shard.record.loss_marker;
+        if answers.is_blank(own_id) {
+            let mut markers = answers.summaries.values().map(|summary| summary.loss_marker);
+            let is_founding = answers.summaries.len() == config.members.len()
+                && answers.count_intact(0) >= 2
+                && answers.summaries.keys().all(|node| answers.is_blank(*node));
+            if let Some(marker) = markers.find(|marker| FOUNDING_MARKERS.contains(marker)) {
+                loss_marker = marker;
+                if shard.is_learner() {
+                    self.discard_logs(id, output);
+                }
+            } else if let Some(marker) = self.founding_marker.filter(|_| is_founding) {
+                // One member names the history, and the others ask it again.
+                if own_id != config.members[0] {
+                    let shard = self.shards.get_mut(&id).expect("found above");
+                    let mut summaries = answers.summaries;
+                    summaries.remove(&own_id);
+                    if summaries.remove(&config.members[0]).is_none() {
+                        // This learner replaces that member.
+                        summaries.clear();
+                    }
+                    return shard.phase = Phase::Probing(summaries);
+                }
+                loss_marker = marker;
+            }
+        }
+        let shard = self.shards.get_mut(&id).expect("found above");
+        shard.take_incarnation(&answers, loss_marker, self.start_token, output);
+    }
+
+    /// Probes again, or continues as with an empty disk if this node is foreign and `may_erase` its
+    /// logs or has the operator's permission.
+    fn handle_conflict(
+        &mut self,
+        id: ShardId,
+        foreign_nodes: Vec<NodeId>,
+        may_erase: bool,
+        output: &mut impl ReplicaOutput,
+    ) {
+        let shard = self.shards.get_mut(&id).expect("the caller found the shard");
+        let is_accepted = shard.loss.covers_nodes(&foreign_nodes);
+        if foreign_nodes.contains(&self.node) && (may_erase || is_accepted) {
+            count_branch("restart: foreign disk erased");
+            let record =
+                ShardRecord { has_lost_state: true, ..ShardRecord::new(shard.record.config) };
+            let loss = shard.loss.keep_acceptance();
+            shard.return_to_probe(record, self.start_token, output);
+            shard.loss = loss;
+            return self.discard_logs(id, output);
+        }
+        count_branch("restart: foreign disk found");
+        shard.lost_members = if is_accepted { Vec::new() } else { foreign_nodes };
+        shard.phase = Phase::Probing(BTreeMap::new());
+    }
+}

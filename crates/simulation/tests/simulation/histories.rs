@@ -1,0 +1,209 @@
+//! Disks of a history that no loss marker orders before the current one: those of another founding,
+//! of a loss that was accepted with a wrong clock, and of the previous release.
+
+use std::panic::catch_unwind;
+
+use pagegate_protocol::NodeId;
+use pagegate_protocol::admin::ShardCondition;
+use pagegate_replication::client::OpenMode;
+use pagegate_simulation::{Profile, SimulatedDisk, Simulation, Termination, Write};
+use rayon::prelude::*;
+
+use crate::losses::*;
+use crate::support::*;
+
+fn restart_nodes(simulation: &mut Simulation, nodes: &[usize]) {
+    for &node in nodes {
+        simulation.stop_node(node, Termination::Crash);
+        simulation.start_node(node);
+        simulation.wait_until_complete();
+    }
+}
+
+/// Replaces all three disks with empty ones, on which nodes without start markers found the shard
+/// again. Returns the old disks.
+fn found_again(simulation: &mut Simulation) -> [SimulatedDisk; 3] {
+    [A, B, C].into_iter().for_each(|node| simulation.stop_node(node, Termination::Crash));
+    simulation.abandon_history();
+    let disks = [A, B, C].map(|node| swap_disk(simulation, node, None));
+    simulation.wait_until_complete();
+    disks
+}
+
+/// Checks that `node` waits for the operator with the logs of [`commit_without_c`].
+fn check_refusal(simulation: &mut Simulation, node: usize) {
+    simulation.run_for(2 * IDLE_TIME);
+    let expected = ShardCondition::WaitingForOperator(vec![NodeId(node as u32)]);
+    let condition = find_condition(simulation, node);
+    assert!(condition == Some(expected), "a foreign disk has the condition {condition:?}");
+    assert_eq!(simulation.get_log(node, 0).unwrap().get_head().generation.epoch, ABANDONED_EPOCH);
+}
+
+/// The seeds give each founding the higher marker in turn.
+#[test]
+pub fn a_disk_of_another_founding_waits_for_the_operator() {
+    for seed in 0..6 {
+        let (mut simulation, _) = start_cluster_with(Profile::default(), seed);
+        restart_nodes(&mut simulation, &[A, B, C].repeat(seed as usize % 3));
+        commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
+        let [disk, ..] = found_again(&mut simulation);
+        restart_nodes(&mut simulation, &[A, B, C]);
+        let session = commit_after_loss(&mut simulation, 2);
+        swap_disk(&mut simulation, A, Some(disk));
+        check_refusal(&mut simulation, A);
+        let sequence = simulation.write_durably(session, Write::Small);
+        simulation.accept_loss();
+        simulation.wait_until_complete();
+        assert_eq!(recover_sequence(&mut simulation, 2), sequence);
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn the_disks_of_the_first_founding_return_in_turn_with_every_commit() {
+    for commit_count in [0, 2] {
+        let (mut simulation, _) = start_cluster_with(Profile::default(), 0);
+        let sequence = commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
+        let disks = found_again(&mut simulation);
+        if commit_count > 0 {
+            commit_after_loss(&mut simulation, commit_count);
+        }
+        for (node, disk) in disks.into_iter().enumerate() {
+            swap_disk(&mut simulation, node, Some(disk));
+            simulation.abandon_history();
+            simulation.run_for(2 * IDLE_TIME);
+        }
+        assert_eq!(recover_sequence(&mut simulation, 2), sequence);
+        simulation.check_recovery();
+    }
+}
+
+/// D has replaced C, and starts after the three initial nodes have founded the shard again.
+#[test]
+fn a_second_founding_stops_at_the_map_of_the_first() {
+    let (mut simulation, _) = start_cluster_with_spares();
+    simulation.replace_member(SHARD, C, D);
+    simulation.wait_until_complete();
+    simulation.abandon_history();
+    (A..=D).for_each(|node| simulation.stop_node(node, Termination::Crash));
+    let disks = [A, B].map(|node| simulation.get_disk(node).copy_synced_state());
+    for node in [A, B, C] {
+        simulation.replace_disk(node, None);
+        simulation.start_node(node);
+    }
+    simulation.run_for(IDLE_TIME);
+    assert_eq!(find_condition(&simulation, A), None);
+    simulation.start_node(D);
+    simulation.publish_map(&[A, B, C]);
+    wait_for_operator(&mut simulation, &[A, B]);
+    for (node, disk) in disks.into_iter().enumerate() {
+        swap_disk(&mut simulation, node, Some(disk));
+    }
+    assert_eq!(recover_sequence(&mut simulation, 2), 1);
+    simulation.check_recovery();
+}
+
+#[test]
+fn a_clock_that_is_set_back_between_two_losses_does_not_let_an_old_disk_prevail() {
+    let (mut simulation, _) = start_cluster_with(build_profile(), 0);
+    abandon_disks(&mut simulation, &[B, C]);
+    commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
+    simulation.start_unix_time -= 100_000_000;
+    let disk = abandon_disks(&mut simulation, &[A, B, C]).remove(A);
+    let session = commit_after_loss(&mut simulation, 2);
+    let current_disk = swap_disk(&mut simulation, A, Some(disk));
+    check_refusal(&mut simulation, A);
+    swap_disk(&mut simulation, A, Some(current_disk));
+    check_commits_after_loss(simulation, session);
+}
+
+/// Mounts a disk of the first of two foundings of the previous release, which both have marker 0. Its
+/// history had `restart_count` restarts of each node, and the current one had one.
+fn check_disk_without_marker(restart_count: usize, restarts_peers: bool) {
+    let profile = Profile { has_wall_clock: false, ..Profile::default() };
+    let (mut simulation, _) = start_cluster_with(profile, 0);
+    restart_nodes(&mut simulation, &[A, B, C].repeat(restart_count));
+    commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
+    let [disk, ..] = found_again(&mut simulation);
+    restart_nodes(&mut simulation, &[A, B, C]);
+    let session = commit_after_loss(&mut simulation, 2);
+    let sequence = simulation.get_session(session).flushed;
+    for node in [B, C].into_iter().filter(|_| restarts_peers) {
+        simulation.stop_node(node, Termination::Crash);
+    }
+    swap_disk(&mut simulation, A, Some(disk));
+    simulation.end_faults();
+    if restart_count > 0 {
+        check_refusal(&mut simulation, A);
+        simulation.accept_loss();
+    }
+    simulation.wait_until_complete();
+    assert_eq!(recover_sequence(&mut simulation, 2), sequence);
+    simulation.check_recovery();
+}
+
+#[test]
+fn an_old_disk_is_not_mixed_with_a_second_founding_of_the_previous_release() {
+    (0..3).for_each(|restart_count| check_disk_without_marker(restart_count, false));
+    (0..2).for_each(|restart_count| check_disk_without_marker(restart_count, true));
+}
+
+/// Known issue: the disks look like those of one history, of which two were restored from a copy.
+#[test]
+#[should_panic(expected = "a foreign disk has the condition")]
+fn an_old_disk_of_the_previous_release_is_told_from_a_rollback_of_both_peers() {
+    check_disk_without_marker(2, true);
+}
+
+/// Known issue: without a disk or a start marker, nothing differs from the first start.
+#[test]
+#[should_panic(expected = "durable write lost")]
+fn members_without_disks_and_start_markers_serve_no_empty_shard() {
+    let (mut simulation, _) = start_cluster();
+    [A, B, C].into_iter().for_each(|node| _ = swap_disk(&mut simulation, node, None));
+    simulation.start_open(1, 0, OpenMode::ExistingOrCreate);
+    simulation.run_for(IDLE_TIME);
+}
+
+/// Founds the shard again and again, and mounts one disk of an earlier founding while nodes restart.
+fn run_random_foundings(seed: u64) {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let (mut simulation, _) = start_cluster_with(Profile::default(), seed);
+    let mut old_disks = Vec::new();
+    for _ in 0..3 {
+        old_disks.push(found_again(&mut simulation));
+        let epoch = Some(random.u64(..3));
+        let session = simulation.start_open_with(1, 0, OpenMode::ExistingOrCreate, epoch, 0);
+        simulation.wait_for_session(session);
+        (0..random.u32(1..6)).for_each(|_| _ = simulation.write_durably(session, Write::Small));
+        let sequence = simulation.get_session(session).flushed;
+        simulation.run_for(IDLE_TIME / random.u32(1..100));
+        let node = random.usize(..3);
+        let disk = old_disks[random.usize(..old_disks.len())][node].copy_synced_state();
+        swap_disk(&mut simulation, node, Some(disk));
+        for _ in 0..random.u32(..6) {
+            simulation.run_for(IDLE_TIME / (1 << random.u32(..12)));
+            if random.bool() {
+                simulation.accept_loss();
+            }
+            let node = random.usize(..3);
+            simulation.stop_node(node, Termination::PowerLoss);
+            simulation.start_node(node);
+        }
+        simulation.wait_until("every member is complete", |simulation| {
+            simulation.accept_loss();
+            (A..=C).all(|node| find_condition(simulation, node).is_none())
+        });
+        simulation.wait_until_complete();
+        assert_eq!(recover_sequence(&mut simulation, 2), sequence);
+    }
+    simulation.check_recovery();
+}
+
+#[test]
+fn random_disks_of_earlier_foundings_lose_no_commit() {
+    let seed_count = std::env::var("LOSS_SEED_COUNT").map_or(100, |text| text.parse().unwrap());
+    let has_failed = |seed: &u64| catch_unwind(|| run_random_foundings(*seed)).is_err();
+    let failed_seeds: Vec<_> = (0..seed_count).into_par_iter().filter(has_failed).collect();
+    assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
+}

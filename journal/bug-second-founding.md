@@ -1,0 +1,48 @@
+# A disk of another founding was mixed with the current history
+
+**Found by** the model testers of the `operator1` report (find 3) and the `core2` report (find 4). The previous release's markers and the wrong
+clock were leads from [the first fix](bug-two-histories.md).
+
+**How it showed.** Nodes that had lost their start markers with their disks founded the cluster again. When one old disk returned, reads gave rows
+of both histories. When an added node returned, the founders adopted its map and served its shards as empty. After an `accept-loss` of the previous
+release, abandoned disks with higher incarnations made the current disk look old.
+
+**Cause.** Both foundings had marker 0. A start also believed its peers' incarnations before it knew their markers, because `Probed` has none.
+
+**Fix** (`replica/probe.rs`).
+- The first member draws a random marker when it founds a shard, from a range below that of accepted losses.
+- A start probes with an `Announce` that lists no log, whose answer has the marker. The previous release answers it too, so no format changed.
+- Different founding markers are a conflict. So is a marker above that under which the other members vote while no acceptance can be pending, which
+  covers a clock that was set back. The process stays in its probe, so running members learn nothing from it. It erases its logs only at `accept-loss`.
+- Incarnations under a lower marker than an intact member's are no evidence, and an abandoned disk drops those that it knows.
+- Markers of earlier releases repeat. There, a disk that knows no process in common with two intact peers is erased if they know a higher incarnation of
+  it, as an old copy may be, and otherwise waits for the operator.
+- A member whose map lacks a completed replacement has lost state in all its shards. That stops a second founding at the first contact with a later map.
+
+**What cannot be fixed.** Until a node with an earlier disk starts, the founders have the files, the directories and the peers of a first start, so any
+rule that lets a cluster start lets them start. A permit that the first start consumes returns with the next deployment of the files.
+
+Two histories that the previous release formed can have the same marker, and it stored no identity. If the old disk knows higher incarnations and all
+three start together, the disks equal those of one history with two members restored from a copy. The shard then names the two current members as lost,
+and an `accept-loss` mixes them. If it has had exactly one start more, and knows no later one of its peers, it looks like an intact disk after a crash.
+
+A marker of an accepted loss replaces the founding marker. So two such disks of the first founding, mounted together, make the third member of a second
+founding discard its logs when it restarts.
+
+**Rejected.** Stopping the running members at a foreign disk makes one stale mount an outage after a deliberate start-over. A founding time as the marker
+makes the second founding erase the first one's disks.
+
+**Wrong guesses,** both found by the simulator. A founder that lost its disk within the founding drew a second marker, and the loser of that conflict
+reported lost state in 17 of 1,000 seeds; a node without records now takes the prevailing marker. A lost member raised its incarnation to the founding
+marker, which hid the deliberate bug `ReuseIncarnation`.
+
+**Cost.** A founding takes one more round trip. A promise and a start record have up to 4 more bytes. A member that restarts beside a foreign disk waits
+for the operator. A learner discards the logs that it kept from an earlier membership. In a cluster of an earlier release, a restored copy may be copied again in full.
+
+**Tests.** `crates/simulation/tests/simulation/histories.rs`, with the deliberate bug `IgnoreForeignDisks`, and
+`abandoned_disks_do_not_make_a_current_disk_look_old_after_a_marker_without_a_clock`, which was an expected failure. On real processes:
+`a_disk_of_an_earlier_founding_waits_for_the_operator`. Both scripts pass. The expected failures are `members_without_disks_and_start_markers_serve_no_empty_shard` and
+`an_old_disk_of_the_previous_release_is_told_from_a_rollback_of_both_peers`. The model check covers the new probe, but has no founding marker.
+
+**The checkers.** A reviewer found two of them weaker than before the first fix. The audit now excuses lost state only on a learner that had records when
+it joined. The oracle no longer reads markers: after an accepted loss it ignores only an injected disk or retired logs, and only until the node votes.
