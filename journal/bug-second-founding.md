@@ -13,7 +13,7 @@ release, abandoned disks with higher incarnations made the current disk look old
 - The first member draws a random marker when it founds a shard, from a range below that of accepted losses.
 - A start probes with an `Announce` that lists no log, whose answer has the marker. The previous release answers it too, so no format changed.
 - Different founding markers are a conflict. So is a marker above that under which the other members vote while no acceptance can be pending, which
-  covers a clock that was set back. The process stays in its probe, so running members learn nothing from it. It erases its logs only at `accept-loss`.
+  covers a clock that was set back. The process stays in its probe, so running members learn nothing from it. It takes no record or copy, and erases its logs only at `accept-loss`.
 - Incarnations under a lower marker than an intact member's are no evidence, and an abandoned disk drops those that it knows.
 - Markers of earlier releases repeat. There, a disk that knows no process in common with two intact peers is erased if they know a higher incarnation of
   it, as an old copy may be, and otherwise waits for the operator.
@@ -24,7 +24,7 @@ rule that lets a cluster start lets them start. A permit that the first start co
 
 Two histories that the previous release formed can have the same marker, and it stored no identity. If the old disk knows higher incarnations and all
 three start together, the disks equal those of one history with two members restored from a copy. The shard then names the two current members as lost,
-and an `accept-loss` mixes them. If it has had exactly one start more, and knows no later one of its peers, it looks like an intact disk after a crash.
+and an `accept-loss` mixes them. If it has had exactly one start more, and both peers have had more than it knows, it looks like an intact disk after a crash.
 
 A marker of an accepted loss replaces the founding marker. So two such disks of the first founding, mounted together, make the third member of a second
 founding discard its logs when it restarts.
@@ -36,7 +36,7 @@ makes the second founding erase the first one's disks.
 reported lost state in 17 of 1,000 seeds; a node without records now takes the prevailing marker. A lost member raised its incarnation to the founding
 marker, which hid the deliberate bug `ReuseIncarnation`.
 
-**Cost.** A founding takes one more round trip. A promise and a start record have up to 4 more bytes. A member that restarts beside a foreign disk waits
+**Cost.** A founding takes one more round trip, and needs the first member even after `declare-intact`. A starting node ignores commits until both peers have answered its probe. A promise and a start record have up to 4 more bytes. A member that restarts beside a foreign disk waits
 for the operator. A learner discards the logs that it kept from an earlier membership. In a cluster of an earlier release, a restored copy may be copied again in full.
 
 **Tests.** `crates/simulation/tests/simulation/histories.rs`, with the deliberate bug `IgnoreForeignDisks`, and
@@ -44,5 +44,5 @@ for the operator. A learner discards the logs that it kept from an earlier membe
 `a_disk_of_an_earlier_founding_waits_for_the_operator`. Both scripts pass. The expected failures are `members_without_disks_and_start_markers_serve_no_empty_shard` and
 `an_old_disk_of_the_previous_release_is_told_from_a_rollback_of_both_peers`. The model check covers the new probe, but has no founding marker.
 
-**The checkers.** A reviewer found two of them weaker than before the first fix. The audit now excuses lost state only on a learner that had records when
-it joined. The oracle no longer reads markers: after an accepted loss it ignores only an injected disk or retired logs, and only until the node votes.
+**The checkers.** A reviewer found two of them weaker than before the first fix. A learner now discards its retired logs when it joins, so the audit excuses
+nothing on a learner. The oracle no longer reads markers: after an accepted loss it ignores only an injected disk or retired logs, and only until the node votes.

@@ -9,9 +9,9 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use pagegate_controller::message::{ControllerStatus, OperatorRequest};
 use pagegate_controller::{CallError, call_controller};
-use pagegate_protocol::admin::{AdminReply, AdminRequest, Fault, NodeStatus};
+use pagegate_protocol::admin::{AdminReply, AdminRequest, Fault, NodeStatus, ShardCondition};
 use pagegate_protocol::{
-    ClusterMap, DatabaseId, NodeId, NodeInfo, PullRequest, Reply, Request, Role,
+    ClusterMap, DatabaseId, NodeId, NodeInfo, PullRequest, Reply, Request, Role, ShardId,
 };
 use pagegate_transport::{ClusterConfig, Connector, RpcClient, fetch_status};
 
@@ -21,6 +21,10 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 /// Covers the summaries of a restart, and the abort of the moves that need a lost node.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node of the previous release reports an accepted loss until its next exchange of summaries.
+const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a recovery may complete no copy of a database.
+const COPY_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Sends operator requests. Each call opens its own connections, to all of its nodes at once.
 #[derive(Clone)]
@@ -146,29 +150,51 @@ impl AdminClient {
         Ok(replica_count)
     }
 
-    /// Waits until each shard has two complete replicas after a recovery command, however long their
-    /// copies take. Fails at once if a shard needs an operator's acceptance of a loss.
+    /// Waits until each shard has two complete replicas after a recovery command, for as long as their
+    /// copies make progress. Fails early if a shard needs an operator's acceptance of a loss.
     pub async fn wait_until_available(&self) -> Result<()> {
-        let mut deadline = Instant::now() + RECOVERY_TIMEOUT;
+        let [mut unblocked_time, mut accepted_time, mut progress_time] = [Instant::now(); 3];
         let mut pending_shards: Vec<_> = self.get_map().iter_shards().collect();
+        let mut last_conditions = Vec::new();
         crate::membership::wait_for_status(self, |status| {
-            let count = status.unavailable_shards;
-            if count == 0 {
-                deadline = Instant::now() + RECOVERY_TIMEOUT;
-            }
-            ensure!(
-                Instant::now() < deadline && !status.has_unaccepted_loss(),
-                "{count} shards are still unavailable; see `pagegate status`"
-            );
             // Under load some replica always lags, so the shards need not be complete at one time.
             pending_shards.retain(|shard| status.count_complete_replicas(*shard) < 2);
+            let statuses = status.nodes.iter().flat_map(|node| &node.status);
+            let conditions = statuses.flat_map(|status| &status.incomplete_shards);
+            let is_copying = |shard: &ShardId| {
+                let mut own = conditions.clone().filter(|(id, _)| id == shard);
+                status.damaged_shard_ids.contains(shard)
+                    && !own
+                        .any(|(_, condition)| matches!(condition, ShardCondition::NoIntactCopy(_)))
+            };
+            if status.unavailable_shard_ids.iter().all(is_copying) {
+                unblocked_time = Instant::now();
+            }
+            if !status.has_unaccepted_loss() {
+                accepted_time = Instant::now();
+            }
+            let conditions: Vec<_> = conditions.cloned().collect();
+            if conditions != last_conditions {
+                (last_conditions, progress_time) = (conditions, Instant::now());
+            }
+            let count = status.unavailable_shards;
+            ensure!(
+                unblocked_time.elapsed() < RECOVERY_TIMEOUT
+                    && accepted_time.elapsed() < ACCEPTANCE_TIMEOUT,
+                "{count} shards are still unavailable; see `pagegate status`"
+            );
+            ensure!(
+                progress_time.elapsed() < COPY_TIMEOUT,
+                "{} shards have completed no copy for {COPY_TIMEOUT:?}; see `pagegate status`",
+                pending_shards.len()
+            );
             Ok(count == 0 && pending_shards.is_empty())
         })
         .await
     }
 
     /// Returns whether the database `id` can be used. Its shard is also reported as unavailable if
-    /// only other databases have no intact copy.
+    /// only other databases have no intact copy, or are being copied.
     pub async fn is_database_available(&self, status: &ClusterStatus, id: DatabaseId) -> bool {
         let shard = self.get_map().get_shard(id);
         if !status.unavailable_shard_ids.contains(&shard) {
@@ -179,6 +205,13 @@ impl AdminClient {
         let start_copy = async |node: NodeId| {
             let mut client =
                 RpcClient::connect(&self.status_connector, &self.get_node(node)?).await?;
+            // A member refuses the query until it has copied the database.
+            let config_epoch = self.get_map().get_config(shard).epoch;
+            client.send(&Request::Query { database: id, config_epoch, token: 1 }).await?;
+            ensure!(
+                matches!(client.receive().await?, Reply::State { .. }),
+                "node {node} does not vote"
+            );
             let request = Request::Pull { database: id, token: 1, request: PullRequest::default() };
             client.send(&request).await?;
             anyhow::Ok(client.receive().await?)

@@ -9,7 +9,7 @@ use pagegate_protocol::{DatabaseName, Generation, PAGE_SIZE, Request, patch};
 use pagegate_replication::client::{
     OpenMode, OpenRequest, Opened, StopReason, compute_commit_charge,
 };
-use pagegate_replication::export::ReplicaState;
+use pagegate_replication::export::{ReplicaState, get_abandonment_delay};
 
 use crate::cache::LocalPages;
 use crate::download::query_existing_state;
@@ -23,8 +23,8 @@ use crate::ticket::Ticket;
 /// The longest wait of an import for a member that is connected but does not answer.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// How long an import waits for a rival's open whose promise it has seen.
-const RIVAL_OPEN_TIMEOUT: Duration = Duration::from_secs(1);
+/// The interval of an import's queries while a rival's open, whose promise it has seen, may complete.
+const RIVAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 struct EncodedFile {
     file_size: u64,
@@ -78,9 +78,10 @@ async fn open_absent_database(
     name: &DatabaseName,
     mut promised: Generation,
 ) -> Result<(Writer, Box<Opened>), Error> {
-    let deadline = Instant::now() + store.config.open_timeout;
-    let mut has_waited = false;
+    let mut deadline = Instant::now() + store.config.open_timeout;
+    let mut rival: Option<(Generation, Instant)> = None;
     loop {
+        let query_time = Instant::now();
         let existence = query_existence(store, flusher, name).await?;
         promised = promised.max(existence.promised);
         // The latest log may end in the last record of an import that is later lost.
@@ -92,15 +93,28 @@ async fn open_absent_database(
             }
         }
         // That open may be in flight, and would complete before this one's promises.
-        if promised > existence.generation && !std::mem::replace(&mut has_waited, true) {
-            let _ =
-                store.runtime.apply_timeout(RIVAL_OPEN_TIMEOUT, std::future::pending::<()>()).await;
-            continue;
+        if promised > existence.generation {
+            if rival.is_none() {
+                deadline += get_abandonment_delay(promised);
+            }
+            if rival.take_if(|(generation, _)| *generation < promised).is_some()
+                && query_time >= deadline
+            {
+                return Err(Error::Unavailable(format!(
+                    "the rival open {promised} is in progress"
+                )));
+            }
+            let expiry = Instant::now() + get_abandonment_delay(promised);
+            if query_time < rival.get_or_insert((promised, expiry)).1 {
+                let wait = std::future::pending::<()>();
+                let _ = store.runtime.apply_timeout(RIVAL_POLL_INTERVAL, wait).await;
+                continue;
+            }
         }
         let request = OpenRequest {
             epoch: Some(promised.epoch),
-            // The counter in between belongs to `OpenMode::Recover`.
-            counter_hint: promised.counter.saturating_add(2),
+            // The rival's next attempt skips this counter, and so outranks the import.
+            counter_hint: promised.counter.saturating_add(1),
             ..build_open_request(name.clone(), OpenMode::Import)
         };
         match flusher.open(request, store.create_account()).await {

@@ -184,7 +184,7 @@ pub struct NodeStatus {
     /// The shards of which this node does not hold a complete, voting replica.
     pub incomplete_shards: Vec<(ShardId, ShardCondition)>,
     /// The shards that this node is joining and has durably copied, each with the epoch that the
-    /// controller may now end.
+    /// controller may now end. An entry with [`Self::RECOVERING_EPOCH`] is of a recovering shard instead.
     pub copied_shards: Vec<(ShardId, u32)>,
     /// The number of shards that this node has left, and whose logs it has not yet deleted.
     pub retired_shard_count: u32,
@@ -223,6 +223,14 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    /// No configuration has this epoch, so a release that does not know such entries ignores them.
+    pub const RECOVERING_EPOCH: u32 = 0;
+
+    /// Returns whether the node votes on some databases of `shard` only once it has copied them.
+    pub fn is_recovering(&self, shard: ShardId) -> bool {
+        self.copied_shards.contains(&(shard, Self::RECOVERING_EPOCH))
+    }
+
     /// Returns whether a WAL write has lasted so long that no commit can wait for it.
     pub fn is_disk_stalled(&self) -> bool {
         self.wal_wait >= Duration::from_secs(1)

@@ -20,7 +20,7 @@ pub struct ClusterHealth {
     pub under_replicated_shard_count: usize,
     /// The shards in which no quorum of members acknowledges commits and has every database.
     pub unavailable_shards: Vec<ShardId>,
-    /// Those of them that have a quorum for every database with an intact copy.
+    /// Those of them that have a quorum for every database that no member lacks or is still copying.
     pub damaged_shards: Vec<ShardId>,
     /// Why stopping one node could stop a shard. `None` means that any one node may restart.
     pub not_ready_reason: Option<String>,
@@ -59,8 +59,11 @@ impl ClusterHealth {
                     && find_condition(status, shard).is_none_or(ShardCondition::is_voting)
             };
             let is_intact = |node: &&NodeId| {
-                let condition = get_status(**node).ok().and_then(|it| find_condition(it, shard));
-                is_voting(node) && !matches!(condition, Some(ShardCondition::NoIntactCopy(_)))
+                let Ok(status) = get_status(**node) else { return false };
+                let condition = find_condition(status, shard);
+                is_voting(node)
+                    && !status.is_recovering(shard)
+                    && !matches!(condition, Some(ShardCondition::NoIntactCopy(_)))
             };
             let has_quorum = |is_counted: &dyn Fn(&&NodeId) -> bool| {
                 let mut sets = config.iter_member_sets();

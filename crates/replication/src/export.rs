@@ -51,6 +51,11 @@ const fn add_clock_margin(timeout: Duration) -> Duration {
     timeout.saturating_add(Duration::from_millis(timeout.as_millis() as u64 / 16))
 }
 
+/// Returns the time after its promise from which the open with `generation` cannot become an owner.
+pub fn get_abandonment_delay(generation: Generation) -> Duration {
+    add_clock_margin(get_attempt_timeout(generation))
+}
+
 /// The longest time for which one abandoned attempt delays a [`HeadSearch`].
 pub const MAX_ABANDONMENT_DELAY: Duration = add_clock_margin(MAX_ATTEMPT_TIMEOUT);
 
@@ -111,7 +116,7 @@ impl HeadSearch {
         let rank = ranks.filter(|rank| rank.0 < generation).max()?;
         // Lower values are no progress: the replica with the highest ones may not have replied yet.
         self.unfinished_open.take_if(|open| generation > open.generation || rank > open.rank);
-        let expiry = now + add_clock_margin(get_attempt_timeout(generation));
+        let expiry = now + get_abandonment_delay(generation);
         let open = *self.unfinished_open.get_or_insert(UnfinishedOpen { generation, rank, expiry });
         if query_time >= open.expiry || has_bug(Bug::RecoverBeforeAttemptTimeout) {
             count_branch("export: abandoned open recovered");

@@ -211,14 +211,26 @@ fn a_large_paced_copy_does_not_block_the_catch_up_of_another_database() {
     assert_eq!(paces, [true, false]);
 }
 
-/// Known issue: a host may be waiting for such a copy, and the node cannot tell.
 #[test]
-#[should_panic(expected = "the copy ignores the repair rate")]
-fn a_full_copy_for_a_recovered_replica_is_paced() {
+fn a_full_copy_for_a_recovered_replica_is_paced_until_a_host_uses_the_database() {
     let mut receiver = Receiver::start(&[], &[]);
-    receiver.compare_log(build_summary(0, 10 * MIB));
+    receiver.replica.set_repair_rate(MIB.try_into().unwrap());
+    let logs = [0, 1].map(|number| build_summary(number, 10 * MIB));
+    logs.into_iter().for_each(|log| receiver.compare_log(log));
     receiver.run_for(SECOND * 3 / 2, None);
-    assert!(receiver.output.pulls[0].request.is_paced, "the copy ignores the repair rate");
+    let list_paces = |receiver: &Receiver| -> Vec<_> {
+        receiver.output.pulls.iter().map(|pull| pull.request.is_paced).collect()
+    };
+    assert_eq!(list_paces(&receiver), [true], "the copies ignore the repair rate");
+    // One copy is in progress, and the other is queued.
+    for LogSummary { database, head: Head { generation, position }, .. } in logs {
+        let (sent_index, durable_index) = (position.index, 0);
+        let request =
+            Request::Sync { database, config_epoch: 1, generation, sent_index, durable_index };
+        let Receiver { replica, output, now } = &mut receiver;
+        replica.handle_request(ConnectionId(2), Role::Host, request, *now, output);
+    }
+    assert_eq!(list_paces(&receiver), [true, false, false]);
 }
 
 #[test]

@@ -309,6 +309,9 @@ impl Node {
             || self.has_refused_record
             || self.replica.is_voter_waiting_for_disk_space();
         let disk_low = (needs_space || self.lacks_space_for_chunks()).then(|| DISK_LOW.to_owned());
+        let mut copied_shards = self.replica.list_copied_shards(self.outbox.durable_lsn);
+        let recovering = self.replica.iter_recovering_shards();
+        copied_shards.extend(recovering.map(|id| (id, NodeStatus::RECOVERING_EPOCH)));
         NodeStatus {
             process_nonce: self.replica.get_process_nonce(),
             is_refusing_writes: needs_space || self.is_wal_full() || self.wal_error.is_some(),
@@ -317,7 +320,7 @@ impl Node {
             map_version: self.durable_map_version,
             shard_count: self.replica.iter_shard_records().count() as u32,
             incomplete_shards: self.list_incomplete_shards(),
-            copied_shards: self.replica.list_copied_shards(self.outbox.durable_lsn),
+            copied_shards,
             retired_shard_count: self.replica.count_retired_shards() as u32,
             database_count: self.replica.count_logs() as u64,
             wal_bytes: self.engine.checkpointer.count_wal_bytes(&self.outbox),

@@ -442,12 +442,10 @@ async fn import_beside_a_create_in_flight_leaves_its_owner_running() {
         let name = format!("room-{index}");
         let create = async {
             tokio::time::sleep(Duration::from_millis(index % 16 * 3)).await;
-            let start_time = std::time::Instant::now();
-            (rival.open_or_create(&name).await, start_time.elapsed())
+            rival.open_or_create(&name).await
         };
-        let (result, (owner, duration)) = tokio::join!(host.import(&path, &name), create);
-        // The import waits for one second.
-        let is_covered = matches!(result, Err(Error::AlreadyExists(_))) && duration.as_secs() < 1;
+        let (result, owner) = tokio::join!(host.import(&path, &name), create);
+        let is_covered = matches!(result, Err(Error::AlreadyExists(_)));
         if is_covered {
             owner.unwrap().confirm_ownership().await.unwrap();
         }
@@ -461,6 +459,28 @@ async fn import_beside_a_create_in_flight_leaves_its_owner_running() {
         won_count >= 30
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_waits_for_as_long_as_a_promised_open_can_complete() {
+    let cluster = TestCluster::start().await;
+    let path = cluster.get_scratch_path("source.db");
+    drop(create_source(&path, "PRAGMA page_size = 4096"));
+    let host = cluster.connect_host().await;
+    let creator =
+        cluster.connect_host_with(|it| it.open_timeout = Duration::from_millis(500)).await;
+    // Only node 2 promises.
+    for index in 0..2 {
+        let fault = Fault::Partition { hosts: true, nodes: Vec::new(), duration: UNTIL_CLEARED };
+        cluster.inject_fault(Some(index), fault).await;
+    }
+    let start_time = std::time::Instant::now();
+    assert!(matches!(creator.open_or_create("room").await, Err(Error::Unavailable(_))));
+    drop(creator);
+    cluster.inject_fault(None, Fault::Clear).await;
+    host.import(&path, "room").await.unwrap();
+    let duration = start_time.elapsed();
+    assert!(duration.as_secs() >= 3, "the import outranked the open after {duration:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

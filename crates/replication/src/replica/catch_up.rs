@@ -4,7 +4,7 @@
 //! however fast the head moves.
 //!
 //! Full copies for a joining, empty or damaged replica are *paced*, unless a peer is down and hosts
-//! therefore depend on this replica. The source limits the rate of the other copies; see
+//! therefore depend on this replica. So is that of a missed database, until a host uses it. The source limits the rate of the other copies; see
 //! [`Pace`](super::Pace).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,6 +25,7 @@ const PULL_BUDGET_BYTES: u64 = 128 << 20;
 /// The limits of buffered records, for the node and for one database.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_BUFFERED_RECORDS: usize = 1024;
+const MAX_ABANDONED_COUNT: usize = 256;
 /// How long a log that lags behind a peer waits for each of the host's records in flight.
 const LAG_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
@@ -106,6 +107,11 @@ impl CatchUp {
         self.append_deadline = self.append_deadline.and(Some(now + LAG_GRACE_PERIOD));
     }
 
+    /// Returns whether only comparisons found the lag, so that no host waits for the copy.
+    pub fn is_unused(&self) -> bool {
+        self.append_deadline.is_some()
+    }
+
     /// Returns whether the oldest buffered record is a batch, so that its generation has started.
     pub fn has_buffered_batches(&self) -> bool {
         self.buffer.values().next().is_some_and(|(record, _)| record.kind == RecordKind::Batch)
@@ -162,7 +168,19 @@ impl Pulls {
     /// Queues a copy of a log for which a host is waiting, ahead of the others.
     pub fn add_urgent_target(&mut self, database: &mut Database, target: Rank, now: Duration) {
         let id = database.id;
+        let may_be_paced = database.log.get_head().position.index == 0
+            && database.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_unused());
         let catch_up = self.add_target(database, target, now);
+        if may_be_paced {
+            if let Some(token) = catch_up.pull.as_ref().filter(|it| it.is_paced).map(|it| it.token)
+            {
+                self.end_pull(catch_up);
+                self.add_abandoned(token, id);
+            }
+            // Its entry in either queue no longer counts.
+            catch_up.is_queued = false;
+            self.waiting.extend(catch_up.pull.is_none().then_some(id));
+        }
         if catch_up.pull.is_none() && !catch_up.is_queued && catch_up.failure_count == 0 {
             catch_up.is_queued = true;
             self.waiting.remove(&id);
@@ -233,6 +251,13 @@ impl Pulls {
             self.clear_buffer(&mut catch_up);
             self.lagging.remove(&database.id);
             self.waiting.remove(&database.id);
+        }
+    }
+
+    pub fn add_abandoned(&mut self, token: u64, id: DatabaseId) {
+        self.abandoned.insert(token, id);
+        if self.abandoned.len() > MAX_ABANDONED_COUNT {
+            self.abandoned.pop_first();
         }
     }
 

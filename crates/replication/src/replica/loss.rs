@@ -182,7 +182,7 @@ impl Replica {
             has_lost_peer && (!shard.loss.has_new_peer || *checked == lost_nodes)
         });
         let is_learner = shard.is_learner();
-        // Its logs may be those of an earlier membership, whose marker is gone.
+        // Its logs may be those of an earlier membership, if damage has dropped their removal.
         let has_unknown_history = is_learner && record.has_lost_state;
         if !has_unknown_history
             && (is_same_loss || shard.is_acceptance_pending(summaries, loss_marker, has_records))

@@ -30,6 +30,8 @@ const RETIRED_POLL_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Membership {
     /// The retired shards, each with the members that are complete in its current epoch.
     retired: BTreeMap<ShardId, BTreeSet<NodeId>>,
+    /// Those of them that the node has left as a learner, whose copy no member has relied on.
+    aborted: BTreeSet<ShardId>,
     next_retired_poll: Duration,
     last_gossip_peer: Option<NodeId>,
     next_gossip: Duration,
@@ -93,16 +95,17 @@ impl Replica {
             self.report_lost_state(output);
         }
         for id in &changed {
-            let has_records = self.has_records(*id);
             let Some(shard) = self.shards.get_mut(id) else { continue };
-            let config = shard.record.config;
-            // Any other member was a learner, and has announced itself unless its disk lost that. A
-            // learner's retired logs may be from before an accepted loss.
-            let is_suspect = if shard.is_learner() {
-                has_records
-            } else {
-                has_missed_start || config.get_join_epoch(self.node) > Some(1)
-            };
+            if shard.is_learner() {
+                // Retired logs have no marker, and may be of another history.
+                if shard.get_own_incarnation() == 0 {
+                    self.discard_logs(*id, output);
+                }
+                continue;
+            }
+            // Any other member was a learner, and has announced itself unless its disk lost that.
+            let is_suspect =
+                has_missed_start || shard.record.config.get_join_epoch(self.node) > Some(1);
             if is_suspect && shard.get_own_incarnation() == 0 {
                 shard.write_record(ShardRecord { has_lost_state: true, ..shard.record }, output);
             }
@@ -145,6 +148,9 @@ impl Replica {
                     shard.change_config(config);
                     continue;
                 }
+                if shard.is_learner() && config.epoch == shard.record.config.epoch + 1 {
+                    self.membership.aborted.insert(id);
+                }
                 self.leave_shard(id);
             }
             if join_epoch.is_some() {
@@ -153,9 +159,9 @@ impl Replica {
         }
     }
 
-    /// Logs that remain from an earlier membership are kept: they lag, as after a rollback.
     fn join_shard(&mut self, id: ShardId) {
         self.shards.insert(id, Shard::new(id, self.node, *self.map.get_config(id)));
+        self.membership.aborted.remove(&id);
         if self.membership.retired.remove(&id).is_some() {
             count_branch("membership: rejoined with retired logs");
         }
@@ -185,6 +191,7 @@ impl Replica {
     }
 
     /// Deletes the logs of a retired shard once each current member has reported a complete replica.
+    /// An aborted learner needs two such reports, since it may have been replacing a dead node.
     pub(super) fn handle_complete_member(
         &mut self,
         node: NodeId,
@@ -193,7 +200,9 @@ impl Replica {
     ) {
         let Some(complete) = self.membership.retired.get_mut(&id) else { return };
         complete.insert(node);
-        if self.map.get_members(id).iter().all(|member| complete.contains(member)) {
+        let members = self.map.get_members(id);
+        let missing_count = members.iter().filter(|member| !complete.contains(member)).count();
+        if missing_count <= usize::from(self.membership.aborted.contains(&id)) {
             count_branch("membership: retired shard deleted");
             self.membership.retired.remove(&id);
             self.databases.update_range(self.map.get_id_range(id), |database| {

@@ -15,7 +15,8 @@
 //! Invariants:
 //! 1. A process that finds a conflict stays in `Phase::Probing`. It announces nothing and sends no
 //!    ordinary summary, so the members that vote learn neither its marker nor its incarnations.
-//! 2. A foreign node erases its records only after the operator has accepted that.
+//! 2. A process appends and copies nothing during its probe, and a foreign member erases its records
+//!    only after the operator has accepted that.
 //! 3. The incarnations of a replaced history are no evidence of a rollback.
 
 use std::collections::BTreeMap;
@@ -271,25 +272,34 @@ impl Replica {
         summaries.insert(own_id, shard.build_probe_answer());
         let answers = Answers { config: &config, summaries };
         let mut foreign_nodes = answers.list_foreign_nodes();
-        let mut may_erase = !has_records;
+        let mut may_erase = !has_records || shard.is_learner();
         if answers.is_unrelated(own_id) {
             let (slot, own) = (shard.get_own_slot(), shard.get_own_incarnation());
             let known = peers.values().map(|it| it.incarnations.slots[slot]).max();
             let has_intact_peers = !peers.keys().any(|it| answers.is_exceeded(*it));
             let has_voting_peers = peers.values().all(|it| it.is_recovered);
+            // An intact disk is unrelated too if it has format 1, or if both peers have restarted
+            // without learning of its last start.
+            let may_be_intact = shard.record.nonces[slot] == 0
+                || known == Some(own - 1)
+                    && peers.keys().all(|peer| {
+                        shard.record.incarnations.slots[answers.get_slot(*peer)]
+                            < answers.get_own_incarnation(*peer)
+                    });
             if has_intact_peers && known > Some(own) {
                 // Beside two intact members, an old copy is no better than an empty disk.
                 (foreign_nodes, may_erase) = (vec![own_id], true);
-            } else if shard.record.nonces[slot] != 0
-                // An intact disk is unrelated only after a start that no peer has learned of.
-                && (has_voting_peers || has_intact_peers && known != Some(own - 1))
-            {
+            } else if (has_intact_peers || has_voting_peers) && !may_be_intact {
                 foreign_nodes = vec![own_id];
             }
         }
         if !foreign_nodes.is_empty() && !has_bug(Bug::IgnoreForeignDisks) {
             let marker = answers.find_prevailing_marker().expect("a foreign node has a marker");
-            if foreign_nodes.contains(&own_id) && !has_records && marker < FOUNDING_MARKERS.end {
+            if marker != shard.record.loss_marker
+                && foreign_nodes.contains(&own_id)
+                && !has_records
+                && marker < FOUNDING_MARKERS.end
+            {
                 // A fault during the founding has led to two markers, or this disk is an unused one
                 // that has taken the place of another.
                 let mut record = shard.build_record_without_peers();
@@ -307,25 +317,15 @@ impl Replica {
         let mut loss_marker = shard.record.loss_marker;
         if answers.is_blank(own_id) {
             let mut markers = answers.summaries.values().map(|summary| summary.loss_marker);
-            let is_founding = answers.summaries.len() == config.members.len()
-                && answers.count_intact(0) >= 2
+            let is_founding = answers.count(|summary| summary.has_lost_state) < 2
                 && answers.summaries.keys().all(|node| answers.is_blank(*node));
             if let Some(marker) = markers.find(|marker| FOUNDING_MARKERS.contains(marker)) {
                 loss_marker = marker;
-                if shard.is_learner() {
-                    self.discard_logs(id, output);
-                }
             } else if let Some(marker) = self.founding_marker.filter(|_| is_founding) {
-                // One member names the history, and the others ask it again.
+                // One member names the history, and the others probe again.
                 if own_id != config.members[0] {
                     let shard = self.shards.get_mut(&id).expect("found above");
-                    let mut summaries = answers.summaries;
-                    summaries.remove(&own_id);
-                    if summaries.remove(&config.members[0]).is_none() {
-                        // This learner replaces that member.
-                        summaries.clear();
-                    }
-                    return shard.phase = Phase::Probing(summaries);
+                    return shard.phase = Phase::Probing(BTreeMap::new());
                 }
                 loss_marker = marker;
             }

@@ -28,7 +28,6 @@ const PART_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a copy that was interrupted before waits for its next part, whatever its source does.
 /// It doubles with each further interruption, so that repeated pauses cannot undo every attempt.
 const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_ABANDONED_COUNT: usize = 256;
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 const DISK_SPACE_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The failed copies after which a target is dropped. Its records may have reached no peer.
@@ -132,8 +131,9 @@ impl Replica {
             }
             catch_up.awaited_disk_bytes.take_if(|bytes| *bytes <= limit_bytes);
             let shard = &self.shards[&self.map.get_shard(id)];
-            // Until the summaries arrive, the joining node does not know what a copy would cost.
-            if shard.is_joining() && shard.get_vote().is_none() {
+            // Until the summaries arrive, the joining node does not know what a copy would cost. During
+            // its probe, a node does not know whether its peers have its history.
+            if shard.is_joining() && shard.get_vote().is_none() || shard.is_probing() {
                 continue;
             }
             let is_connected = |peer: &NodeId| self.last_heard.contains_key(peer);
@@ -157,7 +157,9 @@ impl Replica {
                 request = log.build_pull_request();
             }
             let file_size = catch_up.file_size.max(log.get_base().file_size);
-            let is_repair = log.pages.is_damaged() || !shard.is_recovered();
+            let is_repair = log.pages.is_damaged()
+                || !shard.is_recovered()
+                || catch_up.is_unused() && catch_up.file_size > 0;
             if let Some(rate) = self.pulls.repair_bytes_per_s
                 && is_repair
                 && request.head.position.index == 0
@@ -370,10 +372,7 @@ impl Replica {
         if may_give_up && (has_failed_source || has_timed_out) {
             catch_up.interruption_count += u32::from(pull.has_parts);
             if pull.cost_bytes > MIN_PULL_BYTES {
-                self.pulls.abandoned.insert(token, id);
-                if self.pulls.abandoned.len() > MAX_ABANDONED_COUNT {
-                    self.pulls.abandoned.pop_first();
-                }
+                self.pulls.add_abandoned(token, id);
             }
             if has_failed_source {
                 // The peer has failed, and not this copy, so it continues without a backoff.

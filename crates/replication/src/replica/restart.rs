@@ -55,7 +55,7 @@ impl Replica {
         if config != shard.record.config && !(is_early && has_bug(Bug::CopyBeforeJointEpoch)) {
             return false;
         }
-        if matches!(shard.phase, Phase::Probing(_)) && !shard.lost_members.is_empty() {
+        if shard.is_probing() && !shard.lost_members.is_empty() {
             return true;
         }
         let ShardRecord { incarnations, nonces, .. } = shard.record.convert(config);
@@ -87,10 +87,11 @@ impl Replica {
             output.send_reply(connection, &reply);
             return true;
         }
-        if matches!(shard.phase, Phase::Probing(_)) {
+        if shard.is_probing() {
             if self.founding_marker.is_some() {
                 // The founder has its marker now, and the previous release answers a probe only now.
-                shard.poll_peers(self.start_token, |peer| *peer == node, output);
+                let is_connected = |peer: &NodeId| self.last_heard.contains_key(peer);
+                shard.poll_peers(self.start_token, is_connected, output);
             }
             return true;
         }
@@ -361,6 +362,15 @@ impl Replica {
         let mut lagging = self.pulls.lagging.range(self.map.get_id_range(shard.id));
         (!peers.is_empty() && (lagging.any(lacks_source) || self.has_undecided_pages(shard.id)))
             .then_some(ShardCondition::WaitingForPeers(peers))
+    }
+
+    /// Iterates over the shards that vote, except on databases that are below their required rank.
+    pub fn iter_recovering_shards(&self) -> impl Iterator<Item = ShardId> {
+        let is_recovering = |shard: &&Shard| {
+            let mut lagging = self.pulls.lagging.range(self.map.get_id_range(shard.id));
+            shard.phase == Phase::Recovering && lagging.any(|id| !self.databases[id].is_recovered())
+        };
+        self.shards.values().filter(is_recovering).map(|shard| shard.id)
     }
 
     /// Asks the peers of one shard for this node's incarnation. They drop the announcements of a

@@ -186,6 +186,10 @@ impl Shard {
         self.is_copying() && self.record.config.is_joint() && !has_bug(Bug::CompleteOnLearnerCopy)
     }
 
+    pub fn is_probing(&self) -> bool {
+        matches!(self.phase, Phase::Probing(_))
+    }
+
     pub fn is_recovered(&self) -> bool {
         self.phase == Phase::Recovered
     }

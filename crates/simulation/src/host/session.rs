@@ -158,8 +158,7 @@ impl Simulation {
             let shard = self.map.get_shard(self.oracles[database].id);
             let may_be_abandoned = |replica: &Replica| {
                 let config = replica.get_map().get_config(shard);
-                let has_retired_logs = !config.contains(NodeId(node as u32))
-                    || self.nodes[node].has_rejoined_with_logs(shard, config.epoch);
+                let has_retired_logs = !config.contains(NodeId(node as u32));
                 !replica.is_voting(shard) && (self.nodes[node].is_damaged || has_retired_logs)
             };
             if self.oracles[database].has_abandoned_history

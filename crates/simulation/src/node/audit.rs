@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_protocol::{ClusterMap, DatabaseId, Generation, JOINING_SLOT, NodeId, Rank, ShardId};
-use pagegate_replication::replica::{Replica, ShardRecord};
+use pagegate_protocol::{DatabaseId, Generation, NodeId, Rank, ShardId};
+use pagegate_replication::replica::Replica;
 use pagegate_store::{Directory, JobContext};
 
 use crate::Simulation;
@@ -74,23 +74,6 @@ impl Simulation {
         }
     }
 
-    /// Records the shards of which the map that `node` has just adopted makes it a learner, although
-    /// it still has their records. It does not trust those, and reports lost state.
-    pub(super) fn record_rejoins(&mut self, node: usize, previous: &ClusterMap) {
-        let state = &mut self.nodes[node];
-        let replica = state.process.as_ref().expect("it is running").node.get_replica();
-        for (shard, ShardRecord { config, .. }) in replica.iter_shard_records() {
-            let mut logs = replica.iter_logs_in(previous.get_id_range(shard));
-            if config != *previous.get_config(shard)
-                && !config.is_joint()
-                && config.find_slot(NodeId(node as u32)) == Some(JOINING_SLOT)
-                && logs.any(|(_, log)| log.get_head().position.index > 0)
-            {
-                state.rejoins_with_logs.insert((shard, config.epoch));
-            }
-        }
-    }
-
     /// Checks that a node finds no damage unless some was injected.
     pub(super) fn check_node_status(&self, node: usize) {
         let state = &self.nodes[node];
@@ -101,7 +84,6 @@ impl Simulation {
             state.is_damaged
                 || status.damage_count == process.explained_damage_count
                     && !records.any(|(shard, record)| record.has_lost_state
-                        && !state.has_rejoined_with_logs(shard, record.config.epoch)
                         && !state.incarnation_history.explains_lost_state(shard)),
             "unexplained damage: node {node} reports {status:?}"
         );

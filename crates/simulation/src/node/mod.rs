@@ -4,7 +4,7 @@ mod audit;
 mod disk_work;
 mod incarnations;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,8 +65,6 @@ pub(crate) struct StorageNode {
     maintenance_stall_end: Duration,
     synced_marks: LogMarks,
     incarnation_history: IncarnationHistory,
-    /// Each shard and epoch in which the node became a learner while it had retired logs.
-    rejoins_with_logs: BTreeSet<(ShardId, u32)>,
 }
 
 impl StorageNode {
@@ -85,7 +83,6 @@ impl StorageNode {
             maintenance_stall_end: Duration::ZERO,
             synced_marks: LogMarks::default(),
             incarnation_history: IncarnationHistory::default(),
-            rejoins_with_logs: BTreeSet::new(),
         }
     }
 
@@ -102,10 +99,6 @@ impl StorageNode {
     pub fn has_lost_open_file(&self) -> bool {
         let check = self.process.as_ref().map(|process| process.commit_loop.get_path_check());
         check.is_some_and(|check| check.verify_paths().is_err())
-    }
-
-    pub fn has_rejoined_with_logs(&self, shard: ShardId, epoch: u32) -> bool {
-        self.rejoins_with_logs.contains(&(shard, epoch))
     }
 
     pub fn mark_damaged(&mut self) {
@@ -256,7 +249,6 @@ impl Simulation {
         let start_count = self.nodes[node].start_count;
         let process = self.nodes[node].process.as_mut()?;
         let now = self.now - process.start_time;
-        let previous_map = process.node.get_map().clone();
         let result = update(&mut process.node, now);
         let mut pause = None;
         process.unread_frames.retain(|connection, (role, frames)| {
@@ -288,9 +280,6 @@ impl Simulation {
             scheduled.push((self.profile.max_wal_delay, DiskWork::CommitGroup(marks)));
         }
         scheduled.extend(pause.map(|pause| (8 * pause, DiskWork::RetryRead)));
-        if process.node.get_map().version > previous_map.version {
-            self.record_rejoins(node, &previous_map);
-        }
         for (max_delay, work) in scheduled {
             let delay = self.random.draw_duration(max_delay);
             self.schedule_event(delay, Event::Disk { node, start_count, work });

@@ -70,6 +70,14 @@ fn the_disks_of_the_first_founding_return_in_turn_with_every_commit() {
         }
         for (node, disk) in disks.into_iter().enumerate() {
             swap_disk(&mut simulation, node, Some(disk));
+            if node == A && commit_count > 0 {
+                // This log outranks that of the old disk, which must not copy it.
+                let epoch = Some(ABANDONED_EPOCH + 1);
+                let session = simulation.start_open_with(1, 0, OpenMode::Existing, epoch, 0);
+                simulation.wait_for_session(session);
+                simulation.write_durably(session, Write::Small);
+                check_refusal(&mut simulation, A);
+            }
             simulation.abandon_history();
             simulation.run_for(2 * IDLE_TIME);
         }

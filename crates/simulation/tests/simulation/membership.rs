@@ -248,3 +248,20 @@ pub fn a_node_with_a_full_wal_adopts_a_map_later() {
     simulation.wait_until_complete();
     simulation.check_recovery();
 }
+
+#[test]
+fn an_aborted_learner_deletes_its_copy_while_the_leaving_member_is_down() {
+    let (mut simulation, _) = start_cluster_with_spares();
+    simulation.stop_node(C, Termination::Crash);
+    simulation.begin_replacement(SHARD, C, D);
+    simulation.publish_map(&[A, B, D]);
+    simulation.wait_until("the learner has a copy", |simulation| {
+        simulation.get_log(D, 0).is_some_and(|log| log.get_head().position.index > 0)
+    });
+    simulation.abort_replacement(SHARD);
+    simulation.publish_map(&[A, B, D]);
+    simulation.wait_until("the copy is deleted", |simulation| {
+        simulation.get_status(D).unwrap().retired_shard_count == 0
+    });
+    simulation.check_recovery();
+}

@@ -101,9 +101,7 @@ pub fn a_node_does_not_vote_between_its_summaries_and_its_copy() {
     simulation.check_recovery();
 }
 
-/// Known issue: a status does not tell a recovery from a lag.
 #[test]
-#[should_panic(expected = "the shard is reported as available")]
 fn a_shard_is_unavailable_while_its_second_member_copies_a_database() {
     let (mut simulation, _) = start_cluster();
     simulation.replace_disk(B, None);
