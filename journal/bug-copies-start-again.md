@@ -19,7 +19,12 @@ A partial copy counted as 2 MiB whatever its size. All copies shared one budget.
 
 **Tried and undone.** Pacing every full copy of a known size ended `core1` find 6. The model tester of the `core3` report (find 2) then cut a second member off from the hosts
 only: opens waited in the paced queue, and some timed out, because no node learns that an open depends on it. That is worse than a copy at 64 MiB/s.
-The expected failure is `a_full_copy_for_a_recovered_replica_is_paced`.
+
+**The second attempt.** A node does learn of an open, from its start record. The copy of a missed database is now paced only while no host has sent anything for it; the first
+record moves it to the front, or requests it again without pacing. The test is `a_full_copy_for_a_recovered_replica_is_paced_until_a_host_uses_the_database`.
+
+**An aborted learner** kept its copy until all three members were complete, which the dead node that it was to replace never is. It now needs two.
+The test is `an_aborted_learner_deletes_its_copy_while_the_leaving_member_is_down`.
 
 **Cost.** A catch-up of large databases starts with few copies for one round trip. If two sources fail in turn during one copy, commits that wait for it wait
 2 s longer. A node can hold two budgets of copies. The estimate is no bound: 64 large copies can follow a series of small ones.

@@ -21,9 +21,14 @@ announcements of a process that has lost its address, so it never learned that i
 **Cost.** The recovery commands last as long as the copies. One database that is damaged on two members makes its shard count as unavailable, also in the metric; `status NAME` then asks the members for a copy of that database.
 No message changed its encoding.
 
-**Not fixed.** While a restarted member copies a database and no two others have it complete, `status` shows `catching up` and exits with 0, although that database waits for the copy.
-A node reports lag and recovery as one condition, and a new one would make the previous release discard its status during a rolling upgrade.
-The expected failure is `a_shard_is_unavailable_while_its_second_member_copies_a_database`.
+**A member that is still copying.** `status` showed `catching up` and exited with 0 while a database waited for a restarted member's copy. A new condition would make the
+previous release discard the status during a rolling upgrade, so a node lists such a shard among its copied ones with epoch 0, which that release ignores. The shard counts as unavailable
+unless two other members are complete, and `status NAME` asks the members about that database. Two members that copy different databases count too.
+The test is `a_shard_is_unavailable_while_its_second_member_copies_a_database`.
+
+The recovery commands waited for ever for a copy that made no progress, and now fail after 10 minutes in which no member's condition changes. `accept-loss` failed at once
+beside a node of the previous release, which reports the loss until its next exchange, and now allows 3 s for that. It also waits up to 3 s for members that have only just started,
+which would miss the command. These three have no test.
 
 The model tester of the `core3` report (find 7) found that `declare-intact` skips a joining node whose move then completes. The command failed, and a second run succeeded. A joining node now
 keeps the declaration, which takes effect once it is a member. The test is `a_declaration_covers_a_joining_node_whose_move_then_completes`.

@@ -21,7 +21,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 /// Covers the summaries of a restart, and the abort of the moves that need a lost node.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
-/// A node of the previous release reports an accepted loss until its next exchange of summaries.
+/// Covers an exchange of summaries. A node of the previous release reports an accepted loss until then.
 const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a recovery may complete no copy of a database.
 const COPY_TIMEOUT: Duration = Duration::from_secs(600);
@@ -141,8 +141,12 @@ impl AdminClient {
         if node.is_some() {
             return self.run_command(node, AdminRequest::AcceptLoss).await;
         }
-        // The lost nodes may be in the map alone.
-        self.get_cluster_status().await;
+        // This also fetches the map, which alone may list the lost nodes. A member that has only just
+        // started does not know of the loss yet, and would ignore the command.
+        let deadline = Instant::now() + ACCEPTANCE_TIMEOUT;
+        while has_starting_member(&self.get_cluster_status().await) && Instant::now() < deadline {
+            tokio::time::sleep(ACCEPTANCE_TIMEOUT / 12).await;
+        }
         let replica_count = self.run_command(None, AdminRequest::AcceptLoss).await?;
         self.wait_until_available().await.with_context(|| {
             format!("accepted the loss on {replica_count} shard replicas, but that is not enough")
@@ -273,6 +277,14 @@ impl AdminClient {
         let node = self.config.nodes.iter().chain(&map.nodes).find(|node| node.id == id);
         node.cloned().ok_or_else(|| anyhow!("the cluster has no node {id}"))
     }
+}
+
+fn has_starting_member(status: &ClusterStatus) -> bool {
+    status.nodes.iter().flat_map(|node| &node.status).any(|own| {
+        let mut conditions = own.incomplete_shards.iter().map(|(_, condition)| condition);
+        own.map_version < status.map_version
+            || conditions.any(|it| matches!(it, ShardCondition::WaitingForPeers(_)))
+    })
 }
 
 async fn call_node(
