@@ -15,11 +15,12 @@ and databases without a table share none, because the first table fixes the layo
 **Cost.** A failed `execute` opens a new connection. One on a private connection first runs eleven pragmas. A program that continued after such a failure must reopen.
 
 **A first version** stopped the generation for any `ATTACH` or `DETACH`, even one that failed, and for a write that changed no page. The model tester of the `clients2` report found that (find 5).
+The stricter checker below found one more, at seed 8: after a temporary object had been rolled back, `BEGIN IMMEDIATE` still counted as a change of `temp`. The library now looks for such objects whenever it parses the schema.
 
 An attached file keeps a commit that precedes the script's failure, and [the call says so](bug-attached-file-commit.md).
 
 **Not built.** Copying `temp` before each script would avoid the stop, at a cost proportional to its size for every statement of the shell.
 
-**Tests.** `host_api/failed_calls.rs`. The differential test's model now also restores `temp` after a failed script. Its checker accepts the new stop only after a failed script, that can have changed `temp` or
-sets `case_sensitive_like`; only stopped or dropped calls may follow it. `refused_commits_leave_no_trace_in_any_journal_or_locking_mode` sets `page_size` in a call before its refused `VACUUM`, and
+**Tests.** `host_api/failed_calls.rs`. The differential test's model now also restores `temp` after a failed script. Its checker accepts the new stop only if the last call that ran is a failed script, and the model, running it again, commits a
+write to `temp` or sets `case_sensitive_like`. A first version judged by the words of any script in the batch, which the model tester of the `clients2` report found too lax. Also, only stopped or dropped calls may follow it. `refused_commits_leave_no_trace_in_any_journal_or_locking_mode` sets `page_size` in a call before its refused `VACUUM`, and
 `refused_change_of_the_page_size_leaves_no_trace` has the script that does both.

@@ -10,20 +10,17 @@ destroyed a second column. `PRAGMA integrity_check` waited `durability_timeout` 
 The second run began on that cache.
 
 **Fix.** The library no longer depends on where SQLite checks a result. After a failed read or write, every later one fails at once, no commit is permitted, and the connection is closed.
-A connection with state from earlier calls cannot be replaced, so it never gets a failing miss: its `repeatable_transaction` fetches every page first, and blocks at a remaining miss.
-If it fails an access anyway, by a timeout or `FileTooLarge`, the generation stops. A failed read also marks SQLite's cache as stale, for the extension's connections.
+A connection with state from earlier calls cannot be replaced, so a miss [restores it](bug-private-connection-fetches-everything.md).
+If it fails another access, by a timeout or `FileTooLarge`, the generation stops. A failed read also marks SQLite's cache as stale, for the extension's connections.
 `Lease::make_local` now stops the generation when its fetch times out, as any other miss does.
 
 This covers the places that nobody had tried, such as FTS3, FTS4 and R*Tree's `nodeRelease`: whatever SQLite does after the failure stays in a connection that is closed,
 and its staged pages are dropped. `random_misses_in_virtual_tables_leave_the_rows_of_stock_sqlite` checks those modules against stock SQLite.
 
-**Cost.** Each miss of a `repeatable_transaction` opens a connection, and runs the setup. On a private connection the first such call waits for the whole database, and a later miss blocks the caller's thread;
-`private_connection_never_blocks_a_repeatable_transaction` is expected to fail. A first version fetched everything whenever a page was absent. The model tester of the `clients2` report (find 4) showed that rooms which
-together exceed the caches then evict one another at each call: 191,446 pages for 100 updates, against 412. `private_connection_fetches_its_whole_database_only_once` covers that.
+**Cost.** Each miss of a `repeatable_transaction` opens a connection, and runs the setup.
 
 **Attempts that fall short.** Marking the cache as stale ended both scripts, but the same `UPDATE` of a temporary table was still applied twice, because that cache is not the library's.
 Counting only the state of calls, and running a private setup again, would lose later updates of a temporary table that the setup had created.
 
-**Tests.** In `host_api/failed_calls.rs`: `miss_that_sqlite_ignores_leaves_no_change_for_the_next_run`, `read_after_a_miss_fails_and_a_private_connection_never_misses`,
-`statement_that_ignores_failed_reads_waits_for_one_timeout` and `page_that_never_arrives_for_a_local_copy_stops_the_generation`. The room of `lost_local_pages_are_fetched_in_few_round_trips`
-no longer makes its connection private; its assertions are unchanged.
+**Tests.** In `host_api/failed_calls.rs`: `miss_that_sqlite_ignores_leaves_no_change_for_the_next_run`, `read_after_a_miss_fails`,
+`statement_that_ignores_failed_reads_waits_for_one_timeout` and `page_that_never_arrives_for_a_local_copy_stops_the_generation`.

@@ -16,8 +16,7 @@ If a parse fails after `case_sensitive_like` has been turned off, the library de
 of the `clients2` report found (find 3). While the pragma is on, such a schema stays refused, although a long-lived stock connection would accept it and corrupt the index.
 As on stock SQLite, a write that follows the pragma in the same call is not checked.
 
-**Open.** Such a `like` that a closure defines is still hidden. SQLite reports no new definition, and defining the library's for any number of arguments would let the pragma replace it with its non-deterministic one.
-`closure_may_define_like_for_any_number_of_arguments` is expected to fail.
+Such a `like` that a closure defines is [refused](bug-hidden-like-override.md).
 
 **Alternative.** Running the setup first would still fail for the common setup that sets a pragma before it defines its functions.
 

@@ -77,9 +77,8 @@ impl Database {
     ///
     /// If it needs a page from the store, the statement fails, the transaction is rolled back, and
     /// **the closure runs again** after the fetch; only its last run counts. A long statement
-    /// occupies the caller's thread. Dropping the future leaves nothing applied. A database whose
-    /// connection has state, such as a temporary table, fetches every page first,
-    /// once in each generation; a later miss blocks the thread.
+    /// occupies the caller's thread. Dropping the future leaves nothing applied. On a connection
+    /// with state from earlier calls, a miss that could not be undone blocks the thread instead.
     ///
     /// # Errors
     /// The reason for which the library did not apply the call.

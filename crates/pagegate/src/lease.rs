@@ -124,22 +124,6 @@ impl Lease {
         )
     }
 
-    /// Fetches every page, for a private connection, which would block its thread at a miss.
-    pub(crate) async fn prevent_blocking(&mut self) -> Result<(), Error> {
-        let result = self.make_local().await;
-        self.turn.connections.has_fetched_all_pages = true;
-        result.or_else(
-            |error| if matches!(error, Error::Unavailable(_)) { Ok(()) } else { Err(error) },
-        )
-    }
-
-    /// Returns whether [`Self::prevent_blocking`] has pages to fetch, which the host may be able to keep.
-    #[inline]
-    pub(crate) fn may_block(&mut self) -> bool {
-        let connections = &self.turn.connections;
-        connections.is_private() && !connections.has_fetched_all_pages && !self.pin_if_local()
-    }
-
     /// Takes a connection, and starts the call.
     ///
     /// # Errors

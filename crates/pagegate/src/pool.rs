@@ -93,9 +93,6 @@ pub(crate) struct ConnectionSource {
     pub has_lost_state: bool,
     /// A call has committed to an attached file since the last barrier.
     pub has_file_commit: bool,
-    /// A call has fetched every page. If some are absent again, the host cannot keep all of them, and
-    /// another such fetch would only evict other databases.
-    pub has_fetched_all_pages: bool,
 }
 
 impl ConnectionSource {
@@ -183,11 +180,6 @@ impl ConnectionSource {
             self.has_lost_state |= !connection.is_replaceable();
             (self.kept, self.sharing) = (None, Sharing::Unknown);
         }
-    }
-
-    /// Returns whether the next call blocks at a miss, whatever its policy.
-    pub fn is_private(&self) -> bool {
-        self.kept.as_ref().is_some_and(|connection| connection.is_private())
     }
 
     /// Frees what an idle database does not need.

@@ -2,7 +2,7 @@
 //! the page has arrived, so that the thread never waits for the store.
 //!
 //! A miss closes the connection, because SQLite may have ignored it. A private connection must stay
-//! open, so its first call that could miss fetches every page beforehand.
+//! open, so it is restored instead, or blocks at a miss that it could not undo.
 
 use std::panic::resume_unwind;
 use std::sync::Arc;
@@ -37,9 +37,6 @@ pub(crate) async fn run_repeatable<T, E: From<rusqlite::Error>>(
         None => LeaseRequest::new(queue).await?,
     };
     (lease.is_repeatable, lease.miss_policy) = (true, MissPolicy::Fail);
-    if lease.may_block() {
-        Box::pin(lease.prevent_blocking()).await?;
-    }
     let (mut miss_count, mut lossy_run_count, mut loss_count) = (0, 0, None);
     let row_counts = *lease.get_row_counts();
     let (value, step) = loop {

@@ -91,6 +91,16 @@ impl DatabaseFile {
         self.binding = Some(Binding { generation, miss_policy });
     }
 
+    /// Makes every further miss of this binding wait for its page.
+    pub(crate) fn block_at_misses(&mut self) {
+        self.binding.iter_mut().for_each(|binding| binding.miss_policy = MissPolicy::Block);
+    }
+
+    /// Makes SQLite drop its cached pages when it next takes a lock.
+    pub(crate) fn invalidate_cache(&mut self) {
+        self.change_counter.cached_commit = None;
+    }
+
     /// Discards the staged writes, and releases the generation.
     pub fn unbind(&mut self) {
         self.discard_staging();

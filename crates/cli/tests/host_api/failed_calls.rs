@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use pagegate::rusqlite::config::DbConfig;
+use pagegate::rusqlite::functions::FunctionFlags;
 use pagegate::rusqlite::{self, ffi};
 use pagegate::{
     BacklogPolicy, CallError, ConnectionSetup, Database, Error, Host, OpenOptions, Outcome,
@@ -77,7 +78,7 @@ async fn miss_that_sqlite_ignores_leaves_no_change_for_the_next_run() {
 
 /// A nested statement that is retried, as R*Tree's is, must not succeed after the rollback.
 #[tokio::test(flavor = "multi_thread")]
-async fn read_after_a_miss_fails_and_a_private_connection_never_misses() {
+async fn read_after_a_miss_fails() {
     let cluster = TestCluster::start().await;
     drop(create_database(&cluster.connect_host().await, "room", &build_seed_sql(3000)).await);
     let scan = |tx: &Transaction<'_>| tx.query_row("SELECT max(payload) FROM item", [], |_| Ok(()));
@@ -97,14 +98,13 @@ async fn read_after_a_miss_fails_and_a_private_connection_never_misses() {
             result.map(|()| host.get_statistics().fetched_page_count - fetched_page_count)
         });
         assert_eq!(call.await.unwrap().durable().await.unwrap(), Ok(0), "the call blocked");
-        let expected = if is_private { 0..1 } else { 1..1000 };
-        assert!(expected.contains(&miss_count.load(Relaxed)), "{is_private}: {miss_count:?}");
+        assert!((1..1000).contains(&miss_count.load(Relaxed)), "{is_private}: {miss_count:?}");
     }
 }
 
-/// Runs `sql` on a private connection whose pages have been fetched once, and partly dropped since.
-/// Returns the numbers of pages that were fetched for the call, and while its closure ran.
-async fn count_fetches_after_eviction(sql: &str) -> (u64, u64) {
+/// Runs `sql` on a private connection of a cold room, and again after some of its pages were dropped.
+/// Returns the largest numbers of pages that were fetched for a call, and while its last run lasted.
+async fn count_private_fetches(sql: &str) -> (u64, u64) {
     let cluster = TestCluster::start().await;
     drop(create_database(&cluster.connect_host().await, "room", &build_seed_sql(3000)).await);
     let host = cluster.connect_host_with(|config| {
@@ -124,25 +124,109 @@ async fn count_fetches_after_eviction(sql: &str) -> (u64, u64) {
         let blocking_count = call.await.unwrap().durable().await.unwrap().unwrap();
         (count_fetched() - initial_count, blocking_count)
     };
-    run_query().await;
+    let first_counts = run_query().await;
     // The room has 3 MB, and an idle one keeps at most half of `page_cache_mib`.
     wait_until("the room is trimmed", async || host.get_statistics().cached_bytes <= 2 << 20).await;
-    run_query().await
+    let counts = run_query().await;
+    (counts.0.max(first_counts.0), counts.1.max(first_counts.1))
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn private_connection_fetches_its_whole_database_only_once() {
-    let (page_count, _) =
-        count_fetches_after_eviction("SELECT payload FROM item WHERE id = 2000").await;
+async fn private_connection_fetches_only_the_pages_that_it_needs() {
+    let (page_count, _) = count_private_fetches("SELECT payload FROM item WHERE id = 2000").await;
     assert!(page_count < 100, "{page_count} pages");
 }
 
-/// A known issue: a miss would close the connection.
+#[tokio::test(flavor = "multi_thread")]
+async fn private_connection_never_blocks_a_repeatable_transaction() {
+    let (_, page_count) = count_private_fetches("SELECT max(payload) FROM item").await;
+    assert_eq!(page_count, 0, "the call blocked its caller's thread");
+}
+
+/// The function ignores its failed read, as some of SQLite's own code does. That has rolled the
+/// transaction back, so the outer statement changes a cached page without a journal.
+#[tokio::test(flavor = "multi_thread")]
+async fn write_behind_an_ignored_miss_is_applied_once_on_a_private_connection() {
+    let cluster = TestCluster::start().await;
+    let schema = format!("{}; CREATE TABLE total AS SELECT 0 AS n", build_seed_sql(3000));
+    drop(create_database(&cluster.connect_host().await, "room", &schema).await);
+    for (table, preparation) in [
+        ("main.total", ""),
+        ("temp.total", "CREATE TEMP TABLE total AS SELECT 0 AS n"),
+        ("other.total", "ATTACH '' AS other; CREATE TABLE other.total AS SELECT 0 AS n"),
+    ] {
+        let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
+        let mut db = host.open("room").await.unwrap();
+        let call = db.execute(|tx| {
+            tx.create_scalar_function("scan_items", 0, FunctionFlags::SQLITE_UTF8, |context| {
+                // SAFETY: the connection is used only on this thread, and during this call.
+                let connection = unsafe { context.get_connection() }?;
+                Ok(connection.query_row("SELECT max(payload) FROM item", [], |_| Ok(())).is_ok())
+            })?;
+            tx.execute_batch(preparation)
+        });
+        call.durable().await.unwrap();
+        let query = format!("SELECT n FROM {table}");
+        assert_eq!(query_value::<i64>(&mut db, &query).await, 0);
+        let sql = format!("UPDATE {table} SET n = n + 1 FROM (SELECT scan_items() LIMIT 9)");
+        let gated = db.repeatable_transaction(|tx| tx.execute(&sql, [])).await.unwrap();
+        assert_eq!(gated.durable().await.unwrap(), Ok(1));
+        assert_eq!(query_value::<i64>(&mut db, &query).await, 1, "{table}");
+    }
+}
+
+/// A known issue: SQLite could ignore a failed read there, and then change `temp` without a journal.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the call blocked its caller's thread")]
-async fn private_connection_never_blocks_a_repeatable_transaction() {
-    let (_, page_count) = count_fetches_after_eviction("SELECT max(payload) FROM item").await;
+async fn miss_beside_a_temporary_write_never_blocks() {
+    let cluster = TestCluster::start().await;
+    drop(create_database(&cluster.connect_host().await, "room", &build_seed_sql(3000)).await);
+    let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
+    let mut db = host.open("room").await.unwrap();
+    run_durably(&mut db, "CREATE TEMP TABLE staged (value)").await;
+    let call = db.repeatable_transaction(|tx| {
+        let initial_count = host.get_statistics().fetched_page_count;
+        tx.execute("INSERT INTO staged VALUES (1)", [])?;
+        let scan = || tx.query_row("SELECT max(payload) FROM item", [], |_| Ok(()));
+        tx.query_row("SELECT value FROM staged", [], |_| scan())?;
+        Ok::<_, rusqlite::Error>(host.get_statistics().fetched_page_count - initial_count)
+    });
+    let page_count = call.await.unwrap().durable().await.unwrap().unwrap();
     assert_eq!(page_count, 0, "the call blocked its caller's thread");
+}
+
+/// Each closure would see its own change in a second run.
+#[tokio::test(flavor = "multi_thread")]
+async fn rerun_on_a_private_connection_starts_with_the_settings_of_the_first_run() {
+    type Change = fn(&Transaction<'_>) -> rusqlite::Result<()>;
+    let changes: [Change; 4] = [
+        |tx| tx.execute_batch("PRAGMA query_only = ON"),
+        |tx| tx.execute_batch("PRAGMA case_sensitive_like = ON"),
+        |tx| tx.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false).map(drop),
+        |tx| tx.execute_batch("UPDATE staged SET value = value + 1"),
+    ];
+    let query = "SELECT format('%d %d %d %d', query_only, defer_foreign_keys, 'a' LIKE 'A', value)
+        FROM pragma_query_only, pragma_defer_foreign_keys, staged";
+    let cluster = TestCluster::start().await;
+    drop(create_database(&cluster.connect_host().await, "room", &build_seed_sql(3000)).await);
+    for (index, is_after_miss) in (0..changes.len()).flat_map(|it| [(it, false), (it, true)]) {
+        let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
+        let mut db = host.open("room").await.unwrap();
+        let sql = "CREATE TEMP TABLE staged AS SELECT 5 AS value; PRAGMA defer_foreign_keys = ON";
+        run_durably(&mut db, sql).await;
+        let call = db.repeatable_transaction(|tx| {
+            let settings: String = tx.query_row(query, [], |row| row.get(0))?;
+            let has_triggers = tx.db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER)?;
+            let scan = || tx.query_row("SELECT max(payload) FROM item", [], |_| Ok(()));
+            match is_after_miss {
+                true => scan().and(changes[index](tx))?,
+                false => changes[index](tx).and(scan())?,
+            }
+            Ok::<_, rusqlite::Error>((settings, has_triggers))
+        });
+        let result = call.await.unwrap().durable().await.unwrap();
+        assert_eq!(result, Ok(("0 1 1 5".into(), true)), "change {index}, {is_after_miss}");
+    }
 }
 
 /// `integrity_check` continues after a failed read.
@@ -304,6 +388,17 @@ async fn failed_script_keeps_earlier_state_or_stops_the_generation() {
         let mut db = host.open(&index.to_string()).await.unwrap();
         assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM item").await, 0);
     }
+}
+
+/// `BEGIN IMMEDIATE` writes the first page of an empty `temp`.
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_script_does_not_stop_for_a_temporary_table_that_was_rolled_back() {
+    let cluster = TestCluster::start().await;
+    let mut db =
+        create_database(&cluster.connect_host().await, "room", "CREATE TABLE item (id)").await;
+    submit_sql(&db, "CREATE TEMP TABLE staged (id); SELECT absent").durable().await.unwrap_err();
+    run_failing_script(&mut db, "BEGIN IMMEDIATE; INSERT INTO item VALUES (1); COMMIT").await;
+    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM item").await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,6 +7,7 @@ mod files;
 mod lifecycle;
 mod pages;
 mod prefetches;
+mod random_calls;
 mod results;
 mod schemas;
 mod settings;

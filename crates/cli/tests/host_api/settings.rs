@@ -118,17 +118,46 @@ async fn setup_may_define_like_for_any_number_of_arguments() {
     assert_eq!(query_value::<i64>(&mut db, "SELECT 'a' LIKE 'b'").await, 7);
 }
 
-/// A known issue: the library's definitions for two and three arguments are the better match.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the closure's like is ignored")]
-async fn closure_may_define_like_for_any_number_of_arguments() {
+async fn like_of_a_closure_is_used_or_refused() {
+    const QUERY: &str = "SELECT 'a' LIKE 'b'";
     let cluster = TestCluster::start().await;
-    let db = cluster.connect_host().await.open_or_create("room").await.unwrap();
-    let call = db.execute(|tx| {
-        tx.create_scalar_function("like", -1, FunctionFlags::SQLITE_UTF8, |_| Ok(7))?;
-        tx.query_row("SELECT 'a' LIKE 'b'", [], |row| row.get::<_, i64>(0))
-    });
-    assert_eq!(call.durable().await.unwrap(), 7, "the closure's like is ignored");
+    let host = cluster.connect_host().await;
+    let (utf8, utf16) = (FunctionFlags::SQLITE_UTF8, FunctionFlags::SQLITE_UTF16);
+    for (index, (encoding, argument_count, flags, is_used)) in [
+        ("UTF-8", 2, utf8, true),
+        ("UTF-8", -1, utf8, false),
+        ("UTF-8", 2, utf16, false),
+        ("UTF-16", 2, utf8, true),
+        ("UTF-16", 2, utf16, true),
+        ("UTF-16", -1, utf16, false),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let mut db = host.open_or_create(&index.to_string()).await.unwrap();
+        run_durably(&mut db, &format!("PRAGMA encoding = '{encoding}'; {SCHEMA}")).await;
+        // As on stock SQLite, only the usual override applies to a statement that is cached already.
+        if (argument_count, flags.bits()) == (2, utf8.bits()) {
+            assert_eq!(query_value::<i64>(&mut db, QUERY).await, 0);
+        }
+        let committed = db.committed();
+        let call = db.transaction(move |tx| {
+            tx.create_scalar_function("like", argument_count, flags, |_| Ok(7))?;
+            tx.execute("INSERT INTO counter VALUES (100)", [])?;
+            tx.query_row(QUERY, [], |row| row.get::<_, i64>(0))
+        });
+        match call.await {
+            Ok(gated) if is_used => assert_eq!(gated.durable().await.unwrap(), Ok(7)),
+            Err(Error::Unsupported(_)) if !is_used => {}
+            result => panic!("case {index}: {result:?}"),
+        }
+        assert_eq!(db.committed(), committed + u64::from(is_used));
+        // A refused definition fails no later call.
+        let call =
+            db.execute(|tx| Connection::query_row(tx, QUERY, [], |row| row.get::<_, i64>(0)));
+        assert_eq!(call.durable().await.unwrap(), if is_used { 7 } else { 0 }, "case {index}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use pagegate::rusqlite::backup::{Backup, StepResult};
 use pagegate::rusqlite::functions::FunctionFlags;
-use pagegate::rusqlite::{self, Connection, MAIN_DB, TEMP_DB};
+use pagegate::rusqlite::{self, Connection, MAIN_DB, TEMP_DB, ffi};
 
 use crate::call::{Form, Plan};
 use crate::script::{Outcome, run_on_model};
@@ -85,26 +85,57 @@ impl Model {
         if plan.form != Form::Execute {
             return self.run_transaction(plan, is_undone);
         }
-        let snapshot = is_undone.then(|| {
-            let snapshots = [MAIN_DB, TEMP_DB].map(|schema| {
-                let mut snapshot = Connection::open("").unwrap();
-                copy_database((&self.connection, schema), (&mut snapshot, MAIN_DB));
-                (snapshot, schema)
-            });
-            (snapshots, self.format_flag_pragmas())
+        let run = |model: &Self| model.run_without_transaction(plan);
+        if is_undone { self.run_and_undo(run) } else { run(self) }
+    }
+
+    fn run_and_undo<T>(&mut self, run: impl FnOnce(&Self) -> T) -> T {
+        let snapshots = [MAIN_DB, TEMP_DB].map(|schema| {
+            let mut snapshot = Connection::open("").unwrap();
+            copy_database((&self.connection, schema), (&mut snapshot, MAIN_DB));
+            (snapshot, schema)
         });
-        let prediction = self.run_without_transaction(plan);
-        if let Some((snapshots, flag_pragmas)) = snapshot {
-            // SQLite keeps its read lock after a rollback during which an R*Tree had a blob open.
-            self.connection.execute_batch("BEGIN; COMMIT").unwrap();
-            for (snapshot, schema) in snapshots {
-                self.run_writable(|model| {
-                    copy_database((&snapshot, MAIN_DB), (&mut model.connection, schema))
-                });
-            }
-            self.connection.execute_batch(&flag_pragmas).unwrap();
+        let flag_pragmas = self.format_flag_pragmas();
+        let result = run(self);
+        // SQLite keeps its read lock after a rollback during which an R*Tree had a blob open.
+        self.connection.execute_batch("BEGIN; COMMIT").unwrap();
+        for (snapshot, schema) in snapshots {
+            self.run_writable(|model| {
+                copy_database((&snapshot, MAIN_DB), (&mut model.connection, schema))
+            });
         }
-        prediction
+        self.connection.execute_batch(&flag_pragmas).unwrap();
+        result
+    }
+
+    /// Returns whether the script of `plan` sets `case_sensitive_like`, or commits a transaction in
+    /// which it has written a row or a byte of `temp`.
+    pub fn has_irreversible_change(&mut self, plan: &Plan) -> bool {
+        let (is_written, mut is_irreversible) = (Arc::new(AtomicBool::new(false)), false);
+        let flag = is_written.clone();
+        _ = self.connection.update_hook(Some(move |_, schema: &str, _: &str, _| {
+            flag.fetch_or(schema == "temp", Ordering::Relaxed);
+        }));
+        self.run_and_undo(|model| {
+            let connection = &model.connection;
+            let initial_bytes = serialize_temp(connection);
+            model.has_rolled_back.store(false, Ordering::Relaxed);
+            plan.run_body(|statements, observe| {
+                run_on_model(connection, statements, &mut |statement, outcome, may_roll_back| {
+                    let has_rolled_back = model.has_rolled_back.swap(false, Ordering::Relaxed);
+                    let has_change = is_written.load(Ordering::Relaxed) && !has_rolled_back
+                        || serialize_temp(connection) != initial_bytes
+                        || outcome.is_ok() && is_temp_truncation(connection, &statement.sql);
+                    is_written.store(has_change, Ordering::Relaxed);
+                    let sets_like = statement.sql.starts_with("PRAGMA case_sensitive_like =");
+                    is_irreversible |=
+                        has_change && connection.is_autocommit() || sets_like && outcome.is_ok();
+                    observe(statement, outcome, may_roll_back)
+                });
+            });
+            model.roll_back();
+            is_irreversible
+        })
     }
 
     /// Returns the SQL that restores the flags which a failed `execute` must leave as they were.
@@ -176,6 +207,26 @@ impl Model {
         self.connection.pragma_update(None, "query_only", false).unwrap();
         run(self);
         self.connection.pragma_update(None, "query_only", is_query_only).unwrap();
+    }
+}
+
+/// SQLite rewrites the root page for a `DELETE` without `WHERE`, even that of an empty table.
+fn is_temp_truncation(connection: &Connection, sql: &str) -> bool {
+    let table = sql.trim_end().strip_prefix("DELETE FROM ");
+    let query = "SELECT 1 FROM temp.sqlite_schema WHERE name = ?";
+    table.is_some_and(|table| connection.prepare(query).unwrap().exists([table]).unwrap())
+}
+
+/// Returns the bytes of `temp`, with the changes of an open transaction.
+fn serialize_temp(connection: &Connection) -> Vec<u8> {
+    let mut size = 0;
+    // SAFETY: the connection is open. SQLite returns null, or an allocation of `size` bytes.
+    unsafe {
+        let start = ffi::sqlite3_serialize(connection.handle(), TEMP_DB.as_ptr(), &raw mut size, 0);
+        let copy_bytes = || std::slice::from_raw_parts(start, size as usize).to_vec();
+        let bytes = if start.is_null() { Vec::new() } else { copy_bytes() };
+        ffi::sqlite3_free(start.cast());
+        bytes
     }
 }
 

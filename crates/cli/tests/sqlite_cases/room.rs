@@ -55,8 +55,6 @@ pub struct Room {
     setup_index: usize,
     /// Whether the two sides have run the same statements since they opened.
     are_counters_equal: bool,
-    /// Whether a call of this generation has tried to create a temporary object.
-    has_used_temp: bool,
     pub cases: Vec<Case>,
     /// Printed after a failure, if that happened in a call of this room.
     trace: Vec<String>,
@@ -95,7 +93,6 @@ impl Room {
             model_path,
             setup_index,
             are_counters_equal: true,
-            has_used_temp: false,
             cases: Vec::new(),
             is_in_call: false,
             trace: vec![format!("setup {setup_index}")],
@@ -123,8 +120,6 @@ impl Room {
         takes_over: bool,
     ) {
         self.is_in_call = true;
-        self.has_used_temp |=
-            plans.iter().flat_map(|it| &it.script).any(|it| it.sql.contains("TEMP"));
         self.trace.push(format!("{} calls, {delivery:?}, takes_over = {takes_over}", plans.len()));
         let (name, runs): (_, Vec<_>) =
             (self.database.name().to_string(), plans.iter().map(|_| Runs::default()).collect());
@@ -136,14 +131,14 @@ impl Room {
             tokio::join!(take_over, await_with_timeout("the results", collection));
         self.trace.push(format!("barrier: {barrier:?}"));
         let reason = self.database.get_stop_reason();
+        let has_lost_state = reason == Some(StopReason::ConnectionStateLost);
         if successor.is_none() && reason.is_some() {
             let descriptions =
                 plans.iter().zip(&results).map(|(plan, it)| format!("{plan}\n  -> {it:?}\n"));
             assert!(
                 reason == Some(StopReason::RequiredCallFailed)
                     && plans.iter().any(|plan| plan.form == Form::Required)
-                    || reason == Some(StopReason::ConnectionStateLost)
-                        && self.may_lose_state(plans, &results),
+                    || has_lost_state,
                 "the generation stopped with {reason:?} in:\n{}",
                 descriptions.collect::<String>()
             );
@@ -154,11 +149,14 @@ impl Room {
         let cases: Vec<_> =
             results.into_iter().map(|result| classify_result(result, successor.as_ref())).collect();
         let (mut has_dropped_failure, mut is_log_ended) = (false, false);
-        for (index, (plan, runs)) in plans.iter().zip(runs).enumerate() {
+        let runs: Vec<_> = runs.iter().map(Runs::take_outcomes).collect();
+        // No call runs after the one that stops the generation.
+        let cause_index = (has_lost_state && !takes_over)
+            .then(|| runs.iter().rposition(|it| !it.is_empty()).expect("a call has run"));
+        for (index, (plan, mut outcomes)) in plans.iter().zip(runs).enumerate() {
             let (case, later_cases) = (cases[index], &cases[index + 1..]);
             self.trace.push(format!("{plan}\n  -> {case:?}, {}", descriptions[index]));
             check_later_cases(plan, case, later_cases, &barrier);
-            let mut outcomes = runs.take_outcomes();
             assert!(plan.form == Form::Repeatable || outcomes.len() <= 1);
             // A call without a commit of its own also fails at a stop, though later ones can survive.
             is_log_ended |= case == Case::Lost
@@ -166,6 +164,9 @@ impl Room {
             if !is_log_ended {
                 has_dropped_failure |=
                     !self.compare_call(plan, case, outcomes.pop()) && case == Case::Dropped;
+            }
+            if cause_index == Some(index) {
+                self.check_lost_state(plan, case);
             }
         }
         self.cases.extend(cases);
@@ -181,35 +182,13 @@ impl Room {
         self.is_in_call = false;
     }
 
-    /// Returns whether a script of `plans` may have failed after a change that cannot be undone.
-    fn may_lose_state(&self, plans: &[Plan], results: &[Option<CallResult>]) -> bool {
-        let sql = "SELECT tbl_name FROM temp.sqlite_schema";
-        let mut query = self.model.connection.prepare(sql).unwrap();
-        let mut words: Vec<String> =
-            query.query_map([], |row| row.get(0)).unwrap().flatten().collect();
-        if self.has_used_temp {
-            // These can change `temp` without naming one of its tables.
-            words
-                .extend(["IMMEDIATE", "EXCLUSIVE", "DROP", "ANALYZE", "REINDEX"].map(String::from));
-            // The model has yet to run these plans, so it may lack the name of a temporary table.
-            let mut statements = plans.iter().flat_map(|plan| &plan.script);
-            words.extend(
-                statements.any(|it| it.contains_any(&["TEMP", "RENAME"])).then(String::new),
-            );
-        }
-        words.push("case_sensitive_like".into());
-        let words: Vec<_> = words.iter().map(String::as_str).collect();
-        plans.iter().zip(results).any(|(plan, result)| {
-            plan.form == Form::Execute
-                && matches!(
-                    result,
-                    Some(Err(CallError::RolledBack(_) | CallError::NotApplied(Error::Refused)))
-                )
-                && plan
-                    .script
-                    .iter()
-                    .any(|it| !it.sql.starts_with("SELECT") && it.contains_any(&words))
-        })
+    /// Checks that `plan` justifies a stop with `ConnectionStateLost`: it is a script that has failed
+    /// after a change that cannot be undone. The model has run it, and has undone it.
+    fn check_lost_state(&mut self, plan: &Plan, case: Case) {
+        let has_failed = matches!(case, Case::RolledBack | Case::Refused);
+        assert!(plan.form == Form::Execute && has_failed, "{case:?} stopped the generation");
+        let is_justified = self.model.has_irreversible_change(plan);
+        assert!(is_justified, "the generation stopped for a script that can be undone");
     }
 
     /// Runs on the model a call whose predecessors are all there. Returns whether it must succeed.
@@ -256,7 +235,7 @@ impl Room {
         // The previous connection may hold an exclusive lock.
         self.model = Model::open(&PathBuf::new(), SETUPS[0]);
         self.model = Model::open(&self.model_path, SETUPS[self.setup_index]);
-        (self.are_counters_equal, self.has_used_temp) = (true, false);
+        self.are_counters_equal = true;
     }
 
     /// Opens the database on `host`. Every call has its result.

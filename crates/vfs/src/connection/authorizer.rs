@@ -183,6 +183,10 @@ fn check_action(
             state.is_aborted.set(state.is_aborted.get() && !state.is_autocommit());
             Ok(false)
         }
+        // The closure runs again, and must not find a setting of this run.
+        ffi::SQLITE_PRAGMA if state.has_missed_page() => {
+            Err("this run of the closure has missed a page, and will be repeated")
+        }
         // A new FTS5 table does this. The schema is reset before the connection is shared again.
         ffi::SQLITE_PRAGMA
             if (first, schema) == (Some(b"data_version"), Some(b"main"))

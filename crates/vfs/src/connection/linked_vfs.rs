@@ -77,16 +77,28 @@ struct LeasedFile(Rc<ConnectionState>);
 unsafe impl Send for LeasedFile {}
 
 impl LeasedFile {
+    /// Returns whether a failed miss would leave a trace in a connection that cannot be replaced.
+    #[cold]
+    fn must_wait_for_page(&self) -> bool {
+        self.0.has_earlier_state.get() && !self.0.can_undo_miss()
+    }
+
     /// Runs `operation` and converts its failure to a result code, by default `io_error_code`.
     fn run_operation(
         &self,
         io_error_code: c_int,
-        operation: impl FnOnce(&mut DatabaseFile) -> Result<c_int, Failure>,
+        mut operation: impl FnMut(&mut DatabaseFile) -> Result<c_int, Failure>,
     ) -> c_int {
         if self.0.has_page_error.get() {
             return io_error_code;
         }
-        operation(&mut self.0.file.borrow_mut()).unwrap_or_else(|failure| {
+        let mut result = operation(&mut self.0.file.borrow_mut());
+        if matches!(result, Err(Failure::AbsentPage(_))) && self.must_wait_for_page() {
+            let mut file = self.0.file.borrow_mut();
+            file.block_at_misses();
+            result = operation(&mut file);
+        }
+        result.unwrap_or_else(|failure| {
             let code = match &failure {
                 Failure::Error(Error::Refused) => ffi::SQLITE_BUSY,
                 Failure::Error(Error::TooLarge { .. } | Error::FileTooLarge) => ffi::SQLITE_FULL,
@@ -102,16 +114,22 @@ impl LeasedFile {
     fn access_pages(
         &self,
         io_error_code: c_int,
-        operation: impl FnOnce(&mut DatabaseFile) -> Result<c_int, Failure>,
+        mut operation: impl FnMut(&mut DatabaseFile) -> Result<c_int, Failure>,
     ) -> c_int {
         self.run_operation(io_error_code, |file| {
-            operation(file).inspect_err(|_| self.0.has_page_error.set(true))
+            operation(file).inspect_err(|failure| {
+                let is_miss = matches!(failure, Failure::AbsentPage(_));
+                self.0.has_page_error.set(!(is_miss && self.0.has_earlier_state.get()));
+            })
         })
     }
 }
 
 impl MainFile for LeasedFile {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> c_int {
+        if self.0.has_missed_page() && !self.must_wait_for_page() {
+            return ffi::SQLITE_IOERR_READ;
+        }
         self.access_pages(ffi::SQLITE_IOERR_READ, |file| {
             let length = file.read(offset, buffer)?;
             Ok(finish_read(buffer, length))
@@ -135,6 +153,7 @@ impl MainFile for LeasedFile {
     }
 
     fn lock(&mut self, level: c_int) -> c_int {
+        self.0.is_locked.set(true);
         if let Some(journal) = self.0.journal.get().filter(|_| level == ffi::SQLITE_LOCK_RESERVED)
             && !*HAS_ASSERTIONS
         {
@@ -144,7 +163,8 @@ impl MainFile for LeasedFile {
         SQLITE_OK
     }
 
-    fn unlock(&mut self, _level: c_int) {
+    fn unlock(&mut self, level: c_int) {
+        self.0.is_locked.set(level != ffi::SQLITE_LOCK_NONE);
         self.0.file.borrow_mut().end_transaction();
     }
 

@@ -5,6 +5,7 @@ mod authorizer;
 mod flags;
 mod hooks;
 mod keyword;
+mod like_overrides;
 mod linked_vfs;
 mod math_functions;
 mod planner;

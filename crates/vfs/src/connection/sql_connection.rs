@@ -29,6 +29,7 @@ use rusqlite::{Connection, DropBehavior, ErrorCode, OpenFlags, Statement, ffi};
 
 use super::flags::FlagValues;
 use super::hooks::{install_hooks, restore_hooks, run_with_hook_check};
+use super::like_overrides::remove_hidden_overrides;
 use super::linked_vfs::open_with;
 use super::math_functions::register_math_functions;
 use super::planner::{can_mark_all_tables, connect_rtrees};
@@ -68,9 +69,7 @@ pub struct SqlConnection {
     state: Rc<ConnectionState>,
     has_changed_schema: bool,
     mode: CallMode,
-    /// The connection was private before this call, so a new one cannot replace it.
-    has_earlier_state: bool,
-    /// The flags before this call, if it is a script and the connection has earlier state.
+    /// The flags before this call, if it is a script or repeatable, and the connection has earlier state.
     initial_flags: Option<FlagValues>,
     /// The call must leave no trace, and SQLite's own rollback has not ensured that.
     is_discarded: bool,
@@ -148,7 +147,6 @@ impl SqlConnection {
                 state,
                 has_changed_schema: false,
                 mode: CallMode::Transaction,
-                has_earlier_state: false,
                 initial_flags: None,
                 is_discarded: false,
                 has_failed_cleanup: false,
@@ -200,6 +198,7 @@ impl SqlConnection {
         if is_defined {
             return Ok(());
         }
+        self.state.has_default_like.set(true);
         self.install_like()
     }
 
@@ -247,15 +246,14 @@ impl SqlConnection {
         self.get_connection().set_prepared_statement_cache_capacity(capacity);
     }
 
-    /// A private connection blocks at a miss, whatever `miss_policy` is, because failing would close it.
+    /// A private connection blocks at a miss that it could not undo, whatever `miss_policy` is.
     pub fn bind(&mut self, generation: &Arc<LocalGeneration>, miss_policy: MissPolicy) {
-        (self.has_earlier_state, self.initial_flags) = (self.is_private(), None);
-        self.is_discarded = false;
+        self.state.has_earlier_state.set(self.is_private());
+        (self.initial_flags, self.is_discarded) = (None, false);
         self.state.side_effect.take();
-        if self.has_earlier_state {
+        if self.is_private() {
             self.count_initial_schemas();
         }
-        let miss_policy = if self.has_earlier_state { MissPolicy::Block } else { miss_policy };
         let mut file = self.state.file.borrow_mut();
         file.bind(generation.clone(), miss_policy);
         file.prefetch_pages();
@@ -293,6 +291,10 @@ impl SqlConnection {
         }
         if has_virtual_table.unwrap_or(true) {
             state.has_virtual_table.set(true);
+        }
+        if state.has_temporary_object.get() {
+            let query = connection.prepare("SELECT 1 FROM temp.sqlite_schema");
+            state.has_temporary_object.set(query.and_then(|mut it| it.exists([])).unwrap_or(true));
         }
         flags.map_or(Ok(()), |flags| flags.restore(connection))
     }
@@ -343,12 +345,11 @@ impl SqlConnection {
         let state = &*self.state;
         self.mode = mode;
         counts.restore(&self.handles.transaction, state.keeps_change_count.get());
+        if state.has_earlier_state.get() && (mode == CallMode::Autocommit || is_repeatable) {
+            self.initial_flags = Some(FlagValues::read(&self.handles.transaction)?);
+        }
         let result = match mode {
             CallMode::Transaction => self.handles.begin.raw_execute().map(drop),
-            CallMode::Autocommit if self.has_earlier_state => {
-                let flags = FlagValues::read(&self.handles.transaction);
-                flags.map(|flags| self.initial_flags = Some(flags))
-            }
             CallMode::Autocommit => {
                 let (handle, sql) = (state.handle.get(), c"".as_ptr());
                 // SAFETY: the connection is open. As any statement does, this clears the error of the
@@ -405,6 +406,7 @@ impl SqlConnection {
             self.discard_changes(Some(failure));
             // SQLite has committed, in either mode.
             self.is_discarded = true;
+            self.restore_flags();
         })
     }
 
@@ -476,12 +478,30 @@ impl SqlConnection {
             || state.has_compiled_schema_change.get() && !state.is_private.get()
             || matches!(failure, Some(Failure::AbsentPage(_) | Failure::Error(Error::Stopped(_))));
         // No rollback undoes an `ATTACH`, which would fail when the call is repeated.
-        let mut result = self.detach_new_schemas();
-        if let Some(flags) = self.initial_flags.take() {
-            result = result.and(flags.restore(self.get_connection()));
+        self.release_read_lock();
+        self.has_failed_cleanup |= self.detach_new_schemas().is_err();
+        if matches!(failure, Some(Failure::AbsentPage(_))) {
+            // See `can_undo_miss`. SQLite drops its cache only if it has to take the lock again.
+            state.file.borrow_mut().invalidate_cache();
+            self.has_failed_cleanup |= state.is_locked.get();
         }
-        self.has_failed_cleanup |= result.is_err();
         state.failure.take();
+        if self.is_discarded {
+            self.restore_flags();
+        }
+    }
+
+    fn restore_flags(&mut self) {
+        if let Some(flags) = self.initial_flags.take() {
+            self.has_failed_cleanup |= flags.restore(self.get_connection()).is_err();
+        }
+    }
+
+    /// SQLite keeps its read lock after a rollback during which an R*Tree had a blob open.
+    fn release_read_lock(&self) {
+        if self.has_lock_in_autocommit() {
+            let _ = self.get_connection().execute_batch("BEGIN; COMMIT");
+        }
     }
 
     fn detach_new_schemas(&self) -> rusqlite::Result<()> {
@@ -514,12 +534,19 @@ impl SqlConnection {
     /// database.
     fn end_statements(&self) {
         let state = &*self.state;
-        if state.has_raw_access.take() {
+        let had_raw_access = state.has_raw_access.take();
+        if had_raw_access {
             // SAFETY: as in `open_file`.
             unsafe { restore_hooks(state) };
         }
         if state.statement_count.take() > 0 || self.has_lock_in_autocommit() {
             self.reset_running_statements();
+        }
+        if had_raw_access
+            && state.has_default_like.get()
+            && let Err(error) = remove_hidden_overrides(self.get_connection())
+        {
+            state.record_failure(error);
         }
         if state.get_transaction_state(FIRST_ATTACHED_INDEX).is_some() {
             state.is_private.set(true);
@@ -543,10 +570,7 @@ impl SqlConnection {
     /// Ends the call.
     pub fn unbind(&mut self) {
         self.end_statements();
-        if self.has_lock_in_autocommit() {
-            // SQLite keeps its read lock after a rollback during which an R*Tree had a blob open.
-            let _ = self.get_connection().execute_batch("BEGIN; COMMIT");
-        }
+        self.release_read_lock();
         let state = &*self.state;
         self.has_failed_cleanup |= !state.is_autocommit() || self.has_lock_in_autocommit();
         if !self.has_failed_cleanup {
@@ -564,12 +588,13 @@ impl SqlConnection {
     pub fn discard_commit(&mut self) {
         self.is_discarded = true;
         self.state.record_schema_change(SchemaState::Modified);
+        self.restore_flags();
     }
 
     /// Returns whether the connection can serve another call, after [`Self::unbind`].
     pub fn is_reusable(&self) -> bool {
         let is_restored =
-            self.has_earlier_state && self.state.side_effect.get() == SideEffect::None;
+            self.state.has_earlier_state.get() && self.state.side_effect.get() == SideEffect::None;
         !self.state.has_page_error.get()
             && !self.has_failed_cleanup
             && (!self.is_discarded || is_restored)
@@ -579,7 +604,7 @@ impl SqlConnection {
     /// before this call if the call was discarded, and the current state otherwise.
     pub fn is_replaceable(&self) -> bool {
         if self.is_discarded || self.state.has_page_error.get() {
-            !self.has_earlier_state && self.state.side_effect.get() != SideEffect::File
+            !self.state.has_earlier_state.get() && self.state.side_effect.get() != SideEffect::File
         } else {
             !self.is_private()
         }

@@ -58,10 +58,15 @@ pub(super) struct ConnectionState {
     pub failure: RefCell<Option<Failure>>,
     /// A page access has failed. SQLite may have ignored that, and changed its cached pages outside
     /// of any transaction, so every later access fails and the connection serves no further call.
+    /// A miss that [`Self::can_undo_miss`] permits does not count.
     pub has_page_error: Cell<bool>,
+    /// The connection was private before this call, so a new one cannot replace it.
+    pub has_earlier_state: Cell<bool>,
+    /// SQLite holds a lock on the main database, and so does not check its cached pages.
+    pub is_locked: Cell<bool>,
     /// The most lasting change of this call that discarding its staged pages does not undo.
     pub side_effect: Cell<SideEffect>,
-    /// A statement that creates a temporary object has been compiled.
+    /// A temporary object exists, or this call has compiled a statement that creates one.
     pub has_temporary_object: Cell<bool>,
     /// The number of schemas before this call, if the connection has earlier state.
     pub initial_schema_count: Cell<usize>,
@@ -80,6 +85,8 @@ pub(super) struct ConnectionState {
     pub is_repeatable: Cell<bool>,
     /// The private connection keeps `changes()` from one call to the next.
     pub keeps_change_count: Cell<bool>,
+    /// The library has defined `like`, because the setup had not.
+    pub has_default_like: Cell<bool>,
     /// `case_sensitive_like` has defined `like`, with which a schema that uses it is malformed.
     pub has_like_of_pragma: Cell<bool>,
     /// The application has had the raw connection, on which it may have replaced a hook.
@@ -106,6 +113,23 @@ pub(super) struct ConnectionState {
 impl ConnectionState {
     pub fn record_failure(&self, failure: impl Into<Failure>) {
         self.failure.borrow_mut().get_or_insert(failure.into());
+    }
+
+    pub fn has_missed_page(&self) -> bool {
+        matches!(*self.failure.borrow(), Some(Failure::AbsentPage(_)))
+    }
+
+    /// Returns whether the connection can be restored if a miss fails now.
+    ///
+    /// A failed read rolls the transaction back. If its statement is nested, the outer one may ignore
+    /// that, and then changes cached pages without a journal. Those of the main database can be
+    /// dropped, and those of any other schema cannot.
+    pub fn can_undo_miss(&self) -> bool {
+        let mut other_states = (TEMPORARY_INDEX..).map_while(|it| self.get_transaction_state(it));
+        let is_writing_other_schema = other_states.any(|it| it == ffi::SQLITE_TXN_WRITE);
+        self.side_effect.get() == SideEffect::None
+            && !self.may_lack_journal.get()
+            && !(is_writing_other_schema && self.iter_running_statements().nth(1).is_some())
     }
 
     pub fn record_side_effect(&self, side_effect: SideEffect) {

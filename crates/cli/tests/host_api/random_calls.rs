@@ -1,0 +1,311 @@
+//! Random calls of every kind fail, miss pages, are refused and are cancelled. Stock SQLite runs only
+//! those that were applied, so any trace of another one is a difference.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use pagegate::rusqlite::{self, Connection};
+use pagegate::{BacklogPolicy, Database, Error, Host, StopReason, Transaction};
+use pagegate_protocol::admin::Fault;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::support::{TIMEOUT, TestCluster, UNTIL_CLEARED, await_with_timeout};
+use crate::{query_value, run_durably, submit_sql};
+
+/// About 3 MB. The module of each virtual table runs nested statements.
+const SCHEMA: &str = "
+    CREATE TABLE item (id INTEGER PRIMARY KEY, gold, padding); CREATE TABLE log (value);
+    CREATE TABLE filler (bytes); CREATE VIRTUAL TABLE old USING fts4(body);
+    CREATE VIRTUAL TABLE note USING fts5(body); CREATE VIRTUAL TABLE region USING rtree(id, low, high);
+    WITH s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 4000)
+    INSERT INTO item SELECT n, n * 7919 % 1000, format('word%d %.150c', n % 97, 'x') FROM s;
+    CREATE INDEX item_gold ON item (gold); INSERT INTO old SELECT padding FROM item;
+    INSERT INTO note SELECT padding FROM item; INSERT INTO region SELECT id, gold, gold + 1 FROM item;
+    ANALYZE";
+
+/// What each kind of room runs after an open. All but the first give it a connection of its own.
+const PREPARATIONS: [&str; 4] = [
+    "",
+    "PRAGMA recursive_triggers = ON",
+    "CREATE TEMP TABLE staged (value); INSERT INTO staged VALUES (0);
+     CREATE TEMP TRIGGER copy AFTER UPDATE ON main.item BEGIN UPDATE staged SET value = value + 1; END",
+    "ATTACH '' AS other; CREATE TABLE other.staged (value); INSERT INTO staged VALUES (0)",
+];
+
+/// `KEY` is a number below 97. None fails, unless it misses a page.
+const STATEMENTS: &[&str] = &[
+    "UPDATE item SET gold = gold + 1 WHERE id % 970 = KEY",
+    "UPDATE item SET gold = gold + 1 FROM (SELECT id AS found FROM region WHERE high > KEY LIMIT 9000)
+     WHERE id = found AND id = KEY",
+    "UPDATE old SET body = body || ' word1' WHERE body MATCH 'wordKEY' AND docid < 1000",
+    "UPDATE note SET body = body || ' word1' WHERE rowid % 970 = KEY",
+    "DELETE FROM region WHERE low = KEY * 10",
+    "UPDATE region SET low = low - 300 WHERE id % 970 = KEY",
+    "INSERT INTO log SELECT count(*) FROM note('wordKEY')",
+    "ALTER TABLE log ADD COLUMN extra; ALTER TABLE log DROP COLUMN extra",
+    "INSERT INTO log SELECT query_only + 2 * ignore_check_constraints
+     FROM pragma_query_only, pragma_ignore_check_constraints",
+];
+
+/// Statements for the rooms that have `staged`.
+const STAGING_STATEMENTS: &[&str] = &[
+    "UPDATE staged SET value = value + (SELECT sum(gold) FROM item WHERE id % 97 = KEY)",
+    "UPDATE staged SET value = value + 1
+     FROM (SELECT id FROM region WHERE high > KEY LIMIT 9000) WHERE id = KEY",
+    "INSERT INTO log SELECT value FROM staged",
+];
+
+const CONNECTION_QUERY: &str = "SELECT format('%d %d %d %s', query_only, ignore_check_constraints,
+        recursive_triggers, (SELECT group_concat(name) FROM pragma_database_list WHERE seq > 1))
+    FROM pragma_query_only, pragma_ignore_check_constraints, pragma_recursive_triggers";
+const STAGING_QUERY: &str = "SELECT format('%d', value) FROM staged";
+const LOG_QUERY: &str = "SELECT format('%s', group_concat(value)) FROM log";
+const CONTENT_QUERY: &str = "SELECT format('%s %d %d %d %d', integrity_check,
+        (SELECT sum(id * gold) FROM item), (SELECT sum(length(body)) FROM old('word1')),
+        (SELECT sum(length(body)) FROM note('word1')), (SELECT sum(id * low) FROM region))
+    FROM pragma_integrity_check";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Form {
+    Transaction,
+    Execute,
+    Repeatable,
+    /// A `repeatable_transaction` whose future is dropped after this time.
+    Cancelled(Duration),
+}
+
+#[derive(Clone, Debug)]
+struct Plan {
+    form: Form,
+    statements: Vec<String>,
+    ignores_errors: bool,
+    returns_error: bool,
+}
+
+impl Plan {
+    fn generate(random: &mut StdRng, has_staging: bool, would_wait: bool) -> Self {
+        let timeout_ms = if would_wait { 100 } else { random.random_range(0..4) };
+        let cancelled = Form::Cancelled(Duration::from_millis(timeout_ms));
+        let forms =
+            [Form::Transaction, Form::Execute, Form::Repeatable, Form::Repeatable, cancelled];
+        let returns_error = random.random_ratio(1, 4);
+        let form =
+            if would_wait && !returns_error { cancelled } else { *forms.choose(random).unwrap() };
+        let choices = [STATEMENTS, if has_staging { STAGING_STATEMENTS } else { &[] }].concat();
+        let mut statements = Vec::new();
+        for _ in 0..random.random_range(1..4) {
+            let sql = choices.choose(random).unwrap();
+            statements.push(sql.replace("KEY", &random.random_range(1..97).to_string()));
+        }
+        let (first, last) = match random.random_range(0..6) {
+            0 => ("PRAGMA ignore_check_constraints = ON", "PRAGMA ignore_check_constraints = OFF"),
+            1 if form == Form::Execute => ("SELECT 1", "PRAGMA recursive_triggers = OFF"),
+            2 if returns_error && matches!(form, Form::Transaction | Form::Execute) => {
+                ("ATTACH '' AS added", "SELECT 1")
+            }
+            _ => ("SELECT 1", "SELECT 1"),
+        };
+        statements.insert(random.random_range(0..statements.len()), first.into());
+        statements.push(last.into());
+        Self { form, statements, ignores_errors: random.random(), returns_error }
+    }
+
+    fn run(&self, tx: &Transaction<'_>, error_count: &AtomicUsize) -> rusqlite::Result<()> {
+        for sql in &self.statements {
+            let result = tx.execute_batch(sql);
+            error_count.fetch_add(result.is_err().into(), Relaxed);
+            if !self.ignores_errors {
+                result?;
+            }
+        }
+        if self.returns_error { Err(rusqlite::Error::InvalidQuery) } else { Ok(()) }
+    }
+}
+
+struct Room {
+    db: Database,
+    model: Connection,
+    model_path: PathBuf,
+    preparation: &'static str,
+    /// The number of statements that have failed, which only a miss causes.
+    miss_count: Arc<AtomicUsize>,
+    /// The number of calls that were refused or cancelled.
+    rejected_count: usize,
+}
+
+impl Room {
+    async fn open(host: &Host, name: &str, model_path: PathBuf, preparation: &'static str) -> Self {
+        let (mut db, model) =
+            (host.open(name).await.unwrap(), Connection::open(&model_path).unwrap());
+        run_durably(&mut db, preparation).await;
+        model.execute_batch(&format!("PRAGMA synchronous = OFF; {preparation}")).unwrap();
+        Self { db, model, model_path, preparation, miss_count: Arc::default(), rejected_count: 0 }
+    }
+
+    async fn reopen(&mut self, host: &Host) {
+        // After a stop this fails, once the earlier commits are durable.
+        drop(self.db.ticket().await);
+        let path = self.model_path.clone();
+        let Self { db, model, .. } =
+            Self::open(host, self.db.name().as_str(), path, self.preparation).await;
+        (self.db, self.model) = (db, model);
+    }
+
+    fn has_staging(&self) -> bool {
+        self.preparation.contains("staged")
+    }
+
+    /// Returns whether the call was applied.
+    async fn run_call(&mut self, plan: &Plan) -> bool {
+        let (owned_plan, miss_count) = (plan.clone(), self.miss_count.clone());
+        let closure = move |tx: &Transaction<'_>| owned_plan.run(tx, &miss_count);
+        let result = match plan.form {
+            Form::Transaction => Some(self.db.transaction(closure).await),
+            Form::Execute => Some(self.db.execute(closure).await),
+            Form::Repeatable => Some(self.db.repeatable_transaction(closure).await),
+            Form::Cancelled(timeout) => {
+                tokio::time::timeout(timeout, self.db.repeatable_transaction(closure)).await.ok()
+            }
+        };
+        let may_write_two_databases = self.preparation.contains("ATTACH");
+        let is_refused = |result: &Result<_, Error>| match result {
+            Err(Error::Unsupported(_)) => may_write_two_databases && plan.form != Form::Execute,
+            result => matches!(result, Err(Error::Refused)),
+        };
+        let Some(result) = result.filter(|it| !is_refused(it)) else {
+            self.rejected_count += 1;
+            return false;
+        };
+        let result = result.unwrap().into_value_without_durability();
+        assert_eq!(
+            result.as_ref().err(),
+            plan.returns_error.then_some(&rusqlite::Error::InvalidQuery)
+        );
+        result.is_ok()
+    }
+
+    /// Returns whether `plan` changes `staged`, by a transaction of the model that is rolled back.
+    fn changes_staging(&self, plan: &Plan) -> bool {
+        let transaction = self.model.unchecked_transaction().unwrap();
+        let initial_value = query_model(&transaction, STAGING_QUERY);
+        transaction.execute_batch(&plan.statements.join(";")).unwrap();
+        query_model(&transaction, STAGING_QUERY) != initial_value
+    }
+
+    async fn compare_query(&mut self, query: &str, plan: Option<&Plan>) {
+        let actual = query_value::<String>(&mut self.db, query).await;
+        assert_eq!(actual, query_model(&self.model, query), "{:?} after {plan:#?}", self.db);
+    }
+
+    /// Runs `call_count` calls, or fewer if the generation stops.
+    async fn run_calls(&mut self, random: &mut StdRng, call_count: usize, would_wait: bool) {
+        for _ in 0..call_count {
+            let plan = Plan::generate(random, self.has_staging(), would_wait);
+            let is_applied = await_with_timeout("a call", self.run_call(&plan)).await;
+            if let Some(reason) = self.db.get_stop_reason() {
+                // SQLite had committed the change of `staged` when the call was given up.
+                let may_stop = !is_applied
+                    && matches!(plan.form, Form::Execute | Form::Cancelled(_))
+                    && self.has_staging()
+                    && self.changes_staging(&plan);
+                assert!(
+                    may_stop && reason == StopReason::ConnectionStateLost,
+                    "{reason}: {plan:#?}"
+                );
+                return;
+            }
+            if is_applied {
+                self.model.execute_batch(&plan.statements.join(";")).unwrap();
+            }
+            let staging_query = self.has_staging().then_some(STAGING_QUERY);
+            let content_query = random.random_ratio(1, 16).then_some(CONTENT_QUERY);
+            let queries = [Some(CONNECTION_QUERY), Some(LOG_QUERY), staging_query, content_query];
+            for query in queries.into_iter().flatten() {
+                self.compare_query(query, Some(&plan)).await;
+            }
+        }
+    }
+}
+
+fn query_model(model: &Connection, query: &str) -> String {
+    model.query_row(query, [], |row| row.get(0)).unwrap()
+}
+
+async fn run_random_calls(backlog_policy: BacklogPolicy, seed: u64) {
+    let mut random = StdRng::seed_from_u64(seed);
+    let cluster = TestCluster::start().await;
+    let first_host = cluster.connect_host().await;
+    let connect_host = |page_cache_mib| {
+        cluster.connect_host_with(move |config| {
+            (config.page_cache_mib, config.sqlite_cache_kib) = (page_cache_mib, 64);
+            (config.local_file_limit_mib, config.prefetch_mib_per_s) = (0, 0);
+            (config.database_backlog_mib, config.backlog_policy) = (1, backlog_policy);
+            config.durability_timeout = TIMEOUT;
+        })
+    };
+    // An evicted page of a commit that is not durable could not be fetched while the backlog is full.
+    let (small_host, large_host) = (connect_host(1).await, connect_host(64).await);
+    let mut rooms = Vec::new();
+    for (index, preparation) in PREPARATIONS.into_iter().enumerate() {
+        let (name, path) = (index.to_string(), cluster.get_scratch_path(format!("{index}.db")));
+        run_durably(&mut first_host.open_or_create(&name).await.unwrap(), SCHEMA).await;
+        Connection::open(&path)
+            .unwrap()
+            .execute_batch(&format!("BEGIN; {SCHEMA}; COMMIT"))
+            .unwrap();
+        rooms.push(Room::open(&first_host, &name, path, preparation).await);
+    }
+    for (host, has_full_backlog) in
+        [(&small_host, false), (&large_host, true), (&small_host, false)]
+    {
+        for room in &mut rooms {
+            room.reopen(host).await;
+        }
+        if has_full_backlog {
+            // The nodes still serve pages.
+            cluster.inject_fault(None, Fault::DropAcks(UNTIL_CLEARED)).await;
+        }
+        for room in &mut rooms {
+            if has_full_backlog {
+                let sql = "INSERT INTO filler VALUES (randomblob(1200000))";
+                drop(submit_sql(&room.db, sql).await.unwrap());
+            }
+            let would_wait = has_full_backlog && backlog_policy == BacklogPolicy::Wait;
+            room.run_calls(&mut random, if has_full_backlog { 8 } else { 16 }, would_wait).await;
+        }
+        cluster.inject_fault(None, Fault::Clear).await;
+        // The connection of a room that has not stopped must also serve calls that succeed.
+        for room in
+            rooms.iter_mut().filter(|it| has_full_backlog && it.db.get_stop_reason().is_none())
+        {
+            room.db.ticket().await.unwrap();
+            room.run_calls(&mut random, 4, false).await;
+        }
+    }
+    for room in &mut rooms {
+        room.reopen(&first_host).await;
+        room.compare_query(LOG_QUERY, None).await;
+        room.compare_query(CONTENT_QUERY, None).await;
+        assert!(room.miss_count.load(Relaxed) > 0, "{:?} missed no page", room.db);
+    }
+    assert!(rooms.iter().any(|room| room.rejected_count > 0), "no call was refused or cancelled");
+}
+
+/// `PAGEGATE_TEST_SEED` selects other calls.
+fn get_seed() -> u64 {
+    std::env::var("PAGEGATE_TEST_SEED").map_or(1, |seed| seed.parse().unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_and_cancelled_calls_leave_no_trace() {
+    run_random_calls(BacklogPolicy::Wait, get_seed()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_and_refused_calls_leave_no_trace() {
+    run_random_calls(BacklogPolicy::Refuse, get_seed() + 1000).await;
+}

@@ -1,0 +1,78 @@
+//! Refuses a closure's `like` function that SQLite would never call, because the library's
+//! definitions for two and three arguments in UTF-8 are a better match.
+//!
+//! A weaker definition would hide none, but SQLite would then keep using it in cached statements
+//! after the closure has defined the usual override for two arguments.
+
+use std::ffi::{c_char, c_int, c_void};
+use std::ptr::null_mut;
+
+use pagegate_host::Error;
+use rusqlite::Connection;
+use rusqlite::ffi::{self, SQLITE_UTF8, SQLITE_UTF16BE, SQLITE_UTF16LE};
+
+/// An argument count and an encoding.
+type Signature = (c_int, c_int);
+
+/// Those with an exact argument count are hidden only in a UTF-8 database.
+const HIDDEN_SIGNATURES: [Signature; 7] = [
+    (-1, SQLITE_UTF8),
+    (-1, SQLITE_UTF16LE),
+    (-1, SQLITE_UTF16BE),
+    (2, SQLITE_UTF16LE),
+    (2, SQLITE_UTF16BE),
+    (3, SQLITE_UTF16LE),
+    (3, SQLITE_UTF16BE),
+];
+
+struct Search {
+    handle: *mut ffi::sqlite3,
+    signatures: Vec<Signature>,
+}
+
+/// Deletes the hidden definitions of `connection`, and fails if it had any. No statement is running.
+pub(super) fn remove_hidden_overrides(connection: &Connection) -> Result<(), Error> {
+    // SAFETY: the connection is open, and the callback gets the context that it expects.
+    let Search { handle, mut signatures } = unsafe {
+        let mut search = Search { handle: connection.handle(), signatures: Vec::new() };
+        let (handle, context) = (search.handle, (&raw mut search).cast());
+        ffi::sqlite3_exec(handle, c"SELECT 1".as_ptr(), Some(find_overrides), context, null_mut());
+        search
+    };
+    let is_utf16 = || {
+        let encoding = connection.pragma_query_value(None, "encoding", |row| row.get(0));
+        encoding.is_ok_and(|it: String| it != "UTF-8")
+    };
+    signatures.retain(|&(argument_count, _)| argument_count < 0 || !is_utf16());
+    for &signature in &signatures {
+        // SAFETY: the connection is open.
+        unsafe { delete_like(handle, signature) };
+    }
+    let feature =
+        "a like function for any number of arguments or for UTF-16, outside of the setup,";
+    if signatures.is_empty() { Ok(()) } else { Err(Error::Unsupported(feature)) }
+}
+
+/// While a statement is running, deleting a function fails if it exists, and does nothing otherwise.
+unsafe extern "C" fn find_overrides(
+    context: *mut c_void,
+    _column_count: c_int,
+    _values: *mut *mut c_char,
+    _names: *mut *mut c_char,
+) -> c_int {
+    // SAFETY: `remove_hidden_overrides` passed a `Search` with an open connection.
+    unsafe {
+        let Search { handle, signatures } = &mut *context.cast();
+        let is_defined = |it: &Signature| delete_like(*handle, *it) == ffi::SQLITE_BUSY;
+        signatures.extend(HIDDEN_SIGNATURES.into_iter().filter(is_defined));
+    }
+    ffi::SQLITE_OK
+}
+
+/// # Safety
+/// `handle` is an open connection.
+unsafe fn delete_like(handle: *mut ffi::sqlite3, (argument_count, encoding): Signature) -> c_int {
+    let (create, name) = (ffi::sqlite3_create_function_v2, c"like".as_ptr());
+    // SAFETY: the caller's contract.
+    unsafe { create(handle, name, argument_count, encoding, null_mut(), None, None, None, None) }
+}

@@ -1,0 +1,17 @@
+# A closure's `like` was ignored
+
+**Found by** a model review of the same bug [in the extension](bug-extension-like-override.md).
+
+**How it showed.** A closure defined `like` for any number of arguments, or for UTF-16, and its statements kept using the default.
+
+**Cause.** The library defines `like` for exactly 2 and 3 arguments in UTF-8, which SQLite prefers. A definition cannot be removed: a deleted one still hides the others.
+
+**Fix.** After a closure has had the raw connection, the library looks for such a definition, deletes it, and fails the call with `Unsupported`, so nothing that the default computed is applied. SQLite reports no new
+function, and `PRAGMA function_list` builds hundreds of rows. But while a statement is running, deleting a function returns `SQLITE_BUSY` if it exists and does nothing otherwise, so one `SELECT 1` checks all seven signatures.
+
+**Rejected.** The extension's weakest definition would make these overrides work. But SQLite expires statements only when a definition is replaced, so after the usual override for two arguments a cached statement would keep the default,
+also one that another database had left in a shared connection.
+
+**Cost.** One more statement after each call that uses the raw connection. The call is also refused if it has replaced the two UTF-8 definitions too.
+
+**Test.** `like_of_a_closure_is_used_or_refused`.
