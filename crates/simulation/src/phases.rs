@@ -59,6 +59,8 @@ impl Simulation {
         self.oracles.iter().for_each(|oracle| oracle.check_existence_claims());
         self.check_writes_without_one_node(sessions);
         self.wait_until_complete();
+        // The writes of the next check would repair a replica that does not catch up by itself.
+        self.check_replicas();
         self.check_open_beside_isolated_node();
         self.wait_until_complete();
         self.check_replicas();

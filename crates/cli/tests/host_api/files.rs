@@ -296,10 +296,15 @@ async fn import_keeps_the_locks_of_a_connection_in_this_process() {
     assert!(is_locked());
     host.import(&path, "first").await.unwrap();
     assert!(is_locked());
-    let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
-    let targets = descriptors.filter_map(|entry| fs::read_link(entry.path()).ok());
-    assert_eq!(targets.filter(|target| *target == path).count(), 1, "only that of `source`");
+    let count_descriptors = || {
+        let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        descriptors.filter(|entry| fs::read_link(entry.path()).is_ok_and(|it| it == path)).count()
+    };
+    assert_eq!(count_descriptors(), 1, "only that of `source`");
+
     drop(source);
+    host.import(&path, "second").await.unwrap();
+    assert_eq!(count_descriptors(), 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

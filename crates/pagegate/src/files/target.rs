@@ -205,5 +205,6 @@ mod tests {
         });
         write_database(&path, pages, PAGE_SIZE as u64, 1, &permit).unwrap_err();
         assert_eq!(fs::read(&path).unwrap(), b"previous");
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
     }
 }
