@@ -167,8 +167,14 @@ async fn create_room_with_lost_pages(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_local_pages_are_fetched_in_few_round_trips() {
+    for is_private in [false, true] {
+        check_round_trips(is_private).await;
+    }
+}
+
+async fn check_round_trips(is_private: bool) {
     let cluster = TestCluster::start().await;
-    let (host, mut db, items) = create_room_with_lost_pages(&cluster, 0, false).await;
+    let (host, mut db, items) = create_room_with_lost_pages(&cluster, 0, is_private).await;
     // A miss ends a run, so each further run is one round trip. A call that falls back to blocking
     // has no further run, but then fetches during its last one.
     let (run_count, blocking_page_count) = (AtomicUsize::new(0), AtomicUsize::new(0));
@@ -183,23 +189,6 @@ async fn lost_local_pages_are_fetched_in_few_round_trips() {
     assert_eq!(gated.await.unwrap().durable().await.unwrap(), Ok(5000));
     assert_eq!(blocking_page_count.load(Relaxed), 0, "the call blocked its caller's thread");
     assert!((2..=6).contains(&run_count.load(Relaxed)), "{run_count:?} runs");
-    assert!(load_items(&mut db).await == items);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn private_connection_fetches_lost_local_pages_in_few_round_trips() {
-    let cluster = TestCluster::start().await;
-    let (host, mut db, items) = create_room_with_lost_pages(&cluster, 0, true).await;
-    // Its call waits for each miss in place, so each further count that a row sees is a round trip.
-    let gated = db.repeatable_transaction(|tx| {
-        let mut statement = tx.prepare("SELECT length(payload) FROM item")?;
-        let counts = statement.query_map([], |_| Ok(host.get_statistics().fetched_page_count))?;
-        counts.collect::<rusqlite::Result<Vec<_>>>()
-    });
-    let mut fetched_counts = gated.await.unwrap().durable().await.unwrap().unwrap();
-    assert_eq!(fetched_counts.len(), 5000);
-    fetched_counts.dedup();
-    assert!(fetched_counts.len() <= 5 && fetched_counts.last() > Some(&1000), "{fetched_counts:?}");
     assert!(load_items(&mut db).await == items);
 }
 
