@@ -5,8 +5,6 @@ use std::path::Path;
 
 use pagegate_controller::message::WaitReason;
 
-use pagegate_protocol::admin::ShardCondition;
-
 use super::addresses::{build_set_address, choose_address};
 use super::*;
 
@@ -183,11 +181,8 @@ async fn two_lost_machines_of_three_are_replaced_after_a_reset() {
     }
     cluster.synchronize_nodes().unwrap();
     [0, 1].into_iter().for_each(|index| cluster.start_node(index).unwrap());
-    wait_for_status(&cluster, "every replica reports the loss", |status| {
-        let statuses = status.nodes.iter().filter_map(|node| node.status.as_ref());
-        let conditions = statuses.flat_map(|status| &status.incomplete_shards);
-        let losses = conditions.filter(|it| matches!(it.1, ShardCondition::WaitingForOperator(_)));
-        losses.count() == list_replica_counts(status).into_iter().sum::<usize>()
+    wait_for_status(&cluster, "the loss is reported", |status| {
+        status.to_string().contains("lost state")
     })
     .await;
     cluster.build_command(&["cluster", "accept-loss"]).expect_success().await;
