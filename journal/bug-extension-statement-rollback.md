@@ -14,7 +14,9 @@
 
 **Fix.** The rollback cannot be seen, but the first two triggers can, and such a transaction does not commit. The extension observes the locks of attached files (`attached_file.rs`). After a write's `SQLITE_BUSY`, the transaction commits only if that statement has ended or resumed before the counters of changed rows and page accesses moved (`suspension.rs`). A `COMMIT` of rows that a write with a journal returned before the `BEGIN` is refused, which stops the generation.
 
-**Cost.** Before 3.55, a program that resets the busy write and continues its transaction with another statement gets an error at the commit, although it lost nothing. The documentation of `sqlite3_step` asks for a rollback there. A retry, a commit, a rollback and a successful wait of the busy handler work as before. The refusal after `BEGIN` does not depend on whether a statement failed.
+The model tester of the `clients5` report noted that a shared `memdb` database has locks, although SQLite 3.53 reports no path for it. It now counts as an attached file (`test_reset_after_a_busy_shared_memory_database_hides_no_rollback`, which failed on 3.53.2 and on neither version of CI).
+
+**Cost.** Before 3.55, a program that resets the busy write and continues its transaction with another statement gets an error at the commit, although it lost nothing. The documentation of `sqlite3_step` asks for a rollback there. A retry, a commit, a rollback and a successful wait of the busy handler work as before. The refusal after `BEGIN` does not depend on whether a statement failed. `SQLITE_SERIALIZE_NOCOPY` returns null for an observed `memdb` database, which SQLite recognizes by its methods.
 
 **Tests.** `tests/test_suspended_writes.py` and `test_failed_statement_after_a_later_begin_hides_no_rollback`. The fuzzer, with more attached files and retries, found no false ticket in 8,649 seeds on 3.40.1 and 7,759 on 3.53.2. Before the fix it found the first variant within 120 seeds. The tester's script did not expect a refused commit. A copy that accepts one still shows the bug on `f4ccd7a`, and passes. Its control, which resets the statement and then writes, is the refused correct program above.
 

@@ -16,7 +16,7 @@ use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_io_methods};
 use crate::api;
 use crate::file::ConnectionFile;
 use crate::suspension::can_suspend_statements;
-use crate::transaction::{has_path, iter_attached_schemas};
+use crate::transaction::{is_lockable, iter_attached_schemas};
 
 /// The address of a connection, or null once it has been closed.
 pub type ConnectionHandle = Arc<AtomicPtr<sqlite3>>;
@@ -62,7 +62,7 @@ pub unsafe fn observe_attached_files(handle: &ConnectionHandle) {
     // SAFETY: the caller's contract. The operation stores a file, and a parameter is a C string or
     // null.
     unsafe {
-        for schema in iter_attached_schemas(connection).filter(|it| has_path(connection, *it)) {
+        for schema in iter_attached_schemas(connection).filter(|it| is_lockable(connection, *it)) {
             // Another connection's thread may take the locks of a shared cache.
             let cache = api::uri_parameter(api::db_filename(connection, schema), c"cache".as_ptr());
             if !cache.is_null() && CStr::from_ptr(cache) == c"shared" {

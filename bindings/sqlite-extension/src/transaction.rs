@@ -553,10 +553,24 @@ pub unsafe fn is_writing_attached_database(connection: *mut sqlite3) -> bool {
 /// Returns whether an attached database can be locked by another connection.
 unsafe fn has_attached_file(connection: *mut sqlite3) -> bool {
     // SAFETY: the module's contract.
-    unsafe { iter_attached_schemas(connection).any(|schema| has_path(connection, schema)) }
+    unsafe { iter_attached_schemas(connection).any(|schema| is_lockable(connection, schema)) }
 }
 
-pub unsafe fn has_path(connection: *mut sqlite3, schema: *const c_char) -> bool {
+/// Connections can share a database of the VFS `memdb`, whose path SQLite may hide.
+pub unsafe fn is_lockable(connection: *mut sqlite3, schema: *const c_char) -> bool {
+    let mut vfs = null_mut::<ffi::sqlite3_vfs>();
+    // SAFETY: the module's contract. The operation stores a VFS, whose name is a C string.
+    unsafe {
+        if can_suspend_statements() {
+            let operation = ffi::SQLITE_FCNTL_VFS_POINTER;
+            api::file_control(connection, schema, operation, (&raw mut vfs).cast());
+        }
+        has_path(connection, schema)
+            || vfs.as_ref().is_some_and(|vfs| CStr::from_ptr(vfs.zName) == c"memdb")
+    }
+}
+
+unsafe fn has_path(connection: *mut sqlite3, schema: *const c_char) -> bool {
     // SAFETY: the module's contract. The result is a C string or null.
     unsafe { api::db_filename(connection, schema).as_ref().is_some_and(|byte| *byte != 0) }
 }

@@ -161,3 +161,31 @@ def test_observed_file_outlives_its_first_connection(
         wait_for_durability(db)
         db.close()
     assert cluster.recover_rows(name, "SELECT id FROM t") == ["0", "1"]
+
+
+@pytest.mark.parametrize("begin", ["BEGIN", ""])
+def test_reset_after_a_busy_shared_memory_database_hides_no_rollback(
+    cluster: Cluster, name: str, begin: str
+) -> None:
+    uri, other = f"file:/{name}?vfs=memdb", connect(cluster.build_uri(name), 0)
+    other.executescript(SCHEMA)
+    catalog, db = connect(uri), RawConnection(cluster.build_uri(name))
+    catalog.execute("CREATE TABLE item AS SELECT 9 AS v")
+    assert db.execute(f"ATTACH '{uri}' AS catalog; SELECT * FROM item; {begin}") == 0
+    catalog.execute("BEGIN EXCLUSIVE")
+    statement = db.start_statement(COPY_ITEMS, sqlite3.SQLITE_BUSY)
+    assert db.execute(INSERT_ROW) == 0
+    is_confirmed = not begin and get_error_name(other, WAIT) is None
+    db.api.sqlite3_reset(statement)
+    is_confirmed |= db.execute("COMMIT") == 0
+    assert cluster.recover_rows(name, COUNT_ROWS) == [str(int(is_confirmed))]
+
+
+def test_observed_memory_database_can_be_serialized(cluster: Cluster, name: str) -> None:
+    db, source = connect(cluster.build_uri(name)), connect(":memory:")
+    source.execute("CREATE TABLE item AS SELECT 9 AS v")
+    db.executescript(f"{SCHEMA} ATTACH ':memory:' AS catalog")
+    for _ in range(2):
+        db.deserialize(source.serialize(), name="catalog")
+        db.execute("INSERT OR REPLACE INTO t SELECT v FROM item")
+        assert db.serialize(name="catalog") == source.serialize()
