@@ -23,6 +23,9 @@ only: opens waited in the paced queue, and some timed out, because no node learn
 **The second attempt.** A node does learn of an open, from its start record. The copy of a missed database is now paced only while no host has sent anything for it; the first
 record moves it to the front, or requests it again without pacing. The test is `a_full_copy_for_a_recovered_replica_is_paced_until_a_host_uses_the_database`.
 
+**Copies that a host starts** counted as 2 MiB, because its requests have no size; the model tester of the `core5` report (find 5) saw a node hold 48 databases of 24 MiB. They now
+count as recent copies did, or as 32 MiB. The test is `full_copies_that_a_host_starts_without_a_size_stay_within_the_budget`.
+
 **An aborted learner** kept its copy until all three members were complete, which the dead node that it was to replace never is. It now needs two.
 The test is `an_aborted_learner_deletes_its_copy_while_the_leaving_member_is_down`.
 

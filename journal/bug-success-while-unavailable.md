@@ -27,7 +27,7 @@ unless two other members are complete, and `status NAME` asks the members about 
 The test is `a_shard_is_unavailable_while_its_second_member_copies_a_database`.
 
 The recovery commands waited for ever for a copy that made no progress, and now fail after 10 minutes in which no member's condition changes. `accept-loss` failed at once
-beside a node of the previous release, which reports the loss until its next exchange, and now allows 3 s for that. It also waits up to 3 s for members that have only just started,
+beside a node of the previous release, which reports the loss until the other lost member has recovered, and now allows 8 s for that; a longer copy needs a second command. It also waits up to 3 s for members that have only just started,
 which would miss the command. These three have no test.
 
 The model tester of the `core3` report (find 7) found that `declare-intact` skips a joining node whose move then completes. The command failed, and a second run succeeded. A joining node now

@@ -21,8 +21,10 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 /// Covers the summaries of a restart, and the abort of the moves that need a lost node.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
-/// Covers an exchange of summaries. A node of the previous release reports an accepted loss until then.
-const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Covers the exchange of summaries of a node that has just started.
+const START_TIMEOUT: Duration = Duration::from_secs(3);
+/// A node of the previous release reports an accepted loss until the survivor's next announcement.
+const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a recovery may complete no copy of a database.
 const COPY_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -143,9 +145,9 @@ impl AdminClient {
         }
         // This also fetches the map, which alone may list the lost nodes. A member that has only just
         // started does not know of the loss yet, and would ignore the command.
-        let deadline = Instant::now() + ACCEPTANCE_TIMEOUT;
+        let deadline = Instant::now() + START_TIMEOUT;
         while has_starting_member(&self.get_cluster_status().await) && Instant::now() < deadline {
-            tokio::time::sleep(ACCEPTANCE_TIMEOUT / 12).await;
+            tokio::time::sleep(START_TIMEOUT / 12).await;
         }
         let replica_count = self.run_command(None, AdminRequest::AcceptLoss).await?;
         self.wait_until_available().await.with_context(|| {

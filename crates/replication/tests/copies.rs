@@ -234,6 +234,21 @@ fn a_full_copy_for_a_recovered_replica_is_paced_until_a_host_uses_the_database()
 }
 
 #[test]
+fn full_copies_that_a_host_starts_without_a_size_stay_within_the_budget() {
+    let mut receiver = Receiver::start(&[], &[]);
+    for number in 0..48 {
+        let LogSummary { database, head: Head { generation, position }, .. } =
+            build_summary(number, 24 * MIB);
+        let (sent_index, durable_index) = (position.index, 0);
+        let request =
+            Request::Sync { database, config_epoch: 1, generation, sent_index, durable_index };
+        let Receiver { replica, output, now } = &mut receiver;
+        replica.handle_request(ConnectionId(2), Role::Host, request, *now, output);
+    }
+    assert_eq!(receiver.output.pulls.len(), 4);
+}
+
+#[test]
 fn migrated_pages_wait_for_a_peer_that_is_down_until_the_disk_is_declared_intact() {
     let pages = BasePages { is_unconfirmed: true, ..BasePages::default() };
     let Receiver { mut replica, mut output, now } =

@@ -42,7 +42,7 @@ pub(super) struct Pull {
     pub overtaken_since: Option<Duration>,
     pub has_parts: bool,
     pub is_paced: bool,
-    /// Whether the copy's size is unknown, because it applies on stored pages.
+    /// Whether the copy's size is unknown, because it applies on stored pages or no peer has reported it.
     pub is_partial: bool,
     /// The whole transfer, while the node is too overloaded to write it.
     pub deferred: Option<Transfer>,

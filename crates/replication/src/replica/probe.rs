@@ -280,8 +280,9 @@ impl Replica {
             let has_voting_peers = peers.values().all(|it| it.is_recovered);
             // An intact disk is unrelated too if it has format 1, or if both peers have restarted
             // without learning of its last start.
+            let is_contested = known == Some(own) && peers.values().all(|it| it.nonces[slot] == 0);
             let may_be_intact = shard.record.nonces[slot] == 0
-                || known == Some(own - 1)
+                || (known == Some(own - 1) || is_contested)
                     && peers.keys().all(|peer| {
                         shard.record.incarnations.slots[answers.get_slot(*peer)]
                             < answers.get_own_incarnation(*peer)

@@ -17,6 +17,8 @@ use crate::instrumentation::count_branch;
 const MIN_PULL_BYTES: u64 = 2 << 20;
 /// The same for the first copy of a log without pages, such as that of a deleted database.
 const EMPTY_PULL_BYTES: u64 = 128 << 10;
+/// What a full copy of an unknown size is assumed to take, until recent ones have given an estimate.
+const UNKNOWN_PULL_BYTES: u64 = 32 << 20;
 /// How long a peer may deliver no part of any copy before the request is assumed lost. It doubles
 /// with each failure.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -178,7 +180,13 @@ impl Replica {
                 let duration = Duration::from_micros(file_size.saturating_mul(1_000_000) / rate);
                 self.pulls.next_paced_pull = start + duration;
             }
+            // A host's requests, unlike a peer's summary, do not give the size of a missed database.
+            let is_size_unknown = request.head.position.index == 0
+                && file_size == 0
+                && catch_up.required.is_none()
+                && !catch_up.is_reported_empty;
             let cost_bytes = match (request.base_index, file_size, catch_up.required) {
+                _ if is_size_unknown => self.pulls.partial_copy_bytes.unwrap_or(UNKNOWN_PULL_BYTES),
                 // Only a summary, which sets `required`, proves that the size is 0.
                 (0, 0, Some(_)) => EMPTY_PULL_BYTES,
                 (0, ..) => MIN_PULL_BYTES.max(file_size),
@@ -199,7 +207,7 @@ impl Replica {
                 overtaken_since: None,
                 has_parts: false,
                 is_paced: request.is_paced,
-                is_partial: request.base_index > 0,
+                is_partial: request.base_index > 0 || is_size_unknown,
                 deferred: None,
             });
             self.pulls.waiting.remove(&id);

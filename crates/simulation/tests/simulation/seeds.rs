@@ -33,6 +33,15 @@ fn a_late_acceptance_does_not_make_the_survivor_report_lost_state() {
     }
 }
 
+/// In each, an intact disk without a founding marker knows no process that its peers know.
+#[test]
+fn an_intact_disk_of_the_previous_release_is_not_taken_for_a_foreign_one() {
+    for seed in [15_489, 18_553, 29_273] {
+        let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
+        assert!(report.failures.is_empty(), "{report}");
+    }
+}
+
 #[test]
 fn a_seed_determines_every_frame_and_branch() {
     let options = RunOptions::default();
