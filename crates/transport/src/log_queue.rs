@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
@@ -11,8 +12,23 @@ use tracing::{Dispatch, Span, dispatcher};
 /// Bounds the entries that wait for a blocked subscriber. A stall can stop this many generations.
 const MAX_ENTRY_COUNT: usize = 4096;
 
-/// The events of [`defer_log`].
-pub static DEFERRED_LOGS: LazyLock<Arc<LogQueue>> = LazyLock::new(Arc::default);
+/// How long a blocked subscriber may delay the exit of the process.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The events of [`defer_log`]. The process waits for them when it exits.
+pub static DEFERRED_LOGS: LazyLock<Arc<LogQueue>> = LazyLock::new(|| {
+    static PROCESS_ID: AtomicU32 = AtomicU32::new(0);
+    extern "C" fn flush_events() {
+        // A forked child lacks the queue's thread, which may have held its lock.
+        if PROCESS_ID.load(Relaxed) == std::process::id() {
+            DEFERRED_LOGS.wait_until_empty(EXIT_TIMEOUT);
+        }
+    }
+    PROCESS_ID.store(std::process::id(), Relaxed);
+    // SAFETY: `flush_events` uses only statics, and does not unwind.
+    unsafe { libc::atexit(flush_events) };
+    Arc::default()
+});
 
 /// Runs functions in order, on a thread that by default exists only while some are queued.
 #[derive(Default)]

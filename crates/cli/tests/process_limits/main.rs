@@ -122,15 +122,37 @@ async fn commit_durably(db: &mut Database, sql: &str) {
 /// Reruns the test `name` in a child process, because the harness needs threads for other tests.
 /// Returns true in that child.
 async fn enter_child_process(name: &str) -> bool {
+    let Some(stdout) = run_child_process(name).await else { return true };
+    assert!(stdout.contains(" 1 passed"), "{stdout}");
+    false
+}
+
+/// Returns the standard output of the test `name` in a child process, or `None` in that child.
+async fn run_child_process(name: &str) -> Option<String> {
     const VARIABLE: &str = "PAGEGATE_IS_TEST_CHILD";
     if std::env::var_os(VARIABLE).is_some() {
-        return true;
+        return None;
     }
     let mut command = tokio::process::Command::new(std::env::current_exe().unwrap());
     let output = command.args(["--exact", name]).env(VARIABLE, "1").output().await.unwrap();
     let stdout = String::from_utf8_lossy(&output.stdout);
-    assert!(output.status.success() && stdout.contains(" 1 passed"), "{stdout}");
-    false
+    assert!(output.status.success(), "{stdout}");
+    Some(stdout.into_owned())
+}
+
+#[tokio::test]
+async fn exit_waits_for_a_queued_event_but_not_for_a_blocked_one() {
+    let _guard = begin_test().await;
+    let name = "exit_waits_for_a_queued_event_but_not_for_a_blocked_one";
+    let Some(stdout) = await_with_timeout("the child's exit", run_child_process(name)).await else {
+        pagegate_transport::defer_log(|| {
+            std::thread::sleep(Duration::from_millis(20));
+            io::stdout().write_all(b"the last event\n").unwrap();
+        });
+        pagegate_transport::defer_log(|| std::thread::sleep(Duration::MAX));
+        std::process::exit(0);
+    };
+    assert!(stdout.contains("the last event"), "{stdout}");
 }
 
 #[tokio::test]
