@@ -29,4 +29,4 @@ The model tester of the `core4` report:
 
 1. A learner's own WAL counted against its space, and no checkpoint came before the controller gave up: a move took 339 s instead of 6. A node that waits for space now starts checkpoints.
    Test: `learner_whose_wal_holds_the_space_of_its_copies_starts_a_checkpoint`.
-2. **Open, no fix tried, and no test yet.** After a repair onto disks that were 58% full, overwrites of constant size filled them all. The inferred cause is that a copy is admitted by its compacted size.
+2. [Overwrites then filled the disks](bug-superseded-pages-fill-the-disk.md).

@@ -30,6 +30,7 @@ pub struct Node {
     options: StorageOptions,
     durable_map_version: u64,
     deferred_map: Option<Arc<ClusterMap>>,
+    /// As measured for the last tick, less what jobs have written since.
     free_disk_bytes: u64,
     wal_error: Option<String>,
     /// Whether a record was refused for disk space, and the space has not clearly returned since.
@@ -153,6 +154,11 @@ impl Node {
         // The other half of the reserve is for start records, the catalog and estimation errors.
         self.outbox.spare_disk_bytes =
             self.count_spare_bytes().saturating_sub(self.options.reserved_disk_bytes / 2);
+        // Copies take from the reserve only once compaction, which needs it, has freed what it can.
+        self.outbox.voter_disk_bytes = match self.engine.is_freeing_space() {
+            true => self.count_spare_bytes().saturating_sub(self.options.reserved_disk_bytes),
+            false => self.outbox.spare_disk_bytes,
+        };
         // No commit waits for a learner, so it stops above every level at which commits are refused.
         self.outbox.learner_disk_bytes =
             self.count_spare_bytes().saturating_sub(self.options.reserved_disk_bytes * 2);
@@ -271,6 +277,8 @@ impl Node {
     }
 
     pub fn complete_job(&mut self, completion: Completion, now: Duration) {
+        self.free_disk_bytes =
+            self.free_disk_bytes.saturating_sub(completion.count_written_bytes());
         self.engine.complete_job(completion, &mut self.replica, &mut self.outbox, now);
         self.update_storage_state();
     }

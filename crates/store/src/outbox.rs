@@ -85,6 +85,8 @@ pub(crate) struct Outbox {
     pub may_remove_orphans: bool,
     /// The disk space that copies from peers and compactions may take.
     pub spare_disk_bytes: u64,
+    /// The part of it that the copies of a voter may take.
+    pub voter_disk_bytes: u64,
     /// The part of it that the copies of a learner may take.
     pub learner_disk_bytes: u64,
     pub drops_acks: bool,
@@ -100,6 +102,7 @@ impl Outbox {
             durable_lsn: next_lsn,
             wal_offset,
             spare_disk_bytes: u64::MAX,
+            voter_disk_bytes: u64::MAX,
             learner_disk_bytes: u64::MAX,
             ..Self::default()
         }
@@ -198,7 +201,7 @@ impl ReplicaOutput for Outbox {
 
     /// A copy is written to the WAL and then to a segment.
     fn get_copy_limit_bytes(&self, is_learner: bool) -> u64 {
-        let spare_bytes = if is_learner { self.learner_disk_bytes } else { self.spare_disk_bytes };
+        let spare_bytes = if is_learner { self.learner_disk_bytes } else { self.voter_disk_bytes };
         let limit = (spare_bytes / 2).saturating_sub(self.open.frame.len() as u64);
         limit.max(MIN_COPY_LIMIT_BYTES)
     }

@@ -5,10 +5,11 @@
 mod cluster;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::{DatabaseName, PAGE_SIZE, Record, RecordKind, patch};
-use pagegate_store::{Files, Job, StorageOptions};
+use pagegate_store::{DirectoryDisk, Files, Job, StorageOptions};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -54,6 +55,15 @@ fn count_files(cluster: &Cluster, index: usize, prefix: &str) -> usize {
     cluster.copy_directories()[index].keys().filter(|name| name.starts_with(prefix)).count()
 }
 
+fn count_segment_bytes(cluster: &Cluster, index: usize) -> usize {
+    let files = &cluster.copy_directories()[index];
+    files
+        .iter()
+        .filter(|(name, _)| name.starts_with("segment-"))
+        .map(|(_, bytes)| bytes.len())
+        .sum()
+}
+
 #[test]
 fn a_merge_stops_sleeping_once_a_checkpoint_waits_for_it() {
     let options =
@@ -78,6 +88,75 @@ fn a_merge_stops_sleeping_once_a_checkpoint_waits_for_it() {
         assert_eq!(is_waiting, is_shrunk, "whether the checkpoint waits");
         assert_eq!(cluster.run_held_job().is_empty(), is_shrunk, "whether the merge is unpaced");
     }
+}
+
+#[test]
+fn an_idle_node_repeats_a_merge_that_failed() {
+    let mut cluster = start_cluster(Default::default(), 1, &StorageOptions::default());
+    cluster.is_held = Job::is_merge;
+    // The layer of a file that has shrunk is due for the cleanup.
+    for pages in [0..300, 1..2] {
+        write_pages(&mut cluster, "archive", pages, ALL_NODES);
+        cluster.run_checkpoints();
+    }
+    cluster.advance_time(SECOND, 30);
+    // `ELOOP` is no damage.
+    let directory = tempfile::TempDir::new().unwrap();
+    for name in cluster.copy_directories()[0].keys().filter(|name| name.starts_with("segment-")) {
+        std::os::unix::fs::symlink(name, directory.path().join(name)).unwrap();
+    }
+    cluster.run_held_job_on(Arc::new(DirectoryDisk::lock(directory.path()).unwrap()));
+    assert!(cluster.get_status(0).disk_error.is_some());
+    cluster.is_held = |_| false;
+    cluster.advance_time(SECOND, 60);
+    assert_eq!(cluster.get_status(0).disk_error, None);
+    assert!(count_segment_bytes(&cluster, 0) < 10 * PAGE_SIZE, "the merge was not repeated");
+}
+
+/// Returns the default sizes, divided by 32.
+fn build_small_disk_options() -> StorageOptions {
+    let (reserved_disk_bytes, segment_bytes) = (4 << 20, 128 << 10);
+    StorageOptions { reserved_disk_bytes, segment_bytes, ..Default::default() }
+}
+
+#[test]
+fn overwrites_of_databases_that_share_segments_never_fill_the_disk() {
+    const ROOM_COUNT: u32 = 400;
+    let options = build_small_disk_options();
+    let mut cluster = start_cluster(Default::default(), 1, &options);
+    (0..ROOM_COUNT).for_each(|n| write_pages(&mut cluster, &format!("room/{n}"), 0..20, ALL_NODES));
+    cluster.run_checkpoints();
+    cluster.limit_free_bytes(2, 2 * options.reserved_disk_bytes);
+    let mut random = StdRng::seed_from_u64(1);
+    for round in 0..100 {
+        for _ in 0..30 {
+            let name = format!("room/{}", random.random_range(0..ROOM_COUNT));
+            write_pages(&mut cluster, &name, random.random_range(14..20)..20, ALL_NODES);
+        }
+        cluster.run_checkpoints();
+        cluster.advance_time(SECOND, 10);
+        assert_eq!(cluster.get_status(2).disk_error, None, "round {round}");
+    }
+}
+
+#[test]
+fn an_idle_node_frees_superseded_pages_once_its_disk_is_nearly_full() {
+    let options = build_small_disk_options();
+    let mut cluster = start_cluster(Default::default(), 1, &options);
+    for pages in [0..100, 80..100] {
+        (0..8).for_each(|n| {
+            write_pages(&mut cluster, &format!("room/{n}"), pages.clone(), ALL_NODES)
+        });
+        cluster.run_checkpoints();
+    }
+    cluster.advance_time(SECOND, 30);
+    assert!(count_segment_bytes(&cluster, 0) > 8 * 120 * PAGE_SIZE);
+    cluster.limit_free_bytes(0, options.reserved_disk_bytes);
+    cluster.advance_time(SECOND, 10);
+    assert!(count_segment_bytes(&cluster, 0) < 8 * 102 * PAGE_SIZE, "superseded pages remain");
+    let files = cluster.copy_directories()[0].clone();
+    cluster.advance_time(SECOND, 10);
+    assert!(cluster.copy_directories()[0].keys().eq(files.keys()), "compact layers are rewritten");
 }
 
 #[test]

@@ -232,6 +232,39 @@ async fn compaction_that_does_not_fit_leaves_the_disk_usable() {
     verify_counts(&cluster, &close_ledgers(vec![room]).await).await;
 }
 
+/// Stores `room_count` databases of `row_count` rows of 200 KB on disks of 48 MiB, and overwrites each
+/// row twice. Every node must then have space.
+async fn assert_overwrites_continue(room_count: usize, row_count: usize) {
+    let (cluster, _disks) = start_cluster([48; 3]).await;
+    let (host, mut rooms) = (cluster.connect_host().await, Vec::new());
+    for index in 0..room_count {
+        let mut room = host.open_or_create(&format!("room/{index}")).await.unwrap();
+        for _ in 0..row_count {
+            commit_sql(&mut room, APPEND_ROW).await.await.unwrap();
+        }
+        rooms.push(room);
+    }
+    for row in (1..=row_count).cycle().take(2 * row_count) {
+        let sql = format!("UPDATE item SET payload = randomblob(200000) WHERE rowid = {row}");
+        for room in &mut rooms {
+            let result = commit_sql(room, &sql).await.await;
+            assert!(result.is_ok(), "superseded pages have filled the disks: {result:?}");
+        }
+    }
+    wait_until_healthy(&cluster).await;
+    assert_eq!(count_rows(&cluster, "room/0").await, row_count as u64);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn superseded_pages_give_way_to_commits() {
+    assert_overwrites_continue(16, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_database_is_compacted_while_its_new_base_still_fits() {
+    assert_overwrites_continue(1, 80).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn checkpoint_on_a_disk_that_another_program_filled_is_retried() {
     let (mut cluster, disks) = start_cluster([16, 16, 16]).await;

@@ -6,7 +6,8 @@
 //! - The sweep of a level starts once any database has `merge_fan_in` layers of that level. It
 //!   merges that level of every database into the next, and so frees all segments of the level.
 //! - The cleanup follows each commit. It merges all layers of a database that has outgrown its
-//!   size into a new base, and moves the live extents out of sparse files.
+//!   size into a new base, and moves the live extents out of sparse files. The less space is free,
+//!   the less superseded data it leaves, so that a node refuses no commit for the sake of that data.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -34,6 +35,10 @@ const PACED_SHARE: f64 = 0.75;
 /// A file is sparse below this share of live bytes, or below the second on a nearly full disk.
 const MIN_LIVE_PERCENT: u64 = 50;
 const LOW_DISK_MIN_LIVE_PERCENT: u64 = 90;
+/// Databases keep their usual superseded data while the free space is this share of the stored bytes.
+const AMPLE_SPACE_SHARE: f64 = 0.25;
+/// The share of that data which they keep until space is scarce. It bounds the rewrites.
+const MIN_ALLOWED_SHARE: f64 = 1.0 / 16.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum SweepKind {
@@ -59,6 +64,24 @@ pub(super) struct SpaceLimits {
     pub is_scarce: bool,
 }
 
+impl SpaceLimits {
+    /// Returns the limit for a new base of `entry`. One that replaces a part of a shared segment
+    /// frees nothing yet, so it leaves the space for moving the other parts.
+    fn get_base_limit(self, entry: &Entry, options: &StorageOptions) -> u64 {
+        let base_bytes = entry.layers.first().map_or(0, |base| base.extent.length);
+        if base_bytes >= options.dedicated_file_bytes {
+            self.cleanup_bytes
+        } else {
+            self.level_bytes
+        }
+    }
+}
+
+/// Returns the most that a merge of all layers of `entry` writes: each page once, and an index.
+fn estimate_base_bytes(entry: &Entry) -> u64 {
+    entry.count_layer_bytes().min(entry.base.file_size + entry.base.file_size / 16)
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Compactor {
     sweeps: BTreeMap<SweepKind, Sweep>,
@@ -67,8 +90,14 @@ pub(super) struct Compactor {
     /// Whether a commit has ended since the due sweeps were last started.
     may_start_sweeps: bool,
     pub debt: Debt,
-    /// Whether a merge of the last cleanup did not fit the disk.
+    /// Whether a merge of the last cleanup that is due on any disk did not fit this one.
     pub has_skipped_cleanup: bool,
+    /// The least `cleanup_bytes` at which a merge that the last cleanup skipped would fit.
+    skipped_bytes: Option<u64>,
+    /// Whether space was scarce when the last cleanup started.
+    was_scarce: bool,
+    /// The largest base that any database has needed since the node's start.
+    largest_base_bytes: u64,
     /// The databases that a job is merging.
     merging: BTreeSet<DatabaseId>,
     /// The databases with a tail in a sparse file, which only a checkpoint can move.
@@ -77,11 +106,13 @@ pub(super) struct Compactor {
 
 impl Sweep {
     /// Returns the ranges of the layers of `entry` to merge, each with the level of its result.
+    /// Only a cleanup has `needs_base`.
     fn select_layers(
         &self,
         kind: SweepKind,
         entry: &Entry,
         options: &StorageOptions,
+        needs_base: bool,
     ) -> Vec<(Range<usize>, u8)> {
         let layers = &entry.layers;
         match kind {
@@ -94,9 +125,7 @@ impl Sweep {
                     _ => vec![(start..end, (level + 1).min(BASE_LEVEL - 1))],
                 }
             }
-            SweepKind::Cleanup if is_outgrown(entry, options) => {
-                vec![(0..layers.len(), BASE_LEVEL)]
-            }
+            SweepKind::Cleanup if needs_base => vec![(0..layers.len(), BASE_LEVEL)],
             SweepKind::Cleanup => (layers.iter().enumerate())
                 .filter(|(_, layer)| self.sparse_files.contains_key(&layer.extent.file))
                 .map(|(index, layer)| (index..index + 1, layer.level))
@@ -120,6 +149,7 @@ impl Compactor {
     pub fn check_entry(&mut self, id: DatabaseId, inventory: &Inventory, options: &StorageOptions) {
         self.debt.update_database(id, inventory, options);
         let Some(entry) = inventory.get_entry(id) else { return };
+        self.largest_base_bytes = self.largest_base_bytes.max(estimate_base_bytes(entry));
         for layers in entry.layers.chunk_by(|older, newer| older.level == newer.level) {
             let kind = SweepKind::Level(layers[0].level);
             if layers.len() >= options.merge_fan_in.max(2) && !self.sweeps.contains_key(&kind) {
@@ -128,12 +158,26 @@ impl Compactor {
         }
     }
 
+    /// Returns the share of their usual superseded data that databases may keep with `spare_bytes`
+    /// of disk space. It falls early enough for any new base to fit beside the old layers.
+    pub fn compute_allowed_share(
+        &self,
+        spare_bytes: u64,
+        inventory: &Inventory,
+        options: &StorageOptions,
+    ) -> f64 {
+        let free_bytes =
+            spare_bytes.saturating_sub(options.reserved_disk_bytes + self.largest_base_bytes);
+        let ample_bytes = inventory.count_live_bytes().max(1) as f64 * AMPLE_SPACE_SHARE;
+        (free_bytes as f64 / ample_bytes).clamp(MIN_ALLOWED_SHARE, 1.0)
+    }
+
     pub fn handle_commit(&mut self) {
         self.due_sweeps.insert(SweepKind::Cleanup);
         self.may_start_sweeps = true;
     }
 
-    fn start_sweeps(&mut self, inventory: &Inventory, is_space_scarce: bool, now: Duration) {
+    fn start_sweeps(&mut self, inventory: &Inventory, allowed_share: f64, now: Duration) {
         for kind in self.due_sweeps.clone().into_iter().rev() {
             // A sweep that overtook the one below it would leave that one's segments half used.
             let is_blocked = match kind {
@@ -150,12 +194,13 @@ impl Compactor {
             let duration = now.saturating_sub(previous_start).mul_f64(PACED_SHARE);
             let mut sweep = Sweep { duration, next_start: now, ..Sweep::default() };
             if kind == SweepKind::Cleanup {
-                let percent =
-                    if is_space_scarce { LOW_DISK_MIN_LIVE_PERCENT } else { MIN_LIVE_PERCENT };
+                let range = (LOW_DISK_MIN_LIVE_PERCENT - MIN_LIVE_PERCENT) as f64;
+                let percent = LOW_DISK_MIN_LIVE_PERCENT - (range * allowed_share) as u64;
                 sweep.sparse_files = inventory.list_sparse_files(percent);
                 self.debt.sparse_bytes = sweep.sparse_files.values().sum();
                 self.debt.remove_empty_databases(inventory);
-                self.has_skipped_cleanup = false;
+                (self.has_skipped_cleanup, self.skipped_bytes) = (false, None);
+                self.was_scarce = allowed_share == 0.0;
             }
             self.sweeps.insert(kind, sweep);
         }
@@ -170,8 +215,20 @@ impl Compactor {
         options: &StorageOptions,
         now: Duration,
     ) -> Option<(SweepKind, Vec<Merge>, DiskPace)> {
+        // A node that refuses commits may make none of its own, and removals free space after one.
+        if !self.sweeps.contains_key(&SweepKind::Cleanup)
+            && (limits.is_scarce && !self.was_scarce
+                || self.skipped_bytes.is_some_and(|bytes| bytes <= limits.cleanup_bytes))
+        {
+            self.handle_commit();
+        }
+        let allowed_share = match limits.is_scarce {
+            true => 0.0,
+            false => self.compute_allowed_share(limits.level_bytes, inventory, options),
+        };
+        let is_pressed = allowed_share < 1.0;
         if std::mem::take(&mut self.may_start_sweeps) {
-            self.start_sweeps(inventory, limits.is_scarce, now);
+            self.start_sweeps(inventory, allowed_share, now);
         }
         let running_count = self.sweeps.values().filter(|sweep| sweep.is_running).count();
         if running_count >= if limits.is_scarce { 1 } else { MAX_JOB_COUNT } {
@@ -180,11 +237,12 @@ impl Compactor {
         let ready = self
             .sweeps
             .iter_mut()
-            .filter(|(_, sweep)| !sweep.is_running && now >= sweep.next_start);
+            .filter(|(_, sweep)| !sweep.is_running && (now >= sweep.next_start || is_pressed));
         let (&kind, sweep) = ready.min_by_key(|(_, sweep)| sweep.next_start)?;
-        let mut space_bytes =
+        let limit_bytes =
             if kind == SweepKind::Cleanup { limits.cleanup_bytes } else { limits.level_bytes };
         let (mut selected, mut job_bytes, mut examined_count) = (Vec::new(), 0, 0);
+        let mut used_bytes = 0;
         for (id, entry) in inventory.iter_entries(sweep.cursor).take(MAX_EXAMINED_COUNT) {
             let is_sparse = |file| sweep.sparse_files.contains_key(file);
             if entry.tail.iter().any(|tail| is_sparse(&tail.extent.file)) {
@@ -194,19 +252,40 @@ impl Compactor {
             let is_usable = replica.get_log(id).is_some_and(|log| {
                 !log.pages.is_damaged() && log.pages.copy_number == entry.copy_number
             });
-            let ranges = sweep.select_layers(kind, entry, options);
+            let needs_base =
+                kind == SweepKind::Cleanup && is_outgrown(entry, options, allowed_share);
+            let base_bytes = if needs_base { estimate_base_bytes(entry) } else { 0 };
+            let missing_bytes = match needs_base {
+                true => {
+                    (used_bytes + base_bytes).saturating_sub(limits.get_base_limit(entry, options))
+                }
+                false => 0,
+            };
+            // A database whose base does not fit may still keep a sparse file from being freed.
+            let writes_base = needs_base && missing_bytes == 0;
+            let ranges = sweep.select_layers(kind, entry, options, writes_base);
             let inputs = ranges.iter().flat_map(|(range, _)| &entry.layers[range.clone()]);
             let input_bytes: u64 = inputs.map(|layer| layer.extent.length).sum();
-            let output_bytes = input_bytes.min(2 * entry.base.file_size);
-            if output_bytes > space_bytes && !selected.is_empty() {
+            let output_bytes =
+                if writes_base { base_bytes } else { input_bytes.min(2 * entry.base.file_size) };
+            let excess_bytes = (used_bytes + output_bytes).saturating_sub(limit_bytes);
+            let shortage = [missing_bytes, excess_bytes].into_iter().filter(|it| *it > 0).min();
+            if shortage.is_some() && !selected.is_empty() {
                 break;
             }
             (sweep.cursor, examined_count) = (Some(id), examined_count + 1);
-            if output_bytes > space_bytes {
+            if let Some(shortage) = shortage {
                 count_branch("compaction: skipped for disk space");
-                self.has_skipped_cleanup |= kind == SweepKind::Cleanup;
-            } else if !ranges.is_empty() && is_usable && self.merging.insert(id) {
-                (job_bytes, space_bytes) = (job_bytes + input_bytes, space_bytes - output_bytes);
+                if kind == SweepKind::Cleanup {
+                    let earlier_bytes = self.skipped_bytes.unwrap_or(u64::MAX);
+                    self.skipped_bytes = Some(earlier_bytes.min(limit_bytes + shortage));
+                    // A base that is only early is no reason to free space by other means.
+                    self.has_skipped_cleanup |=
+                        excess_bytes > 0 || is_outgrown(entry, options, 1.0);
+                }
+            }
+            if excess_bytes == 0 && !ranges.is_empty() && is_usable && self.merging.insert(id) {
+                (job_bytes, used_bytes) = (job_bytes + input_bytes, used_bytes + output_bytes);
                 selected.push((id, entry.clone(), ranges));
                 if job_bytes >= SEGMENTS_PER_JOB * options.segment_bytes {
                     break;
@@ -214,7 +293,7 @@ impl Compactor {
             }
         }
         let duration = match kind {
-            _ if limits.is_scarce => Duration::ZERO,
+            _ if is_pressed => Duration::ZERO,
             SweepKind::Cleanup => self.debt.compute_cleanup_duration(job_bytes),
             SweepKind::Level(_) => sweep
                 .duration

@@ -27,20 +27,22 @@ const OVERDUE_FAN_IN_FACTOR: usize = 3;
 /// The merged bytes for which each byte of a checkpoint waits, for each allowance of excess debt.
 const MERGED_BYTES_PER_FOLDED_BYTE: f64 = 4.0;
 
-/// Returns whether the layers of `entry` hold so much superseded data that a new base is due.
-pub(super) fn is_outgrown(entry: &Entry, options: &StorageOptions) -> bool {
+/// Returns whether the layers of `entry` hold so much superseded data that a new base is due, if
+/// they may hold `allowed_share` of the usual amount.
+pub(super) fn is_outgrown(entry: &Entry, options: &StorageOptions, allowed_share: f64) -> bool {
     let Some(base) = entry.layers.first() else { return false };
     // Between 1.125 and 1.875 times the size. With a narrower range, databases that were created
     // together are rewritten together, at several times the mean rate.
-    let sixty_fourths = 72 + (base.extent.checksum ^ base.extent.file.number) % 49;
-    let limit = entry.base.file_size * sixty_fourths / 64 + options.layer_slack_bytes;
+    let sixty_fourths = 8 + (base.extent.checksum ^ base.extent.file.number) % 49;
+    let allowance = entry.base.file_size * sixty_fourths / 64 + options.layer_slack_bytes;
+    let limit = entry.base.file_size + (allowance as f64 * allowed_share) as u64;
     let can_shrink =
         entry.layers.len() > 1 || base.last_page_index >= count_pages(entry.base.file_size);
     can_shrink && entry.count_layer_bytes() > limit
 }
 
 fn compute_debt_bytes(entry: &Entry, options: &StorageOptions) -> u64 {
-    if is_outgrown(entry, options) {
+    if is_outgrown(entry, options, 1.0) {
         return entry.count_layer_bytes();
     }
     let levels = entry.layers.chunk_by(|older, newer| older.level == newer.level);

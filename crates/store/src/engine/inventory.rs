@@ -177,6 +177,11 @@ impl Inventory {
         !self.changed.is_empty() || !self.unused_files.is_empty()
     }
 
+    /// Returns whether a file is unused or retired.
+    pub fn has_replaced_files(&self) -> bool {
+        !self.unused_files.is_empty() || !self.retired_files.is_empty()
+    }
+
     /// Returns the space that a commit would free.
     pub fn count_unused_bytes(&self) -> u64 {
         self.unused_bytes

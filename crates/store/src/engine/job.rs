@@ -123,6 +123,18 @@ pub(super) enum Outcome {
 #[derive(Debug)]
 pub struct Completion(pub(super) Outcome);
 
+impl Completion {
+    /// Returns the size of the segments and tails that the job has created.
+    pub(crate) fn count_written_bytes(&self) -> u64 {
+        match &self.0 {
+            Outcome::Fold(_, Ok((_, files))) | Outcome::Merge(_, _, Ok((_, files))) => {
+                files.iter().map(|file| file.length).sum()
+            }
+            _ => 0,
+        }
+    }
+}
+
 /// What the jobs of one node share.
 pub struct JobContext {
     directory: Directory,

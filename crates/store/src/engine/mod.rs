@@ -130,6 +130,14 @@ impl Engine {
         self.compactor.has_skipped_cleanup
     }
 
+    /// Returns whether merges run, or files that they or a checkpoint replaced are yet to be removed.
+    pub fn is_freeing_space(&self) -> bool {
+        !self.compactor.is_idle()
+            || self.inventory.has_replaced_files()
+            || self.committer.is_running()
+            || self.is_removing
+    }
+
     /// Returns whether the durable catalog has every entry.
     pub fn is_committed(&self) -> bool {
         !self.inventory.has_changes() && !self.committer.is_running()
@@ -174,7 +182,9 @@ impl Engine {
         now: Duration,
     ) -> Option<Job> {
         self.attach_layers(outbox);
-        let is_awaited = self.compactor.delays_folds() || self.needs_space_soon(outbox);
+        let is_awaited = self.compactor.delays_folds()
+            || self.needs_space_soon(outbox)
+            || self.compute_allowed_share(outbox) < 1.0;
         self.pace_suspension.store(is_awaited, Ordering::Relaxed);
         if let Some(job) = self.reads.pop_front() {
             return Some(job);
@@ -215,6 +225,14 @@ impl Engine {
             false => options.scrub_bytes_per_s,
         };
         Some((Task::Scrub(entries), Some(DiskPace::from_rate(bytes_per_s))))
+    }
+
+    fn compute_allowed_share(&self, outbox: &Outbox) -> f64 {
+        self.compactor.compute_allowed_share(
+            outbox.spare_disk_bytes,
+            &self.inventory,
+            &self.options,
+        )
     }
 
     /// Returns whether commits may soon wait for a checkpoint, or for the space that one frees.
@@ -259,6 +277,8 @@ impl Engine {
         outbox: &Outbox,
         now: Duration,
     ) -> Option<(Task, DiskPace)> {
+        // With less superseded data allowed, a folded byte takes as many more merged ones to free.
+        let min_ratio = 1.0 / self.compute_allowed_share(outbox);
         let Self { inventory, checkpointer, compactor, options, .. } = self;
         // A nearly full disk refuses commits, and needs checkpoints to free the WAL's space.
         if compactor.delays_folds() && !is_space_scarce(outbox, options) {
@@ -267,7 +287,9 @@ impl Engine {
         }
         let (folds, bytes, pace) =
             checkpointer.take_folds(replica, inventory, outbox, options, now)?;
-        compactor.debt.charge_fold(bytes, compactor.debt.compute_ratio(inventory, options));
+        compactor
+            .debt
+            .charge_fold(bytes, compactor.debt.compute_ratio(inventory, options).max(min_ratio));
         Some((Task::Fold(folds), pace))
     }
 
@@ -308,11 +330,11 @@ impl Engine {
         free_disk_bytes: u64,
         now: Duration,
     ) -> Option<(Task, Option<DiskPace>)> {
-        // The cleanup frees more than it writes, so it runs on a nearly full disk too.
-        let level_bytes = outbox.spare_disk_bytes;
+        // The cleanup frees more than it writes, so it may take all but what a checkpoint needs.
+        let kept_bytes = self.count_unfolded_bytes(outbox) + self.options.get_held_disk_bytes();
         let limits = SpaceLimits {
-            level_bytes,
-            cleanup_bytes: level_bytes.max(free_disk_bytes / 4),
+            level_bytes: outbox.spare_disk_bytes,
+            cleanup_bytes: free_disk_bytes.saturating_sub(kept_bytes).max(free_disk_bytes / 4),
             is_scarce: is_space_scarce(outbox, &self.options),
         };
         let Self { inventory, compactor, options, .. } = self;

@@ -10,7 +10,7 @@ use pagegate_protocol::{
 };
 use pagegate_replication::replica::{ConnectionId, Log};
 use pagegate_store::{
-    CommitLoop, Destination, Directory, Files, Identity, Job, JobContext, MemoryDisk, Node,
+    CommitLoop, Destination, Directory, Disk, Files, Identity, Job, JobContext, MemoryDisk, Node,
     NodeError, StorageOptions, recover_node,
 };
 use pagegate_transport::MAX_FRAME_BYTES;
@@ -110,6 +110,13 @@ impl Cluster {
     pub fn limit_free_bytes(&mut self, index: usize, free_bytes: u64) {
         let member = &mut self.members[index];
         member.capacity_bytes = member.disk.count_bytes() + free_bytes;
+    }
+
+    /// Runs the oldest of `held_jobs` on `disk` instead of the node's own.
+    pub fn run_held_job_on(&mut self, disk: Arc<dyn Disk>) {
+        let context = JobContext::new(Directory::new(disk));
+        let completion = self.held_jobs.remove(0).run(&context, |_, _| ()).unwrap();
+        self.members[0].node.complete_job(completion, self.now);
     }
 
     /// Runs the oldest of `held_jobs` without sleeping. Returns the sleeps that it asked for.
