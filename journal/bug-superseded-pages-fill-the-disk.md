@@ -1,6 +1,6 @@
 # Superseded pages filled disks on which the databases fit
 
-**Found by** the model tester of the `core4` report, find 2.
+**Found by** the model tester of the `core4` report, find 2, and without a repair by that of the `core5` report, find 1.
 
 **How it showed.** After the replacement of a dead node, three disks of 350 MiB held 250 MiB each. Overwrites of constant size then stopped all commits for good.
 

@@ -158,7 +158,7 @@ impl CommitLoop {
     }
 
     fn write_group(&mut self, group: &mut Group) -> Result<(), StorageError> {
-        let result = self.wal.trim(group.checkpoint_lsn);
+        let result = self.wal.trim(group.checkpoint_lsn, group.is_disk_low);
         // The segment that was open may be among those that are removed.
         if self.wal.iter_files().count() + self.root_files.len() != self.path_check.0.lock().len() {
             self.update_path_check();

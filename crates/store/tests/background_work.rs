@@ -125,7 +125,7 @@ fn overwrites_of_databases_that_share_segments_never_fill_the_disk() {
     let options = build_small_disk_options();
     let mut cluster = start_cluster(Default::default(), 1, &options);
     (0..ROOM_COUNT).for_each(|n| write_pages(&mut cluster, &format!("room/{n}"), 0..20, ALL_NODES));
-    cluster.run_checkpoints();
+    cluster.advance_time(SECOND, 30);
     cluster.limit_free_bytes(2, 2 * options.reserved_disk_bytes);
     let mut random = StdRng::seed_from_u64(1);
     for round in 0..100 {
@@ -147,9 +147,8 @@ fn an_idle_node_frees_superseded_pages_once_its_disk_is_nearly_full() {
         (0..8).for_each(|n| {
             write_pages(&mut cluster, &format!("room/{n}"), pages.clone(), ALL_NODES)
         });
-        cluster.run_checkpoints();
+        cluster.advance_time(SECOND, 30);
     }
-    cluster.advance_time(SECOND, 30);
     assert!(count_segment_bytes(&cluster, 0) > 8 * 120 * PAGE_SIZE);
     cluster.limit_free_bytes(0, options.reserved_disk_bytes);
     cluster.advance_time(SECOND, 10);
@@ -195,6 +194,50 @@ fn unused_wal_segments_give_way_to_a_copy() {
     cluster.advance_time(SECOND, 120);
     let name = "room".parse().unwrap();
     assert_eq!(cluster.get_head(2, &name), cluster.get_head(0, &name));
+}
+
+#[test]
+fn checkpoints_free_the_open_wal_segment_of_a_nearly_full_disk() {
+    let options = build_small_disk_options();
+    let mut cluster = start_cluster(Default::default(), 1, &options);
+    cluster.limit_free_bytes(0, options.reserved_disk_bytes / 3 * 4);
+    for round in 0..30 {
+        (0..20).for_each(|_| write_pages(&mut cluster, "room", 0..1, ALL_NODES));
+        cluster.advance_time(SECOND, 2);
+        let free_bytes = cluster.get_status(0).free_disk_bytes;
+        assert!(free_bytes > options.reserved_disk_bytes / 8 * 9, "round {round}: {free_bytes}");
+    }
+}
+
+#[test]
+fn merges_that_free_nothing_leave_the_space_for_a_delete() {
+    let options = StorageOptions { reserved_disk_bytes: 1 << 20, ..Default::default() };
+    let mut cluster = start_cluster(Default::default(), 1, &options);
+    // All share one segment, of which more is live than the disk has space to move.
+    (0..200).for_each(|n| write_pages(&mut cluster, &format!("room/{n}"), 0..4, ALL_NODES));
+    cluster.advance_time(SECOND, 30);
+    (0..50).for_each(|n| write_pages(&mut cluster, &format!("room/{n}"), 0..4, ALL_NODES));
+    cluster.advance_time(SECOND, 30);
+    let segment_bytes = count_segment_bytes(&cluster, 0);
+    cluster.limit_free_bytes(0, options.reserved_disk_bytes);
+    cluster.advance_time(SECOND, 60);
+    assert!(count_segment_bytes(&cluster, 0) > segment_bytes, "no merge ran");
+    let free_bytes = cluster.get_status(0).free_disk_bytes;
+    assert!(free_bytes > options.get_held_disk_bytes() / 4, "{free_bytes} bytes are free");
+}
+
+/// A known bug: a copy is written to the WAL, and then to a segment.
+#[test]
+#[should_panic(expected = "the node does not copy a database that fits its disk")]
+fn a_copy_needs_only_the_space_of_its_database() {
+    let options = StorageOptions { reserved_disk_bytes: 64 << 10, ..Default::default() };
+    let mut cluster = start_cluster(Default::default(), 1, &options);
+    cluster.limit_free_bytes(2, 400 * PAGE_SIZE as u64);
+    cluster.advance_time(SECOND, 1);
+    write_pages(&mut cluster, "room", 0..256, 0..2);
+    cluster.advance_time(SECOND, 120);
+    let [own, other] = [2, 0].map(|index| cluster.get_head(index, &"room".parse().unwrap()));
+    assert!(own == other, "the node does not copy a database that fits its disk");
 }
 
 /// A known bug: chunks stay in memory until their batch is complete, and no host is slowed for them.

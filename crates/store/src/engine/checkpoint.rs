@@ -34,7 +34,7 @@ pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns whether the node refuses some records for lack of space, or soon will. It then frees
 /// space as early as it can.
-pub(super) fn is_space_scarce(outbox: &Outbox, options: &StorageOptions) -> bool {
+pub(crate) fn is_space_scarce(outbox: &Outbox, options: &StorageOptions) -> bool {
     outbox.spare_disk_bytes < options.reserved_disk_bytes
 }
 

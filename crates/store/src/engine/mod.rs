@@ -27,7 +27,8 @@ use pagegate_protocol::DatabaseId;
 use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
 use pagegate_replication::replica::{PageCondition, PageVerdict, PageView, Replica};
 
-use self::checkpoint::{Checkpointer, RETRY_INTERVAL, is_space_scarce};
+pub(crate) use self::checkpoint::is_space_scarce;
+use self::checkpoint::{Checkpointer, RETRY_INTERVAL};
 use self::commit::Committer;
 pub(crate) use self::commit::remove_unused_file;
 use self::compaction::{Compactor, SpaceLimits, apply_merge};
@@ -330,11 +331,13 @@ impl Engine {
         free_disk_bytes: u64,
         now: Duration,
     ) -> Option<(Task, Option<DiskPace>)> {
-        // The cleanup frees more than it writes, so it may take all but what a checkpoint needs.
-        let kept_bytes = self.count_unfolded_bytes(outbox) + self.options.get_held_disk_bytes();
+        // The cleanup frees more than it writes, so it runs on a nearly full disk too. That takes a
+        // commit, and so does a delete, for which half of the held space always remains.
+        let usable_bytes = free_disk_bytes.saturating_sub(self.options.get_held_disk_bytes() / 2);
+        let unfolded_bytes = self.count_unfolded_bytes(outbox);
         let limits = SpaceLimits {
             level_bytes: outbox.spare_disk_bytes,
-            cleanup_bytes: free_disk_bytes.saturating_sub(kept_bytes).max(free_disk_bytes / 4),
+            cleanup_bytes: usable_bytes.saturating_sub(unfolded_bytes).max(usable_bytes / 4),
             is_scarce: is_space_scarce(outbox, &self.options),
         };
         let Self { inventory, compactor, options, .. } = self;

@@ -8,6 +8,7 @@ use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::ConnectionId;
 
 use super::Node;
+use crate::engine::is_space_scarce;
 use crate::throttle::WalUsage;
 
 /// How often a driver asks again while the node is overloaded, or a checkpoint may end a pause.
@@ -65,7 +66,9 @@ impl Node {
 
     /// Returns whether the WAL must remove the segments that it keeps for reuse.
     pub(crate) fn needs_disk_space(&self) -> bool {
-        self.outbox.needs_disk_space || self.is_disk_low()
+        self.outbox.needs_disk_space
+            || self.is_disk_low()
+            || is_space_scarce(&self.outbox, &self.options)
     }
 
     /// Returns how many copies of the root, the catalog and the WAL's root this process found

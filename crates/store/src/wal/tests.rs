@@ -82,7 +82,7 @@ impl Model {
     fn run_checkpoint(&mut self, start_lsn: u64) {
         self.anchor.advance(start_lsn, self.next_lsn);
         self.expected.retain(|(lsn, _)| *lsn >= start_lsn);
-        self.writer.trim(start_lsn).unwrap();
+        self.writer.trim(start_lsn, false).unwrap();
         self.writer.remove_surplus_segments(false).unwrap();
     }
 

@@ -17,6 +17,8 @@ const SEGMENTS_PER_CHECKPOINT: u64 = 8;
 /// The unused segments that are kept. They hold a WAL at its limit, because the removal of a segment
 /// delays a group, and the first write of a new one is slower than an overwrite.
 const MAX_FREE_SEGMENT_COUNT: u64 = 3 * SEGMENTS_PER_CHECKPOINT + 2;
+/// On a low disk, the frames that checkpoints have covered take about this share of the reserve.
+const RESERVE_PER_LOW_DISK_SEGMENT: u64 = 16;
 
 struct FreeSegment {
     number: u64,
@@ -27,6 +29,8 @@ struct FreeSegment {
 pub struct WalWriter {
     directory: Directory,
     segment_bytes: u64,
+    /// The size from which a checkpoint ends the open segment on a low disk.
+    low_disk_segment_bytes: u64,
     start_nonce: u64,
     root: WalRoot,
     root_files: RootFiles,
@@ -62,6 +66,7 @@ impl WalWriter {
         let mut writer = Self {
             directory,
             segment_bytes: options.checkpoint_wal_bytes / SEGMENTS_PER_CHECKPOINT,
+            low_disk_segment_bytes: options.reserved_disk_bytes / RESERVE_PER_LOW_DISK_SEGMENT,
             start_nonce,
             root,
             root_files,
@@ -188,13 +193,22 @@ impl WalWriter {
     }
 
     /// Drops the extents below `checkpoint_lsn`, the start of a durable checkpoint's anchor.
-    pub(crate) fn trim(&mut self, checkpoint_lsn: u64) -> Result<(), StorageError> {
+    pub(crate) fn trim(
+        &mut self,
+        checkpoint_lsn: u64,
+        is_disk_low: bool,
+    ) -> Result<(), StorageError> {
         if checkpoint_lsn > self.root.trimmed_lsn {
             (self.root.trimmed_lsn, self.is_root_dirty) = (checkpoint_lsn, true);
             let is_covered = |extent: &mut Extent| extent.end.lsn <= checkpoint_lsn;
             // An idle node would otherwise keep a full segment, with a last frame of any length.
             let is_full = |extent: &Extent| extent.end.offset >= self.segment_bytes.max(1);
-            if let Some(extent) = self.root.open_extent.take_if(|e| is_covered(e) && is_full(e)) {
+            // A whole segment can exceed the reserve, and opens add frames however full the disk is.
+            let must_end = |extent: &mut Extent| {
+                is_covered(extent) && is_full(extent)
+                    || is_disk_low && extent.end.offset > self.low_disk_segment_bytes
+            };
+            if let Some(extent) = self.root.open_extent.take_if(must_end) {
                 self.root.closed_extents.push_back(extent);
                 self.segment = None;
             }
