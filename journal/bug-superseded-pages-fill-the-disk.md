@@ -10,12 +10,13 @@
 Shared segments are likewise rewritten at up to 90% live instead of 50%.
 Meanwhile merges are not paced, and checkpoints wait for them in proportion, which slows the hosts. A cleanup starts without a commit when space becomes scarce, or a merge that it skipped fits.
 
-**Failed attempts.** Each still left nodes full in the new tests.
+**Failed attempts.** Each still filled a disk in some test.
 
 1. The smaller allowance alone. A merge could take only a quarter of the free space, and was estimated at twice the database.
-2. With those corrected, a fast writer used up the space of a large merge, apparently while the cleanup waited for its pace. Hence the waiting checkpoints. The bytes that jobs write now also count before the next `statvfs`.
+2. With those corrected, a fast writer used up the space of a large merge, apparently while the cleanup waited for its pace. Hence the waiting checkpoints.
 3. A node that had refused commits then copied them from its peers into half of its reserve, where no merge fit. That may be the tester's node with 0 MiB free. Copies now leave the reserve while merges run or replaced files await removal.
 4. Early merges of small databases used up the free space, and freed none, because other databases kept their segments. They now leave half of the reserve for moving those.
+5. Commits took the space that a running merge still needed, and it failed with `ENOSPC`. A merge now claims its output at its start, and a fold's counts before the next `statvfs`.
 
 The report suggested admitting a repair's copies by their later size. That would leave shards with two replicas on disks that can hold them.
 

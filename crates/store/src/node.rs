@@ -30,8 +30,10 @@ pub struct Node {
     options: StorageOptions,
     durable_map_version: u64,
     deferred_map: Option<Arc<ClusterMap>>,
-    /// As measured for the last tick, less what jobs have written since.
+    /// As measured for the last tick.
     free_disk_bytes: u64,
+    /// What remains of it after the folds since then, and after the merges that have started.
+    unclaimed_disk_bytes: u64,
     wal_error: Option<String>,
     /// Whether a record was refused for disk space, and the space has not clearly returned since.
     /// Near the limit, each checkpoint frees enough for a few more records.
@@ -55,6 +57,7 @@ impl Node {
             engine,
             options,
             free_disk_bytes: u64::MAX,
+            unclaimed_disk_bytes: u64::MAX,
             wal_error: None,
             has_refused_record: false,
             next_successor_probe: SUCCESSOR_PROBE_INTERVAL,
@@ -122,7 +125,7 @@ impl Node {
 
     /// Returns the disk space that remains once all records are folded.
     fn count_spare_bytes(&self) -> u64 {
-        self.free_disk_bytes.saturating_sub(self.engine.count_unfolded_bytes(&self.outbox))
+        self.unclaimed_disk_bytes.saturating_sub(self.engine.count_unfolded_bytes(&self.outbox))
     }
 
     /// Returns whether the disk has too little space for `record`. Only a delete or another open
@@ -215,6 +218,8 @@ impl Node {
     /// Drives timers; see `pagegate_replication::replica::TICK_INTERVAL`.
     pub fn tick(&mut self, free_disk_bytes: u64, now: Duration) {
         self.free_disk_bytes = free_disk_bytes;
+        self.unclaimed_disk_bytes =
+            free_disk_bytes.saturating_sub(self.engine.count_unmerged_bytes());
         self.update_storage_state();
         self.update_copy_admission();
         if !self.is_overloaded()
@@ -273,12 +278,22 @@ impl Node {
     }
 
     pub fn take_job(&mut self, now: Duration) -> Option<Job> {
-        self.engine.take_job(&mut self.replica, &mut self.outbox, self.free_disk_bytes, now)
+        let Self { engine, replica, outbox, .. } = self;
+        let earlier_bytes = engine.count_unmerged_bytes();
+        let job = engine.take_job(replica, outbox, self.unclaimed_disk_bytes, now)?;
+        if job.is_merge() {
+            self.claim_disk_space(self.engine.count_unmerged_bytes().saturating_sub(earlier_bytes));
+            self.update_storage_state();
+        }
+        Some(job)
+    }
+
+    fn claim_disk_space(&mut self, bytes: u64) {
+        self.unclaimed_disk_bytes = self.unclaimed_disk_bytes.saturating_sub(bytes);
     }
 
     pub fn complete_job(&mut self, completion: Completion, now: Duration) {
-        self.free_disk_bytes =
-            self.free_disk_bytes.saturating_sub(completion.count_written_bytes());
+        self.claim_disk_space(completion.count_folded_bytes());
         self.engine.complete_job(completion, &mut self.replica, &mut self.outbox, now);
         self.update_storage_state();
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
@@ -27,6 +28,8 @@ pub struct Directory {
     kept_inode_count: u64,
     /// Set for a background job, whose operations are divided into steps.
     pacer: Option<Arc<Pacer>>,
+    /// Counts the bytes that are written through this handle.
+    written_bytes: Option<Arc<AtomicU64>>,
 }
 
 /// An open file of a [`Directory`].
@@ -56,7 +59,14 @@ impl Drop for DataFile {
 impl Directory {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         let (reserve, open_counts) = Default::default();
-        Self { disk, reserve, open_counts, kept_inode_count: PART_COUNT, pacer: None }
+        Self {
+            disk,
+            reserve,
+            open_counts,
+            kept_inode_count: PART_COUNT,
+            pacer: None,
+            written_bytes: None,
+        }
     }
 
     /// Returns a handle whose operations spend the reserve when the file system has no free bytes
@@ -68,6 +78,11 @@ impl Directory {
     /// Like [`Self::with_reserve`], for a merge. It leaves inodes for the commit of its result.
     pub(crate) fn with_half_reserve(&self) -> Self {
         Self { kept_inode_count: PART_COUNT / 2, ..self.clone() }
+    }
+
+    /// Returns a handle that adds the length of each write to `written_bytes`.
+    pub(crate) fn with_write_counter(&self, written_bytes: Arc<AtomicU64>) -> Self {
+        Self { written_bytes: Some(written_bytes), ..self.clone() }
     }
 
     /// Returns a handle for one background job. Its reads, writes and removals proceed in steps, and
@@ -278,8 +293,12 @@ impl DataFile {
 
     pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> Result<(), StorageError> {
         let Self { file, name, directory } = self;
-        let write = |bytes, offset| {
-            directory.run(Operation::Write, name, || file.write_all_at(bytes, offset))
+        let write = |bytes: &[u8], offset| {
+            directory.run(Operation::Write, name, || file.write_all_at(bytes, offset))?;
+            if let Some(written_bytes) = &directory.written_bytes {
+                written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            }
+            Ok(())
         };
         let Some(pacer) = &directory.pacer else { return write(bytes, offset) };
         bytes.chunks(STEP_BYTES).zip((offset..).step_by(STEP_BYTES)).try_for_each(

@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use pagegate_protocol::{DatabaseId, count_pages};
@@ -53,12 +54,16 @@ struct Sweep {
     duration: Duration,
     next_start: Duration,
     is_running: bool,
+    /// The most that the running job writes, and what it has written.
+    output_bytes: u64,
+    written_bytes: Arc<AtomicU64>,
     sparse_files: BTreeMap<FileId, u64>,
 }
 
 /// The disk space that the output of one job may take.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct SpaceLimits {
+    pub spare_bytes: u64,
     pub level_bytes: u64,
     pub cleanup_bytes: u64,
     pub is_scarce: bool,
@@ -72,7 +77,7 @@ impl SpaceLimits {
         if base_bytes >= options.dedicated_file_bytes {
             self.cleanup_bytes
         } else {
-            self.level_bytes
+            self.spare_bytes
         }
     }
 }
@@ -137,6 +142,16 @@ impl Sweep {
 impl Compactor {
     pub fn is_idle(&self) -> bool {
         self.sweeps.is_empty() && (self.due_sweeps.is_empty() || !self.may_start_sweeps)
+    }
+
+    /// Returns the most that the running jobs have yet to write.
+    pub fn count_unwritten_bytes(&self) -> u64 {
+        let running = self.sweeps.values().filter(|sweep| sweep.is_running);
+        running
+            .map(|sweep| {
+                sweep.output_bytes.saturating_sub(sweep.written_bytes.load(Ordering::Relaxed))
+            })
+            .sum()
     }
 
     /// Returns whether the next job of a checkpoint must wait for a merge.
@@ -206,7 +221,7 @@ impl Compactor {
         }
     }
 
-    /// Returns the next job, the sweep that it belongs to, and its pace.
+    /// Returns the next job, the sweep that it belongs to, its pace, and the counter of its writes.
     pub fn take_merges(
         &mut self,
         replica: &Replica,
@@ -214,7 +229,7 @@ impl Compactor {
         limits: SpaceLimits,
         options: &StorageOptions,
         now: Duration,
-    ) -> Option<(SweepKind, Vec<Merge>, DiskPace)> {
+    ) -> Option<(SweepKind, Vec<Merge>, DiskPace, Arc<AtomicU64>)> {
         // A node that refuses commits may make none of its own, and removals free space after one.
         if !self.sweeps.contains_key(&SweepKind::Cleanup)
             && (limits.is_scarce && !self.was_scarce
@@ -224,7 +239,7 @@ impl Compactor {
         }
         let allowed_share = match limits.is_scarce {
             true => 0.0,
-            false => self.compute_allowed_share(limits.level_bytes, inventory, options),
+            false => self.compute_allowed_share(limits.spare_bytes, inventory, options),
         };
         let is_pressed = allowed_share < 1.0;
         if std::mem::take(&mut self.may_start_sweeps) {
@@ -318,7 +333,8 @@ impl Compactor {
             }
             return None;
         }
-        Some((kind, build_merges(selected, inventory, options), pace))
+        (sweep.output_bytes, sweep.written_bytes) = (used_bytes, Arc::default());
+        Some((kind, build_merges(selected, inventory, options), pace, sweep.written_bytes.clone()))
     }
 
     /// Ends the job of sweep `kind`.

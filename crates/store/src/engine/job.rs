@@ -1,6 +1,7 @@
 //! The disk work that a node hands out, apart from WAL writes.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use pagegate_protocol::{DatabaseId, DigestAnswer, PageSelection, Reply};
@@ -35,6 +36,7 @@ pub(super) enum Task {
         sweep: SweepKind,
         merges: Vec<Merge>,
         may_use_reserve: bool,
+        written_bytes: Arc<AtomicU64>,
     },
     Commit(Box<Commit>),
     Remove(Vec<String>),
@@ -124,14 +126,10 @@ pub(super) enum Outcome {
 pub struct Completion(pub(super) Outcome);
 
 impl Completion {
-    /// Returns the size of the segments and tails that the job has created.
-    pub(crate) fn count_written_bytes(&self) -> u64 {
-        match &self.0 {
-            Outcome::Fold(_, Ok((_, files))) | Outcome::Merge(_, _, Ok((_, files))) => {
-                files.iter().map(|file| file.length).sum()
-            }
-            _ => 0,
-        }
+    /// Returns the size of the files that the job has created for a checkpoint.
+    pub(crate) fn count_folded_bytes(&self) -> u64 {
+        let Outcome::Fold(_, Ok((_, files))) = &self.0 else { return 0 };
+        files.iter().map(|file| file.length).sum()
     }
 }
 
@@ -286,7 +284,8 @@ impl Job {
                 let written = split_fatal(pages::run_folds(directory, &folds))?;
                 Outcome::Fold(folds, written)
             }
-            Task::Merge { sweep, merges, may_use_reserve } => {
+            Task::Merge { sweep, merges, may_use_reserve, written_bytes } => {
+                let directory = &directory.with_write_counter(written_bytes);
                 let directory =
                     if may_use_reserve { &directory.with_half_reserve() } else { directory };
                 let written = split_fatal(pages::run_merges(directory, &merges))?;

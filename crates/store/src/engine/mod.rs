@@ -121,6 +121,11 @@ impl Engine {
         self.checkpointer.count_wal_bytes(outbox) + self.inventory.count_tail_bytes()
     }
 
+    /// Returns the disk space that the running merges can still take.
+    pub fn count_unmerged_bytes(&self) -> u64 {
+        self.compactor.count_unwritten_bytes()
+    }
+
     pub fn get_disk_error(&self) -> Option<String> {
         let DiskErrors { checkpoint, compaction, read } = &self.errors;
         checkpoint.as_ref().or(compaction.as_ref()).or(read.as_ref()).cloned()
@@ -333,10 +338,17 @@ impl Engine {
     ) -> Option<(Task, Option<DiskPace>)> {
         // The cleanup frees more than it writes, so it runs on a nearly full disk too. That takes a
         // commit, and so does a delete, for which half of the held space always remains.
-        let usable_bytes = free_disk_bytes.saturating_sub(self.options.get_held_disk_bytes() / 2);
+        let (may_use_reserve, held_bytes) =
+            (outbox.is_disk_low, self.options.get_held_disk_bytes());
+        let kept_bytes = if may_use_reserve { held_bytes / 2 } else { held_bytes };
+        let usable_bytes = free_disk_bytes.saturating_sub(kept_bytes);
         let unfolded_bytes = self.count_unfolded_bytes(outbox);
         let limits = SpaceLimits {
-            level_bytes: outbox.spare_disk_bytes,
+            spare_bytes: outbox.spare_disk_bytes,
+            // These merges free little, so no commit is refused for them.
+            level_bytes: outbox
+                .spare_disk_bytes
+                .saturating_sub(self.options.reserved_disk_bytes / 4 * 3),
             cleanup_bytes: usable_bytes.saturating_sub(unfolded_bytes).max(usable_bytes / 4),
             is_scarce: is_space_scarce(outbox, &self.options),
         };
@@ -346,8 +358,8 @@ impl Engine {
             .sparse_tails
             .drain(..)
             .for_each(|id| self.checkpointer.request_capture(id, false));
-        let (sweep, merges, pace) = job?;
-        Some((Task::Merge { sweep, merges, may_use_reserve: outbox.is_disk_low }, Some(pace)))
+        let (sweep, merges, pace, written_bytes) = job?;
+        Some((Task::Merge { sweep, merges, may_use_reserve, written_bytes }, Some(pace)))
     }
 
     pub fn complete_job(
