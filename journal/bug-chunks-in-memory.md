@@ -9,5 +9,6 @@ The throttle counts only the WAL.
 
 **Not fixed.** Counting chunks in the throttle would deadlock: only more chunks complete a batch and free its memory, and one commit may
 be larger than the whole bound. A fix has to keep chunks only in the tail, and read them back for folds, reads and copies. That was not tried.
+Admitting one unfinished batch at a time would not bound a single commit, and an interrupted import would block the others.
 
 **Test.** `the_chunks_of_a_large_commit_stay_within_the_memory_bound` is expected to fail.

@@ -10,4 +10,7 @@
 addresses has the original's map and credentials. While one of its nodes is down, its hosts would send their commits to the original's
 node. A fix needs the former addresses in the map, which changes the disk and wire formats.
 
+Two narrower rules were rejected too. Falling back only if the file's other entries agree with the map still fails for a copy that is halfway through its `set-address` commands, and bypasses
+a deliberate proxy for one node. A stamp in the file, by which a generated entry would differ from an edited one, is an unknown key for the previous release, and existing files lack it.
+
 **Test.** `a_node_that_starts_with_an_old_file_reaches_a_moved_node` is an expected failure.

@@ -10,6 +10,7 @@
 **Fix.** It applies the manual's rule itself. It deletes them once something waits for disk space, it has a cluster map, and each of its
 shards is complete or is copying from its peers. While any shard waits for a peer or an operator, or lacks an intact copy, they stay.
 
-**Cost.** On such a disk they are no longer available for examination.
+**Cost.** On such a disk they are no longer available for examination. They go before the peers' copies have proved intact, because only their space allows those copies.
+That matters only if both peers' copies of one database are damaged too, which exceeds the failure model.
 
 **Test.** `orphans_give_way_to_a_recovery_only_if_the_peers_have_every_shard`.

@@ -11,4 +11,4 @@ delay on an idle node, of up to `scrub_interval`; it now starts a checkpoint aft
 
 **Cost.** One small read each second while the error lasts.
 
-**Test.** `the_error_of_a_read_ends_although_no_host_reads_again`. The retry of a merge has no test of its own.
+**Test.** `the_error_of_a_read_ends_although_no_host_reads_again`. For the merge, `an_idle_node_repeats_a_merge_that_failed`.
