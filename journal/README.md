@@ -74,12 +74,14 @@ the [manual](../README.md) describes the current product.
 ## Bugs
 
 - [A killed import leaves its scratch copy](bug-abandoned-import-copy.md)
+- [An `accept-loss` for two disks gave up the third](bug-acceptance-covers-survivor.md)
 - [`add-node` wrote wrong and incomplete configuration files](bug-add-node-files.md)
+- [A call that had changed an attached file was reported as not applied](bug-attached-file-commit.md)
 - [A backup omits a database on a file system that ignores case](bug-backup-merges-names.md)
 - [One unavailable shard stops the whole backup](bug-backup-with-unavailable-shard.md)
 - [A stored blob passed for a WAL frame header](bug-blob-as-wal-header.md)
 - [A stalled log reader stopped tickets and the controller](bug-blocked-log.md)
-- [A full or slow cache disk costs intact local pages](bug-cache-disk-regressions.md)
+- [A full or slow cache disk cost intact local pages](bug-cache-disk-regressions.md)
 - [Cancelled calls keep cold rooms cold](bug-cancelled-fetch.md)
 - [A VACUUM let the chaos checker excuse a commit that was missing from a burst](bug-chaos-burst-after-vacuum.md)
 - [The chaos clients accepted more errors than the cases that justified them](bug-chaos-clients-accept-too-much.md)
@@ -95,8 +97,10 @@ the [manual](../README.md) describes the current product.
 - [An encrypted database was stored unreadable](bug-encrypted-header.md)
 - [An export damages, or is hidden from, a program that has its target open](bug-export-target-in-use.md)
 - [An export widens the access to a file with an ACL](bug-export-widens-access.md)
+- [A blob write beside a cursor was rolled back, and its ticket resolved](bug-extension-blob-under-kept-lock.md)
 - [A `CHECK` constraint could fence any database](bug-extension-check-constraint.md)
 - [Concurrent opens timed out one after another](bug-extension-concurrent-opens.md)
+- [A debug build of SQLite aborted with `journal_mode = MEMORY`](bug-extension-debug-assertion.md)
 - [Exit handlers panicked, and host threads took the program's signals](bug-extension-exit-and-signals.md)
 - [The extension trusted SQLite to report a failed read](bug-extension-failed-reads.md)
 - [`PRAGMA incremental_vacuum` beside a reader stopped the generation](bug-extension-incremental-vacuum.md)
@@ -110,7 +114,7 @@ the [manual](../README.md) describes the current product.
 - [A replaced link to `cluster.toml` started a second host](bug-extension-replaced-link.md)
 - [`sqlite3_serialize` returned zeros for a page](bug-extension-serialize.md)
 - [A stopped connection served stale reads beside a cursor](bug-extension-stale-cursor.md)
-- [The reset of a suspended statement undoes later writes, and their ticket resolves (open)](bug-extension-statement-rollback.md)
+- [A statement rollback undid other statements' writes, and their ticket resolved](bug-extension-statement-rollback.md)
 - [A failed call left state in its connection](bug-failed-call-state.md)
 - [A failing write of the root left two catalogs each second](bug-failed-root-write.md)
 - [Forked workers own one database at once](bug-forked-workers-share-nonces.md)
@@ -118,6 +122,7 @@ the [manual](../README.md) describes the current product.
 - [The trading game hid a paused host and lost nodes, and its launcher did not stop](bug-game-processes.md)
 - [A tap in the trading game bought another offer](bug-game-wrong-offer.md)
 - [A node admitted more handshakes than it could compute, and queued few connections](bug-handshake-storm.md)
+- [A closure's `like` was ignored](bug-hidden-like-override.md)
 - [A hung cache disk blocked calls and `drain`](bug-hung-cache-disk.md)
 - [An idle host missed `set-address`](bug-idle-host-misses-moves.md)
 - [SQLite ignored a failed page read](bug-ignored-page-miss.md)
@@ -128,10 +133,13 @@ the [manual](../README.md) describes the current product.
 - [A crash during the conversion from format 1 leaked its batch](bug-interrupted-conversion.md)
 - [An interrupted import keeps its space](bug-interrupted-import-keeps-space.md)
 - [A large backup cannot be restored with the settings that wrote it](bug-large-backup-refused.md)
-- [A barrier is `Lost` although some of its calls survived (open)](bug-lost-barrier.md)
+- [A disk that was mounted while its node started was erased](bug-late-mount.md)
+- [A backup at the root of a volume met `lost+found`](bug-lost-and-found.md)
+- [A barrier was `Lost` although some of its calls survived](bug-lost-barrier.md)
 - [A lost write of the cache disk becomes a durable lost update](bug-lost-cache-write.md)
 - [Missing mounts formed an empty shard, and restored disks stayed lost](bug-missing-mounts.md)
 - [Synchronous bodies on a cold room never stopped the generation](bug-node-cold-synchronous-body.md)
+- [A ticket passed a call whose error `Promise.all` had discarded](bug-node-discarded-calls.md)
 - [A Node.js drain left an open running, and forgot a later loss](bug-node-drain.md)
 - [The Node.js event loop waited for the store](bug-node-event-loop-waits.md)
 - [A body's error counted as handled when it was lost, and as lost when it was handled](bug-node-handled-errors.md)
@@ -143,7 +151,10 @@ the [manual](../README.md) describes the current product.
 - [A node's readiness followed another's failure, and an alert missed a partition](bug-node-probes.md)
 - [The graph of a body's promises misjudged errors, and retained results](bug-node-promise-graph.md)
 - [Node.js queues had no bound for the host, and did not yield](bug-node-queues.md)
+- [A message from a socket's own `send` overtook durable ones](bug-node-reentrant-send.md)
+- [A body committed although a timeout or `Promise.allSettled` had discarded its error](bug-node-rejection-paths.md)
 - [A Node.js savepoint that threw kept its write](bug-node-savepoint-level.md)
+- [`ROLLBACK TO` withdrew the wrong messages](bug-node-sql-savepoint-messages.md)
 - [On Node.js 20, a stack overflow ended the process](bug-node-stack-overflow.md)
 - [A cached Node.js statement read a view that its body had replaced](bug-node-stale-view.md)
 - [A call survived behind one that a stop had rejected (an error of the checker)](bug-node-stop-replaces-timeout.md)
@@ -152,6 +163,7 @@ the [manual](../README.md) describes the current product.
 - [A statement after a move or a timeout ended the process](bug-node-unawaited-statement.md)
 - [Tickets and gates passed a call whose failure nothing handled](bug-node-unhandled-calls.md)
 - [After a `vm` timeout, each batch got the result of the one before it](bug-node-vm-timeout-in-package.md)
+- [Code that a rolled-back body had woken sent its message](bug-node-woken-code.md)
 - [`process.exit()` did not warn of a worker's commits](bug-node-worker-exit.md)
 - [A process that starts with an old file never reaches a moved node (open)](bug-old-file-overrides-address.md)
 - [No script ran the suites on the oldest SQLite](bug-oldest-sqlite-untested.md)
@@ -164,17 +176,24 @@ the [manual](../README.md) describes the current product.
 - [Node.js `pragmas` turned connection sharing off](bug-pragma-list-ends-sharing.md)
 - [Prefetches saturated the link after a pause, outlasted their timeout, and returned without pages](bug-prefetch-collapse.md)
 - [A prefetch takes its host's pause for a node's silence](bug-prefetch-counts-own-pause.md)
+- [One node on a slow link delayed all prefetches](bug-prefetch-on-slow-node.md)
 - [An open discards its prefetched copy](bug-prefetched-copy-discarded.md)
+- [`repeatable_transaction` fetched a whole database, or blocked its thread](bug-private-connection-fetches-everything.md)
 - [A queued barrier succeeded over a failed write](bug-queued-barrier.md)
 - [A rejected import is wrong, or fences the owner](bug-rejected-import.md)
 - [An open that fails as "not applied" creates the database or raises its epoch](bug-rejected-open.md)
 - [Three tests were relaxed without a record](bug-relaxed-test-limits.md)
+- [A renewal took a credential away from its readers](bug-renewal-resets-mode.md)
 - [The replacement of one dead node filled the other disks](bug-repair-fills-disks.md)
 - [Hooks were replaced without an error](bug-replaced-hooks.md)
+- [A nearly full node used up its reserve, and deletes then failed](bug-reserve-is-used-up.md)
 - [A reset or a sole voter started a second history of maps](bug-reset-forks-the-map.md)
+- [The manual's procedure for two lost machines never restored service](bug-reset-procedure.md)
+- [A restore over a slow link failed for a third of its databases](bug-restore-on-slow-link.md)
 - [An `execute` was durable with only some of its writes](bug-rollback-behind-open-write.md)
 - [A valid database could not be opened again](bug-schema-before-setup.md)
 - [The scrub exceeded its rate on a large database](bug-scrub-rate.md)
+- [A disk of another founding was mixed with the current history](bug-second-founding.md)
 - [Short send queues dropped a database's window, and had no bound on their sum](bug-send-queue-limits.md)
 - [The shell differed from `sqlite3` in unlisted ways](bug-shell-differences.md)
 - [The shell failed at random if its input ended in a transaction](bug-shell-exit-in-transaction.md)
@@ -187,6 +206,7 @@ the [manual](../README.md) describes the current product.
 - [A call began with a stale schema or virtual table](bug-stale-schema.md)
 - [One failed read left a node with a disk error for ever](bug-sticky-read-error.md)
 - [`status` and `declare-intact` reported success while databases were unavailable](bug-success-while-unavailable.md)
+- [Superseded pages filled disks on which the databases fit](bug-superseded-pages-fill-the-disk.md)
 - [After one limit on threads, a host never connected again](bug-thread-limit.md)
 - [Generations stop while they wait in the host's own queues](bug-timeouts-in-own-queues.md)
 - [Logs from before an accepted loss were mixed with the history after it](bug-two-histories.md)
