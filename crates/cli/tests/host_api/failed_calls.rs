@@ -168,7 +168,9 @@ async fn write_behind_an_ignored_miss_is_applied_once_on_a_private_connection() 
         call.durable().await.unwrap();
         let query = format!("SELECT n FROM {table}");
         assert_eq!(query_value::<i64>(&mut db, &query).await, 0);
-        let sql = format!("UPDATE {table} SET n = n + 1 FROM (SELECT scan_items() LIMIT 9)");
+        let sql = format!(
+            "UPDATE {table} SET n = n + 1 FROM (SELECT scan_items() AS result LIMIT 9) WHERE result >= 0"
+        );
         let gated = db.repeatable_transaction(|tx| tx.execute(&sql, [])).await.unwrap();
         assert_eq!(gated.durable().await.unwrap(), Ok(1));
         assert_eq!(query_value::<i64>(&mut db, &query).await, 1, "{table}");

@@ -277,11 +277,14 @@ async fn run_random_calls(backlog_policy: BacklogPolicy, seed: u64) {
             let would_wait = has_full_backlog && backlog_policy == BacklogPolicy::Wait;
             room.run_calls(&mut random, if has_full_backlog { 8 } else { 16 }, would_wait).await;
         }
+        if !has_full_backlog {
+            continue;
+        }
         cluster.inject_fault(None, Fault::Clear).await;
+        // The host then repeats its records at once.
+        cluster.inject_fault(None, Fault::Disconnect).await;
         // The connection of a room that has not stopped must also serve calls that succeed.
-        for room in
-            rooms.iter_mut().filter(|it| has_full_backlog && it.db.get_stop_reason().is_none())
-        {
+        for room in rooms.iter_mut().filter(|it| it.db.get_stop_reason().is_none()) {
             room.db.ticket().await.unwrap();
             room.run_calls(&mut random, 4, false).await;
         }
