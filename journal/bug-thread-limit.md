@@ -15,4 +15,12 @@ their own threads, where a failure is a value: a lookup then uses the previous a
 **Test.** `host_that_can_start_no_thread_reconnects_trims_logs_and_closes` replaces `pthread_create`, because root is exempt from `RLIMIT_NPROC`. It also
 covers a slow call's event that gets no thread, whose earlier fix had no test.
 
-**Open.** A call that waits for a page still holds a thread, because SQLite cannot suspend a statement. `calls_that_wait_for_pages_hold_no_thread` is expected to fail.
+**Open.** A call that waits for a page still holds a thread. `calls_that_wait_for_pages_hold_no_thread` is expected to fail. No fix keeps the promises of `transaction`, because a miss occurs inside a closure that has started:
+
+| The closure | Why not |
+|---|---|
+| Is unwound, and runs again | It runs at most once. That form is `repeatable_transaction`. |
+| Is suspended as a coroutine, and resumes on any thread | Unsound: its stack can hold values that are not `Send`, such as lock guards and references to thread-local data. |
+| Is suspended, and stays on its thread | It may hold a lock that the thread's next closure needs, which then never lets it resume. `closure_may_hold_a_lock_while_it_waits_for_a_page` is such a program. |
+| Does not start while many others wait | Nobody knows which pages it needs, so one database's miss would delay another's local call. The limit of 4,096 threads is this rule, as late as possible. |
+| Does not start before every page is local | A one-row call downloads its whole database. [That was tried](bug-private-connection-fetches-everything.md), and rooms evicted one another. |

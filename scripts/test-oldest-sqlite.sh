@@ -23,12 +23,16 @@ echo 'pub fn load_module(_: &rusqlite::Connection) -> rusqlite::Result<()> { Ok(
     >crates/cli/src/commands/sql/series.rs
 
 export RUST_TEST_THREADS="${RUST_TEST_THREADS:-8}"
+export CARGO_PROFILE_DEV_DEBUG=0 CARGO_INCREMENTAL=0
 # The variable overrides the feature `bundled`.
 export CARGO_TARGET_DIR="$output_directory/target" LIBSQLITE3_SYS_USE_PKG_CONFIG=1
 echo "SQLite $(pkg-config --modversion sqlite3)"
 run_tests() { cargo test --package pagegate-cli --no-fail-fast --test host_api "$@"; }
-# Sharing with statistics needs SQLite 3.46, and FTS5's secure-delete 3.42.
-run_tests --test sqlite_cases -- --skip changed_statistics_stay --skip secure_delete_upgrades
+# Sharing with statistics needs SQLite 3.46, and FTS5's secure-delete 3.42. The other tests that are
+# skipped do not depend on SQLite's version.
+run_tests --test sqlite_cases -- --skip changed_statistics_stay --skip secure_delete_upgrades \
+    --skip cache_disk:: --skip lifecycle:: --skip pages:: --skip prefetches:: --skip transfers:: \
+    --skip thousand_clean_reopens
 
 cc -shared -fPIC -o "$output_directory/libsqlite3.so.0" "$(dirname "$manifest_path")/sqlite3/sqlite3.c" \
     -lm -DSQLITE_DEBUG -DSQLITE_ENABLE_COLUMN_METADATA -DSQLITE_ENABLE_FTS5 -DSQLITE_ENABLE_RTREE

@@ -148,12 +148,16 @@ async fn private_connection_never_blocks_a_repeatable_transaction() {
 #[tokio::test(flavor = "multi_thread")]
 async fn write_behind_an_ignored_miss_is_applied_once_on_a_private_connection() {
     let cluster = TestCluster::start().await;
-    let schema = format!("{}; CREATE TABLE total AS SELECT 0 AS n", build_seed_sql(3000));
+    let schema =
+        format!("{}; CREATE TABLE total AS SELECT 0 AS n, 0 AS bytes", build_seed_sql(3000));
     drop(create_database(&cluster.connect_host().await, "room", &schema).await);
     for (table, preparation) in [
         ("main.total", ""),
-        ("temp.total", "CREATE TEMP TABLE total AS SELECT 0 AS n"),
-        ("other.total", "ATTACH '' AS other; CREATE TABLE other.total AS SELECT 0 AS n"),
+        ("temp.total", "CREATE TEMP TABLE total AS SELECT 0 AS n, 0 AS bytes"),
+        (
+            "other.total",
+            "ATTACH '' AS other; CREATE TABLE other.total AS SELECT 0 AS n, 0 AS bytes",
+        ),
     ] {
         let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
         let mut db = host.open("room").await.unwrap();
@@ -168,8 +172,10 @@ async fn write_behind_an_ignored_miss_is_applied_once_on_a_private_connection() 
         call.durable().await.unwrap();
         let query = format!("SELECT n FROM {table}");
         assert_eq!(query_value::<i64>(&mut db, &query).await, 0);
+        // The blob makes SQLite spill pages to the file.
         let sql = format!(
-            "UPDATE {table} SET n = n + 1 FROM (SELECT scan_items() AS result LIMIT 9) WHERE result >= 0"
+            "UPDATE {table} SET n = n + 1, bytes = zeroblob(900000)
+             FROM (SELECT scan_items() AS result LIMIT 9) WHERE result >= 0"
         );
         let gated = db.repeatable_transaction(|tx| tx.execute(&sql, [])).await.unwrap();
         assert_eq!(gated.durable().await.unwrap(), Ok(1));

@@ -175,3 +175,31 @@ async fn database_is_trimmed_after_a_call_that_outlasts_the_idle_timeout() {
     drop(lease);
     wait_until("the database is trimmed after the call", is_trimmed).await;
 }
+
+/// Closures that wait for pages cannot share a thread: the second would block it for the first.
+#[tokio::test(flavor = "multi_thread")]
+async fn closure_may_hold_a_lock_while_it_waits_for_a_page() {
+    let cluster = TestCluster::start().await;
+    let creator = cluster.connect_host().await;
+    let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
+    let mut rooms = Vec::new();
+    for name in (0..8).map(|index| format!("room/{index}")) {
+        run_durably(&mut creator.open_or_create(&name).await.unwrap(), &build_seed_sql(1000)).await;
+        rooms.push(host.open(&name).await.unwrap());
+    }
+    let initial_page_count = host.get_statistics().fetched_page_count;
+    let total = std::sync::Arc::new(std::sync::Mutex::new(0));
+    let submit_call = |db: &pagegate::Database| {
+        let total = total.clone();
+        db.transaction(move |tx| {
+            let mut total = total.lock().unwrap();
+            tx.query_row("SELECT count(payload) FROM item", [], |row| row.get(0))
+                .map(|row_count: i64| *total += row_count)
+        })
+    };
+    for call in rooms.iter().map(submit_call).collect::<Vec<_>>() {
+        crate::support::await_with_timeout("a call", call.durable()).await.unwrap();
+    }
+    assert_eq!(*total.lock().unwrap(), 8000);
+    assert!(host.get_statistics().fetched_page_count > initial_page_count);
+}

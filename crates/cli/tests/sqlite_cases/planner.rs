@@ -171,6 +171,14 @@ async fn failed_index_of_another_database_changes_no_row_estimate() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn plan_after_a_failed_index_does_not_depend_on_the_cache_of_another_database() {
+    let schema = format!("{ITEM_SCHEMA}; INSERT INTO item VALUES (1, 1); ANALYZE");
+    let query = "EXPLAIN QUERY PLAN SELECT * FROM item x, item y WHERE x.b = y.b";
+    let script = format!("CREATE UNIQUE INDEX duplicate ON item (a);{query}");
+    compare_after_other_database(&schema, query, &[&script]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn plan_after_a_schema_change_does_not_depend_on_sharing() {
     let schema =
         format!("{ITEM_SCHEMA}; {INSERT_ITEMS}; CREATE INDEX whole_b ON item (b); ANALYZE");

@@ -167,6 +167,10 @@ impl Room {
             }
             if cause_index == Some(index) {
                 self.check_lost_state(plan, case);
+                let has_no_later_call =
+                    later_cases.iter().all(|it| matches!(it, Case::Stopped | Case::Dropped));
+                assert!(has_no_later_call, "{later_cases:?} after the stop");
+                is_log_ended = true;
             }
         }
         self.cases.extend(cases);

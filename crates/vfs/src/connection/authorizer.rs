@@ -216,6 +216,10 @@ fn check_action(
             state.has_virtual_table.set(true);
             Ok(false)
         }
+        ffi::SQLITE_CREATE_INDEX => {
+            state.has_outdated_plans.set(true);
+            Ok(false)
+        }
         ffi::SQLITE_DROP_VIEW | ffi::SQLITE_DROP_TEMP_VIEW => {
             state.has_dropped_view.set(true);
             Ok(false)

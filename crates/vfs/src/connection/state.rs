@@ -108,6 +108,9 @@ pub(super) struct ConnectionState {
     /// This call has compiled a `DROP VIEW`. SQLite does not check the schema in a cached statement
     /// that opens no table, as a query of a view over `VALUES` does.
     pub has_dropped_view: Cell<bool>,
+    /// A `CREATE INDEX` has been compiled since the cache was flushed. That changes the row estimate of
+    /// its table, but expires no statement if it then fails.
+    pub has_outdated_plans: Cell<bool>,
 }
 
 impl ConnectionState {

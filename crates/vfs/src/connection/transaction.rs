@@ -48,7 +48,7 @@ impl<'a> Transaction<'a> {
         if self.state.phase.get() == Phase::Transaction && may_control_transaction(sql) {
             self.raw.prepare(sql).map_err(|error| self.explain_error(error))?;
         }
-        if self.state.has_dropped_view.get() {
+        if self.state.has_outdated_plans.take() || self.state.has_dropped_view.get() {
             self.raw.flush_prepared_statement_cache();
         }
         self.raw.prepare_cached(sql).map_err(|error| self.explain_error(error))
