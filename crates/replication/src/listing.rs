@@ -23,7 +23,12 @@ impl ReplicaListing {
     /// Returns the existing databases of the range that all pages of a quorum cover, and the page
     /// that follows that range. Of each database, the log of the highest rank counts.
     pub fn merge_pages(votes: &Votes<Self>) -> Option<(Vec<ListedDatabase>, Option<ListPage>)> {
-        let pages = votes.iter_quorums().next()?.map(|(_, page)| page);
+        votes.iter_quorums().find_map(|quorum| Self::merge_quorum(quorum.map(|(_, page)| page)))
+    }
+
+    /// Returns `None` if a database is deleted on only a part of the quorum. That delete may have
+    /// failed, and another quorum, or the same one after its catch-up, decides.
+    fn merge_quorum(pages: [&Self; 3]) -> Option<(Vec<ListedDatabase>, Option<ListPage>)> {
         let end = pages.iter().filter_map(|page| page.next).min();
         let mut best_logs = BTreeMap::new();
         for log in pages.iter().flat_map(|page| &page.databases) {
@@ -31,6 +36,10 @@ impl ReplicaListing {
             if log.head.get_rank() > best.head.get_rank() {
                 *best = log;
             }
+        }
+        let mut logs = pages.iter().flat_map(|page| &page.databases);
+        if logs.any(|log| log.exists && !best_logs[&log.name].exists) {
+            return None;
         }
         let is_listed =
             |log: &&ListedDatabase| log.exists && end.is_none_or(|end| log.name.to_id() <= end);
@@ -55,8 +64,8 @@ mod tests {
         let mut names: Vec<DatabaseName> = ["a", "b", "c"].map(|name| name.parse().unwrap()).into();
         names.sort_by_key(DatabaseName::to_id);
         // Replica 1 has missed the creation of the first database and the delete of the last.
-        let logs =
-            [vec![(0, 1, true), (1, 1, true), (2, 2, false)], vec![(1, 1, true), (2, 1, true)]];
+        let complete = vec![(0, 1, true), (1, 1, true), (2, 2, false)];
+        let logs = [complete.clone(), vec![(1, 1, true), (2, 1, true)], complete];
         let (mut next_page, mut listed) = (Some(ListPage::First), Vec::new());
         while let Some(page) = next_page {
             let mut votes = Votes::new(map.get_config(ShardId(0)));
@@ -78,5 +87,29 @@ mod tests {
         }
         listed.sort_by_key(DatabaseName::to_id);
         assert_eq!(listed, names[..2]);
+    }
+
+    #[test]
+    fn a_delete_on_one_replica_of_a_quorum_is_decided_by_the_third() {
+        let build_node =
+            |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
+        let map = ClusterMap::build((0..3).map(build_node).collect(), 1).unwrap();
+        for is_durable in [false, true] {
+            let mut votes = Votes::new(map.get_config(ShardId(0)));
+            let mut add_vote = |slot, is_deleted: bool| {
+                let position = Position { index: 1 + u64::from(is_deleted), hash: 0 };
+                let (name, head) = ("a".parse().unwrap(), Head { position, ..Head::default() });
+                let log = ListedDatabase { name, head, exists: !is_deleted, file_size: 0 };
+                let incarnations = Incarnations { config_epoch: 1, ..Incarnations::default() };
+                votes.insert(
+                    slot,
+                    ReplicaListing { databases: vec![log], next: None },
+                    incarnations,
+                );
+                ReplicaListing::merge_pages(&votes).map(|(databases, _)| databases.len())
+            };
+            assert_eq!([add_vote(0, true), add_vote(1, false)], [None; 2]);
+            assert_eq!(add_vote(2, is_durable), Some(usize::from(!is_durable)));
+        }
     }
 }
