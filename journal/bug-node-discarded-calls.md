@@ -6,8 +6,9 @@
 
 **Cause.** A combinator subscribes to every element, and any subscriber counted as a handler.
 
-**Fix.** A call and the promise of its `durable()` recognize `all`, `race` and `any` by the caller's stack frame, since their handlers look like those of `await` and `allSettled`.
+**Fix.** A call and the promise of its `durable()` recognize `all` and `race` by the caller's stack frame, since their handlers look like those of `await` and `allSettled`.
 Such a subscriber counts only if the error rejects the combinator. Otherwise the next ticket or close fails with `DISCARDED_CALL`.
+A first version included `any`, and failed a program that had received every error in the `AggregateError` (the model tester of the `node5` report, find 6). Like `allSettled`, it asks for failures to be tolerated.
 
 An earlier prototype judged every job of the process by its effect. It failed correct uses of `Promise.allSettled` and every silent `catch` on a wrapper, and its second hook made a
 [stack overflow](bug-node-stack-overflow.md) fatal again. Node.js's `multipleResolves` event would name the loser, but is deprecated.

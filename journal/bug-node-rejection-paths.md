@@ -13,8 +13,9 @@ microtasks around each job mark what it has enqueued.
 
 **Cost.** After a body's first failure, each of its jobs takes two more microtasks and one `inspect`. An application's error that is caught above the awaiting function rolls back if the handler
 is in a branch that the body does not await, or in an element other than the last of a combinator over a generator. So does one that `Promise.any` discards,
-and one that passes through `p-limit` or `p-map` 7, which leave a handler or a promise behind. Through `p-queue`, `async-mutex`, `p-timeout` and `p-retry` it commits.
-A first version did not follow callbacks, and rolled back bodies that used `pipeline` or `nextTick`.
+and one that passes through `p-map` 7, which leaves a promise pending. Through `p-limit`, `p-queue`, `async-mutex`, `p-timeout` and `p-retry` it commits.
+A first version did not follow callbacks, and rolled back bodies that used `pipeline` or `nextTick`. It also required a path from the handler that a lock adds to each task
+(the model tester of the `node5` report). That one now needs none if another job has carried the same rejection on.
 
 **Tests.** In `handled-errors.test.ts`: `a savepoint's error behind an expired timeout rolls back`, `a wrapped error in Promise.allSettled of a generator rolls back`, and the restored combination of
 `an error of the application may be caught in any function above`. `a body commits if and only if it has discarded no error` in `random-bodies.test.ts` combines seeded helpers, handlers and timeouts.

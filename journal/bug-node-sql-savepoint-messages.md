@@ -11,6 +11,9 @@ after it was skipped. A callback's own `ROLLBACK TO` withdrew nothing, nor did o
 are undone, and sent if neither is. Otherwise the gate closes. A path that the hooks miss makes the first position too early, and so closes the gate.
 `sql-savepoints.ts` replays the commands after the body. For a failed script it keeps each prefix that the later commands allow. The package's own savepoints have a random prefix.
 
+A first version counted positions on one clock for the process, so another room's body that released a lock moved a branch's position (the model tester of the `node5` report, find 1).
+A position now names its body. `another body's SQL savepoint does not move the position of a branch that it wakes` shows that.
+
 **Cost.** Two cases that were exact now close the gate with 4001: a branch from before an SQL savepoint that sends inside it, and a branch or timer from inside that sends after its `ROLLBACK TO`.
 Each has a twin with the same events and the opposite answer. For the first, while another branch runs `SAVEPOINT`, `INSERT` and later `ROLLBACK TO`:
 

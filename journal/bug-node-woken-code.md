@@ -4,20 +4,24 @@
 
 **How it showed.** A body emitted "saved" and was rolled back. A `for await` loop, or a listener that was bound after the body began, sent that through a gate.
 
-**Cause.** An origin passed only to what the body created. A bound function that was newer than the body was always taken for another's job.
+**Cause.** An origin passes only to what the body creates. A bound function that was newer than the body was always taken for another's job.
 
-**Fix.** Code that settles a promise of other code marks the jobs of that promise, and they pass the mark on in the same way. So does a statement for outside code that runs it.
-A marked message waits for the body, and closes its gate if that is rolled back. The mark does not pass to timers and lasts one turn, so a loop or a cached promise does not keep it.
-A newer bound function depends on its caller too, unless a body has bound it.
+**Fix, for the listener.** A newer bound function depends on its caller too, unless a body has bound it.
 
-**Cost.** A correct message closes its gate with 4001 if a rolled-back body has just woken its sender, as by releasing a lock, or has started the queue of a job that was bound outside of any body.
+**Cost.** A job that was bound outside of any body closes its gate with 4001 if a rolled-back body has started its queue.
 
-**Tests.** In `message-origins.test.ts`: `a loop that consumes a rolled-back body's event sends nothing`, `code that runs a body's statements from outside depends on that body` and
-`a listener that is newer than a rolled-back body sends nothing for it`. Each fails on `4400739`.
+**Test.** `a listener that is newer than a rolled-back body sends nothing for it` in `message-origins.test.ts` fails on `4400739`.
+
+## Failed attempt: marking the code that a body wakes
+
+For the loop, a body that settled another's promise marked that promise's jobs for one turn, and a marked message waited for the body and closed its gate at a rollback. That ended the recorded case, and was undone.
+The model tester of the `node5` report showed that it did more harm than the bug (finds 3, 4 and 5). A released lock made another room's gate wait for the body, and a line to a shared log stream disconnected another room's client.
+It also missed a loop that began before the process's first body, or that awaited a cached promise. Waking a loop and waking the next holder of a lock are the same event, in the body's own room too.
+`a body that releases a lock neither delays nor closes the next holder's gate` guards against a repetition.
 
 ## Still open: data that no hook sees
 
-A job, or an event that a busy loop buffers, passes through an array. These programs make the same calls and the same events, and only the second one's message is true:
+A job, or an event that a loop buffers, passes through an array. These programs make the same calls and the same events, and only the second one's message is true:
 
 ```js
 await db.transaction(() => { jobs.push(() => gate.send("saved")); throw error; }).catch(log);
@@ -35,4 +39,4 @@ db.transaction(() => void queue.add(AsyncResource.bind(() => gate.send("the late
 db.transaction(() => void listeners.push(AsyncResource.bind(() => gate.send("the caller has committed"))));
 ```
 
-The first is the manual's remedy for shared queues, and would close its gate whenever the body before it had failed. Two expected failures in `message-origins.test.ts` show both.
+The first is the manual's remedy for shared queues, and would close its gate whenever the body before it had failed. Three expected failures in `message-origins.test.ts` show the job, the loop and the listener.

@@ -20,7 +20,6 @@ import { getSavepointOperation, type Operation, writeSharedRequest } from "./que
 import { Queue } from "./queue.js";
 import { addChangedBody, isTimeSliceOver } from "./scheduler.js";
 import {
-  clearWakers,
   getCurrentScope,
   getPromiseNode,
   getPromiseScope,
@@ -268,7 +267,7 @@ export class AsynchronousBody extends Body {
     writeSharedRequest(operation, parameters);
     this.#requestRound();
     this.#isSubmitting = true;
-    const record = this.recordSubmission(operation, this.#innermostScope);
+    const record = this.recordSubmission(operation);
     const promise = this.#submitStatement(operation, record);
     this.#isSubmitting = false;
     return promise;
@@ -347,8 +346,6 @@ export class AsynchronousBody extends Body {
   }
 
   #leaveScope(scope: Scope): void {
-    // The code that awaits the savepoint learns its outcome, and so does not depend on it.
-    clearWakers();
     if (this.#innermostScope === scope) this.#innermostScope = scope.parent ?? this.scope;
     this.#requestRound();
   }

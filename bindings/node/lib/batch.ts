@@ -3,7 +3,7 @@
 import { Call, readError } from "./call.js";
 import { EncodedResult } from "./encoded-result.js";
 import { checkInteger, UsageError } from "./errors.js";
-import { IS_REQUIRED, RUN_BATCH, STATUS_OK } from "./native.js";
+import { IS_REQUIRED, RUN_BATCH, STATUS_FILE_COMMITTED, STATUS_OK } from "./native.js";
 import { MODE_QUERY, type Query, type ResultReader } from "./query.js";
 import type { Session, StepHandler, Task } from "./session.js";
 import { Statement } from "./statement.js";
@@ -97,9 +97,9 @@ export class Batch implements Task, StepHandler {
   handleResponse(response: WordBuffer): void {
     const status = response.readNumber();
     const sequence = response.readNumber();
-    if (status === STATUS_OK) {
+    if (status === STATUS_OK || status === STATUS_FILE_COMMITTED) {
       this.session.recordCommitted(sequence);
-      this.call.complete(sequence, new EncodedResult(this.reader, response));
+      this.call.complete(sequence, new EncodedResult(this.reader, response), status);
     } else {
       const error = readError(response, this.nativeOperation === RUN_BATCH);
       this.call.handleFailure(status, sequence, error);

@@ -18,6 +18,7 @@ import {
   IS_REQUIRED,
   NEEDS_LOCAL,
   ROLL_BACK,
+  STATUS_FILE_COMMITTED,
   STATUS_OK,
 } from "./native.js";
 import type { Operation } from "./query.js";
@@ -149,7 +150,7 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner {
       return;
     }
     this.state = "ended";
-    if (status !== STATUS_OK) {
+    if (status !== STATUS_OK && status !== STATUS_FILE_COMMITTED) {
       call.handleFailure(status, sequence, readError(response));
     } else if (this.#stopError) {
       call.fail(this.#stopError);
@@ -160,7 +161,7 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner {
       session.recordCommitted(sequence);
       if (this.#effects)
         for (const { scope, apply } of this.#effects) if (!scope.isRolledBack) apply();
-      call.complete(sequence, this.result);
+      call.complete(sequence, this.result, status);
     }
     session.endBody();
     this.#effects = this.result = undefined;
@@ -182,12 +183,12 @@ export abstract class Body implements Task, ActiveBody, ScopeOwner {
   }
 
   /** Called for each statement that is submitted or queued, in the order of the calls. */
-  protected recordSubmission(operation: Operation, scope: Scope): SavepointOperation | undefined {
+  protected recordSubmission(operation: Operation): SavepointOperation | undefined {
     const commands = operation.savepointCommands;
     const isOwn = commands?.every(isOwnCommand);
     if (isOwn === false) this.sqlSavepoints ??= new SqlSavepoints();
     const record = commands && this.sqlSavepoints?.recordOperation(commands);
-    if (!isOwn) recordStatement(scope);
+    if (this.sqlSavepoints && !isOwn) recordStatement(this.sqlSavepoints);
     return record;
   }
 

@@ -1,5 +1,5 @@
 /**
- * Tells whether a call's error reached the application. `Promise.all`, `race` and `any` subscribe to
+ * Tells whether a call's error reached the application. `Promise.all` and `race` subscribe to
  * each element, so Node.js reports none as unhandled, but they pass at most one error on.
  */
 
@@ -24,7 +24,7 @@ export function isCalledByCombinator(callee: (...values: never[]) => unknown): b
     const caller = holder.stack?.[0];
     // An asynchronous frame names a combinator further down a chain of promises.
     if (!caller?.getFunctionName || caller.isAsync?.() || caller.getFileName?.()) return false;
-    return /^(all|race|any)$/.test(caller.getFunctionName() ?? "");
+    return /^(all|race)$/.test(caller.getFunctionName() ?? "");
   } finally {
     Error.stackTraceLimit = stackTraceLimit;
     Error.prepareStackTrace = prepareStackTrace;

@@ -1,8 +1,14 @@
 import { CallSubscribers, isCalledByCombinator, ObservedPromise } from "./call-subscribers.js";
 import { EncodedResult } from "./encoded-result.js";
-import { createError, createTerminationError, RetryableError, StoppedError } from "./errors.js";
-import { STATUS_FAILED } from "./native.js";
-import type { Waiter } from "./progress.js";
+import {
+  createError,
+  createTerminationError,
+  PagegateError,
+  RetryableError,
+  StoppedError,
+} from "./errors.js";
+import { STATUS_FAILED, STATUS_FILE_COMMITTED } from "./native.js";
+import { FILE_COMMIT_SEQUENCE, type Waiter } from "./progress.js";
 import type { Session } from "./session.js";
 import { Gated, LazyPromise } from "./ticket.js";
 import { UnhandledCalls } from "./unhandled-calls.js";
@@ -11,6 +17,7 @@ import type { WordBuffer } from "./words.js";
 /** A promise and its resolving functions. That of `durable()` becomes the call's waiter. */
 class Deferred<T> implements Waiter {
   sequence = 0;
+  firstSequence: number | undefined;
   value: unknown;
   next: Waiter | undefined;
   readonly promise: Promise<T>;
@@ -59,6 +66,8 @@ export class Call<T> extends LazyPromise<Gated<T>> {
   readonly #index: number;
   /** Set once the call has committed locally. */
   #sequence: number | undefined;
+  /** Set if it has committed to an attached file. */
+  #firstSequence: number | undefined;
   #value: T | EncodedResult | undefined;
   /** Set once the application has subscribed, or has called `durable()`, before the commit. */
   #subscribers: CallSubscribers | undefined;
@@ -121,19 +130,29 @@ export class Call<T> extends LazyPromise<Gated<T>> {
 
   #resolveLocal(sequence: number): void {
     this.#local?.resolve(
-      new Gated(this.#session, sequence, EncodedResult.decode(this.#value) as T),
+      new Gated(
+        this.#session,
+        sequence,
+        this.#firstSequence,
+        EncodedResult.decode(this.#value) as T,
+      ),
     );
   }
 
   #queueWaiter(waiter: Deferred<T>, sequence: number): Promise<T> {
     waiter.sequence = sequence;
+    waiter.firstSequence = this.#firstSequence;
     waiter.value = this.#value;
     this.#session.queueWaiter(waiter);
     return waiter.promise;
   }
 
   /** @internal The call has committed locally. */
-  complete(sequence: number, value: T | EncodedResult): void {
+  complete(sequence: number, value: T | EncodedResult, status: number): void {
+    if (status === STATUS_FILE_COMMITTED) {
+      this.#firstSequence = FILE_COMMIT_SEQUENCE;
+      this.#session.hasFileCommit = true;
+    }
     this.hasEnded = true;
     this.#sequence = sequence;
     this.#value = value;
@@ -141,8 +160,10 @@ export class Call<T> extends LazyPromise<Gated<T>> {
     if (this.#durable) void this.#queueWaiter(this.#durable, sequence);
   }
 
-  /** @internal Handles a response whose status is not `STATUS_OK`. */
+  /** @internal Handles a response that is not a success. */
   handleFailure(status: number, sequence: number, error: Error): void {
+    if (error instanceof PagegateError && error.code === "PARTLY_APPLIED")
+      this.#session.hasFileCommit = true;
     if (status === STATUS_FAILED) this.fail(error);
     else this.failWhenDurable(sequence, error);
   }

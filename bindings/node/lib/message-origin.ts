@@ -1,8 +1,7 @@
 /** The commits on which a message depends, if the running code sends it now. */
 
 import type { Condition, Origin } from "./callback-origin.js";
-import { getLatestSqlTime } from "./causes.js";
-import { getCurrentCause, getUnconfirmedOrigin, Scope } from "./scope.js";
+import { getPositionIndex, getUnconfirmedOrigin, Scope } from "./scope.js";
 
 /**
  * A message may describe the last statement that its code is known to follow, or the body's latest
@@ -13,8 +12,8 @@ export function addSqlConditions(condition: Condition): Condition[] {
   const { owner } = scope;
   const savepoints = owner.sqlSavepoints;
   if (!savepoints || scope.isSqlPosition) return [condition];
-  const sqlTimes = [getCurrentCause().sqlTime, getLatestSqlTime()];
-  const areUndone = () => owner.hasEnded && savepoints.areUndone(sqlTimes);
+  const indexes = [getPositionIndex(savepoints), savepoints.operationCount];
+  const areUndone = () => owner.hasEnded && savepoints.areUndone(indexes);
   return [
     { scope: new Scope(owner, scope, () => areUndone() === true), isIndirect },
     { scope: new Scope(owner, scope, () => areUndone() !== false), isIndirect: true },
@@ -22,8 +21,7 @@ export function addSqlConditions(condition: Condition): Condition[] {
 }
 
 function listOwnConditions(): Condition[] {
-  const wakers = getCurrentCause().wakers.map((scope) => ({ scope, isIndirect: true }));
-  return [...(getUnconfirmedOrigin() ?? []), ...wakers].flatMap(addSqlConditions);
+  return getUnconfirmedOrigin()?.flatMap(addSqlConditions) ?? [];
 }
 
 /**

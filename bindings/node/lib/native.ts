@@ -22,6 +22,7 @@ export const NEEDS_LOCAL = 16;
 /** See `native/response.rs`. */
 export const STATUS_OK = 0;
 export const STATUS_FAILED = 2;
+export const STATUS_FILE_COMMITTED = 3;
 
 /** See `native/notifier.rs`. */
 export const EVENT_POLL = -1;

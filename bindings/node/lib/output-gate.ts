@@ -13,7 +13,7 @@ export const CLOSE_CODE_OVERFLOW = 4002;
 
 const INDIRECT_ORIGIN_WARNING =
   "a gate was closed: its message may depend on a body or an SQL savepoint that was rolled back; " +
-  "start shared sockets, queues and calls outside of a body, emit events after the call, and use " +
+  "start shared sockets, queues and calls outside of a body, and use " +
   "savepoint() beside other branches";
 
 const SOCKET_CONNECTING = 0;

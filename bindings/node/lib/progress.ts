@@ -3,8 +3,12 @@ import { StoppedError } from "./errors.js";
 import type { NativeDatabase } from "./native.js";
 import { UnhandledCalls } from "./unhandled-calls.js";
 
+/** The first sequence of calls that have committed to an attached file, which no loss undoes. */
+export const FILE_COMMIT_SEQUENCE = 0;
+
 export interface Waiter {
   sequence: number;
+  firstSequence: number | undefined;
   /** It may be an `EncodedResult`. */
   value: unknown;
   resolve: (value: never) => void;
@@ -21,6 +25,8 @@ export class Progress {
   committed: number;
   flushed: number;
   stopError: StoppedError | undefined;
+  /** Whether a call since the last barrier has committed to an attached file. */
+  hasFileCommit = false;
   readonly unhandledCalls = new UnhandledCalls();
   /** A linked list, ordered by sequence and then by arrival. An array takes two more cache misses. */
   #firstWaiter: Waiter | undefined;
@@ -40,7 +46,9 @@ export class Progress {
    */
   recordBarrier(endCallIndex: number, sequence: number): number {
     const last = this.#lastBarrier;
-    const firstSequence = endCallIndex > last.endCallIndex ? last.sequence + 1 : last.firstSequence;
+    let firstSequence = endCallIndex > last.endCallIndex ? last.sequence + 1 : last.firstSequence;
+    if (this.hasFileCommit) firstSequence = FILE_COMMIT_SEQUENCE;
+    this.hasFileCommit = false;
     this.#lastBarrier = { endCallIndex, firstSequence, sequence };
     return firstSequence;
   }
@@ -59,8 +67,9 @@ export class Progress {
     value: T,
     resolve: (value: T) => void,
     reject: (error: StoppedError) => void,
+    firstSequence?: number,
   ): void {
-    this.queueWaiter({ sequence, value, resolve, reject, next: undefined });
+    this.queueWaiter({ sequence, firstSequence, value, resolve, reject, next: undefined });
   }
 
   /** As `addWaiter`. */
@@ -73,7 +82,7 @@ export class Progress {
   }
 
   #rejectWaiter(waiter: Waiter, error: StoppedError): void {
-    waiter.reject(this.describeStop(error, waiter.sequence, true) as never);
+    waiter.reject(this.describeStop(error, waiter.sequence, true, waiter.firstSequence) as never);
   }
 
   #insertWaiter(waiter: Waiter): void {
@@ -102,9 +111,9 @@ export class Progress {
     return waiter;
   }
 
-  waitFor<T>(sequence: number, value: T): Promise<T> {
+  waitFor<T>(sequence: number, firstSequence: number | undefined, value: T): Promise<T> {
     return new Promise((resolve, reject) => {
-      this.addWaiter(sequence, value, resolve, reject);
+      this.addWaiter(sequence, value, resolve, reject, firstSequence);
     });
   }
 

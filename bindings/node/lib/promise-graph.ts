@@ -54,11 +54,18 @@ function collectTraces(lastTraces: (Trace | undefined)[]): Set<Trace | undefined
   return traces;
 }
 
+/** It keeps alive the promises whose states the job of a subscription will read. */
+interface Source {
+  readonly node: PromiseNode;
+  readonly promise: object | undefined;
+  readonly combinatorPromise: object | undefined;
+}
+
 export interface PromiseNode {
   /** A strong reference would retain the result of every statement until the body ends. */
   readonly promise: WeakRef<object>;
   /** The promise whose `then` or `await` created this one, until the job for that has run. */
-  source: { readonly node: PromiseNode; readonly promise: object | undefined } | undefined;
+  source: Source | undefined;
   /** If this is the subscription of a combinator such as `Promise.all`, the promise of that. */
   readonly combinator: PromiseNode | undefined;
   /** Whether a handler or an async function waits for it to have a job. */
@@ -76,7 +83,20 @@ interface Job {
   readonly trace: Trace | undefined;
   /** The promise that it runs for, unless it is a callback. */
   readonly node?: PromiseNode;
-  readonly isRejection: boolean;
+  readonly rejection?: Rejection | undefined;
+}
+
+/** A job that has received a rejection. */
+interface Rejection {
+  readonly trace: Trace;
+  readonly source: PromiseNode;
+  /** Whether it is the subscription of a race that another element had won. */
+  readonly isLoser: boolean;
+  readonly ownPromise: object | undefined;
+  /** The promise of the combinator to which it may have contributed. */
+  readonly collector: object | undefined;
+  /** The other promises that it has created or settled. */
+  readonly targets: (object | undefined)[];
 }
 
 /** The `asyncId` of each promise of an open body that no code, in that body or not, has resolved. */
@@ -86,8 +106,22 @@ export function removePendingPromise(asyncId: number): void {
   pendingIds.delete(asyncId);
 }
 
+function isCollector(promise: object | undefined): boolean {
+  return promise !== undefined && isAllSettledResult(promise);
+}
+
+/** Returns false for a handler that only returns, as that of a lock's queue or of an expired timeout does. */
+function hasContinued({ ownPromise, targets }: Rejection): boolean {
+  if (ownPromise && getPromiseState(ownPromise) === "rejected") return true;
+  return targets.length > 0 && !targets.some(isCollector);
+}
+
 export function setSource(node: PromiseNode, source: PromiseNode): void {
-  node.source = { node: source, promise: source.promise.deref() };
+  node.source = {
+    node: source,
+    promise: source.promise.deref(),
+    combinatorPromise: node.combinator?.promise.deref(),
+  };
   node.isSubscription = source.hasSubscriber = true;
 }
 
@@ -98,10 +132,9 @@ export class PromiseGraph {
   root: PromiseNode | undefined;
   readonly #nodes = new Map<number, PromiseNode>();
   #maxNodeCount = PRUNING_INTERVAL;
-  /** That of each job which has received a rejection. Undefined until `startTracing`. */
-  #rejectionTraces: Trace[] | undefined;
-  /** The promises that those jobs have settled, or may have contributed to. */
-  readonly #rejectionTargets: (object | undefined)[] = [];
+  /** Undefined until `startTracing`. */
+  #rejections: Rejection[] | undefined;
+  #lostRejections: Rejection[] | undefined;
   /** Set only while tracing. */
   #runningJob: Job | undefined;
   #runningCombinator: PromiseNode | undefined;
@@ -133,6 +166,7 @@ export class PromiseGraph {
       this.#previousNode = this.#lastNode;
       this.#lastNode = node;
     }
+    this.#runningJob?.rejection?.targets.push(promise);
     this.#nodes.set(asyncId, node);
     pendingIds.add(asyncId);
     return node;
@@ -143,11 +177,6 @@ export class PromiseGraph {
     return this.#runningJob?.trace;
   }
 
-  /** Returns whether the body or one of its callbacks has created that pending promise. */
-  hasPromise(asyncId: number): boolean {
-    return this.#nodes.has(asyncId);
-  }
-
   recordResolution(asyncId: number): void {
     const [node, job] = [this.#nodes.get(asyncId), this.#runningJob];
     if (!node) return;
@@ -156,7 +185,7 @@ export class PromiseGraph {
     if (!job) return;
     node.trace = node === job.node ? job.trace : mergeTraces(node.trace, job.trace);
     if (node.isCombined) node.trace = mergeTraces(node.trace, node.elementTrace);
-    if (job.isRejection) this.#rejectionTargets.push(node.promise.deref());
+    if (node !== job.node) job.rejection?.targets.push(node.promise.deref());
   }
 
   /** The job runs a handler or the rest of an async function, or lets `node` adopt a thenable. */
@@ -164,7 +193,7 @@ export class PromiseGraph {
     const { source, combinator } = node;
     node.source = this.#lastNode = this.#previousNode = undefined;
     this.#runningCombinator = combinator;
-    if (!this.#rejectionTraces) return;
+    if (!this.#rejections) return;
     // V8 also names a pending async function as the parent of its wrapper for an awaited thenable.
     const state = source?.promise ? getPromiseState(source.promise) : "pending";
     const isRejection = state === "rejected";
@@ -172,21 +201,29 @@ export class PromiseGraph {
       node.trace,
       state === "pending" ? this.#enqueuerTrace : source?.node.trace,
     );
-    if (isRejection) this.#rejectionTraces.push((trace = { predecessors: [trace] }));
-    const collector = isRejection ? combinator?.promise.deref() : undefined;
-    if (collector) this.#rejectionTargets.push(collector);
+    const collector = isRejection ? source?.combinatorPromise : undefined;
+    let rejection: Rejection | undefined;
+    if (source && isRejection) {
+      trace = { predecessors: [trace] };
+      const isLoser = Boolean(
+        combinator?.isCombined && collector && getPromiseState(collector) === "fulfilled",
+      );
+      const ownPromise = node.promise.deref();
+      rejection = { trace, source: source.node, isLoser, ownPromise, collector, targets: [] };
+      this.#rejections.push(rejection);
+    }
     if (combinator && (collector ?? !isRejection)) {
       const elementTrace = collector ? { predecessors: [trace], collector } : trace;
       combinator.elementTrace = mergeTraces(combinator.elementTrace, elementTrace);
     }
-    this.#runningJob = { trace, node, isRejection };
+    this.#runningJob = { trace, node, rejection };
     if (trace) this.#markMicrotaskQueue(trace);
   }
 
   recordCallbackStart(trace: Trace | undefined): void {
     this.#lastNode = this.#previousNode = undefined;
     if (!trace) return;
-    this.#runningJob = { trace, isRejection: false };
+    this.#runningJob = { trace };
     this.#markMicrotaskQueue(trace);
   }
 
@@ -202,7 +239,7 @@ export class PromiseGraph {
 
   /** Makes the graph follow the jobs from now on. */
   startTracing(): void {
-    this.#rejectionTraces ??= [];
+    this.#rejections ??= [];
   }
 
   /** Called when the microtask queue is empty. */
@@ -219,29 +256,46 @@ export class PromiseGraph {
     return trace !== undefined && this.#resultTraces.has(trace);
   }
 
-  /** Returns whether a further rejection follows `trace`, and has not led to the body's result. */
+  /**
+   * A lock or a limiter adds a handler of its own to a task's promise. That need not lead to the
+   * body's result if another job of the same promise has carried the rejection there.
+   */
+  #listLostRejections(): Rejection[] {
+    if (this.#lostRejections) return this.#lostRejections;
+    const rejections = this.#rejections ?? [];
+    const unfinished = rejections.filter(({ trace }) => !this.leadsToResult(trace));
+    const sources = new Set(unfinished.map(({ source }) => source));
+    const carriers = rejections.filter(
+      (it) => sources.has(it.source) && this.leadsToResult(it.trace) && hasContinued(it),
+    );
+    for (const { source } of carriers) sources.delete(source);
+    return (this.#lostRejections = unfinished.filter((it) => it.isLoser || sources.has(it.source)));
+  }
+
+  /** Returns whether a further rejection follows `trace`, and was lost. */
   leadsToLoss(trace: Trace | undefined): boolean {
     this.#tracesBeforeLoss ??= collectTraces(
-      this.#rejectionTraces?.flatMap((it) => (this.leadsToResult(it) ? [] : it.predecessors)) ?? [],
+      this.#listLostRejections().flatMap((it) => it.trace.predecessors),
     );
     return trace !== undefined && this.#tracesBeforeLoss.has(trace);
   }
 
   /**
-   * Returns whether every rejection has led to the body's result, and no code that follows one is
+   * Returns whether no rejection was lost, and no code that follows one is
    * still waiting, as a `finally` block may be. The subscription of a race to its loser runs no code.
    */
   isComplete(): boolean {
     for (const [asyncId, { trace, isSubscription, combinator }] of this.#nodes)
       if (trace && isSubscription && !combinator?.isCombined && pendingIds.has(asyncId))
         return false;
-    return this.#rejectionTraces?.every((trace) => this.leadsToResult(trace)) ?? true;
+    return this.#listLostRejections().length === 0;
   }
 
   /** Returns whether a rejection has ended in `Promise.allSettled`, whose result the body may ignore. */
   hasCollectedRejection(): boolean {
-    const isCollector = (promise?: object) => promise && isAllSettledResult(promise);
-    return (this.#hasCollectedRejection ??= this.#rejectionTargets.some(isCollector));
+    const isCollected = ({ collector, targets }: Rejection) =>
+      [collector, ...targets].some(isCollector);
+    return (this.#hasCollectedRejection ??= this.#rejections?.some(isCollected) ?? false);
   }
 
   close(): void {

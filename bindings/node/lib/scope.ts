@@ -18,15 +18,6 @@ import {
   triggerAsyncId,
 } from "node:async_hooks";
 import { type Condition, inheritOrigin, type Origin, toIndirect } from "./callback-origin.js";
-import {
-  addWakers,
-  type Cause,
-  getJobCause,
-  getLatestSqlTime,
-  NO_CAUSE,
-  recordSettlement,
-  removeWakers,
-} from "./causes.js";
 import { invokeBody, isInsideBody } from "./native.js";
 import {
   type PromiseGraph,
@@ -35,6 +26,7 @@ import {
   setSource,
   type Trace,
 } from "./promise-graph.js";
+import { getSettlementPosition, recordSettlement, type SqlPosition } from "./sql-positions.js";
 import type { SqlSavepoints } from "./sql-savepoints.js";
 
 export interface ScopeOwner {
@@ -110,17 +102,17 @@ export class Scope {
 let currentScope: Scope | undefined;
 /** The origin of the running callback. With a scope, that of a bound callback which the body has called. */
 let currentOrigin: Origin | undefined;
-let currentCause = NO_CAUSE;
+let currentPosition: SqlPosition | undefined;
 /** The body whose function is on the stack, unless it was terminated. Bodies never nest there. */
 let invokedOwner: ScopeOwner | undefined;
 /** Whether a `vm` timeout could terminate `invokedOwner`. */
 let isTerminable = false;
 /** The origin of the caller of `invokedOwner`. */
 let invokedOuterOrigin: Origin | undefined;
-/** The scope, the origin and the cause outside each callback on the stack. A `vm` script nests microtasks too. */
+/** The scope, the origin and the position outside each callback on the stack. A `vm` script nests microtasks too. */
 const outerScopes: (Scope | undefined)[] = [];
 const outerOrigins: (Origin | undefined)[] = [];
-const outerCauses: Cause[] = [];
+const outerPositions: (SqlPosition | undefined)[] = [];
 /** The graph that follows the running job or callback, and the number of callbacks outside of that. */
 let runningGraph: PromiseGraph | undefined;
 let runningGraphDepth = 0;
@@ -137,7 +129,7 @@ interface Context {
   readonly trace: Trace | undefined;
   /** The `asyncId` of the promise to which this one has subscribed. */
   readonly sourceId: number | undefined;
-  readonly cause: Cause;
+  readonly position: SqlPosition | undefined;
 }
 
 interface Resource {
@@ -147,12 +139,11 @@ interface Resource {
 function handleInit(asyncId: number, type: string, triggerId: number, resource: Resource): void {
   lastAsyncId = asyncId;
   const scope = currentScope;
-  if (!scope && !currentOrigin && currentCause === NO_CAUSE) return;
+  if (!scope && !currentOrigin && !currentPosition) return;
   const isPromise = type === "PROMISE";
   // The trigger of a promise is its parent, or else the running callback.
   const sourceId = isPromise && triggerId !== executionAsyncId() ? triggerId : undefined;
-  // A loop would otherwise keep its wakers for ever.
-  const cause = removeWakers(currentCause);
+  const position = currentPosition;
   if (isPromise && scope && !scope.owner.isSynchronous && !scope.isDurable) {
     const { owner } = scope;
     const node = owner.graph?.addPromise(asyncId, sourceId, resource);
@@ -164,17 +155,17 @@ function handleInit(asyncId: number, type: string, triggerId: number, resource: 
       node,
       trace: undefined,
       sourceId,
-      cause,
+      position,
     };
     return;
   }
   const ownOrigin = getUnconfirmedOrigin();
   const origin = ownOrigin && inheritOrigin(ownOrigin, type, resource);
-  if (!origin && cause.sqlTime === 0) return;
+  if (!origin && !position) return;
   const owner = origin?.find((it) => !it.isIndirect && it.scope.owner.graph)?.scope.owner;
   const node = isPromise ? owner?.graph?.addPromise(asyncId, sourceId, resource) : undefined;
   const trace = owner?.graph?.runningTrace;
-  resource[CONTEXT] = { scope: undefined, origin, owner, node, trace, sourceId, cause };
+  resource[CONTEXT] = { scope: undefined, origin, owner, node, trace, sourceId, position };
   if (!isPromise || !origin) return;
   if (scope) scope.owner.promises?.push(resource);
   else for (const { scope } of origin) scope.owner.promises?.push(resource);
@@ -196,6 +187,14 @@ function listCallerConditions(context: Context | undefined, detachedScope: Scope
   return conditions.filter(isInherited).map(toIndirect);
 }
 
+/** Code keeps one position: the later one in the same body, and otherwise that in its own body. */
+function mergePositions(current: SqlPosition | undefined, next: SqlPosition | undefined) {
+  if (!current || !next) return current ?? next;
+  if (current.savepoints === next.savepoints) return next.index > current.index ? next : current;
+  const isOwn = (scope?: Scope) => scope?.owner.sqlSavepoints === current.savepoints;
+  return isOwn(currentScope) || currentOrigin?.some(({ scope }) => isOwn(scope)) ? current : next;
+}
+
 function handleBefore(asyncId: number): void {
   const resource = executionAsyncResource();
   const context = (resource as Resource)[CONTEXT];
@@ -203,7 +202,7 @@ function handleBefore(asyncId: number): void {
   const isNested = outerScopes.length > 0;
   outerScopes.push(outerScope);
   outerOrigins.push(currentOrigin);
-  outerCauses.push(currentCause);
+  outerPositions.push(currentPosition);
   const isDetached = outerScope?.owner.hasEnded && !isOlderThanBody(asyncId, outerScope);
   const inherited =
     (isDetached || currentOrigin) &&
@@ -217,11 +216,10 @@ function handleBefore(asyncId: number): void {
   }
   currentScope = context?.scope ?? (isDetached ? undefined : outerScope);
   currentOrigin = inherited?.length ? [...inherited, ...(context?.origin ?? [])] : context?.origin;
-  const cause = context?.cause ?? NO_CAUSE;
   const sourceId = !context && resource instanceof Promise ? triggerAsyncId() : context?.sourceId;
-  if (sourceId !== undefined) currentCause = getJobCause(cause, sourceId);
-  else if (!isNested || context?.scope || context?.origin) currentCause = cause;
-  if (context?.scope) clearWakers();
+  if (!isNested || context?.scope || context?.origin) currentPosition = context?.position;
+  if (sourceId !== undefined)
+    currentPosition = mergePositions(currentPosition, getSettlementPosition(sourceId));
 }
 
 /** Returns false if `currentScope` is only that of a body which was terminated. */
@@ -232,29 +230,16 @@ function isScopeOnStack(): boolean {
 function handleAfter(): void {
   currentScope = outerScopes.pop();
   currentOrigin = outerOrigins.pop();
-  currentCause = outerCauses.pop() ?? NO_CAUSE;
+  currentPosition = outerPositions.pop();
   if (outerScopes.length > runningGraphDepth) return;
   runningGraph?.recordJobEnd();
   runningGraph = undefined;
 }
 
-/** Without a graph, only a promise's age tells that. */
-function isForeignPromise(asyncId: number, scope: Scope): boolean {
-  const { graph } = scope.owner;
-  return graph ? !graph.hasPromise(asyncId) : isOlderThanBody(asyncId, scope);
-}
-
-/** A body that settles a promise of other code wakes that code, as an event wakes its consumer. */
 function handleResolution(asyncId: number): void {
   removePendingPromise(asyncId);
-  let cause = currentCause;
   (currentScope?.owner.graph ?? runningGraph)?.recordResolution(asyncId);
-  if (currentScope && isForeignPromise(asyncId, currentScope))
-    cause = addWakers(cause, [currentScope]);
-  if (currentOrigin)
-    for (const { scope, isIndirect } of currentOrigin)
-      if (!isIndirect && isForeignPromise(asyncId, scope)) cause = addWakers(cause, [scope]);
-  if (cause !== NO_CAUSE) recordSettlement(asyncId, cause);
+  if (currentPosition) recordSettlement(asyncId, currentPosition);
 }
 
 const hook = createHook({
@@ -277,7 +262,7 @@ export function enableHook(): void {
 function isUnconfirmed({ scope }: Condition): boolean {
   if (!scope.isDurable) return true;
   const savepoints = scope.owner.sqlSavepoints;
-  return savepoints !== undefined && savepoints.areUndone([currentCause.sqlTime]) !== false;
+  return savepoints !== undefined && savepoints.areUndone([getPositionIndex(savepoints)]) !== false;
 }
 
 /** Returns the commits on which the running code and its callbacks depend, unless all are durable. */
@@ -294,24 +279,26 @@ export function getLastAsyncId(): number {
   return lastAsyncId;
 }
 
-export function clearWakers(): void {
-  currentCause = removeWakers(currentCause);
+export function getCurrentPosition(): SqlPosition | undefined {
+  return currentPosition;
 }
 
-export function getCurrentCause(): Cause {
-  return currentCause;
+export function getPositionIndex(savepoints: SqlSavepoints): number {
+  return currentPosition?.savepoints === savepoints ? currentPosition.index : 0;
 }
 
-/** The running code has submitted a statement of `scope`, and so follows every earlier one. */
-export function recordStatement(scope: Scope): void {
-  if (scope.owner.sqlSavepoints) currentCause = { ...currentCause, sqlTime: getLatestSqlTime() };
-  if (currentScope?.owner !== scope.owner) currentCause = addWakers(currentCause, [scope]);
+/** The running code has submitted a statement, and so follows every earlier one of that body. */
+export function recordStatement(savepoints: SqlSavepoints): void {
+  currentPosition = mergePositions(currentPosition, {
+    savepoints,
+    index: savepoints.operationCount,
+  });
 }
 
 /** Called by a callback of this package that serves other calls than the one that scheduled it. */
 export function clearCallbackOrigin(): void {
   currentOrigin = undefined;
-  currentCause = NO_CAUSE;
+  currentPosition = undefined;
 }
 
 /** Returns whether a body's function is on the stack. It first fails one that was terminated. */
@@ -349,18 +336,17 @@ export function getPromiseNode(promise: object): PromiseNode | undefined {
 
 /**
  * V8 names no parent for the `then` of a subclass, so the job of `derived` would not follow `source`.
- * `sourceCause` is that of the code which created `source`.
+ * `sourcePosition` is that of the code which created `source`.
  */
 export function recordSubscription(
   derived: object,
   source: object,
   sourceId: number,
-  sourceCause: Cause,
+  sourcePosition: SqlPosition | undefined,
 ): void {
-  const { scope, origin, owner, node, cause = NO_CAUSE } = (derived as Resource)[CONTEXT] ?? {};
+  const { scope, origin, owner, node, position } = (derived as Resource)[CONTEXT] ?? {};
   const sourceNode = getPromiseNode(source);
   if (node && sourceNode) setSource(node, sourceNode);
-  const sqlTime = Math.max(cause.sqlTime, sourceCause.sqlTime);
   (derived as Resource)[CONTEXT] = {
     scope,
     origin,
@@ -368,7 +354,7 @@ export function recordSubscription(
     node,
     trace: undefined,
     sourceId,
-    cause: { ...sourceCause, sqlTime },
+    position: mergePositions(position, sourcePosition),
   };
 }
 
@@ -378,7 +364,7 @@ function callInvokedFunction(): void {
 
 /** Calls the function of the body that owns `scope`. No other body is on the stack. */
 export function invokeOwner(scope: Scope, canBeTerminated: boolean): void {
-  const [outerScope, outerCause] = [currentScope, currentCause];
+  const [outerScope, outerPosition] = [currentScope, currentPosition];
   invokedOuterOrigin = currentOrigin;
   scope.owner.startAsyncId = lastAsyncId;
   invokedOwner = scope.owner;
@@ -390,7 +376,7 @@ export function invokeOwner(scope: Scope, canBeTerminated: boolean): void {
   invokedOwner = undefined;
   currentScope = outerScope;
   currentOrigin = invokedOuterOrigin;
-  currentCause = outerCause;
+  currentPosition = outerPosition;
   invokedOuterOrigin = undefined;
 }
 

@@ -110,7 +110,7 @@ export class SynchronousBody extends Body {
 
   runOperation(operation: Operation, parameters?: unknown[]): unknown {
     writeSharedRequest(operation, parameters);
-    const record = this.recordSubmission(operation, this.#innermostScope);
+    const record = this.recordSubmission(operation);
     const response = this.session.submitOperation(RUN_STATEMENT);
     if (!response) throw new Error("a statement of a synchronous body left the event loop");
     const status = response.readNumber();

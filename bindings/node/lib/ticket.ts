@@ -37,7 +37,7 @@ export class Ticket extends LazyPromise<void> {
   readonly #progress: Progress;
   /** Undefined until every earlier call has ended. */
   #sequence: number | undefined;
-  /** For a ticket of `Database.ticket()`, the first commit that its outcome describes. */
+  /** The first commit that its outcome describes, for a barrier or a commit to an attached file. */
   #firstSequence: number | undefined;
   /** The stop that preceded the ticket's turn. */
   #stopError: StoppedError | undefined;
@@ -52,8 +52,9 @@ export class Ticket extends LazyPromise<void> {
   readonly #endCallIndex: number;
 
   /** @internal A barrier also fails behind a call whose failure nothing handled. */
-  constructor(progress: Progress, isBarrier = false) {
+  constructor(progress: Progress, isBarrier = false, firstSequence?: number) {
     super();
+    this.#firstSequence = firstSequence;
     this.#progress = progress;
     this.#endCallIndex = progress.unhandledCalls.nextCallIndex;
     if (isBarrier) this.#reportedCallCount = progress.unhandledCalls.reportedCount;
@@ -158,33 +159,47 @@ export class Ticket extends LazyPromise<void> {
 export class Gated<T> {
   readonly #progress: Progress;
   readonly #sequence: number;
+  readonly #firstSequence: number | undefined;
   #value: T | undefined;
   /** Set until the transformation of `map` has run. */
   #computeValue: (() => T) | undefined;
 
   /** @internal */
-  constructor(progress: Progress, sequence: number, value?: T, computeValue?: () => T) {
+  constructor(
+    progress: Progress,
+    sequence: number,
+    firstSequence?: number,
+    value?: T,
+    computeValue?: () => T,
+  ) {
     this.#progress = progress;
     this.#sequence = sequence;
+    this.#firstSequence = firstSequence;
     this.#value = value;
     this.#computeValue = computeValue;
   }
 
   /** The ticket that releases the value. */
   get ticket(): Ticket {
-    return new Ticket(this.#progress).assignSequence(this.#sequence);
+    return new Ticket(this.#progress, false, this.#firstSequence).assignSequence(this.#sequence);
   }
 
   /** Resolves with the value once it is durable, or rejects with `StoppedError`. */
   durable(): Promise<T> {
-    const promise = this.#progress.waitFor(this.#sequence, this.#value as T);
+    const promise = this.#progress.waitFor(this.#sequence, this.#firstSequence, this.#value as T);
     return this.#computeValue ? promise.then(() => this.getValueWithoutDurability()) : promise;
   }
 
   /** Returns a gated value whose `durable()` runs `transform`, once this value is durable. */
   map<U>(transform: (value: T) => U): Gated<U> {
     const computeValue = () => transform(this.getValueWithoutDurability());
-    return new Gated<U>(this.#progress, this.#sequence, undefined, computeValue);
+    return new Gated<U>(
+      this.#progress,
+      this.#sequence,
+      this.#firstSequence,
+      undefined,
+      computeValue,
+    );
   }
 
   /** Returns the value without waiting. It may describe a commit that is later lost. */

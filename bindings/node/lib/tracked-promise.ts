@@ -4,7 +4,7 @@
  */
 
 import { promiseHooks } from "node:v8";
-import { getCurrentCause, getLastAsyncId, recordSubscription, runInScope } from "./scope.js";
+import { getCurrentPosition, getLastAsyncId, recordSubscription, runInScope } from "./scope.js";
 
 export interface Receiver {
   readonly promise: Promise<unknown>;
@@ -48,7 +48,7 @@ export class TrackedPromise extends Promise<unknown> {
   receivers: Receiver[] = [];
   resolve!: (value: unknown) => void;
   readonly #asyncId = getLastAsyncId();
-  readonly #cause = getCurrentCause();
+  readonly #position = getCurrentPosition();
   #reject!: (error: unknown) => void;
 
   static {
@@ -78,7 +78,7 @@ export class TrackedPromise extends Promise<unknown> {
   ): Promise<Value | Alternative> {
     this.isSubscribed = isSubscribing = true;
     const derived = super.then(onFulfilled, onRejected);
-    recordSubscription(derived, this, this.#asyncId, this.#cause);
+    recordSubscription(derived, this, this.#asyncId, this.#position);
     if (!onRejected) void Object.assign(derived, { receivers: this.receivers, isDerived: true });
     else if (isApplicationFunction(onRejected))
       this.receivers.push({

@@ -201,6 +201,24 @@ testBothPaths(
   },
 );
 
+testBothPaths("the handler of a lock's queue neither loses nor handles an error", async (db) => {
+  for (const isCaught of [true, false]) {
+    let tail: Promise<unknown> = Promise.resolve();
+    const runLocked = (action: () => Promise<unknown>) => {
+      const result = tail.then(action);
+      tail = result.catch(ignoreError);
+      return result;
+    };
+    const call = db.transaction(async (tx) => {
+      const start = () => runLocked(() => failSavepoint(tx));
+      await (isCaught ? catchError(start) : applyExpiredTimeout(start()));
+      await (isCaught ? tx.run(INSERT, 1) : runLocked(() => tx.run(INSERT, 2)));
+    });
+    await (isCaught ? call : assert.rejects(call, /refused/));
+  }
+  assert.deepEqual(await readLog(db), [1]);
+});
+
 test("a handler counts although another branch continued while its statement was remote", async () => {
   const actions: Action[] = [
     (tx) => tx.run(SLOW_FAILING_INSERT).catch(ignoreError),

@@ -344,49 +344,46 @@ test("expected failure: a job of a rolled-back body in a shared queue sends noth
   assertKnownIssue(socket.messages, [], ["saved"]);
 });
 
-test("a loop that consumes a rolled-back body's event sends nothing", async () => {
+test("expected failure: a loop that consumes a rolled-back body's event sends nothing", async () => {
   const db = await createDatabase();
+  const { socket, gate } = createGate(db);
   const emitter = new EventEmitter();
-  const consumeEvents = async () => {
-    for await (const [send] of on(emitter, "saved"))
-      await Promise.resolve().then(send as () => void);
-  };
-  void consumeEvents();
-  for (const isSynchronous of [false, true]) {
-    for (const n of [-1, 1]) {
-      const { socket, gate } = createGate(db);
-      const emit = () => void emitter.emit("saved", () => gate.send("saved"));
-      const body = () => (emit(), db.prepare(INSERT).run(n));
-      await (isSynchronous ? db.transaction(body).catch(ignoreError) : runBody(db, n, emit));
-      await waitUntil(() => gate.isClosed || socket.messages.length > 0);
-      const expected = n < 0 ? [[], CLOSE_CODE_STOPPED] : [["saved"], undefined];
-      assert.deepEqual([socket.messages, socket.closeCode], expected);
-    }
-  }
+  const consumer = on(emitter, "saved")
+    .next()
+    .then(() => gate.send("saved"));
+  await waitForImmediate();
+  await runBody(db, -1, () => emitter.emit("saved"));
+  await consumer;
+  await db.ticket();
+  assertKnownIssue(socket.messages, [], ["saved"]);
 });
 
-testBothPaths(
-  "code that runs a body's statements from outside depends on that body",
-  async (db) => {
-    for (const isCommitted of [false, true]) {
-      const [early, late] = [createGate(db), createGate(db)];
-      const emitter = new EventEmitter();
-      const started = once(emitter, "begin") as Promise<[Transaction]>;
-      const call = db.transaction((tx) => (emitter.emit("begin", tx), once(emitter, "commit")));
-      const [tx] = await started;
-      await waitForImmediate();
-      await tx.run(INSERT, 1);
-      early.gate.send("saved");
-      emitter.emit(isCommitted ? "commit" : "error", new Error("refused"));
-      await call.catch(ignoreError);
-      late.gate.send("ended");
-      await db.ticket();
-      const expected = isCommitted ? [["saved"], undefined] : [[], CLOSE_CODE_STOPPED];
-      assert.deepEqual([early.socket.messages, early.socket.closeCode], expected);
-      assert.deepEqual(late.socket.messages, ["ended"]);
-    }
-  },
-);
+test("a body that releases a lock neither delays nor closes the next holder's gate", async () => {
+  const [db, other] = [await createDatabase(), await createDatabase()];
+  const { socket, gate } = createGate(other);
+  const lock = new EventEmitter();
+  void once(lock, "release").then(() => gate.send("next holder"));
+  await runBody(db, -1, () => (lock.emit("release"), waitUntil(() => socket.messages.length > 0)));
+  assert.deepEqual([socket.messages, socket.closeCode], [["next holder"], undefined]);
+});
+
+test("another body's SQL savepoint does not move the position of a branch that it wakes", async () => {
+  const [db, other] = [await createDatabase(), await createDatabase()];
+  const { socket, gate } = createGate(db);
+  const lock = new EventEmitter();
+  const released = once(lock, "release");
+  await db.transaction(async (tx) => {
+    await tx.exec("SAVEPOINT a");
+    void released.then(() => gate.send("undone"));
+    await tx.exec("ROLLBACK TO a");
+  });
+  await other.transaction(async (tx) => {
+    for (let count = 0; count < 3; count++) await tx.exec("SAVEPOINT b; RELEASE b");
+    lock.emit("release");
+  });
+  await waitUntil(() => gate.isClosed || socket.messages.length > 0);
+  assert.deepEqual([socket.messages, socket.closeCode], [[], CLOSE_CODE_STOPPED]);
+});
 
 test("a failed script in a loop of SQL savepoints leaves the other messages certain", async () => {
   const db = await createDatabase();

@@ -75,11 +75,6 @@ async function checkMessages(db: Database, seed: number, isSequential: boolean):
       (send) => void sleep(2).then(send),
       (send) => outsideJobs.push(AsyncResource.bind(send)),
       (send) => lateJobs.push(AsyncResource.bind(send)),
-      // A loop that is busy would take the job from its buffer, which no hook sees.
-      (send) =>
-        waitForImmediate()
-          .then(() => emitJob(send))
-          .then(waitForImmediate),
     );
   let sentCount = 0;
 
@@ -164,6 +159,13 @@ const THENABLE = { then: (resolve: () => void) => resolve() };
 
 /** Each passes the error of `action` on. */
 const LAYERS: Runner[] = [
+  // A limiter, which waits for the task and then starts the next one.
+  (action) =>
+    new Promise((resolve) => {
+      const result = (async () => action())();
+      resolve(result);
+      void result.catch(ignoreError).then(ignoreError);
+    }),
   ...RUNNERS,
   (action) => Promise.race([action(), new Promise(ignoreError)]),
   (action) =>

@@ -107,6 +107,31 @@ test("a ticket is not lost if one of its calls has survived", async () => {
   assert.deepEqual(await readLog(successor), [1]);
 });
 
+test("a call that has committed to an attached file is never lost", async () => {
+  const db = await createDatabase(await cluster.connectHost(SHORT_TIMEOUT_HOST_TABLE), "attached");
+  db.on("stop", () => undefined);
+  await db.execute("ATTACH ? AS archive", `${cluster.directory}/archive.db`);
+  await db.execute("CREATE TABLE archive.payout (amount)").durable();
+  const sql = "INSERT INTO archive.payout VALUES (100)";
+  const errors = await cluster.runStalled(async () => {
+    cluster.runCommandSynchronously("fault", "partition", "--hosts", "10m");
+    await appendRow(db, 1);
+    void db.ticket();
+    const gated = await db.transaction((tx) => tx.exec(sql));
+    const results = [
+      db.execute(sql).durable(),
+      gated.map(String).durable(),
+      gated.ticket,
+      db.ticket(),
+    ];
+    return Promise.all([...results, appendRow(db, 2).durable()].map(getStoppedError));
+  });
+  const successor = await host.open("attached");
+  for (const error of errors.slice(0, -1))
+    assert.throws(() => successor.getOutcome(error), { code: "PARTLY_APPLIED" });
+  assert.equal(successor.getOutcome(errors.at(-1) ?? ""), "lost");
+});
+
 test("a message behind a call that a stop refused is not sent", async () => {
   const db = await createDatabase(host, "refused-message");
   const socket = new RecordingSocket();
