@@ -610,5 +610,10 @@ async fn failed_transaction_keeps_no_attachment() {
         submit_sql(&db, sql).durable().await.unwrap();
         let query = "SELECT count(*) FROM pragma_database_list WHERE seq > 1";
         assert_eq!(query_value::<i64>(&mut db, query).await, 1 + i64::from(name == "private"));
+
+        let sql = "DETACH other; ATTACH '' AS replacement; SELECT absent";
+        submit_sql(&db, sql).durable().await.unwrap_err();
+        let query = "SELECT count(*) FROM pragma_database_list WHERE name = 'replacement'";
+        assert_eq!(query_value::<i64>(&mut db, query).await, 0);
     }
 }

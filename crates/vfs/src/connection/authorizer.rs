@@ -246,8 +246,11 @@ fn check_action(
         }
         // An expression, for which SQLite passes no name, may name a schema of an earlier call.
         ffi::SQLITE_DETACH => {
-            let mut names = state.iter_schema_names().take(state.initial_schema_count.get());
-            if names.any(|name| first.is_none_or(|it| it.eq_ignore_ascii_case(name.to_bytes()))) {
+            let names = state.initial_attachments.borrow();
+            if names
+                .iter()
+                .any(|name| first.is_none_or(|it| it.eq_ignore_ascii_case(name.to_bytes())))
+            {
                 state.record_side_effect(SideEffect::Connection);
             }
             Ok(false)

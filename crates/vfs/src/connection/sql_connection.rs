@@ -100,7 +100,7 @@ impl SqlConnection {
         let connection = state.failure.take().map_or_else(|| Ok(result?), Err)?;
         if let Some(setup) = setup {
             connection.run_setup(setup)?;
-            connection.count_initial_schemas();
+            connection.record_initial_attachments();
         }
         let result = connection.define_default_like(setup.is_some());
         connection.check_failure()?;
@@ -252,15 +252,16 @@ impl SqlConnection {
         (self.initial_flags, self.is_discarded) = (None, false);
         self.state.side_effect.take();
         if self.is_private() {
-            self.count_initial_schemas();
+            self.record_initial_attachments();
         }
         let mut file = self.state.file.borrow_mut();
         file.bind(generation.clone(), miss_policy);
         file.prefetch_pages();
     }
 
-    fn count_initial_schemas(&self) {
-        self.state.initial_schema_count.set(self.state.iter_schema_names().count());
+    fn record_initial_attachments(&self) {
+        let names = self.state.iter_attachments().map(ToOwned::to_owned);
+        self.state.initial_attachments.replace(names.collect());
     }
 
     /// Establishes invariant 2. A malformed schema is left for the call's statements to report.
@@ -505,8 +506,11 @@ impl SqlConnection {
     }
 
     fn detach_new_schemas(&self) -> rusqlite::Result<()> {
-        let count = self.state.initial_schema_count.get().max(FIRST_ATTACHED_INDEX as usize);
-        let new_names = self.state.iter_schema_names().skip(count);
+        let initial_names = self.state.initial_attachments.borrow();
+        let new_names = self
+            .state
+            .iter_attachments()
+            .filter(|name| !initial_names.iter().any(|it| **it == **name));
         let names: Vec<_> = new_names.map(|name| name.to_string_lossy().into_owned()).collect();
         names.iter().try_for_each(|name| {
             self.get_connection().execute_batch(&format!("DETACH {}", quote_name(name)))

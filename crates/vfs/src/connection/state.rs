@@ -1,7 +1,7 @@
 //! What a connection shares with the callbacks that SQLite makes on it.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::{CStr, c_int};
+use std::ffi::{CStr, CString, c_int};
 use std::ptr::NonNull;
 use std::sync::Arc;
 
@@ -68,8 +68,8 @@ pub(super) struct ConnectionState {
     pub side_effect: Cell<SideEffect>,
     /// A temporary object exists, or this call has compiled a statement that creates one.
     pub has_temporary_object: Cell<bool>,
-    /// The number of schemas before this call, if the connection has earlier state.
-    pub initial_schema_count: Cell<usize>,
+    /// The names of the schemas that were attached before this call.
+    pub initial_attachments: RefCell<Vec<CString>>,
     /// A schema may have no journal, which otherwise shows whether a transaction has changed it.
     pub may_lack_journal: Cell<bool>,
     /// Some schema of the connection has had a virtual table, whose module may cache what it writes.
@@ -196,10 +196,10 @@ impl ConnectionState {
         }
     }
 
-    /// Iterates over the names of `main`, `temp` and the attached schemas. Run no statement meanwhile.
-    pub fn iter_schema_names(&self) -> impl Iterator<Item = &CStr> {
+    /// Iterates over the names of the attached schemas. Run no statement meanwhile.
+    pub fn iter_attachments(&self) -> impl Iterator<Item = &CStr> {
         // SAFETY: the connection is open, and each name is a C string until its schema is detached.
-        (0..).map_while(|index| unsafe {
+        (FIRST_ATTACHED_INDEX..).map_while(|index| unsafe {
             let name = ffi::sqlite3_db_name(self.handle.get(), index);
             (!name.is_null()).then(|| CStr::from_ptr(name))
         })
