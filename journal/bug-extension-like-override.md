@@ -16,6 +16,8 @@
 
 A recent SQLite reads the schema for that call, so during the open the file shows an empty one, which is then discarded.
 
+**Regression.** The model tester of the `extension5` report (find 1) crashed the process with `WHERE like('a%')`: the planner reads two arguments of any function with that flag. A call with one argument now has its own definition, without the flag (`test_like_with_one_argument_is_an_error_in_a_condition`). A call with more than three is an error only if the planner evaluates it.
+
 **Cost.** A dependency on two private offsets. A statement that was prepared before the application defined `like` for 2 or 3 arguments keeps pagegate's. Stock SQLite does that only for a definition with any number of arguments or another encoding.
 
 **Tests.** `test_like_of_the_application_is_used`, `test_like_prefix_uses_an_index_range`, `test_like_pragma_applies_to_a_cached_statement` and `weak_like_equals_the_built_in_one`.

@@ -31,16 +31,20 @@ struct ObservedMethods {
     handle: Option<ConnectionHandle>,
 }
 
+/// Returns whether the methods of `file` were replaced now.
+///
 /// # Safety
 /// `file` is an open database file, and SQLite is in none of its methods.
-pub unsafe fn observe_file(file: *mut sqlite3_file, handle: Option<&ConnectionHandle>) {
+pub unsafe fn observe_file(file: *mut sqlite3_file, handle: Option<&ConnectionHandle>) -> bool {
     // SAFETY: the caller's contract. `close_file` frees the copy.
     unsafe {
         let original = (*file).pMethods;
-        let Some(&methods) = original.as_ref().filter(|_| can_suspend_statements()) else { return };
+        let Some(&methods) = original.as_ref().filter(|_| can_suspend_statements()) else {
+            return false;
+        };
         let lock = lock_file as unsafe extern "C" fn(_, _) -> _;
         if methods.xLock.is_some_and(|it| std::ptr::fn_addr_eq(it, lock)) {
-            return;
+            return false;
         }
         let methods = sqlite3_io_methods {
             xLock: Some(lock),
@@ -53,12 +57,15 @@ pub unsafe fn observe_file(file: *mut sqlite3_file, handle: Option<&ConnectionHa
         let observed = ObservedMethods { methods, original, connection, handle };
         (*file).pMethods = Box::into_raw(Box::new(observed)).cast();
     }
+    true
 }
 
+/// Returns whether a file had not been observed before.
+///
 /// # Safety
 /// `handle` has an open connection, and this thread holds it.
-pub unsafe fn observe_attached_files(handle: &ConnectionHandle) {
-    let connection = handle.load(SeqCst);
+pub unsafe fn observe_attached_files(handle: &ConnectionHandle) -> bool {
+    let (connection, mut has_new_file) = (handle.load(SeqCst), false);
     // SAFETY: the caller's contract. The operation stores a file, and a parameter is a C string or
     // null.
     unsafe {
@@ -71,11 +78,10 @@ pub unsafe fn observe_attached_files(handle: &ConnectionHandle) {
             let (mut file, operation) =
                 (null_mut::<sqlite3_file>(), ffi::SQLITE_FCNTL_FILE_POINTER);
             api::file_control(connection, schema, operation, (&raw mut file).cast());
-            if !file.is_null() {
-                observe_file(file, Some(handle));
-            }
+            has_new_file |= !file.is_null() && observe_file(file, Some(handle));
         }
     }
+    has_new_file
 }
 
 /// # Safety

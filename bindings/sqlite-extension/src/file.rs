@@ -154,6 +154,9 @@ impl ConnectionFile {
     /// Records the result `code` of a lock of one of the connection's attached files.
     pub fn record_attached_lock(&mut self, code: c_int) {
         if let Some(binding) = &mut self.binding {
+            if code & 0xff == ffi::SQLITE_BUSY && binding.is_deferred_commit {
+                binding.generation.is_idle_begin.store(false, SeqCst);
+            }
             // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
             unsafe { binding.suspension.record_attached_lock(code, *self.connection) };
         }
@@ -296,7 +299,9 @@ impl Binding {
         self.serialized_bytes = None;
         // SAFETY: SQLite calls the file on the thread that holds the connection.
         unsafe {
-            observe_attached_files(&self.handle);
+            if observe_attached_files(&self.handle) {
+                self.suspension.record_unobserved_file(connection);
+            }
             self.suspension.record_main_access(connection);
         }
         if !self.file.lock(level) {
@@ -324,6 +329,7 @@ impl Binding {
             }
             if transaction.is_deferred_commit() {
                 self.generation.is_provisional.store(transaction.is_provisional(), SeqCst);
+                self.generation.is_idle_begin.store(transaction.is_provisional_begin(), SeqCst);
                 self.generation.begin_deferred_commit();
                 self.is_deferred_commit = true;
                 if let Err(error) = self.generation.database.check_running() {
@@ -343,10 +349,10 @@ impl Binding {
         self.is_locked.store(self.file.is_locked(), SeqCst);
     }
 
-    fn begin_journal(&mut self, connection: *mut sqlite3) {
+    fn begin_journal(&mut self, connection: *mut sqlite3) -> Result<c_int, Error> {
         let Some(transaction) = self.write_transaction.as_mut().filter(|it| it.is_provisional())
         else {
-            return;
+            return Ok(SQLITE_OK);
         };
         // SAFETY: SQLite calls the journal on the thread that holds the connection.
         let (is_deferred, is_autocommit) = unsafe {
@@ -358,6 +364,11 @@ impl Binding {
             self.end_deferred_commit();
         }
         self.generation.is_provisional.store(false, SeqCst);
+        // Either this check fails, or the successor's history counts the write.
+        if is_deferred && self.generation.is_idle_begin.swap(false, SeqCst) {
+            self.generation.database.check_running()?;
+        }
+        Ok(SQLITE_OK)
     }
 
     fn end_deferred_commit(&mut self) {
@@ -489,8 +500,10 @@ impl MainFile for ConnectionFile {
             return SQLITE_OK;
         }
         self.run_operation(ffi::SQLITE_IOERR_READ, |binding, connection| {
-            let is_writing =
-                binding.write_transaction.as_ref().is_some_and(|it| !it.is_provisional());
+            // SAFETY: SQLite calls the file on the thread that holds the connection.
+            let is_explicit = unsafe { api::get_autocommit(connection) } == 0;
+            let transaction = binding.write_transaction.as_ref();
+            let is_writing = transaction.is_some_and(|it| is_explicit || !it.is_provisional());
             if !is_writing && !binding.can_serialize_zeros(connection) {
                 binding.generation.database.check_running()?;
             }
@@ -567,20 +580,23 @@ impl MainFile for ConnectionFile {
         }
     }
 
-    fn check_pragma(&mut self, name: &[u8], value: &mut [u8]) -> c_int {
+    fn check_pragma(&mut self, name: &[u8], value: Option<&mut [u8]>) -> c_int {
         let connection = self.connection;
         let Ok(binding) = self.get_usable_binding() else { return SQLITE_OK };
         // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
         unsafe { binding.suspension.record_main_access(*connection) };
-        match name {
+        match (name, value) {
             // Under a lock, this is the last call that can fail `sqlite3_serialize`.
-            b"page_count" => {
+            (b"page_count", _) => {
                 binding.has_compiled_page_count = true;
                 return binding.check_usable().err().map_or(SQLITE_OK, |error| error.code);
             }
-            b"journal_mode" if binding.must_keep_journal_mode(value) => decline_mode(value),
+            (b"journal_mode", Some(value)) if binding.must_keep_journal_mode(value) => {
+                decline_mode(value)
+            }
             // Any other size would disable `check_page_access`.
-            b"mmap_size" if !matches!(value.first(), Some(b'1'..=b'9')) => {
+            (b"mmap_size", Some([])) => return ffi::SQLITE_MISMATCH,
+            (b"mmap_size", Some(value)) if !matches!(value.first(), Some(b'1'..=b'9')) => {
                 value.iter_mut().zip(b"1\0").for_each(|(byte, replacement)| *byte = *replacement);
             }
             _ => {}
@@ -606,8 +622,7 @@ impl MainFile for ConnectionFile {
 
     fn begin_journal(&mut self) -> c_int {
         self.run_operation(ffi::SQLITE_IOERR_LOCK, |binding, connection| {
-            binding.begin_journal(connection);
-            Ok(SQLITE_OK)
+            binding.begin_journal(connection)
         })
     }
 

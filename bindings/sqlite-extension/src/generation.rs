@@ -40,6 +40,8 @@ pub struct SharedGeneration {
     deferred_commit_counter: AtomicU64,
     /// Whether the open deferred commit is provisional. It then waits for no reader.
     pub is_provisional: AtomicBool,
+    /// Whether it is that of a `BEGIN` that has met no busy attached file, and so holds no result.
+    pub is_idle_begin: AtomicBool,
     has_discarded_result: AtomicBool,
     /// Whether each connection, by its address, holds a lock.
     connections: Mutex<FxHashMap<usize, Arc<AtomicBool>>>,
@@ -52,6 +54,7 @@ impl SharedGeneration {
             history,
             deferred_commit_counter: AtomicU64::default(),
             is_provisional: AtomicBool::default(),
+            is_idle_begin: AtomicBool::default(),
             has_discarded_result: AtomicBool::default(),
             connections: Mutex::default(),
         }
@@ -159,6 +162,7 @@ impl SharedGeneration {
         // An open deferred commit can no longer succeed. The order of the loads is the reverse of
         // that of the stores at a rollback.
         let has_lost_result = !self.deferred_commit_counter.load(SeqCst).is_multiple_of(2)
+            && !self.is_idle_begin.load(SeqCst)
             || self.has_discarded_result.load(SeqCst);
         let generation = self.database.get_generation();
         if has_lost_result || !has_survived {

@@ -17,7 +17,8 @@ use pagegate::rusqlite::ffi::{self, sqlite3};
 
 use crate::api;
 use crate::transaction::{
-    has_several_running_statements, iter_running_statements, iter_running_writes,
+    has_running_write, has_several_running_statements, iter_pending_pragmas,
+    iter_running_statements, iter_running_writes,
 };
 
 /// The oldest version known to end a statement at `SQLITE_BUSY` from a lock, and not to suspend it.
@@ -40,11 +41,11 @@ pub enum Suspension {
 
 #[derive(PartialEq)]
 pub struct Activity {
-    /// Changed rows, cache hits and cache misses. Every write moves one of them, except a pragma and
-    /// that of a blob handle.
-    counts: (i64, [c_int; 2]),
-    /// The address and the step count of each running statement that is not an open cursor: a blob
-    /// handle, a suspended statement, or one that is in a step.
+    /// Changed rows, cache hits and misses, and pragmas that are compiled and have not run. Every write
+    /// moves one of them, except that of a blob handle and a pragma that is compiled later.
+    counts: (i64, [c_int; 2], usize),
+    /// The address and the step count of each running statement that is not an open cursor or an
+    /// open read-only blob handle: a writable one, a suspended statement, or one that is in a step.
     rowless_statements: Vec<(usize, c_int)>,
 }
 
@@ -58,11 +59,15 @@ impl Activity {
                 count
             };
             let counters = [ffi::SQLITE_DBSTATUS_CACHE_HIT, ffi::SQLITE_DBSTATUS_CACHE_MISS];
+            let is_read_blob = |it| api::sql(it).is_null() && api::stmt_readonly(it) != 0;
             let rowless_statements = iter_running_statements(connection)
                 .filter(|statement| api::data_count(*statement) == 0)
-                .map(|it| (it.addr(), api::stmt_status(it, ffi::SQLITE_STMTSTATUS_VM_STEP, 0)))
+                .map(|it| (it, api::stmt_status(it, ffi::SQLITE_STMTSTATUS_VM_STEP, 0)))
+                .filter(|&(statement, step_count)| step_count == 0 || !is_read_blob(statement))
+                .map(|(statement, step_count)| (statement.addr(), step_count))
                 .collect();
-            let counts = (api::total_changes64(connection), counters.map(read_count));
+            let pragma_count = iter_pending_pragmas(connection).count();
+            let counts = (api::total_changes64(connection), counters.map(read_count), pragma_count);
             Self { counts, rowless_statements }
         }
     }
@@ -120,6 +125,19 @@ impl Suspension {
             // SAFETY: the caller's contract.
             let is_safe = activity.has_ended_idle(&unsafe { Activity::read(connection) }, false);
             *self = if is_safe { Self::Absent } else { Self::Overlapped };
+        }
+    }
+
+    /// Records, at a lock of the main database, that a file's earlier locks are unknown.
+    ///
+    /// # Safety
+    /// See the module's comment.
+    pub unsafe fn record_unobserved_file(&mut self, connection: *mut sqlite3) {
+        // SAFETY: the caller's contract.
+        if unsafe {
+            has_running_write(connection) && Activity::read(connection).rowless_statements.len() > 1
+        } {
+            *self = Self::Overlapped;
         }
     }
 

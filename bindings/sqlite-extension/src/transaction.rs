@@ -200,14 +200,16 @@ pub unsafe fn needs_exclusive_lock(connection: *mut sqlite3) -> bool {
     }
 }
 
-/// Returns whether a `PRAGMA journal_mode` is compiled and has not run. Each later run compiles it again.
-unsafe fn has_pending_journal_mode(connection: *mut sqlite3) -> bool {
+/// Iterates over the texts of the pragmas that write, are compiled and have not run. Each later run
+/// compiles such a pragma again.
+pub unsafe fn iter_pending_pragmas<'a>(connection: *mut sqlite3) -> impl Iterator<Item = &'a [u8]> {
     // SAFETY: the module's contract.
     unsafe {
         iter_statements(connection)
             .filter(|statement| api::stmt_status(*statement, ffi::SQLITE_STMTSTATUS_RUN, 0) == 0)
+            .filter(|statement| api::stmt_readonly(*statement) == 0)
             .map(|statement| get_text(statement))
-            .any(|text| starts_with_keyword(text, "PRAGMA") && contains_word(text, "journal_mode"))
+            .filter(|text| starts_with_keyword(text, "PRAGMA"))
     }
 }
 
@@ -337,13 +339,19 @@ impl WriteTransaction {
                 is_provisional,
                 has_statement_journal: has_statement_journal_with_rows(connection),
                 could_suspend_write: is_provisional && can_suspend_write(connection),
-                can_close_journal: is_provisional && has_pending_journal_mode(connection),
+                can_close_journal: is_provisional
+                    && iter_pending_pragmas(connection).any(|it| contains_word(it, "journal_mode")),
             }
         }
     }
 
     pub fn is_provisional(&self) -> bool {
         self.is_provisional
+    }
+
+    /// Returns whether `BEGIN` has taken the lock, and only an attached file can keep it from ending.
+    pub fn is_provisional_begin(&self) -> bool {
+        self.is_provisional && matches!(self.committer, Committer::Explicit)
     }
 
     /// Returns whether a caller can get a result of this transaction before it has committed.

@@ -255,3 +255,10 @@ def test_like_needs_two_or_three_arguments(cluster: Cluster, name: str) -> None:
     for arguments in ["", "1", "1, 1, 1, 1"]:
         with pytest.raises(sqlite3.OperationalError, match="wrong number of arguments"):
             db.execute(f"SELECT like({arguments})")
+
+
+def test_like_with_one_argument_is_an_error_in_a_condition(cluster: Cluster, name: str) -> None:
+    db = connect(cluster.build_uri(name))
+    db.executescript("CREATE TABLE t (v TEXT COLLATE NOCASE UNIQUE); INSERT INTO t VALUES ('a')")
+    with pytest.raises(sqlite3.OperationalError, match="wrong number of arguments"):
+        db.execute("SELECT * FROM t WHERE like('a%')")

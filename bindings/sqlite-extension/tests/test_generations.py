@@ -315,10 +315,14 @@ def test_open_cursor_serves_no_read_after_its_generation_is_replaced(
     assert get_error_name(cursor.connection, "SELECT v FROM t") == STOPPED
 
 
-@pytest.mark.parametrize("pragma", ["", "PRAGMA mmap_size = 0", "PRAGMA main.mmap_size = -1"])
+@pytest.mark.parametrize(
+    "pragma", ["", "PRAGMA mmap_size = 0", "PRAGMA main.mmap_size = -1", "PRAGMA mmap_size = ''"]
+)
 def test_open_cursor_serves_no_read_after_a_stop(cluster: Cluster, name: str, pragma: str) -> None:
     cursor = open_cursor(cluster, name)
-    cursor.connection.execute(pragma)
+    assert get_error_name(cursor.connection, pragma) == (
+        "SQLITE_MISMATCH" if "''" in pragma else None
+    )
     cluster.run_command("sql", name, stdin="DELETE FROM t")
     wait_until(lambda: get_error_name(cursor.connection, "SELECT pagegate_ticket()") is not None)
     assert get_error_name(cursor.connection, "SELECT v FROM t") == STOPPED

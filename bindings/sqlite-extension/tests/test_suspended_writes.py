@@ -81,6 +81,7 @@ def test_reset_beside_a_returning_cursor_hides_no_rollback(cluster: Cluster, nam
     "script",
     [
         f"{ATTACH}; CREATE TEMP TABLE t (id UNIQUE); BEGIN",
+        f"CREATE TEMP TABLE t (id UNIQUE); {ATTACH_WITH_VFS}; BEGIN",
         pytest.param(
             f"BEGIN; INSERT INTO t VALUES (1); {ATTACH_WITH_VFS.split(';')[0]}",
             marks=pytest.mark.xfail(
@@ -91,7 +92,7 @@ def test_reset_beside_a_returning_cursor_hides_no_rollback(cluster: Cluster, nam
             ),
         ),
     ],
-    ids=["temporary table", "another VFS after the first write"],
+    ids=["temporary table", "temporary table and another VFS", "another VFS after the first write"],
 )
 def test_reset_without_a_lock_of_main_hides_no_rollback(
     cluster: Cluster, name: str, script: str
@@ -189,3 +190,54 @@ def test_observed_memory_database_can_be_serialized(cluster: Cluster, name: str)
         db.deserialize(source.serialize(), name="catalog")
         db.execute("INSERT OR REPLACE INTO t SELECT v FROM item")
         assert db.serialize(name="catalog") == source.serialize()
+
+
+def test_reset_hides_no_rollback_of_a_prepared_pragma(cluster: Cluster, name: str) -> None:
+    db, other, _catalog = open_databases(cluster, name, f"{ATTACH}; BEGIN")
+    pragma = db.prepare_statement("PRAGMA user_version = 1")
+    statement = db.start_statement(COPY_ITEMS, sqlite3.SQLITE_BUSY)
+    assert db.api.sqlite3_step(pragma) == sqlite3.SQLITE_DONE
+    db.api.sqlite3_reset(statement)
+    is_committed = db.execute("COMMIT") == 0
+    wait_for_durability(other)
+    assert cluster.recover_rows(name, "PRAGMA user_version") == [str(int(is_committed))]
+
+
+@pytest.mark.xfail(
+    CAN_SUSPEND,
+    reason="the flush of FTS5 looks like another write",
+    raises=AssertionError,
+    strict=True,
+)
+def test_transaction_with_unflushed_words_commits_after_a_reset(
+    cluster: Cluster, name: str
+) -> None:
+    script = f"{ATTACH}; BEGIN; INSERT INTO words (rowid, v) VALUES (1, 'a')"
+    db, _other, _catalog = open_databases(cluster, name, script)
+    assert db.execute("DELETE FROM t WHERE id = (SELECT v FROM item)") == sqlite3.SQLITE_BUSY
+    assert db.execute("COMMIT") == 0
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_begin_immediate_counts_as_lost_only_if_it_is_suspended(
+    cluster: Cluster, name: str, is_busy: bool
+) -> None:
+    db, other, catalog = open_databases(cluster, name, ATTACH)
+    wait_for_durability(other)
+    if not is_busy:
+        catalog.execute("COMMIT")
+    db.start_statement("BEGIN IMMEDIATE", sqlite3.SQLITE_BUSY if is_busy else sqlite3.SQLITE_DONE)
+    connect(":memory:").execute("SELECT pagegate_reopen(?, 1)", [name]).fetchall()
+    expected_error = STOPPED if is_busy and CAN_SUSPEND else None
+    assert get_error_name(connect(cluster.build_uri(name)), WAIT) == expected_error
+
+
+def test_retry_beside_the_blob_handle_of_an_rtree_commits(cluster: Cluster, name: str) -> None:
+    rtree = "CREATE VIRTUAL TABLE box USING rtree (id, x0, x1)"
+    script = f"{rtree}; {ATTACH}; BEGIN; INSERT INTO box VALUES (1, 0, 0)"
+    db, _other, catalog = open_databases(cluster, name, script)
+    # A statement journal would close that handle.
+    sql = "INSERT INTO t VALUES ((SELECT v FROM item))"
+    assert db.execute(sql) == sqlite3.SQLITE_BUSY
+    catalog.execute("COMMIT")
+    assert db.execute(f"{sql}; COMMIT") == 0

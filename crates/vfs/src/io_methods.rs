@@ -43,8 +43,8 @@ pub trait MainFile: Send {
     /// `SQLITE_FCNTL_COMMIT_PHASETWO`.
     fn commit(&mut self) -> c_int;
     /// Runs before SQLite compiles the pragma `name`, which is in lower case. It may change `value`,
-    /// which is empty for a query. An error fails the statement.
-    fn check_pragma(&mut self, _name: &[u8], _value: &mut [u8]) -> c_int {
+    /// which a query lacks. An error fails the statement.
+    fn check_pragma(&mut self, _name: &[u8], _value: Option<&mut [u8]>) -> c_int {
         SQLITE_OK
     }
     /// Returns what is to run before SQLite compiles the pragma `name`. That may run statements, and
@@ -344,16 +344,16 @@ unsafe extern "C" fn control_file(
         ffi::SQLITE_FCNTL_PRAGMA => {
             // SAFETY: for this operation the argument is an array of a result, a name and a value.
             // The name is a C string, and the value is null or SQLite's writable copy of one.
-            let (name, value) = unsafe {
+            let (name, mut value) = unsafe {
                 let [_, name, value]: [*mut c_char; 3] = *argument.cast();
                 let value = NonNull::new(value).map(|it| {
                     let length = CStr::from_ptr(it.as_ptr()).count_bytes();
                     std::slice::from_raw_parts_mut(it.as_ptr().cast(), length)
                 });
-                (CStr::from_ptr(name).to_bytes().to_ascii_lowercase(), value.unwrap_or_default())
+                (CStr::from_ptr(name).to_bytes().to_ascii_lowercase(), value)
             };
-            if is_unsupported_mode(&name, value) {
-                decline_mode(value);
+            if let Some(mode) = value.as_deref_mut().filter(|it| is_unsupported_mode(&name, it)) {
+                decline_mode(mode);
             }
             match file.check_pragma(&name, value) {
                 SQLITE_OK => {

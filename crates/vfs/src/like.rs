@@ -106,9 +106,11 @@ const DEFINITION_INDEX: usize = 1;
 /// As for [`define_like`].
 pub unsafe fn define_weak_like<L: SqliteLibrary>(connection: *mut sqlite3) -> c_int {
     let exec = L::get_like_routines().exec;
+    // The planner reads two arguments of a function with `INDEX_RANGE_FLAG`, without a check. A call
+    // with one therefore has a definition of its own, without the flag.
     // SAFETY: the caller's contract.
     unsafe {
-        create_like::<L>(connection, &[ANY_ARGUMENT_COUNT], || {
+        create_like::<L>(connection, &[ANY_ARGUMENT_COUNT, 1], || {
             exec(connection, c"SELECT like()".as_ptr(), None, null_mut(), null_mut())
         })
     }
