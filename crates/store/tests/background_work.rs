@@ -8,8 +8,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_protocol::{DatabaseName, PAGE_SIZE, Record, RecordKind, patch};
-use pagegate_store::{DirectoryDisk, Files, Job, StorageOptions};
+use pagegate_protocol::{
+    ClusterMap, DatabaseName, NodeId, NodeInfo, PAGE_SIZE, Record, RecordKind, Request, codec,
+    patch,
+};
+use pagegate_store::{
+    Directory, DirectoryDisk, Files, Identity, Job, MemoryDisk, StorageOptions, recover_node,
+};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -285,4 +290,27 @@ fn orphans_give_way_to_a_recovery_only_if_the_peers_have_every_shard() {
             assert_eq!(cluster.get_status(0).incomplete_shards, []);
         }
     }
+}
+
+#[test]
+fn a_restart_with_many_shards_repeats_its_requests_at_a_bounded_rate() {
+    const SHARD_COUNT: u32 = 65_536;
+    let describe = |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
+    let map = Arc::new(ClusterMap::build((0..3).map(describe).collect(), SHARD_COUNT).unwrap());
+    let identity =
+        Identity { cluster_id: "test".into(), node: NodeId(0), shard_count: SHARD_COUNT };
+    let directory = Directory::new(Arc::new(MemoryDisk::default()));
+    let (mut node, mut commit_loop) =
+        recover_node(&directory, identity, map, StorageOptions::default(), 1).unwrap();
+    node.handle_link(NodeId(1), true, Duration::ZERO);
+    let mut request_count = 0;
+    for now in (0..20).map(|tick| SECOND * tick / 10) {
+        node.tick(u64::MAX, now);
+        while commit_loop.exchange_group(&mut node, now) {
+            let count =
+                |_, frame: Vec<u8>| request_count += codec::decode_all::<Request>(&frame).count();
+            commit_loop.commit_group(count).unwrap();
+        }
+    }
+    assert!((1..=2).contains(&(request_count / SHARD_COUNT as usize)), "{request_count} requests");
 }

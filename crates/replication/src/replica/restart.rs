@@ -38,6 +38,9 @@ use crate::instrumentation::{Bug, count_branch, has_bug};
 /// The interval between requests while a restart waits, and between announcements afterwards.
 const RESTART_INTERVAL: Duration = Duration::from_millis(250);
 const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(5);
+/// The first interval is at least this for each shard of the node. Requests that were repeated
+/// faster than the peers answer them would keep the answers from ever catching up.
+const RESTART_INTERVAL_PER_SHARD: Duration = Duration::from_micros(50);
 
 impl Replica {
     /// Answers a `Probe`, unless this node has found a foreign disk. Returns false if it is not a
@@ -321,6 +324,8 @@ impl Replica {
 
     pub(super) fn tick_shards(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
         let mut recovering = Vec::new();
+        let restart_interval =
+            RESTART_INTERVAL.max(RESTART_INTERVAL_PER_SHARD * self.shards.len() as u32);
         for shard in self.shards.values_mut() {
             if shard.phase == Phase::Recovering || shard.is_copying() {
                 recovering.push(shard.id);
@@ -330,7 +335,7 @@ impl Replica {
                 let offset = ANNOUNCE_INTERVAL / 64 * (shard.id.0 % 16);
                 let is_waiting = shard.is_waiting_for_summaries();
                 let interval =
-                    if is_waiting { RESTART_INTERVAL } else { ANNOUNCE_INTERVAL - offset };
+                    if is_waiting { restart_interval } else { ANNOUNCE_INTERVAL - offset };
                 shard.next_poll = now + interval;
                 let is_connected = |peer: &NodeId| self.last_heard.contains_key(peer);
                 shard.poll_peers(self.start_token, is_connected, output);
