@@ -16,6 +16,7 @@ and databases without a table share none, because the first table fixes the layo
 
 **A first version** stopped the generation for any `ATTACH` or `DETACH`, even one that failed, and for a write that changed no page. The model tester of the `clients2` report found that (find 5).
 The stricter checker below found one more, at seed 8: after a temporary object had been rolled back, `BEGIN IMMEDIATE` still counted as a change of `temp`. The library now looks for such objects whenever it parses the schema.
+At seed 217 it found that the journal of `temp` stays open once it has spilled to a file, so an empty one now counts as no change.
 
 An attached file keeps a commit that precedes the script's failure, and [the call says so](bug-attached-file-commit.md).
 

@@ -409,6 +409,21 @@ async fn failed_script_does_not_stop_for_a_temporary_table_that_was_rolled_back(
     assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM item").await, 0);
 }
 
+/// The journal of `temp` stays open after a transaction that has spilled it to a file.
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_script_after_a_large_temporary_write_stops_only_for_its_own() {
+    let cluster = TestCluster::start().await;
+    let schema = format!(
+        "{STAGING_SCHEMA}; INSERT INTO staged VALUES (randomblob(900000));
+         UPDATE staged SET value = randomblob(length(value))"
+    );
+    let mut db = create_database(&cluster.connect_host().await, "room", &schema).await;
+    run_failing_script(&mut db, "BEGIN IMMEDIATE; INSERT INTO item VALUES (1); COMMIT").await;
+    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM item").await, 0);
+    run_failing_script(&mut db, "INSERT INTO staged VALUES (1)").await;
+    assert_state_lost(&db, "a commit to temp").await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn script_cannot_commit_to_an_attached_file_unnoticed() {
     let cluster = TestCluster::start().await;

@@ -119,11 +119,25 @@ fn has_page_change(state: &ConnectionState, index: i32) -> bool {
     let (handle, mut journal) = (state.handle.get(), null_mut::<ffi::sqlite3_file>());
     let (operation, argument) = (ffi::SQLITE_FCNTL_JOURNAL_POINTER, (&raw mut journal).cast());
     // SAFETY: the connection is open. The operation stores a file, which has methods if it is open.
-    let is_journal_open = unsafe {
+    let is_journal_used = unsafe {
         ffi::sqlite3_file_control(handle, ffi::sqlite3_db_name(handle, index), operation, argument);
-        journal.as_ref().is_none_or(|journal| !journal.pMethods.is_null())
+        journal.as_ref().is_none_or(|it| !it.pMethods.is_null())
+            && !(index == TEMPORARY_INDEX && is_empty_file(journal))
     };
-    is_journal_open || state.may_lack_journal.get()
+    is_journal_used || state.may_lack_journal.get()
+}
+
+/// Once the journal of `temp` has spilled to a file, SQLite only truncates it between transactions.
+///
+/// # Safety
+/// `file` is null or open.
+unsafe fn is_empty_file(file: *mut ffi::sqlite3_file) -> bool {
+    let mut size = 0;
+    // SAFETY: the caller's contract.
+    unsafe {
+        let get_size = file.as_ref().and_then(|it| (*it.pMethods).xFileSize);
+        get_size.is_some_and(|it| it(file, &raw mut size) == ffi::SQLITE_OK) && size == 0
+    }
 }
 
 fn iter_attached_indexes(state: &ConnectionState) -> impl Iterator<Item = i32> {
