@@ -5,10 +5,14 @@
 | How it showed | Cause | Fix (`host/src/cache/disk.rs`) |
 |---|---|---|
 | On a full disk, a room that needs no new space fetched 430 MiB for its 31, and 19 of 60 synchronous bodies were refused. | A failed write stayed at the head of a queue that several files share. | Its pages move aside, where reads find them. While a queue has such pages, each writer waits for its own result, as before the queue existed. |
-| One read of 1.3 s discarded a room's whole local copy. | A timeout counted as damage, and every probe failed while the read was overdue. | A timeout removes one extent and probes none. It takes 3 s, and other reads continue until a second one is overdue. |
+| One read of 1.3 s discarded a room's whole local copy. | A timeout counted as damage, and every probe failed while the read was overdue. | A timeout removes one extent and probes none. It takes 3 s. |
 | A pause of the host did the same. | The timeouts counted the pause. | Waits for reads and writes are measured in steps of 100 ms. |
 
 The tester's three scripts now fetch no page.
+
+**A regression of that fix.** At first reads stopped only while two were overdue at once. With every read at 1.5 or 4 s, a scan of 16 MiB then took 10 to 100 minutes (the model tester of the
+`storage5` report, find 1). The host now adds up what waits for the disk take beyond 100 ms, and at 5 s uses the store for 10 s. Counting reads alone failed the test,
+`slow_disk_gives_way_to_the_store`, because each eviction then waited for a slow write.
 
 **Rejected.** Moving a failed write to the back of its queue: later writes that fail would either grow the queue without a bound, or be refused together with those that would succeed.
 

@@ -104,14 +104,18 @@ fn an_idle_node_repeats_a_merge_that_failed() {
         write_pages(&mut cluster, "archive", pages, ALL_NODES);
         cluster.run_checkpoints();
     }
-    cluster.advance_time(SECOND, 30);
     // `ELOOP` is no damage.
     let directory = tempfile::TempDir::new().unwrap();
     for name in cluster.copy_directories()[0].keys().filter(|name| name.starts_with("segment-")) {
         std::os::unix::fs::symlink(name, directory.path().join(name)).unwrap();
     }
-    cluster.run_held_job_on(Arc::new(DirectoryDisk::lock(directory.path()).unwrap()));
-    assert!(cluster.get_status(0).disk_error.is_some());
+    // The first attempts use up the cleanups that the last commits have made due.
+    for attempt in 0..5 {
+        cluster.advance_time(SECOND, 40);
+        assert_eq!(cluster.held_jobs.len(), 1, "attempt {attempt} was not made");
+        cluster.run_held_job_on(Arc::new(DirectoryDisk::lock(directory.path()).unwrap()));
+        assert!(cluster.get_status(0).disk_error.is_some());
+    }
     cluster.is_held = |_| false;
     cluster.advance_time(SECOND, 60);
     assert_eq!(cluster.get_status(0).disk_error, None);

@@ -18,6 +18,8 @@ const ROW_COUNT: i64 = 12_000;
 #[derive(Clone, Copy, PartialEq)]
 enum DiskFault {
     Hang,
+    /// Delays each call, as a throttled volume does.
+    Delay(Duration),
     Error(c_int),
 }
 
@@ -38,7 +40,11 @@ fn apply_fault(descriptor: c_int, may_wait: bool, call: impl FnOnce() -> libc::c
                 std::thread::sleep(Duration::from_millis(20));
                 continue;
             }
-            DiskFault::Hang => libc::EAGAIN,
+            DiskFault::Delay(duration) if may_wait => {
+                std::thread::sleep(duration);
+                break;
+            }
+            DiskFault::Hang | DiskFault::Delay(_) => libc::EAGAIN,
             DiskFault::Error(number) => number,
         };
         // SAFETY: it points to this thread's `errno`.
@@ -178,6 +184,17 @@ async fn one_slow_read_discards_no_other_local_page() {
     sum_versions(&db).await;
     let fetched_count = host.get_statistics().fetched_page_count;
     assert!(fetched_count < 1000, "intact local pages were fetched again");
+}
+
+#[tokio::test]
+async fn slow_disk_gives_way_to_the_store() {
+    let _guard = begin_test().await;
+    let (cluster, disk) = (TestCluster::start().await, CacheDisk::create());
+    let host = disk.connect_host(&cluster).await;
+    let db = create_room(&host).await;
+    // The disk would take most of an hour for these pages.
+    disk.set_fault(Some(DiskFault::Delay(Duration::from_millis(900))));
+    assert_eq!(sum_versions(&db).await, 0);
 }
 
 #[tokio::test]

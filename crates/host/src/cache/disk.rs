@@ -24,8 +24,12 @@ use crate::runtime::BackgroundRuntime;
 pub(super) const IO_TIMEOUT: Duration = Duration::from_secs(1);
 /// A reader waits longer, because it would otherwise wait for the store.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
-/// With this many reads beyond their timeout, the disk is hung, and no other read starts.
-const MAX_OVERDUE_READ_COUNT: usize = 2;
+/// What a wait for the disk takes beyond this adds to its delay, and a shorter wait lessens that.
+const TOLERATED_WAIT: Duration = Duration::from_millis(100);
+/// From this delay on the store is the faster source. One wait cannot cause it.
+const MAX_DELAY: Duration = Duration::from_secs(5);
+/// No caller with a database's lock then waits for the disk for this long, or while a read hangs.
+const SUSPENSION_PERIOD: Duration = Duration::from_secs(10);
 /// Waits are measured in steps, so that a pause of this process counts as two of them.
 const WAIT_STEP: Duration = Duration::from_millis(100);
 
@@ -54,8 +58,36 @@ pub(super) struct Disk {
     runtime: BackgroundRuntime,
     /// Whether the files are in tmpfs, whose reads wait for no disk.
     is_in_memory: bool,
-    /// The reads that have outlasted their timeout.
-    overdue_reads: Mutex<Vec<JoinHandle<()>>>,
+    wait_history: Mutex<WaitHistory>,
+}
+
+/// Decides when the disk is too slow to wait for.
+#[derive(Default)]
+struct WaitHistory {
+    delay: Duration,
+    /// When the last wait beyond [`TOLERATED_WAIT`] ended.
+    last_slow_time: Option<Instant>,
+    /// The latest read that outlasted its timeout.
+    overdue_read: Option<JoinHandle<()>>,
+}
+
+impl WaitHistory {
+    fn record_wait(&mut self, duration: Duration) {
+        let Some(excess) = duration.checked_sub(TOLERATED_WAIT) else {
+            self.delay = self.delay.saturating_sub(TOLERATED_WAIT - duration);
+            return;
+        };
+        // Concurrent waits count once.
+        let previous_time = self.last_slow_time.replace(Instant::now());
+        let excess = previous_time.map_or(excess, |time| excess.min(time.elapsed()));
+        self.delay = (self.delay + excess).min(MAX_DELAY);
+    }
+
+    fn is_suspended(&self) -> bool {
+        self.delay == MAX_DELAY
+            && (self.last_slow_time.is_some_and(|time| time.elapsed() < SUSPENSION_PERIOD)
+                || self.overdue_read.as_ref().is_some_and(|read| !read.is_finished()))
+    }
 }
 
 struct Shared {
@@ -97,10 +129,11 @@ impl StallTimer {
         Self { duration: Duration::ZERO, last_time: Instant::now() }
     }
 
-    fn has_reached(&mut self, timeout: Duration) -> bool {
+    /// Returns the wait so far.
+    fn advance(&mut self) -> Duration {
         let previous_time = std::mem::replace(&mut self.last_time, Instant::now());
         self.duration += (self.last_time - previous_time).min(2 * WAIT_STEP);
-        self.duration >= timeout
+        self.duration
     }
 }
 
@@ -108,9 +141,9 @@ impl Disk {
     /// `directory`, which holds `files`, is named in the log.
     pub fn new(directory: PathBuf, files: Vec<File>, is_in_memory: bool) -> io::Result<Self> {
         let runtime = BackgroundRuntime::start_blocking_pool(QUEUE_COUNT + READ_THREAD_COUNT)?;
-        let (queues, last_write_failure, overdue_reads) = Default::default();
+        let (queues, last_write_failure, wait_history) = Default::default();
         let shared = Arc::new(Shared { directory, files, queues, last_write_failure });
-        Ok(Self { shared, runtime, is_in_memory, overdue_reads })
+        Ok(Self { shared, runtime, is_in_memory, wait_history })
     }
 
     /// Returns whether a write has failed within [`WRITE_FAILURE_PERIOD`].
@@ -120,20 +153,38 @@ impl Disk {
 
     /// Queues the write of `pages`, and returns whether reads will find them. It waits while the queue
     /// is full, or for the result if the queue has failed pages, until the disk has made no progress
-    /// for `timeout`.
+    /// for `timeout`. With at most [`IO_TIMEOUT`], it does not wait for a disk that has been slow.
     pub fn write_pages(&self, location: Location, pages: &[Page], timeout: Duration) -> bool {
+        let mut timer = None;
+        let is_accepted = self.queue_write(location, pages, timeout, &mut timer);
+        if let Some(timer) = timer.filter(|_| timeout <= IO_TIMEOUT) {
+            self.wait_history.lock().record_wait(timer.duration);
+        }
+        is_accepted
+    }
+
+    /// `own_timer` starts at the first wait.
+    fn queue_write(
+        &self,
+        location: Location,
+        pages: &[Page],
+        timeout: Duration,
+        own_timer: &mut Option<StallTimer>,
+    ) -> bool {
         let (queue_index, pages) = (location.0 % QUEUE_COUNT, Arc::<[Page]>::from(pages));
         let (queue, write_ended) = &self.shared.queues[queue_index];
-        let wait_for_progress = |queue: &mut MutexGuard<'_, WriteQueue>| {
-            let is_hung =
-                queue.stall_timer.as_mut().is_some_and(|timer| timer.has_reached(timeout));
-            if is_hung {
-                let message = format!("a write did not complete within {timeout:?}");
-                self.shared.record_write_failure(&io::Error::new(ErrorKind::TimedOut, message));
+        let mut wait_for_progress = |queue: &mut MutexGuard<'_, WriteQueue>| {
+            let is_slow = timeout <= IO_TIMEOUT && self.wait_history.lock().is_suspended()
+                || queue.stall_timer.as_mut().is_some_and(|timer| timer.advance() >= timeout);
+            if is_slow {
+                let error = io::Error::new(ErrorKind::TimedOut, "the disk is hung or too slow");
+                self.shared.record_write_failure(&error);
             } else {
+                let own_timer = own_timer.get_or_insert_with(StallTimer::start);
                 write_ended.wait_for(queue, WAIT_STEP);
+                own_timer.advance();
             }
-            !is_hung
+            !is_slow
         };
         let mut queue = queue.lock();
         while queue.byte_count >= MAX_QUEUE_BYTES {
@@ -155,7 +206,7 @@ impl Disk {
         })
     }
 
-    /// Fills `page`, unless the read fails or outlasts [`READ_TIMEOUT`].
+    /// Fills `page`, unless the read fails, outlasts [`READ_TIMEOUT`] or follows many slow ones.
     pub fn read_page(&self, location: Location, page: &mut Page) -> Result<(), ReadError> {
         let (file_index, offset) = location;
         let queue = self.shared.queues[file_index % QUEUE_COUNT].0.lock();
@@ -179,12 +230,9 @@ impl Disk {
     }
 
     fn read_on_other_thread(&self, (file_index, offset): Location) -> Result<Box<Page>, ReadError> {
-        let mut overdue_reads = self.overdue_reads.lock();
-        overdue_reads.retain(|read| !read.is_finished());
-        if overdue_reads.len() >= MAX_OVERDUE_READ_COUNT {
+        if self.wait_history.lock().is_suspended() {
             return Err(ReadError::TimedOut);
         }
-        drop(overdue_reads);
         let (shared, (sender, receiver)) = (self.shared.clone(), mpsc::channel());
         let read = self.runtime.handle.spawn_blocking(move || {
             let mut page = Box::new([0; PAGE_SIZE]);
@@ -192,14 +240,21 @@ impl Disk {
             drop(sender.send(result.ok().map(|()| page)));
         });
         let mut timer = StallTimer::start();
-        while !timer.has_reached(READ_TIMEOUT) {
-            match receiver.recv_timeout(WAIT_STEP) {
+        let result = loop {
+            let reply = receiver.recv_timeout(WAIT_STEP);
+            let has_timed_out = timer.advance() >= READ_TIMEOUT;
+            match reply {
+                Err(RecvTimeoutError::Timeout) if has_timed_out => break Err(ReadError::TimedOut),
                 Err(RecvTimeoutError::Timeout) => {}
-                result => return result.ok().flatten().ok_or(ReadError::Damaged),
+                reply => break reply.ok().flatten().ok_or(ReadError::Damaged),
             }
+        };
+        let mut history = self.wait_history.lock();
+        history.record_wait(timer.duration);
+        if matches!(result, Err(ReadError::TimedOut)) {
+            history.overdue_read = Some(read);
         }
-        self.overdue_reads.lock().push(read);
-        Err(ReadError::TimedOut)
+        result
     }
 
     /// Returns the files, once no write to them is queued.
@@ -303,5 +358,5 @@ fn read_cached_page(file: &File, offset: u64, page: &mut Page) -> bool {
 fn pause_of_the_process_is_no_wait_for_the_disk() {
     let mut timer = StallTimer::start();
     std::thread::sleep(IO_TIMEOUT);
-    assert!(!timer.has_reached(IO_TIMEOUT));
+    assert!(timer.advance() < IO_TIMEOUT);
 }
