@@ -184,3 +184,8 @@ declared the repair too early.
 
 My first version accepted it after any start with a damaged disk. A second reader showed three bugs that this would have hidden, such as a
 stale flag that survives a restart, and proposed the present rule.
+
+## Seed 114836: damage in a file that nothing reads
+
+A crash left `manifest-b.new`, and a read error was then injected into it. The audit took that file for a copy of the root, and waited for ever for the node to rewrite it. The node was right: it never
+reads a `.new` file, and truncates it before its next use. The audit now ignores such files, so it also checks that node again sooner.

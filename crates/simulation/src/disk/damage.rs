@@ -73,9 +73,13 @@ impl SimulatedDisk {
     }
 
     /// Returns whether a file whose name starts with `prefix` has damage that was not overwritten.
+    /// A `.new` file does not count: the node never reads one, and truncates it before its next use.
     pub(crate) fn has_damaged_file(&self, prefix: &str) -> bool {
         let state = self.0.lock();
-        let mut names = state.names.iter().filter(|(name, _)| name.starts_with(prefix));
+        let mut names = state
+            .names
+            .iter()
+            .filter(|(name, _)| name.starts_with(prefix) && !name.ends_with(".new"));
         names.any(|(_, inode)| !state.files[inode].damaged_blocks.is_empty())
     }
 }
