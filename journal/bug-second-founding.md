@@ -17,7 +17,8 @@ release, abandoned disks with higher incarnations made the current disk look old
 - Incarnations under a lower marker than an intact member's are no evidence, and an abandoned disk drops those that it knows.
 - Markers of earlier releases repeat. There, a disk that knows no process in common with two intact peers is erased if they know a higher incarnation of
   it, as an old copy may be, and otherwise waits for the operator.
-- A member whose map lacks a completed replacement has lost state in all its shards. That stops a second founding at the first contact with a later map.
+- A process that has founded a shard, and receives a map with a completed replacement that it never saw, has lost state in all its shards. That stops a second founding
+  at its first contact with a later map, unless its nodes have restarted.
 
 **What cannot be fixed.** Until a node with an earlier disk starts, the founders have the files, the directories and the peers of a first start, so any
 rule that lets a cluster start lets them start. A permit that the first start consumes returns with the next deployment of the files.
@@ -29,6 +30,17 @@ and an `accept-loss` mixes them. If it has had exactly one start more, and both 
 A marker of an accepted loss replaces the founding marker. So two such disks of the first founding, mounted together, make the third member of a second
 founding discard its logs when it restarts.
 
+Maps have no founding. An earlier disk adopts a higher map of the second founding, and deletes the shards that this has moved away, as in the previous release. A higher map
+of the first founding stops the second. The manual therefore has the operator stop all nodes before mounting the earlier disks.
+
+**Regressions of the first version,** found by the model tester of the `core6` report (finds 1 to 4).
+- Every node that had missed a replacement lost state in all its shards. Remounted disks then needed `accept-loss`, and the earlier disks lost against the second
+  founding. The rule now applies only to the founding process: `a_move_of_another_shard_does_not_make_a_remounted_disk_lose_state`.
+- Only the first member could found a shard, so `declare-intact` did not help if it died. Now the first that answers does:
+  `two_members_that_are_declared_intact_found_a_shard_without_the_third`.
+- An empty node of the previous release announces itself under marker 0, and counted as foreign. Its peers now leave that judgement to a lost node with marker 0.
+  Only the tester's script shows that, because CI has no earlier release.
+
 **Rejected.** Stopping the running members at a foreign disk makes one stale mount an outage after a deliberate start-over. A founding time as the marker
 makes the second founding erase the first one's disks.
 
@@ -37,7 +49,7 @@ reported lost state in 17 of 1,000 seeds; a node without records now takes the p
 marker, which hid the deliberate bug `ReuseIncarnation`. The rule for markers of earlier releases took an intact disk for a foreign one in a few of about 8,000 such seeds,
 each after a start that no peer had learned of; those seeds are now a test.
 
-**Cost.** A founding takes one more round trip, and needs the first member even after `declare-intact`. A starting node ignores commits until both peers have answered its probe. A promise and a start record have up to 4 more bytes. A member that restarts beside a foreign disk waits
+**Cost.** A founding takes one more round trip. A starting node ignores commits until it has its peers' summaries. A promise and a start record have up to 4 more bytes. A member that restarts beside a foreign disk waits
 for the operator. A learner discards the logs that it kept from an earlier membership. In a cluster of an earlier release, a restored copy may be copied again in full.
 
 **Tests.** `crates/simulation/tests/simulation/histories.rs`, with the deliberate bug `IgnoreForeignDisks`, and

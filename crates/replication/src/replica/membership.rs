@@ -84,7 +84,6 @@ impl Replica {
         let has_missed_move = changed.iter().any(|id| self.misses_replacement(*id, &map));
         self.apply_map(map);
         if has_missed_move {
-            // The whole disk is an old one, or that of a second founding of the cluster.
             count_branch("membership: completed replacement missed");
             for shard in self.shards.values_mut().filter(|shard| !shard.record.has_lost_state) {
                 let record = ShardRecord { has_lost_state: true, ..shard.record };
@@ -122,12 +121,13 @@ impl Replica {
         Ok(true)
     }
 
-    /// Returns whether `map` has completed a replacement in shard `id` that this node, which stays,
-    /// has never seen. The joining node needed its summaries, so its disk has lost them.
+    /// Returns whether `map` has completed a replacement in shard `id` that this process has never
+    /// seen, although it has founded the shard and stays. The joining node needs the summaries of both
+    /// staying members, so the map is that of an earlier founding.
     fn misses_replacement(&self, id: ShardId, map: &ClusterMap) -> bool {
         let (old, new) = (self.map.get_config(id), map.get_config(id));
         let stays = |node: &NodeId| old.get_join_epoch(*node) == new.get_join_epoch(*node);
-        self.shards.get(&id).is_some_and(|shard| !shard.record.has_lost_state)
+        self.shards.get(&id).is_some_and(|shard| shard.is_first_start)
             && stays(&self.node)
             && !new.members.iter().all(stays)
             && !has_bug(Bug::IgnoreForeignDisks)

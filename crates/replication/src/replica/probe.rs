@@ -54,9 +54,16 @@ pub(super) fn get_min_incarnation(loss_marker: u32) -> u32 {
     if FOUNDING_MARKERS.contains(&loss_marker) { 0 } else { loss_marker }
 }
 
+/// Returns whether `summary` may be of an empty disk under the previous release, which takes its
+/// incarnation before it learns the marker. Under this release such a node decides for itself.
+fn awaits_marker(summary: &ShardSummary) -> bool {
+    summary.has_lost_state && summary.loss_marker == 0
+}
+
 /// What each node of a shard has answered to a probe, the prober included.
 struct Answers<'a> {
     config: &'a ShardConfig,
+    own_id: NodeId,
     summaries: Summaries,
 }
 
@@ -93,7 +100,9 @@ impl Answers<'_> {
     }
 
     fn iter_markers(&self) -> impl Iterator<Item = (NodeId, u32)> + Clone {
-        let named = self.summaries.iter().filter(|(node, _)| !self.is_blank(**node));
+        let named = self.summaries.iter().filter(|(node, summary)| {
+            !self.is_blank(**node) && (**node == self.own_id || !awaits_marker(summary))
+        });
         named.map(|(node, summary)| (*node, summary.loss_marker))
     }
 
@@ -161,11 +170,16 @@ impl Shard {
         }
     }
 
-    /// Returns whether this node and a peer with `loss_marker` are of different foundings.
-    pub fn has_other_founding(&self, loss_marker: u32) -> bool {
+    /// Returns whether this node and `peer`, which sent `summary`, are of different foundings.
+    pub fn has_other_founding(&self, peer: NodeId, summary: &ShardSummary) -> bool {
+        let incarnation =
+            self.record.config.find_slot(peer).map(|it| summary.incarnations.slots[it]);
+        let is_blank = summary.loss_marker == 0 && incarnation == Some(0);
         let own = self.record.loss_marker;
-        own != loss_marker
-            && FOUNDING_MARKERS.contains(&own.max(loss_marker))
+        own != summary.loss_marker
+            && FOUNDING_MARKERS.contains(&own.max(summary.loss_marker))
+            && !is_blank
+            && !awaits_marker(summary)
             && !has_bug(Bug::IgnoreForeignDisks)
     }
 
@@ -218,6 +232,9 @@ impl Shard {
         let number =
             if has_bug(Bug::ReuseIncarnation) { known.max(1) } else { known.saturating_add(1) };
         self.lost_members.clear();
+        self.is_first_start = own == 0
+            && !record.has_lost_state
+            && record.config.get_join_epoch(self.get_node()) == Some(1);
         self.write_record(record, output);
         if record.has_lost_state && !self.is_joining() && !has_bug(Bug::AnnounceDuringDoubleLoss) {
             self.phase = Phase::CheckingLoss(own.max(number));
@@ -246,7 +263,7 @@ impl Replica {
         let known = summary.incarnations.slots[shard.get_own_slot()];
         let Phase::Probing(answers) = &mut shard.phase else {
             // The peer has started on another disk since this node's probe.
-            if shard.get_vote().is_none() && shard.has_other_founding(summary.loss_marker) {
+            if shard.get_vote().is_none() && shard.has_other_founding(node, &summary) {
                 shard.return_to_probe(record, self.start_token, output);
             }
             return;
@@ -270,7 +287,7 @@ impl Replica {
         }
         let (config, mut summaries) = (shard.record.config, peers.clone());
         summaries.insert(own_id, shard.build_probe_answer());
-        let answers = Answers { config: &config, summaries };
+        let answers = Answers { config: &config, own_id, summaries };
         let mut foreign_nodes = answers.list_foreign_nodes();
         let mut may_erase = !has_records || shard.is_learner();
         if answers.is_unrelated(own_id) {
@@ -324,7 +341,8 @@ impl Replica {
                 loss_marker = marker;
             } else if let Some(marker) = self.founding_marker.filter(|_| is_founding) {
                 // One member names the history, and the others probe again.
-                if own_id != config.members[0] {
+                let founder = config.iter_nodes().find(|it| answers.summaries.contains_key(it));
+                if founder != Some(own_id) {
                     let shard = self.shards.get_mut(&id).expect("found above");
                     return shard.phase = Phase::Probing(BTreeMap::new());
                 }

@@ -178,12 +178,10 @@ impl Replica {
         shard.is_some_and(|shard| shard.loss.is_history_checked())
     }
 
-    /// Returns whether the log `id` may be of another history than `generation`. It must then take no
-    /// record before the probe has ended, and its promise must stop no owner.
-    fn must_ignore_host(&self, id: DatabaseId, generation: Generation) -> bool {
-        self.shards[&self.map.get_shard(id)].is_probing()
-            || !self.is_history_checked(id)
-                && self.get_log(id).is_some_and(|log| generation < log.get_promised())
+    /// Returns whether the log `id` may be of another history than the hosts'. It must then take no
+    /// record, and its promise must stop no owner.
+    fn must_ignore_host(&self, id: DatabaseId) -> bool {
+        self.shards[&self.map.get_shard(id)].is_probing() || !self.is_history_checked(id)
     }
 
     /// A replica that may not vote still appends, so that it keeps up, but acknowledges nothing.
@@ -204,7 +202,7 @@ impl Replica {
             output.send_reply(connection, &conflict);
             return Ok(());
         }
-        if vote.is_none() && self.must_ignore_host(id, generation) {
+        if vote.is_none() && self.must_ignore_host(id) {
             return Ok(());
         }
         let database = Self::get_or_insert(&mut self.databases, id);
@@ -254,7 +252,7 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) -> Result<(), Refusal> {
         let vote = self.find_vote(id)?;
-        if vote.is_none() && self.must_ignore_host(id, generation) {
+        if vote.is_none() && self.must_ignore_host(id) {
             return Ok(());
         }
         let database = Self::get_or_insert(&mut self.databases, id);

@@ -136,7 +136,7 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) {
         let Some(shard) = self.shards.get_mut(&shard_id) else { return };
-        if page == Some(PROBE_PAGE) || shard.has_other_founding(summary.loss_marker) {
+        if page == Some(PROBE_PAGE) || shard.has_other_founding(node, &summary) {
             return self.handle_probe_answer(node, shard_id, summary, output);
         }
         if let Phase::CheckingLoss(_) = shard.phase {

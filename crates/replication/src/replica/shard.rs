@@ -52,6 +52,8 @@ pub(super) struct Shard {
     /// On the joining node, its progress in the current epoch.
     pub copy: CopyState,
     pub is_declared_intact: bool,
+    /// Whether this process began without a record, and no peer knew an earlier one.
+    pub is_first_start: bool,
     pub loss: LossState,
     pub next_poll: Duration,
 }
@@ -68,6 +70,7 @@ impl Shard {
             lost_members: Vec::new(),
             copy: CopyState::Started,
             is_declared_intact: false,
+            is_first_start: false,
             loss: LossState::default(),
             next_poll: Duration::ZERO,
         }

@@ -35,6 +35,7 @@ fn the_fixed_seeds_pass_and_reach_every_fault_and_branch() {
 
     // Fewer than one seed in 300 reaches the branches of these scenarios.
     flushing::a_large_batch_is_atomic_across_checkpoints_and_power_loss();
+    histories::a_second_founding_stops_at_the_map_of_the_first();
     histories::a_disk_of_another_founding_waits_for_the_operator();
     losses::abandoned_disks_do_not_make_a_current_disk_look_old_after_a_marker_without_a_clock();
     losses::two_old_disks_wait_for_the_operator_and_then_yield_to_the_third();

@@ -88,7 +88,7 @@ fn the_disks_of_the_first_founding_return_in_turn_with_every_commit() {
 
 /// D has replaced C, and starts after the three initial nodes have founded the shard again.
 #[test]
-fn a_second_founding_stops_at_the_map_of_the_first() {
+pub fn a_second_founding_stops_at_the_map_of_the_first() {
     let (mut simulation, _) = start_cluster_with_spares();
     simulation.replace_member(SHARD, C, D);
     simulation.wait_until_complete();
@@ -109,6 +109,40 @@ fn a_second_founding_stops_at_the_map_of_the_first() {
     }
     assert_eq!(recover_sequence(&mut simulation, 2), 1);
     simulation.check_recovery();
+}
+
+/// A and B lack their mounts. Only A is in the second shard, which recovers and moves meanwhile.
+#[test]
+fn a_move_of_another_shard_does_not_make_a_remounted_disk_lose_state() {
+    let profile = Profile { node_count: 4, spare_node_count: 1, shard_count: 4, ..build_profile() };
+    let (mut simulation, _) = start_cluster_with(profile, 0);
+    let map = simulation.get_map().clone();
+    let find_shard = |node: usize, absent: usize| {
+        let has_node = |shard, node| map.get_config(shard).contains(NodeId(node as u32));
+        map.iter_shards().find(|id| has_node(*id, node) && !has_node(*id, absent)).unwrap()
+    };
+    let disks = [A, B].map(|node| swap_disk(&mut simulation, node, None));
+    simulation.run_for(IDLE_TIME);
+    simulation.replace_member(find_shard(A, B), C, E);
+    simulation.replace_member(find_shard(B, A), C, E);
+    for (node, disk) in disks.into_iter().enumerate() {
+        swap_disk(&mut simulation, node, Some(disk));
+    }
+    simulation.check_recovery();
+}
+
+#[test]
+fn two_members_that_are_declared_intact_found_a_shard_without_the_third() {
+    for absent in [A, B, C] {
+        let mut simulation = Simulation::new(Profile::default(), 0, false);
+        simulation.stop_node(absent, Termination::Crash);
+        for node in [A, B, C] {
+            simulation.update_node(node, |core, now| core.declare_intact(now));
+        }
+        let session = simulation.open_database(0, 0);
+        simulation.write_durably(session, Write::Small);
+        simulation.check_recovery();
+    }
 }
 
 #[test]
