@@ -36,6 +36,8 @@ of the first founding stops the second. The manual therefore has the operator st
 **Regressions of the first version,** found by the model tester of the `core6` report (finds 1 to 4).
 - Every node that had missed a replacement lost state in all its shards. Remounted disks then needed `accept-loss`, and the earlier disks lost against the second
   founding. The rule now applies only to the founding process: `a_move_of_another_shard_does_not_make_a_remounted_disk_lose_state`.
+- `accept-loss` erased two earlier disks for one running member of the second founding. It now erases no more than one:
+  `an_acceptance_does_not_erase_two_earlier_disks_for_one_running_member`. The tester's script then needs a restart of that member.
 - Only the first member could found a shard, so `declare-intact` did not help if it died. Now the first that answers does:
   `two_members_that_are_declared_intact_found_a_shard_without_the_third`.
 - An empty node of the previous release announces itself under marker 0, and counted as foreign. Its peers now leave that judgement to a lost node with marker 0.
@@ -49,7 +51,7 @@ reported lost state in 17 of 1,000 seeds; a node without records now takes the p
 marker, which hid the deliberate bug `ReuseIncarnation`. The rule for markers of earlier releases took an intact disk for a foreign one in a few of about 8,000 such seeds,
 each after a start that no peer had learned of; those seeds are now a test.
 
-**Cost.** A founding takes one more round trip. A starting node ignores commits until it has its peers' summaries. A promise and a start record have up to 4 more bytes. A member that restarts beside a foreign disk waits
+**Cost.** A founding takes one more round trip. A starting node ignores commits until it votes. A promise and a start record have up to 4 more bytes. A member that restarts beside a foreign disk waits
 for the operator. A learner discards the logs that it kept from an earlier membership. In a cluster of an earlier release, a restored copy may be copied again in full.
 
 **Tests.** `crates/simulation/tests/simulation/histories.rs`, with the deliberate bug `IgnoreForeignDisks`, and

@@ -16,7 +16,7 @@
 //! 1. A process that finds a conflict stays in `Phase::Probing`. It announces nothing and sends no
 //!    ordinary summary, so the members that vote learn neither its marker nor its incarnations.
 //! 2. A process appends and copies nothing during its probe, and a foreign member erases its records
-//!    only after the operator has accepted that.
+//!    only after the operator has accepted that, and only if it is the one foreign node.
 //! 3. The incarnations of a replaced history are no evidence of a rollback.
 
 use std::collections::BTreeMap;
@@ -183,6 +183,13 @@ impl Shard {
             && !has_bug(Bug::IgnoreForeignDisks)
     }
 
+    /// As [`Self::return_to_probe`], but the operator's declaration still holds.
+    fn repeat_probe(&mut self, record: ShardRecord, token: u64, output: &mut impl ReplicaOutput) {
+        let is_declared_intact = self.is_declared_intact;
+        self.return_to_probe(record, token, output);
+        self.is_declared_intact = is_declared_intact;
+    }
+
     /// Returns the record with no incarnation but this node's own.
     fn build_record_without_peers(&self) -> ShardRecord {
         let (mut record, slot) = (self.record, self.get_own_slot());
@@ -264,7 +271,7 @@ impl Replica {
         let Phase::Probing(answers) = &mut shard.phase else {
             // The peer has started on another disk since this node's probe.
             if shard.get_vote().is_none() && shard.has_other_founding(node, &summary) {
-                shard.return_to_probe(record, self.start_token, output);
+                shard.repeat_probe(record, self.start_token, output);
             }
             return;
         };
@@ -327,7 +334,7 @@ impl Replica {
                     peer.is_recovered && ![0, record.nonces[slot]].contains(&peer.nonces[slot])
                 });
                 let shard = self.shards.get_mut(&id).expect("found above");
-                return shard.return_to_probe(record, self.start_token, output);
+                return shard.repeat_probe(record, self.start_token, output);
             }
             return self.handle_conflict(id, foreign_nodes, may_erase, output);
         }
@@ -363,7 +370,8 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) {
         let shard = self.shards.get_mut(&id).expect("the caller found the shard");
-        let is_accepted = shard.loss.covers_nodes(&foreign_nodes);
+        // Two foreign members may be the history that the operator wants to keep.
+        let is_accepted = foreign_nodes.len() == 1 && shard.loss.covers_nodes(&foreign_nodes);
         if foreign_nodes.contains(&self.node) && (may_erase || is_accepted) {
             count_branch("restart: foreign disk erased");
             let record =

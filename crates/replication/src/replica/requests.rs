@@ -178,13 +178,7 @@ impl Replica {
         shard.is_some_and(|shard| shard.loss.is_history_checked())
     }
 
-    /// Returns whether the log `id` may be of another history than the hosts'. It must then take no
-    /// record, and its promise must stop no owner.
-    fn must_ignore_host(&self, id: DatabaseId) -> bool {
-        self.shards[&self.map.get_shard(id)].is_probing() || !self.is_history_checked(id)
-    }
-
-    /// A replica that may not vote still appends, so that it keeps up, but acknowledges nothing.
+    /// A shard that does not vote yet ignores hosts, because its logs may be of another history.
     fn append(
         &mut self,
         connection: ConnectionId,
@@ -202,7 +196,7 @@ impl Replica {
             output.send_reply(connection, &conflict);
             return Ok(());
         }
-        if vote.is_none() && self.must_ignore_host(id) {
+        if vote.is_none() {
             return Ok(());
         }
         let database = Self::get_or_insert(&mut self.databases, id);
@@ -235,8 +229,6 @@ impl Replica {
                 }
                 self.start_pulls(now, output);
             }
-            // The log may be abandoned. The host sends the record again.
-            Placement::Conflict if vote.is_none() => {}
             Placement::Conflict => output.send_reply(connection, &conflict),
         }
         Ok(())
@@ -252,7 +244,7 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) -> Result<(), Refusal> {
         let vote = self.find_vote(id)?;
-        if vote.is_none() && self.must_ignore_host(id) {
+        if vote.is_none() {
             return Ok(());
         }
         let database = Self::get_or_insert(&mut self.databases, id);

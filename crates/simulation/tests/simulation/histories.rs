@@ -86,6 +86,24 @@ fn the_disks_of_the_first_founding_return_in_turn_with_every_commit() {
     }
 }
 
+#[test]
+fn an_acceptance_does_not_erase_two_earlier_disks_for_one_running_member() {
+    let (mut simulation, _) = start_cluster_with(Profile::default(), 0);
+    let sequence = commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
+    let disks = found_again(&mut simulation);
+    for (node, disk) in disks.into_iter().enumerate().take(2) {
+        swap_disk(&mut simulation, node, Some(disk));
+    }
+    wait_for_operator(&mut simulation, &[A, B]);
+    simulation.accept_loss();
+    simulation.run_for(IDLE_TIME);
+    simulation.stop_node(C, Termination::Crash);
+    simulation.mark_damaged(C);
+    simulation.start_node(C);
+    assert_eq!(recover_sequence(&mut simulation, 2), sequence);
+    simulation.check_recovery();
+}
+
 /// D has replaced C, and starts after the three initial nodes have founded the shard again.
 #[test]
 pub fn a_second_founding_stops_at_the_map_of_the_first() {
