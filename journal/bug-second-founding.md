@@ -32,12 +32,13 @@ founding discard its logs when it restarts.
 
 Maps have no founding. An earlier disk adopts a higher map of the second founding, and deletes the shards that this has moved away, as in the previous release. A higher map
 of the first founding stops the second. The manual therefore has the operator stop all nodes before mounting the earlier disks.
+The expected failure is `an_earlier_disk_keeps_a_shard_that_the_second_founding_has_moved`.
 
 **Regressions of the first version,** found by the model tester of the `core6` report (finds 1 to 4).
 - Every node that had missed a replacement lost state in all its shards. Remounted disks then needed `accept-loss`, and the earlier disks lost against the second
   founding. The rule now applies only to the founding process: `a_move_of_another_shard_does_not_make_a_remounted_disk_lose_state`.
 - `accept-loss` erased two earlier disks for one running member of the second founding. It now erases no more than one:
-  `an_acceptance_does_not_erase_two_earlier_disks_for_one_running_member`. The tester's script then needs a restart of that member.
+  `an_acceptance_does_not_erase_two_earlier_disks_for_one_running_member`. The tester's script still exits with 1; a copy that restarts that member finds all 16 databases.
 - Only the first member could found a shard, so `declare-intact` did not help if it died. Now the first that answers does:
   `two_members_that_are_declared_intact_found_a_shard_without_the_third`.
 - An empty node of the previous release announces itself under marker 0, and counted as foreign. Its peers now leave that judgement to a lost node with marker 0.

@@ -215,6 +215,19 @@ fn an_old_disk_of_the_previous_release_is_told_from_a_rollback_of_both_peers() {
     check_disk_without_marker(2, true);
 }
 
+/// Known issue: a map names no founding, and retired logs have no marker.
+#[test]
+#[should_panic(expected = "the earlier disk has lost its log")]
+fn an_earlier_disk_keeps_a_shard_that_the_second_founding_has_moved() {
+    let (mut simulation, _) = start_cluster_with_spares();
+    let [disk, ..] = found_again(&mut simulation);
+    simulation.replace_member(SHARD, A, D);
+    swap_disk(&mut simulation, A, Some(disk));
+    simulation.run_for(IDLE_TIME);
+    let index = simulation.get_log(A, 0).map_or(0, |log| log.get_head().position.index);
+    assert!(index > 0, "the earlier disk has lost its log");
+}
+
 /// Known issue: without a disk or a start marker, nothing differs from the first start.
 #[test]
 #[should_panic(expected = "durable write lost")]
