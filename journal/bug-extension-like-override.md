@@ -16,7 +16,7 @@
 
 A recent SQLite reads the schema for that call, so during the open the file shows an empty one, which is then discarded.
 
-**Regression.** The model tester of the `extension5` report (find 1) crashed the process with `WHERE like('a%')`: the planner reads two arguments of any function with that flag. A call with one argument now has its own definition, without the flag (`test_like_with_one_argument_is_an_error_in_a_condition`). A call with more than three is an error only if the planner evaluates it.
+**Regression.** The model tester of the `extension5` report (find 1) crashed the process with `WHERE like('a%')`: the planner reads two arguments of any function with that flag. A call with one argument now has its own definition, without the flag (`test_like_with_one_argument_is_an_error_in_a_condition`). A call with more than three is an error only if it is evaluated, which an index range avoids (the expected failure `test_like_with_four_arguments_is_an_error_in_a_condition`). Only a definition for each count would end that, and each hides the application's for any number of arguments, as the one for 1 does.
 
 **Cost.** A dependency on two private offsets. A statement that was prepared before the application defined `like` for 2 or 3 arguments keeps pagegate's. Stock SQLite does that only for a definition with any number of arguments or another encoding.
 

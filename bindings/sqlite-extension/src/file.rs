@@ -299,7 +299,9 @@ impl Binding {
         self.serialized_bytes = None;
         // SAFETY: SQLite calls the file on the thread that holds the connection.
         unsafe {
-            if observe_attached_files(&self.handle) {
+            // A nested statement that spills the cache takes a lock too, and looks like one behind a
+            // suspended write.
+            if observe_attached_files(&self.handle) && self.write_transaction.is_none() {
                 self.suspension.record_unobserved_file(connection);
             }
             self.suspension.record_main_access(connection);

@@ -262,3 +262,10 @@ def test_like_with_one_argument_is_an_error_in_a_condition(cluster: Cluster, nam
     db.executescript("CREATE TABLE t (v TEXT COLLATE NOCASE UNIQUE); INSERT INTO t VALUES ('a')")
     with pytest.raises(sqlite3.OperationalError, match="wrong number of arguments"):
         db.execute("SELECT * FROM t WHERE like('a%')")
+
+
+@pytest.mark.xfail(reason="the planner makes no call", raises=AssertionError, strict=True)
+def test_like_with_four_arguments_is_an_error_in_a_condition(cluster: Cluster, name: str) -> None:
+    db = connect(cluster.build_uri(name))
+    db.executescript("CREATE TABLE t (v TEXT COLLATE NOCASE UNIQUE)")
+    assert get_error_name(db, "SELECT * FROM t WHERE like('a%', v, '!', 1)") == "SQLITE_ERROR"

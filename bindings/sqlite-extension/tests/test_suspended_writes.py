@@ -241,3 +241,13 @@ def test_retry_beside_the_blob_handle_of_an_rtree_commits(cluster: Cluster, name
     assert db.execute(sql) == sqlite3.SQLITE_BUSY
     catalog.execute("COMMIT")
     assert db.execute(f"{sql}; COMMIT") == 0
+
+
+def test_nested_write_that_spills_after_an_attach_commits(cluster: Cluster, name: str) -> None:
+    db = connect(cluster.build_uri(name))
+    db.executescript(
+        "CREATE VIRTUAL TABLE documents USING fts5 (v); PRAGMA cache_size = 10; BEGIN;"
+        "CREATE TABLE t (v); ATTACH 'file:catalog.db?vfs=unix' AS catalog"
+    )
+    db.execute("INSERT INTO documents VALUES (?)", ["word " * 100_000])
+    assert get_error_name(db, "COMMIT") is None
