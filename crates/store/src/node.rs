@@ -19,6 +19,8 @@ use crate::outbox::{Group, Outbox};
 use crate::{Completion, Job, StorageOptions};
 
 const DISK_LOW: &str = "its disk is nearly full; delete databases or add space";
+/// A node that has refused no record for this long, and has space for any, reports no full disk.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(5);
 const SUCCESSOR_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A storage node without I/O. After any call, the driver takes the jobs and wakes the
@@ -32,12 +34,15 @@ pub struct Node {
     deferred_map: Option<Arc<ClusterMap>>,
     /// As measured for the last tick.
     free_disk_bytes: u64,
-    /// What remains of it after the folds since then, and after the merges that have started.
+    /// What remains of it after the folds since then, and the groups and merges that have started.
     unclaimed_disk_bytes: u64,
+    /// The frame of the group that is being written.
+    unwritten_frame_bytes: u64,
     wal_error: Option<String>,
     /// Whether a record was refused for disk space, and the space has not clearly returned since.
     /// Near the limit, each checkpoint frees enough for a few more records.
     has_refused_record: bool,
+    last_refusal_time: Duration,
     next_successor_probe: Duration,
     has_found_successor: bool,
 }
@@ -58,8 +63,10 @@ impl Node {
             options,
             free_disk_bytes: u64::MAX,
             unclaimed_disk_bytes: u64::MAX,
+            unwritten_frame_bytes: 0,
             wal_error: None,
             has_refused_record: false,
+            last_refusal_time: Duration::ZERO,
             next_successor_probe: SUCCESSOR_PROBE_INTERVAL,
             has_found_successor: false,
         }
@@ -192,7 +199,7 @@ impl Node {
             && self.lacks_space_for(record)
         {
             count_branch("node: record refused for disk space");
-            self.has_refused_record = true;
+            (self.has_refused_record, self.last_refusal_time) = (true, now);
             let (nonce, reason) = (record.generation.nonce, DISK_LOW.to_owned());
             return self
                 .outbox
@@ -218,8 +225,10 @@ impl Node {
     /// Drives timers; see `pagegate_replication::replica::TICK_INTERVAL`.
     pub fn tick(&mut self, free_disk_bytes: u64, now: Duration) {
         self.free_disk_bytes = free_disk_bytes;
-        self.unclaimed_disk_bytes =
-            free_disk_bytes.saturating_sub(self.engine.count_unmerged_bytes());
+        self.unclaimed_disk_bytes = free_disk_bytes
+            .saturating_sub(self.engine.count_unmerged_bytes() + self.unwritten_frame_bytes);
+        self.has_refused_record &=
+            now < self.last_refusal_time + REFUSAL_MEMORY || self.lacks_space_for_chunks();
         self.update_storage_state();
         self.update_copy_admission();
         if !self.is_overloaded()
@@ -255,6 +264,8 @@ impl Node {
     /// another.
     pub(crate) fn take_group(&mut self) -> Group {
         let mut group = self.outbox.take_group();
+        self.unwritten_frame_bytes = group.frame.len() as u64;
+        self.claim_disk_space(self.unwritten_frame_bytes);
         self.update_storage_state();
         group.checkpoint_lsn = self.get_checkpoint_lsn();
         group.is_disk_low = self.is_disk_low();
@@ -272,7 +283,7 @@ impl Node {
     }
 
     pub(crate) fn complete_group(&mut self, group: Group) {
-        self.wal_error = None;
+        (self.wal_error, self.unwritten_frame_bytes) = (None, 0);
         self.durable_map_version = group.map_version;
         self.outbox.complete_group(group);
     }

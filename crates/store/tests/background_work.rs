@@ -32,6 +32,17 @@ fn start_cluster(directories: [Files; 3], nonce: u64, options: &StorageOptions) 
 /// Commits random contents of `pages` on `nodes`, and ends the file after them. It creates the
 /// database if necessary.
 fn write_pages(cluster: &mut Cluster, name: &str, pages: Range<u32>, nodes: Range<usize>) {
+    write_pages_within(cluster, name, pages.clone(), pages.end, nodes);
+}
+
+/// As [`write_pages`], in a file of `page_count` pages.
+fn write_pages_within(
+    cluster: &mut Cluster,
+    name: &str,
+    pages: Range<u32>,
+    page_count: u32,
+    nodes: Range<usize>,
+) {
     let name: DatabaseName = name.parse().unwrap();
     let mut previous = cluster.get_head(0, &name).position;
     let (is_new, mut random) = (previous.index == 0, StdRng::seed_from_u64(previous.index));
@@ -46,7 +57,7 @@ fn write_pages(cluster: &mut Cluster, name: &str, pages: Range<u32>, nodes: Rang
     if is_new {
         append(RecordKind::new_start(name.clone(), true), 0, Vec::new());
     }
-    let (mut patches, file_size) = (Vec::new(), u64::from(pages.end) * PAGE_SIZE as u64);
+    let (mut patches, file_size) = (Vec::new(), u64::from(page_count) * PAGE_SIZE as u64);
     for page_index in pages {
         let page = std::array::from_fn(|_| random.random());
         patch::encode_difference(page_index, None, &page, &mut patches);
@@ -317,4 +328,62 @@ fn a_restart_with_many_shards_repeats_its_requests_at_a_bounded_rate() {
         }
     }
     assert!((1..=2).contains(&(request_count / SHARD_COUNT as usize)), "{request_count} requests");
+}
+
+#[test]
+fn no_commit_is_refused_for_a_base_that_frees_little() {
+    let (reserved_disk_bytes, checkpoint_wal_bytes) = (1 << 20, 32 << 10);
+    let options =
+        StorageOptions { reserved_disk_bytes, checkpoint_wal_bytes, ..Default::default() };
+    for (free_bytes, is_merged) in [(2200 << 10, false), (1500 << 10, false), (2800 << 10, true)] {
+        let mut cluster = start_cluster(Default::default(), 1, &options);
+        for pages in [0..300, 275..300] {
+            write_pages(&mut cluster, "room", pages, ALL_NODES);
+            cluster.advance_time(SECOND, 30);
+        }
+        cluster.is_held = Job::is_merge;
+        cluster.limit_free_bytes(0, free_bytes);
+        cluster.advance_time(SECOND, 1);
+        write_pages(&mut cluster, "other", 0..1, ALL_NODES);
+        cluster.advance_time(SECOND, 30);
+        assert_eq!(cluster.get_status(0).disk_error, None, "{free_bytes} bytes");
+        assert_eq!(!cluster.held_jobs.is_empty(), is_merged, "{free_bytes} bytes");
+    }
+}
+
+#[test]
+fn a_large_base_is_written_while_it_still_fits() {
+    let (reserved_disk_bytes, checkpoint_wal_bytes) = (256 << 10, 64 << 10);
+    let options =
+        StorageOptions { reserved_disk_bytes, checkpoint_wal_bytes, ..Default::default() };
+    let mut cluster = start_cluster(Default::default(), 1, &options);
+    write_pages(&mut cluster, "room", 0..600, ALL_NODES);
+    cluster.advance_time(SECOND, 30);
+    cluster.limit_free_bytes(2, 800 * PAGE_SIZE as u64);
+    for round in 0..60 {
+        cluster.advance_time(SECOND, 11);
+        write_pages_within(
+            &mut cluster,
+            "room",
+            round % 30 * 20..round % 30 * 20 + 20,
+            600,
+            ALL_NODES,
+        );
+        assert_eq!(cluster.get_status(2).disk_error, None, "round {round}");
+    }
+}
+
+#[test]
+fn a_node_that_refused_a_record_is_healthy_again_without_further_space() {
+    let options = build_small_disk_options();
+    let mut cluster = start_cluster(Default::default(), 1, &options);
+    write_pages(&mut cluster, "room", 0..1, ALL_NODES);
+    cluster.limit_free_bytes(2, options.reserved_disk_bytes / 2);
+    cluster.advance_time(SECOND, 1);
+    write_pages(&mut cluster, "room", 0..1, ALL_NODES);
+    cluster.limit_free_bytes(2, options.reserved_disk_bytes / 5 * 7);
+    cluster.advance_time(SECOND, 2);
+    assert!(cluster.get_status(2).is_refusing_writes);
+    cluster.advance_time(SECOND, 30);
+    assert_eq!(cluster.get_status(2).disk_error, None);
 }

@@ -38,7 +38,7 @@ const MIN_LIVE_PERCENT: u64 = 50;
 const LOW_DISK_MIN_LIVE_PERCENT: u64 = 90;
 /// Databases keep their usual superseded data while the free space is this share of the stored bytes.
 const AMPLE_SPACE_SHARE: f64 = 0.25;
-/// The share of that data which they keep until space is scarce. It bounds the rewrites.
+/// The share of that data which they keep until the disk is full. It bounds the rewrites.
 const MIN_ALLOWED_SHARE: f64 = 1.0 / 16.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,14 +70,24 @@ pub(super) struct SpaceLimits {
 }
 
 impl SpaceLimits {
-    /// Returns the limit for a new base of `entry`. One that replaces a part of a shared segment
-    /// frees nothing yet, so it leaves the space for moving the other parts.
+    /// Returns whether the node refuses some records already.
+    fn is_full(self) -> bool {
+        self.level_bytes == 0
+    }
+
+    /// Returns the limit for a new base of `entry`.
     fn get_base_limit(self, entry: &Entry, options: &StorageOptions) -> u64 {
+        let has_much_to_free = is_outgrown(entry, options, 1.0)
+            || entry.count_layer_bytes() >= entry.base.file_size / 4 * 5;
         let base_bytes = entry.layers.first().map_or(0, |base| base.extent.length);
-        if base_bytes >= options.dedicated_file_bytes {
-            self.cleanup_bytes
-        } else {
+        if !has_much_to_free && !self.is_full() {
+            self.level_bytes
+        } else if base_bytes < options.dedicated_file_bytes {
+            // It frees no shared segment yet, so it leaves the space for moving the other parts.
             self.spare_bytes
+        } else {
+            // Commits may be refused until the old layers are removed.
+            self.cleanup_bytes
         }
     }
 }
@@ -99,8 +109,8 @@ pub(super) struct Compactor {
     pub has_skipped_cleanup: bool,
     /// The least `cleanup_bytes` at which a merge that the last cleanup skipped would fit.
     skipped_bytes: Option<u64>,
-    /// Whether space was scarce when the last cleanup started.
-    was_scarce: bool,
+    /// Whether space was scarce, and whether the disk was full, when the last cleanup started.
+    last_shortage: (bool, bool),
     /// The largest base that any database has needed since the node's start.
     largest_base_bytes: u64,
     /// The databases that a job is merging.
@@ -192,7 +202,13 @@ impl Compactor {
         self.may_start_sweeps = true;
     }
 
-    fn start_sweeps(&mut self, inventory: &Inventory, allowed_share: f64, now: Duration) {
+    fn start_sweeps(
+        &mut self,
+        inventory: &Inventory,
+        limits: SpaceLimits,
+        allowed_share: f64,
+        now: Duration,
+    ) {
         for kind in self.due_sweeps.clone().into_iter().rev() {
             // A sweep that overtook the one below it would leave that one's segments half used.
             let is_blocked = match kind {
@@ -215,7 +231,7 @@ impl Compactor {
                 self.debt.sparse_bytes = sweep.sparse_files.values().sum();
                 self.debt.remove_empty_databases(inventory);
                 (self.has_skipped_cleanup, self.skipped_bytes) = (false, None);
-                self.was_scarce = allowed_share == 0.0;
+                self.last_shortage = (limits.is_scarce, limits.is_full());
             }
             self.sweeps.insert(kind, sweep);
         }
@@ -232,18 +248,18 @@ impl Compactor {
     ) -> Option<(SweepKind, Vec<Merge>, DiskPace, Arc<AtomicU64>)> {
         // A node that refuses commits may make none of its own, and removals free space after one.
         if !self.sweeps.contains_key(&SweepKind::Cleanup)
-            && (limits.is_scarce && !self.was_scarce
+            && ((limits.is_scarce, limits.is_full()) > self.last_shortage
                 || self.skipped_bytes.is_some_and(|bytes| bytes <= limits.cleanup_bytes))
         {
             self.handle_commit();
         }
-        let allowed_share = match limits.is_scarce {
+        let allowed_share = match limits.is_full() {
             true => 0.0,
             false => self.compute_allowed_share(limits.spare_bytes, inventory, options),
         };
         let is_pressed = allowed_share < 1.0;
         if std::mem::take(&mut self.may_start_sweeps) {
-            self.start_sweeps(inventory, allowed_share, now);
+            self.start_sweeps(inventory, limits, allowed_share, now);
         }
         let running_count = self.sweeps.values().filter(|sweep| sweep.is_running).count();
         if running_count >= if limits.is_scarce { 1 } else { MAX_JOB_COUNT } {
