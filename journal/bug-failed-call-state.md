@@ -17,6 +17,10 @@ and databases without a table share none, because the first table fixes the layo
 **A first version** stopped the generation for any `ATTACH` or `DETACH`, even one that failed, and for a write that changed no page. The model tester of the `clients2` report found that (find 5).
 The stricter checker below found one more, at seed 8: after a temporary object had been rolled back, `BEGIN IMMEDIATE` still counted as a change of `temp`. The library now looks for such objects whenever it parses the schema.
 At seed 217 it found that the journal of `temp` stays open once it has spilled to a file, so an empty one now counts as no change.
+The model tester of the `clients6` report (finds 2 and 3) found the same for `ATTACH ''`, a `PRAGMA temp.user_version` that outlasted its failed script, and a failed transaction that kept an attachment under a detached name. Those are fixed.
+
+**Open.** A WAL is always open, and SQLite reports no dirty pages, so a write lock on an attached file in WAL mode counts as a change. Row counts would miss a schema change, and the needless stop is the safe error.
+`failed_script_that_changes_no_row_of_a_wal_file_does_not_stop` is expected to fail.
 
 An attached file keeps a commit that precedes the script's failure, and [the call says so](bug-attached-file-commit.md).
 

@@ -413,15 +413,41 @@ async fn failed_script_does_not_stop_for_a_temporary_table_that_was_rolled_back(
 #[tokio::test(flavor = "multi_thread")]
 async fn failed_script_after_a_large_temporary_write_stops_only_for_its_own() {
     let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    for name in ["temp", "other"] {
+        let schema = format!(
+            "ATTACH '' AS other; CREATE TABLE {name}.staged AS SELECT randomblob(900000) AS value;
+             UPDATE staged SET value = randomblob(length(value))"
+        );
+        let mut db = create_database(&host, name, &schema).await;
+        run_failing_script(&mut db, "DELETE FROM staged WHERE value = 0").await;
+        assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM staged").await, 1);
+        run_failing_script(&mut db, "INSERT INTO staged VALUES (1)").await;
+        assert_state_lost(&db, name).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_script_that_set_a_header_field_of_temp_stops_the_generation() {
+    let cluster = TestCluster::start().await;
+    let mut db = create_database(&cluster.connect_host().await, "room", MAKE_PRIVATE).await;
+    run_failing_script(&mut db, "PRAGMA temp.user_version = 4").await;
+    assert_state_lost(&db, "user_version").await;
+}
+
+/// A known issue: SQLite does not tell whether a transaction has changed a file in WAL mode.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a script that changed nothing has stopped the generation")]
+async fn failed_script_that_changes_no_row_of_a_wal_file_does_not_stop() {
+    let cluster = TestCluster::start().await;
     let schema = format!(
-        "{STAGING_SCHEMA}; INSERT INTO staged VALUES (randomblob(900000));
-         UPDATE staged SET value = randomblob(length(value))"
+        "ATTACH '{}' AS local; PRAGMA local.journal_mode = WAL; CREATE TABLE local.staged (value)",
+        cluster.get_scratch_path("local.db").display()
     );
     let mut db = create_database(&cluster.connect_host().await, "room", &schema).await;
-    run_failing_script(&mut db, "BEGIN IMMEDIATE; INSERT INTO item VALUES (1); COMMIT").await;
-    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM item").await, 0);
-    run_failing_script(&mut db, "INSERT INTO staged VALUES (1)").await;
-    assert_state_lost(&db, "a commit to temp").await;
+    drop(try_sql(&mut db, "DELETE FROM staged WHERE value = 0; SELECT absent").await);
+    let reason = db.get_stop_reason();
+    assert_eq!(reason, None, "a script that changed nothing has stopped the generation");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -626,9 +652,9 @@ async fn failed_transaction_keeps_no_attachment() {
         let query = "SELECT count(*) FROM pragma_database_list WHERE seq > 1";
         assert_eq!(query_value::<i64>(&mut db, query).await, 1 + i64::from(name == "private"));
 
-        let sql = "DETACH other; ATTACH '' AS replacement; SELECT absent";
+        let sql = "DETACH other; ATTACH '' AS replacement; ATTACH '' AS other; SELECT absent";
         submit_sql(&db, sql).durable().await.unwrap_err();
-        let query = "SELECT count(*) FROM pragma_database_list WHERE name = 'replacement'";
+        let query = "SELECT count(*) FROM pragma_database_list WHERE seq > 1 AND name != 'earlier'";
         assert_eq!(query_value::<i64>(&mut db, query).await, 0);
     }
 }

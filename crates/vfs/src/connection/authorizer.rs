@@ -3,7 +3,7 @@
 //!
 //! SQLite applies a pragma while it compiles it, and compiles it again for each execution.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rusqlite::ffi;
@@ -195,8 +195,17 @@ fn check_action(
         {
             Ok(false)
         }
-        ffi::SQLITE_PRAGMA => Ok(check_pragma(state, first.unwrap_or_default(), second)?
-            || schema.is_some_and(|schema| is_one_of(schema, &["temp"]))),
+        ffi::SQLITE_PRAGMA => {
+            let name = first.unwrap_or_default();
+            let is_temporary = schema.is_some_and(|schema| is_one_of(schema, &["temp"]));
+            if is_temporary
+                && second.is_some()
+                && is_one_of(name, &["application_id", "user_version"])
+            {
+                state.has_temporary_object.set(true);
+            }
+            Ok(check_pragma(state, name, second)? || is_temporary)
+        }
         ffi::SQLITE_READ => Ok(state.phase.get() == Phase::Setup),
         // Such a write leaves the schema's cookie as it is. VACUUM makes it only in its own copy.
         ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE
@@ -242,6 +251,9 @@ fn check_action(
         }
         ffi::SQLITE_ATTACH if !state.is_statement_running(b"VACUUM") => {
             state.has_virtual_table.set(true);
+            // It may take the name of a schema that this call has detached.
+            let is_attached = |name: &CString| state.iter_attachments().any(|it| it == &**name);
+            state.initial_attachments.borrow_mut().retain(is_attached);
             Ok(false)
         }
         // An expression, for which SQLite passes no name, may name a schema of an earlier call.

@@ -107,11 +107,21 @@ unsafe fn install_transaction_hooks(state: &ConnectionState) -> bool {
     previous_contexts == [context; 2]
 }
 
+/// `temp` has no path, and neither has an attached database that is temporary.
+fn has_path(state: &ConnectionState, index: i32) -> bool {
+    let handle = state.handle.get();
+    // SAFETY: the connection is open and has this schema, whose path is a C string or null.
+    let path =
+        unsafe { ffi::sqlite3_db_filename(handle, ffi::sqlite3_db_name(handle, index)).as_ref() };
+    path.is_some_and(|first| *first != 0)
+}
+
 fn is_writing(state: &ConnectionState, index: i32) -> bool {
     state.get_transaction_state(index) == Some(ffi::SQLITE_TXN_WRITE)
 }
 
 /// A statement locks a schema even if it changes no row, but SQLite opens the journal only to change a page.
+/// A WAL is always open, so any write lock on its file counts.
 fn has_page_change(state: &ConnectionState, index: i32) -> bool {
     if !is_writing(state, index) {
         return false;
@@ -122,12 +132,12 @@ fn has_page_change(state: &ConnectionState, index: i32) -> bool {
     let is_journal_used = unsafe {
         ffi::sqlite3_file_control(handle, ffi::sqlite3_db_name(handle, index), operation, argument);
         journal.as_ref().is_none_or(|it| !it.pMethods.is_null())
-            && !(index == TEMPORARY_INDEX && is_empty_file(journal))
+            && (has_path(state, index) || !is_empty_file(journal))
     };
     is_journal_used || state.may_lack_journal.get()
 }
 
-/// Once the journal of `temp` has spilled to a file, SQLite only truncates it between transactions.
+/// Once the journal of a temporary database has spilled to a file, SQLite only truncates it between transactions.
 ///
 /// # Safety
 /// `file` is null or open.
@@ -144,21 +154,10 @@ fn iter_attached_indexes(state: &ConnectionState) -> impl Iterator<Item = i32> {
     (FIRST_ATTACHED_INDEX..).take_while(|index| state.get_transaction_state(*index).is_some())
 }
 
-/// Returns what the transaction changes beside the main database. An attached database without a
-/// path is temporary.
+/// Returns what the transaction changes beside the main database.
 fn find_side_effect(state: &ConnectionState) -> SideEffect {
-    let classify_change = |index| {
-        let handle = state.handle.get();
-        // SAFETY: the connection is open and has this schema, whose path is a C string or null.
-        let path = unsafe {
-            ffi::sqlite3_db_filename(handle, ffi::sqlite3_db_name(handle, index)).as_ref()
-        };
-        if path.is_some_and(|first| *first != 0) {
-            SideEffect::File
-        } else {
-            SideEffect::Connection
-        }
-    };
+    let classify_change =
+        |index| if has_path(state, index) { SideEffect::File } else { SideEffect::Connection };
     // `BEGIN IMMEDIATE` writes the first page of an empty `temp`.
     let temporary_index = state.has_temporary_object.get().then_some(TEMPORARY_INDEX);
     iter_attached_indexes(state)

@@ -66,7 +66,8 @@ pub(super) struct ConnectionState {
     pub is_locked: Cell<bool>,
     /// The most lasting change of this call that discarding its staged pages does not undo.
     pub side_effect: Cell<SideEffect>,
-    /// A temporary object exists, or this call has compiled a statement that creates one.
+    /// A temporary object exists, or this call has compiled a statement that creates one or sets a
+    /// header field of `temp`.
     pub has_temporary_object: Cell<bool>,
     /// The names of the schemas that were attached before this call.
     pub initial_attachments: RefCell<Vec<CString>>,
