@@ -40,7 +40,7 @@ The expected failure is `an_earlier_disk_keeps_a_shard_that_the_second_founding_
 - `accept-loss` erased two earlier disks for one running member of the second founding. It now erases no more than one:
   `an_acceptance_does_not_erase_two_earlier_disks_for_one_running_member`. The tester's script still exits with 1; a copy that restarts that member finds all 16 databases.
 - Only the first member could found a shard, so `declare-intact` did not help if it died. Now the first that answers does:
-  `two_members_that_are_declared_intact_found_a_shard_without_the_third`.
+  `two_members_that_are_declared_intact_found_a_shard_without_the_third`. Two members can then each draw a marker; nodes that know a process in common take the higher.
 - An empty node of the previous release announces itself under marker 0, and counted as foreign. Its peers now leave that judgement to a lost node with marker 0.
   Only the tester's script shows that, because CI has no earlier release.
 
@@ -50,7 +50,7 @@ makes the second founding erase the first one's disks.
 **Wrong guesses,** both found by the simulator. A founder that lost its disk within the founding drew a second marker, and the loser of that conflict
 reported lost state in 17 of 1,000 seeds; a node without records now takes the prevailing marker. A lost member raised its incarnation to the founding
 marker, which hid the deliberate bug `ReuseIncarnation`. The rule for markers of earlier releases took an intact disk for a foreign one in a few of about 8,000 such seeds,
-each after a start that no peer had learned of; those seeds are now a test.
+each after a start that no peer had learned of; those seeds are now a test. Seed 239145 still does so, for a node that crashes repeatedly while the previous release founds the shard; it then recovers as from an empty disk.
 
 **Cost.** A founding takes one more round trip. A starting node ignores commits until it votes. A promise and a start record have up to 4 more bytes. A member that restarts beside a foreign disk waits
 for the operator. A learner discards the logs that it kept from an earlier membership. In a cluster of an earlier release, a restored copy may be copied again in full.

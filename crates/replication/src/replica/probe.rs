@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use pagegate_protocol::{
-    DatabaseId, ListPage, NodeId, Request, ShardConfig, ShardId, ShardSummary,
+    DatabaseId, ListPage, NodeId, ProcessNonces, Request, ShardConfig, ShardId, ShardSummary,
 };
 
 use super::loss::Summaries;
@@ -58,6 +58,11 @@ pub(super) fn get_min_incarnation(loss_marker: u32) -> u32 {
 /// incarnation before it learns the marker. Under this release such a node decides for itself.
 fn awaits_marker(summary: &ShardSummary) -> bool {
     summary.has_lost_state && summary.loss_marker == 0
+}
+
+/// Returns whether two nodes know a process in common.
+fn are_related(left: &ProcessNonces, right: &ProcessNonces) -> bool {
+    left.iter().zip(right).any(|(left, right)| left == right && *right != 0)
 }
 
 /// What each node of a shard has answered to a probe, the prober included.
@@ -133,9 +138,6 @@ impl Answers<'_> {
     /// Returns whether all nodes have one marker of an earlier release, and `node` alone knows no
     /// process that another knows. Such markers repeat, so its disk is an old copy or of another history.
     fn is_unrelated(&self, node: NodeId) -> bool {
-        let are_related = |left: &ShardSummary, right: &ShardSummary| {
-            left.nonces.iter().zip(right.nonces).any(|(left, right)| *left == right && right != 0)
-        };
         let own = &self.summaries[&node];
         let peers = self.summaries.iter().filter(|it| *it.0 != node).map(|(_, summary)| summary);
         own.loss_marker < FOUNDING_MARKERS.start
@@ -144,8 +146,8 @@ impl Answers<'_> {
             && peers.clone().all(|peer| {
                 peer.loss_marker == own.loss_marker
                     && !peer.has_lost_state
-                    && !are_related(own, peer)
-                    && peers.clone().all(|other| are_related(peer, other))
+                    && !are_related(&own.nonces, &peer.nonces)
+                    && peers.clone().all(|other| are_related(&peer.nonces, &other.nonces))
             })
     }
 }
@@ -181,6 +183,26 @@ impl Shard {
             && !is_blank
             && !awaits_marker(summary)
             && !has_bug(Bug::IgnoreForeignDisks)
+    }
+
+    /// Gives this node and `summary` the higher of two markers that members drew in one founding, as
+    /// after `declare-intact`. Nodes of different foundings know no process in common.
+    pub fn merge_founding_markers(
+        &mut self,
+        summary: &mut ShardSummary,
+        output: &mut impl ReplicaOutput,
+    ) {
+        let markers = [self.record.loss_marker, summary.loss_marker];
+        if markers.iter().all(|marker| FOUNDING_MARKERS.contains(marker))
+            && are_related(&self.record.nonces, &summary.nonces)
+            && !has_bug(Bug::IgnoreForeignDisks)
+        {
+            summary.loss_marker = markers[0].max(markers[1]);
+            self.write_record(
+                ShardRecord { loss_marker: summary.loss_marker, ..self.record },
+                output,
+            );
+        }
     }
 
     /// As [`Self::return_to_probe`], but the operator's declaration still holds.
@@ -304,7 +326,7 @@ impl Replica {
             let has_voting_peers = peers.values().all(|it| it.is_recovered);
             // An intact disk is unrelated too if it has format 1, or if both peers have restarted
             // without learning of its last start.
-            let is_contested = known == Some(own) && peers.values().all(|it| it.nonces[slot] == 0);
+            let is_contested = known == Some(own) && peers.values().any(|it| it.nonces[slot] == 0);
             let may_be_intact = shard.record.nonces[slot] == 0
                 || (known == Some(own - 1) || is_contested)
                     && peers.keys().all(|peer| {
@@ -333,6 +355,8 @@ impl Replica {
                 record.has_lost_state |= answers.summaries.values().any(|peer| {
                     peer.is_recovered && ![0, record.nonces[slot]].contains(&peer.nonces[slot])
                 });
+                // The nonce would relate this record to those of its former history.
+                record.nonces[slot] = 0;
                 let shard = self.shards.get_mut(&id).expect("found above");
                 return shard.repeat_probe(record, self.start_token, output);
             }

@@ -131,11 +131,12 @@ impl Replica {
         &mut self,
         node: NodeId,
         shard_id: ShardId,
-        (summary, page, next): (ShardSummary, Option<ListPage>, Option<DatabaseId>),
+        (mut summary, page, next): (ShardSummary, Option<ListPage>, Option<DatabaseId>),
         now: Duration,
         output: &mut impl ReplicaOutput,
     ) {
         let Some(shard) = self.shards.get_mut(&shard_id) else { return };
+        shard.merge_founding_markers(&mut summary, output);
         if page == Some(PROBE_PAGE) || shard.has_other_founding(node, &summary) {
             return self.handle_probe_answer(node, shard_id, summary, output);
         }

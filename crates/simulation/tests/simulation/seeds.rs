@@ -36,7 +36,16 @@ fn a_late_acceptance_does_not_make_the_survivor_report_lost_state() {
 /// In each, an intact disk without a founding marker knows no process that its peers know.
 #[test]
 fn an_intact_disk_of_the_previous_release_is_not_taken_for_a_foreign_one() {
-    for seed in [15_489, 18_553, 29_273] {
+    for seed in [15_489, 18_553, 29_273, 206_649] {
+        let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
+        assert!(report.failures.is_empty(), "{report}");
+    }
+}
+
+/// In each, two members draw a marker in one founding, because one is declared intact.
+#[test]
+fn two_markers_of_one_founding_are_no_conflict() {
+    for seed in [9487, 12_334] {
         let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
         assert!(report.failures.is_empty(), "{report}");
     }
