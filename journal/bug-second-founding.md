@@ -40,7 +40,7 @@ The expected failure is `an_earlier_disk_keeps_a_shard_that_the_second_founding_
 - `accept-loss` erased two earlier disks for one running member of the second founding. It now erases no more than one:
   `an_acceptance_does_not_erase_two_earlier_disks_for_one_running_member`. The tester's script still exits with 1; a copy that restarts that member finds all 16 databases.
 - Only the first member could found a shard, so `declare-intact` did not help if it died. Now the first that answers does:
-  `two_members_that_are_declared_intact_found_a_shard_without_the_third`. Two members can then each draw a marker; nodes that know a process in common take the higher.
+  `two_members_that_are_declared_intact_found_a_shard_without_the_third`. Two members can then each draw a marker; nodes that know a process in common take that of the one that votes, or the higher, which can expire the first tickets.
 - An empty node of the previous release announces itself under marker 0, and counted as foreign. Its peers now leave that judgement to a lost node with marker 0.
   Only the tester's script shows that, because CI has no earlier release.
 

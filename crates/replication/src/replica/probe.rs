@@ -185,7 +185,7 @@ impl Shard {
             && !has_bug(Bug::IgnoreForeignDisks)
     }
 
-    /// Gives this node and `summary` the higher of two markers that members drew in one founding, as
+    /// Gives this node and `summary` one of two markers that members drew in one founding, as
     /// after `declare-intact`. Nodes of different foundings know no process in common.
     pub fn merge_founding_markers(
         &mut self,
@@ -197,7 +197,12 @@ impl Shard {
             && are_related(&self.record.nonces, &summary.nonces)
             && !has_bug(Bug::IgnoreForeignDisks)
         {
-            summary.loss_marker = markers[0].max(markers[1]);
+            // A higher marker would change the timelines that a voting node has begun.
+            summary.loss_marker = match (self.get_vote().is_some(), summary.is_recovered) {
+                (true, false) => markers[0],
+                (false, true) => markers[1],
+                _ => markers[0].max(markers[1]),
+            };
             self.write_record(
                 ShardRecord { loss_marker: summary.loss_marker, ..self.record },
                 output,
@@ -372,7 +377,9 @@ impl Replica {
                 loss_marker = marker;
             } else if let Some(marker) = self.founding_marker.filter(|_| is_founding) {
                 // One member names the history, and the others probe again.
-                let founder = config.iter_nodes().find(|it| answers.summaries.contains_key(it));
+                let founder = config.iter_nodes().find(|it| {
+                    answers.summaries.contains_key(it) || self.last_heard.contains_key(it)
+                });
                 if founder != Some(own_id) {
                     let shard = self.shards.get_mut(&id).expect("found above");
                     return shard.phase = Phase::Probing(BTreeMap::new());

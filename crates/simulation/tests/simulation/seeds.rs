@@ -42,10 +42,10 @@ fn an_intact_disk_of_the_previous_release_is_not_taken_for_a_foreign_one() {
     }
 }
 
-/// In each, two members draw a marker in one founding, because one is declared intact.
+/// In each, two members draw a marker in one founding, after a declaration or a rollback.
 #[test]
 fn two_markers_of_one_founding_are_no_conflict() {
-    for seed in [9487, 12_334] {
+    for seed in [1290, 9487, 12_334, 28_699] {
         let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
         assert!(report.failures.is_empty(), "{report}");
     }
