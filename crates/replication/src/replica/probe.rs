@@ -338,8 +338,9 @@ impl Replica {
                         shard.record.incarnations.slots[answers.get_slot(*peer)]
                             < answers.get_own_incarnation(*peer)
                     });
-            if has_intact_peers && known > Some(own) {
+            if has_intact_peers && known > Some(own) && shard.record.nonces[slot] != 0 {
                 // Beside two intact members, an old copy is no better than an empty disk.
+                // A disk of format 1 has no nonces that could show its age, and is compared instead.
                 (foreign_nodes, may_erase) = (vec![own_id], true);
             } else if (has_intact_peers || has_voting_peers) && !may_be_intact {
                 foreign_nodes = vec![own_id];
