@@ -103,6 +103,7 @@ the [manual](../README.md) describes the current product.
 - [A debug build of SQLite aborted with `journal_mode = MEMORY`](bug-extension-debug-assertion.md)
 - [Exit handlers panicked, and host threads took the program's signals](bug-extension-exit-and-signals.md)
 - [The extension trusted SQLite to report a failed read](bug-extension-failed-reads.md)
+- [A `BEGIN IMMEDIATE` that wrote nothing counted as a lost write](bug-extension-idle-begin.md)
 - [`PRAGMA incremental_vacuum` beside a reader stopped the generation](bug-extension-incremental-vacuum.md)
 - [A schema change behind an open `PRAGMA journal_mode` was lost with a durable ticket](bug-extension-journal-mode-cursor.md)
 - [A write behind a kept lock got a ticket after its rollback](bug-extension-kept-lock.md)
@@ -134,10 +135,12 @@ the [manual](../README.md) describes the current product.
 - [An interrupted import keeps its space](bug-interrupted-import-keeps-space.md)
 - [A large backup cannot be restored with the settings that wrote it](bug-large-backup-refused.md)
 - [A disk that was mounted while its node started was erased](bug-late-mount.md)
+- [`list` omitted a database whose delete had failed](bug-list-omits-undeleted.md)
 - [A backup at the root of a volume met `lost+found`](bug-lost-and-found.md)
 - [A barrier was `Lost` although some of its calls survived](bug-lost-barrier.md)
 - [A lost write of the cache disk becomes a durable lost update](bug-lost-cache-write.md)
 - [Missing mounts formed an empty shard, and restored disks stayed lost](bug-missing-mounts.md)
+- [In Node.js, a call that had committed to an attached file was `lost`](bug-node-attached-file-outcome.md)
 - [Synchronous bodies on a cold room never stopped the generation](bug-node-cold-synchronous-body.md)
 - [A ticket passed a call whose error `Promise.all` had discarded](bug-node-discarded-calls.md)
 - [A Node.js drain left an open running, and forgot a later loss](bug-node-drain.md)
@@ -189,6 +192,7 @@ the [manual](../README.md) describes the current product.
 - [A nearly full node used up its reserve, and deletes then failed](bug-reserve-is-used-up.md)
 - [A reset or a sole voter started a second history of maps](bug-reset-forks-the-map.md)
 - [The manual's procedure for two lost machines never restored service](bug-reset-procedure.md)
+- [With 65,536 shards, a start could outlast its timeout](bug-restart-requests-flood.md)
 - [A restore over a slow link failed for a third of its databases](bug-restore-on-slow-link.md)
 - [An `execute` was durable with only some of its writes](bug-rollback-behind-open-write.md)
 - [A valid database could not be opened again](bug-schema-before-setup.md)
