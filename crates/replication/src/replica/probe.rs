@@ -111,11 +111,19 @@ impl Answers<'_> {
         named.map(|(node, summary)| (*node, summary.loss_marker))
     }
 
-    /// Returns the marker of the nodes that vote, or else that of the most intact disks.
+    fn has_records(&self, marker: u32) -> bool {
+        self.count(|summary| summary.loss_marker == marker && !summary.logs.is_empty()) > 0
+    }
+
+    /// Returns the marker of the nodes that vote, or else that of two intact disks, or else one that
+    /// has been used.
     fn find_prevailing_marker(&self) -> Option<u32> {
         self.iter_markers().map(|(_, marker)| marker).max_by_key(|marker| {
             let disk_count = self.count(|summary| summary.loss_marker == *marker);
-            (self.count_voting(*marker), self.count_intact(*marker), disk_count, *marker)
+            let intact_count = self.count_intact(*marker);
+            let evidence =
+                (self.count_voting(*marker), intact_count >= 2, self.has_records(*marker));
+            (evidence, intact_count, disk_count, *marker)
         })
     }
 
@@ -156,20 +164,6 @@ impl Shard {
     pub fn build_probe(&self, token: u64) -> Request {
         let (shard, config_epoch) = (self.id, self.record.config.epoch);
         Request::Announce { shard, config_epoch, token, incarnation: 0, page: Some(PROBE_PAGE) }
-    }
-
-    /// Returns the answer to a probe. Its `is_recovered` tells whether this node votes.
-    pub fn build_probe_answer(&self) -> ShardSummary {
-        let ShardRecord { incarnations, nonces, loss_marker, has_lost_state, .. } = self.record;
-        let is_recovered = self.get_vote().is_some();
-        ShardSummary {
-            incarnations,
-            nonces,
-            loss_marker,
-            has_lost_state,
-            is_recovered,
-            logs: vec![],
-        }
     }
 
     /// Returns whether this node and `peer`, which sent `summary`, are of different foundings.
@@ -285,6 +279,18 @@ impl Replica {
         self.founding_marker = Some(marker);
     }
 
+    /// Returns the answer to a probe. Its `is_recovered` tells whether this node votes. Under a
+    /// founding marker it lists one log with records, if there is any.
+    pub(super) fn build_probe_answer(&self, id: ShardId) -> ShardSummary {
+        let shard = &self.shards[&id];
+        let ShardRecord { incarnations, nonces, loss_marker, has_lost_state, .. } = shard.record;
+        let logs = self.databases.range(self.map.get_id_range(id)).map(|(_, it)| it.summarize());
+        let logs = logs.filter(|log| log.head.position.index > 0);
+        let logs = logs.take(FOUNDING_MARKERS.contains(&loss_marker).into()).collect();
+        let is_recovered = shard.get_vote().is_some();
+        ShardSummary { incarnations, nonces, loss_marker, has_lost_state, is_recovered, logs }
+    }
+
     pub(super) fn handle_probe_answer(
         &mut self,
         node: NodeId,
@@ -320,7 +326,7 @@ impl Replica {
             return;
         }
         let (config, mut summaries) = (shard.record.config, peers.clone());
-        summaries.insert(own_id, shard.build_probe_answer());
+        summaries.insert(own_id, self.build_probe_answer(id));
         let answers = Answers { config: &config, own_id, summaries };
         let mut foreign_nodes = answers.list_foreign_nodes();
         let mut may_erase = !has_records || shard.is_learner();
@@ -361,6 +367,10 @@ impl Replica {
                 record.has_lost_state |= answers.summaries.values().any(|peer| {
                     peer.is_recovered && ![0, record.nonces[slot]].contains(&peer.nonces[slot])
                 });
+                // One disk alone may lack commits that another disk of this node holds.
+                record.has_lost_state |= answers.has_records(marker)
+                    && answers.count_intact(marker) < 2
+                    && answers.count(|summary| summary.has_lost_state) > 0;
                 // The nonce would relate this record to those of its former history.
                 record.nonces[slot] = 0;
                 let shard = self.shards.get_mut(&id).expect("found above");

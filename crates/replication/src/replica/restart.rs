@@ -84,7 +84,7 @@ impl Replica {
             || config_epoch > record.config.epoch && has_bug(Bug::CopyBeforeJointEpoch);
         let Some(slot) = record.config.find_slot(node).filter(|_| is_current) else { return false };
         if page == Some(PROBE_PAGE) {
-            let mut summary = shard.build_probe_answer();
+            let mut summary = self.build_probe_answer(shard_id);
             summary.incarnations.config_epoch = config_epoch;
             let reply = Reply::Summary { shard: shard_id, token, summary, page, next: None };
             output.send_reply(connection, &reply);

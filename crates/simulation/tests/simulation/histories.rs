@@ -6,7 +6,9 @@ use std::panic::catch_unwind;
 use pagegate_protocol::NodeId;
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_replication::client::OpenMode;
-use pagegate_simulation::{Profile, SimulatedDisk, Simulation, Termination, Write};
+use pagegate_simulation::{
+    Endpoint, LinkMode, Profile, SimulatedDisk, Simulation, Termination, Write,
+};
 use rayon::prelude::*;
 
 use crate::losses::*;
@@ -160,6 +162,39 @@ fn two_members_that_are_declared_intact_found_a_shard_without_the_third() {
         let session = simulation.open_database(0, 0);
         simulation.write_durably(session, Write::Small);
         simulation.check_recovery();
+    }
+}
+
+/// The founder stops once it has stored its marker, and returns while the only disk with the commit
+/// restarts. The seeds give either marker the higher value.
+#[test]
+fn an_unused_marker_does_not_prevail_over_one_with_records() {
+    for seed in 0..6 {
+        let mut simulation = Simulation::new(Profile::default(), seed, false);
+        let [founder, survivor, lost] = simulation.get_members(0)[..] else { unreachable!() };
+        while simulation.get_loss_marker(founder, SHARD) == 0 {
+            simulation.run_for(SETTLE_TIME / 100);
+        }
+        simulation.set_all_link_modes(Endpoint::Node(founder), LinkMode::Drop);
+        simulation.run_for(SETTLE_TIME);
+        for node in [founder, survivor, lost] {
+            simulation.stop_node(node, Termination::Crash);
+        }
+        for node in [survivor, lost] {
+            simulation.start_node(node);
+            simulation.update_node(node, |core, now| core.declare_intact(now));
+        }
+        let session = simulation.open_database(0, 0);
+        let sequence = simulation.write_durably(session, Write::Small);
+        simulation.stop_node(survivor, Termination::Crash);
+        simulation.replace_disk(lost, None);
+        simulation.mark_damaged(founder);
+        simulation.end_faults();
+        simulation.wait_until("every member is complete", |simulation| {
+            simulation.accept_loss();
+            (A..=C).all(|node| find_condition(simulation, node).is_none())
+        });
+        assert_eq!(recover_sequence(&mut simulation, 1), sequence, "seed {seed}");
     }
 }
 
