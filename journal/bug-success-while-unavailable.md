@@ -33,6 +33,9 @@ which would miss the command. These three have no test.
 The model tester of the `core3` report (find 7) found that `declare-intact` skips a joining node whose move then completes. The command failed, and a second run succeeded. A joining node now
 keeps the declaration, which takes effect once it is a member. The test is `a_declaration_covers_a_joining_node_whose_move_then_completes`.
 
+A restart that had to repeat, because its only peer had missed its last start, dropped the declaration (`core7`, find 2). It now keeps it:
+`a_declaration_holds_although_the_only_peer_has_missed_the_last_start`.
+
 **Tests.** `a_disk_that_is_declared_intact_gives_up_a_record_of_a_peer_that_was_lost_after_its_summary`,
 `migrated_pages_wait_for_a_peer_that_is_down_until_the_disk_is_declared_intact`, `status_fails_for_a_database_that_no_member_has_intact` and
 `host_leaves_a_running_process_whose_address_leads_to_a_copy`. `shard_is_unavailable_only_if_two_replicas_do_not_vote` had required the wrong answer for two members without a copy.

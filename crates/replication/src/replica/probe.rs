@@ -205,7 +205,12 @@ impl Shard {
     }
 
     /// As [`Self::return_to_probe`], but the operator's declaration still holds.
-    fn repeat_probe(&mut self, record: ShardRecord, token: u64, output: &mut impl ReplicaOutput) {
+    pub fn repeat_probe(
+        &mut self,
+        record: ShardRecord,
+        token: u64,
+        output: &mut impl ReplicaOutput,
+    ) {
         let is_declared_intact = self.is_declared_intact;
         self.return_to_probe(record, token, output);
         self.is_declared_intact = is_declared_intact;

@@ -112,7 +112,8 @@ impl Shard {
         let mut record = self.record;
         record.has_lost_state |= known > self.get_own_incarnation();
         record.set_incarnation(self.get_own_slot(), known.saturating_add(1), token);
-        self.return_to_probe(record, token, output);
+        // The declaration has no effect on a member that has lost state.
+        self.repeat_probe(record, token, output);
     }
 
     /// Stores `record`, and begins the restart as a new process would.

@@ -286,3 +286,20 @@ fn a_declaration_covers_a_joining_node_whose_move_then_completes() {
     let condition = find_condition(&simulation, D);
     assert!(condition.is_none(), "the new member needs a second declaration: {condition:?}");
 }
+
+#[test]
+fn a_declaration_holds_although_the_only_peer_has_missed_the_last_start() {
+    let (mut simulation, _) = start_cluster();
+    [A, B].into_iter().for_each(|node| simulation.stop_node(node, Termination::Crash));
+    simulation.start_node(B);
+    simulation.update_node(B, |core, now| core.declare_intact(now));
+    simulation.run_for(Duration::from_secs(1));
+    [B, C].into_iter().for_each(|node| simulation.stop_node(node, Termination::Crash));
+    [A, B].into_iter().for_each(|node| simulation.start_node(node));
+    simulation.run_for(Duration::from_secs(1));
+    for node in [A, B] {
+        simulation.update_node(node, |core, now| core.declare_intact(now));
+    }
+    assert_eq!(recover_sequence(&mut simulation, 1), 1);
+    simulation.check_recovery();
+}
