@@ -52,7 +52,8 @@ makes the second founding erase the first one's disks.
 **Wrong guesses,** both found by the simulator. A founder that lost its disk within the founding drew a second marker, and the loser of that conflict
 reported lost state in 17 of 1,000 seeds; a node without records now takes the prevailing marker. A lost member raised its incarnation to the founding
 marker, which hid the deliberate bug `ReuseIncarnation`. The rule for markers of earlier releases took an intact disk for a foreign one in a few of about 8,000 such seeds,
-each after a start that no peer had learned of; those seeds are now a test. Seed 239145 still does so, for a node that crashes repeatedly while the previous release founds the shard; it then recovers as from an empty disk.
+each after a start that no peer had learned of; those seeds are now a test. A few seeds with several faults during the founding still do so, with or without markers:
+`faults_during_a_founding_do_not_make_an_intact_node_report_lost_state` is expected to fail.
 
 **Cost.** A founding takes one more round trip. A starting node ignores commits until it votes. A promise and a start record have up to 4 more bytes. A member that restarts beside a foreign disk waits
 for the operator. A learner discards the logs that it kept from an earlier membership. In a cluster of an earlier release, a restored copy may be copied again in full.

@@ -51,6 +51,16 @@ fn two_markers_of_one_founding_are_no_conflict() {
     }
 }
 
+/// Known issue: after several faults during a founding, an intact disk can look like a foreign one.
+#[test]
+#[should_panic(expected = "unexplained damage")]
+fn faults_during_a_founding_do_not_make_an_intact_node_report_lost_state() {
+    for seed in [8651, 99_401, 239_145] {
+        let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
+        assert!(report.failures.is_empty(), "{report}");
+    }
+}
+
 #[test]
 fn a_seed_determines_every_frame_and_branch() {
     let options = RunOptions::default();
