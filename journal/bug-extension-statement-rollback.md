@@ -16,7 +16,7 @@
 
 The model tester of the `clients5` report noted that a shared `memdb` database has locks, although SQLite 3.53 reports no path for it. It now counts as an attached file (`test_reset_after_a_busy_shared_memory_database_hides_no_rollback`, which failed on 3.53.2 and on neither version of CI).
 
-The model tester of the `extension5` report (finds 2 and 3) showed three more mistakes. A read-only blob handle, such as that of R*Tree, counted as a possible writer and failed the retry. A pragma that was compiled earlier moved no counter; the number of such pragmas is now one. A file of another VFS could suspend a write to a temporary table before the first lock of `main`; a write that is already running at that lock now counts as suspended. That rule at first applied to every lock, and refused an FTS5 write that spilled the cache, as the model tester of the `clients6` report showed (find 1; `test_nested_write_that_spills_after_an_attach_commits`).
+The model tester of the `extension5` report (finds 2 and 3) showed three more mistakes. A read-only blob handle, such as that of R*Tree, counted as a possible writer and failed the retry. A pragma that was compiled earlier moved no counter; the number of such pragmas is now one. A file of another VFS could suspend a write to a temporary table before the first lock of `main`; a write that is already running at that lock now counts as suspended. That rule also refuses an FTS5 write that spills the cache after such an `ATTACH`, as the model tester of the `clients6` report showed (find 1; the expected failure `test_nested_write_that_spills_after_an_attach_commits`). Limiting it to the first locks lost a large write behind a suspended one, as the model tester of the `storage6` report showed (find 2; `test_reset_hides_no_rollback_of_a_write_that_spills`), and was undone.
 
 **Cost.** Before 3.55, a program that resets the busy write and continues its transaction with another statement gets an error at the commit, although it lost nothing. The documentation of `sqlite3_step` asks for a rollback there. So does one that commits at once while FTS has unflushed rows (the expected failure `test_transaction_with_unflushed_words_commits_after_a_reset`). A retry, a rollback and a successful wait of the busy handler work as before. The refusal after `BEGIN` does not depend on whether a statement failed. `SQLITE_SERIALIZE_NOCOPY` returns null for an observed `memdb` database, which SQLite recognizes by its methods.
 

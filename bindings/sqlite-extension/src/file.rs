@@ -299,9 +299,7 @@ impl Binding {
         self.serialized_bytes = None;
         // SAFETY: SQLite calls the file on the thread that holds the connection.
         unsafe {
-            // A nested statement that spills the cache takes a lock too, and looks like one behind a
-            // suspended write.
-            if observe_attached_files(&self.handle) && self.write_transaction.is_none() {
+            if observe_attached_files(&self.handle) {
                 self.suspension.record_unobserved_file(connection);
             }
             self.suspension.record_main_access(connection);

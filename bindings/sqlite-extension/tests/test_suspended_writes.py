@@ -243,6 +243,12 @@ def test_retry_beside_the_blob_handle_of_an_rtree_commits(cluster: Cluster, name
     assert db.execute(f"{sql}; COMMIT") == 0
 
 
+@pytest.mark.xfail(
+    CAN_SUSPEND,
+    reason="the nested write looks like one behind a suspended write",
+    raises=AssertionError,
+    strict=True,
+)
 def test_nested_write_that_spills_after_an_attach_commits(cluster: Cluster, name: str) -> None:
     db = connect(cluster.build_uri(name))
     db.executescript(
@@ -251,3 +257,14 @@ def test_nested_write_that_spills_after_an_attach_commits(cluster: Cluster, name
     )
     db.execute("INSERT INTO documents VALUES (?)", ["word " * 100_000])
     assert get_error_name(db, "COMMIT") is None
+
+
+def test_reset_hides_no_rollback_of_a_write_that_spills(cluster: Cluster, name: str) -> None:
+    script = f"PRAGMA cache_size = 10; BEGIN; CREATE TABLE u (v); {ATTACH_WITH_VFS.split(';')[0]}"
+    db, other, _catalog = open_databases(cluster, name, script)
+    statement = db.start_statement(COPY_ITEMS, sqlite3.SQLITE_BUSY)
+    assert db.execute("INSERT INTO u VALUES (randomblob(500000))") == 0
+    db.api.sqlite3_reset(statement)
+    if db.execute("COMMIT") == 0:
+        wait_for_durability(other)
+        assert cluster.recover_rows(name, "SELECT count(*) FROM u") == ["1"]
