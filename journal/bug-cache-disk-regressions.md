@@ -13,6 +13,7 @@ The tester's three scripts now fetch no page.
 **A regression of that fix.** At first reads stopped only while two were overdue at once. With every read at 1.5 or 4 s, a scan of 16 MiB then took 10 to 100 minutes (the model tester of the
 `storage5` report, find 1). The host now adds up what waits for the disk take beyond 100 ms, and at 5 s uses the store for 10 s. Counting reads alone failed the test,
 `slow_disk_gives_way_to_the_store`, because each eviction then waited for a slow write.
+Each fast read then cancelled 100 ms, which hid a disk whose every 20th read took 1.5 s (`storage6`, find 1). It now cancels 10 ms. Test: `fast_reads_do_not_hide_frequent_slow_ones`.
 
 **Rejected.** Moving a failed write to the back of its queue: later writes that fail would either grow the queue without a bound, or be refused together with those that would succeed.
 

@@ -387,3 +387,36 @@ fn a_node_that_refused_a_record_is_healthy_again_without_further_space() {
     cluster.advance_time(SECOND, 30);
     assert_eq!(cluster.get_status(2).disk_error, None);
 }
+
+/// A known bug: early bases take the space down to where the node counts as full, and it then
+/// rewrites every changed database within its reserve.
+#[test]
+#[should_panic(expected = "the node's own merges make it refuse commits")]
+fn early_bases_of_small_databases_leave_the_reserve() {
+    let (reserved_disk_bytes, checkpoint_wal_bytes) = (2 << 20, 64 << 10);
+    let options =
+        StorageOptions { reserved_disk_bytes, checkpoint_wal_bytes, ..Default::default() };
+    let mut cluster = start_cluster(Default::default(), 1, &StorageOptions::default());
+    for pages in [0..20, 17..20] {
+        (0..100).for_each(|n| {
+            write_pages(&mut cluster, &format!("room/{n}"), pages.clone(), ALL_NODES)
+        });
+        cluster.advance_time(SECOND, 30);
+    }
+    // The databases now share large segments. The restart removes the large segment of the WAL.
+    let mut cluster = start_cluster(cluster.copy_directories(), 2, &options);
+    cluster.advance_time(SECOND, 30);
+    cluster.limit_free_bytes(0, options.reserved_disk_bytes / 5 * 7);
+    cluster.is_held = Job::is_merge;
+    for round in 0..30 {
+        write_pages(&mut cluster, &format!("room/{round}"), 19..20, ALL_NODES);
+        cluster.advance_time(SECOND, 1);
+        assert!(
+            !cluster.get_status(0).is_refusing_writes,
+            "the node's own merges make it refuse commits"
+        );
+        if !cluster.held_jobs.is_empty() {
+            cluster.run_held_job();
+        }
+    }
+}

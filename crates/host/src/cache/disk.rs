@@ -26,6 +26,8 @@ pub(super) const IO_TIMEOUT: Duration = Duration::from_secs(1);
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// What a wait for the disk takes beyond this adds to its delay, and a shorter wait lessens that.
 const TOLERATED_WAIT: Duration = Duration::from_millis(100);
+/// Short waits count this many times less, so that they do not hide frequent long ones.
+const SHORT_WAIT_DIVISOR: u32 = 10;
 /// From this delay on the store is the faster source. One wait cannot cause it.
 const MAX_DELAY: Duration = Duration::from_secs(5);
 /// No caller with a database's lock then waits for the disk for this long, or while a read hangs.
@@ -74,7 +76,8 @@ struct WaitHistory {
 impl WaitHistory {
     fn record_wait(&mut self, duration: Duration) {
         let Some(excess) = duration.checked_sub(TOLERATED_WAIT) else {
-            self.delay = self.delay.saturating_sub(TOLERATED_WAIT - duration);
+            self.delay =
+                self.delay.saturating_sub((TOLERATED_WAIT - duration) / SHORT_WAIT_DIVISOR);
             return;
         };
         // Concurrent waits count once.
@@ -359,4 +362,18 @@ fn pause_of_the_process_is_no_wait_for_the_disk() {
     let mut timer = StallTimer::start();
     std::thread::sleep(IO_TIMEOUT);
     assert!(timer.advance() < IO_TIMEOUT);
+}
+
+#[test]
+fn fast_reads_do_not_hide_frequent_slow_ones() {
+    for (fast_count, is_suspended) in [(19, true), (1000, false)] {
+        let mut history = WaitHistory::default();
+        for _ in 0..10 {
+            (0..fast_count).for_each(|_| history.record_wait(Duration::from_millis(1)));
+            // The waits are not concurrent.
+            history.last_slow_time = None;
+            history.record_wait(Duration::from_millis(1500));
+        }
+        assert_eq!(history.is_suspended(), is_suspended, "{fast_count} fast reads");
+    }
 }
