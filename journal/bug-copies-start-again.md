@@ -26,8 +26,8 @@ record moves it to the front, or requests it again without pacing. The test is `
 **Copies that a host starts** counted as 2 MiB, because its requests have no size; the model tester of the `core5` report (find 5) saw a node hold 48 databases of 24 MiB. They now
 count as recent copies did, or as 32 MiB. The test is `full_copies_that_a_host_starts_without_a_size_stay_within_the_budget`.
 
-**A copy that did not fit** was downloaded and dropped without a pause (`core5`, find 4). It is now requested again when the space exists, when the database may have been
-deleted, or after 30 s. The test is `a_copy_that_did_not_fit_is_requested_again_once_space_returns`.
+**A copy that does not fit** is downloaded and dropped without a pause (`core5`, find 4). A pause of 30 s was tried and undone: the model tester of the `core7` report (find 3)
+showed that it also held back the copies of records, which stopped commits.
 
 **An aborted learner** kept its copy until all three members were complete, which the dead node that it was to replace never is. It now needs two.
 The test is `an_aborted_learner_deletes_its_copy_while_the_leaving_member_is_down`.

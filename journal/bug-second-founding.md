@@ -42,7 +42,7 @@ The expected failure is `an_earlier_disk_keeps_a_shard_that_the_second_founding_
 - Only the first member could found a shard, so `declare-intact` did not help if it died. Now the first that answers does:
   `two_members_that_are_declared_intact_found_a_shard_without_the_third`. Two members can then each draw a marker; nodes that know a process in common take that of the one that votes, or the higher, which can expire the first tickets.
 - With two markers, an unused one could prevail over the only disk with commits, which `accept-loss` then erased (`core7`, find 1). A probe's answer now tells whether
-  the disk has records: `an_unused_marker_does_not_prevail_over_one_with_records`.
+  the disk has records: `an_unused_marker_does_not_prevail_over_one_with_records`. The tester's script keeps all 24 databases, but still exits with 1, because one shard needs `accept-loss`.
 - An empty node of the previous release announces itself under marker 0, and counted as foreign. Its peers now leave that judgement to a lost node with marker 0.
   Only the tester's script shows that, because CI has no earlier release.
 

@@ -31,7 +31,6 @@ struct Pull {
 #[derive(Default)]
 struct Output {
     pulls: Vec<Pull>,
-    copy_limit_bytes: Option<u64>,
 }
 
 impl ReplicaOutput for Output {
@@ -57,10 +56,6 @@ impl ReplicaOutput for Output {
 
     fn is_overloaded(&self) -> bool {
         false
-    }
-
-    fn get_copy_limit_bytes(&self, _: bool) -> u64 {
-        self.copy_limit_bytes.unwrap_or(u64::MAX)
     }
 }
 
@@ -139,14 +134,10 @@ impl Receiver {
 
     /// Delivers a further page of the copy that `output.pulls[index]` requested.
     fn deliver_part(&mut self, index: usize) {
-        self.deliver_page(index, false);
-    }
-
-    fn deliver_page(&mut self, index: usize, is_last: bool) {
         let mut list = Vec::new();
         patch::encode_difference(0, None, &[1; PAGE_SIZE], &mut list);
         let Pull { node, token, ref mut splitter, .. } = self.output.pulls[index];
-        for part in splitter.take_parts(vec![list.into()], is_last) {
+        for part in splitter.take_parts(vec![list.into()], false) {
             self.replica.handle_reply(
                 node,
                 Reply::Transfer { token, part },
@@ -255,19 +246,6 @@ fn full_copies_that_a_host_starts_without_a_size_stay_within_the_budget() {
         replica.handle_request(ConnectionId(2), Role::Host, request, *now, output);
     }
     assert_eq!(receiver.output.pulls.len(), 4);
-}
-
-#[test]
-fn a_copy_that_did_not_fit_is_requested_again_once_space_returns() {
-    let logs = [build_summary(0, MIB)];
-    let mut receiver = Receiver::start(&logs, &logs);
-    receiver.output.copy_limit_bytes = Some(1);
-    receiver.deliver_page(0, true);
-    receiver.run_for(20 * SECOND, None);
-    assert_eq!(receiver.output.pulls.len(), 1);
-    receiver.output.copy_limit_bytes = None;
-    receiver.run_for(SECOND / 2, None);
-    assert_eq!(receiver.output.pulls.len(), 2);
 }
 
 #[test]

@@ -62,8 +62,6 @@ pub(super) struct CatchUp {
     pub is_reported_empty: bool,
     /// The bytes of a copy that was deferred or dropped for lack of disk space, until that space exists.
     pub awaited_disk_bytes: Option<u64>,
-    /// The time until which a dropped copy is not requested again without that space.
-    pub dropped_until: Duration,
     /// Records of one generation that arrived after a gap, by index, with their durable index.
     buffer: BTreeMap<u64, (Record, u64)>,
     pub pull: Option<Pull>,
@@ -122,14 +120,9 @@ impl CatchUp {
     /// Returns whether a nearly full disk should still make the copy. Without it the database could
     /// not be opened, or its delete would free nothing.
     pub fn is_essential(&self) -> bool {
-        self.required.is_some() || self.may_be_deleted()
-    }
-
-    /// Returns whether a peer's log has no pages, or a generation is starting, which may be a delete.
-    pub fn may_be_deleted(&self) -> bool {
         let is_start =
             |(record, _): &(Record, u64)| matches!(record.kind, RecordKind::Start { .. });
-        self.is_reported_empty || self.buffer.values().any(is_start)
+        self.required.is_some() || self.is_reported_empty || self.buffer.values().any(is_start)
     }
 }
 

@@ -32,8 +32,6 @@ const PART_TIMEOUT: Duration = Duration::from_secs(20);
 const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 const DISK_SPACE_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// How long a copy that did not fit is assumed to keep its size.
-const DROPPED_COPY_DELAY: Duration = Duration::from_secs(30);
 /// The failed copies after which a target is dropped. Its records may have reached no peer.
 const MAX_TARGET_FAILURES: u32 = 6;
 
@@ -127,13 +125,7 @@ impl Replica {
             self.pulls.waiting.insert(id);
             let growth_bytes =
                 catch_up.file_size.saturating_sub(database.log.get_file_size(u64::MAX));
-            let is_too_large = now < catch_up.dropped_until
-                && catch_up.awaited_disk_bytes > Some(limit_bytes)
-                && !catch_up.may_be_deleted();
-            if output.is_disk_low() && !catch_up.is_essential()
-                || growth_bytes > limit_bytes
-                || is_too_large
-            {
+            if output.is_disk_low() && !catch_up.is_essential() || growth_bytes > limit_bytes {
                 count_branch("catch-up: copy deferred for disk space");
                 catch_up.awaited_disk_bytes = catch_up.awaited_disk_bytes.max(Some(growth_bytes));
                 catch_up.next_pull = now + DISK_SPACE_RETRY_DELAY;
@@ -306,9 +298,6 @@ impl Replica {
         }
         catch_up.awaited_disk_bytes =
             dropped_bytes.or(catch_up.awaited_disk_bytes).filter(|_| !has_progressed);
-        if dropped_bytes.is_some() {
-            catch_up.dropped_until = now + DROPPED_COPY_DELAY;
-        }
         if has_progressed {
             (catch_up.failure_count, catch_up.next_pull) = (0, now);
             catch_up.source = Some(node);
