@@ -15,6 +15,9 @@ The tester's three scripts now fetch no page.
 `slow_disk_gives_way_to_the_store`, because each eviction then waited for a slow write.
 Each fast read then cancelled 100 ms, which hid a disk whose every 20th read took 1.5 s (`storage6`, find 1). It now cancels 10 ms. Test: `fast_reads_do_not_hide_frequent_slow_ones`.
 
+**Open.** That switch to the store discards intact pages. A synchronous body needs its whole room, so on a disk that took 200 ms for each call, a room of 16 MiB fetched 3.2 GiB in 50 s (`storage6`, find 4). No row was wrong.
+No fix was tried, and the switch stays because the stall without it was worse. `room_stays_local_on_a_slow_disk` is expected to fail.
+
 **Rejected.** Moving a failed write to the back of its queue: later writes that fail would either grow the queue without a bound, or be refused together with those that would succeed.
 
 **Cost.** A hung disk delays reads by 6 s in total instead of 1 s, and its pages are then fetched an extent at a time. While a disk is full, each eviction waits for another thread.

@@ -31,3 +31,5 @@ was connected before, as in the model. No data or count differs.
 ## A flag of an abandoned run
 
 A `repeatable_transaction` that sets `query_only` does not fail when it runs again: `rerun_starts_without_the_flags_of_its_abandoned_run` now covers that flag.
+
+To save time, it skips the tests of the cache disk, the lifecycle, prefetches and transfers.

@@ -31,7 +31,7 @@ run_tests() { cargo test --package pagegate-cli --no-fail-fast --test host_api "
 # Sharing with statistics needs SQLite 3.46, and FTS5's secure-delete 3.42. The other tests that are
 # skipped do not depend on SQLite's version.
 run_tests --test sqlite_cases -- --skip changed_statistics_stay --skip secure_delete_upgrades \
-    --skip cache_disk:: --skip lifecycle:: --skip pages:: --skip prefetches:: --skip transfers:: \
+    --skip cache_disk:: --skip lifecycle:: --skip prefetches:: --skip transfers:: \
     --skip thousand_clean_reopens
 
 cc -shared -fPIC -o "$output_directory/libsqlite3.so.0" "$(dirname "$manifest_path")/sqlite3/sqlite3.c" \

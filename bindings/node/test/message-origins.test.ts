@@ -358,6 +358,22 @@ test("expected failure: a loop that consumes a rolled-back body's event sends no
   assertKnownIssue(socket.messages, [], ["saved"]);
 });
 
+test("expected failure: outside code that runs a rolled-back body's statements sends nothing", async () => {
+  const db = await createDatabase();
+  const { socket, gate } = createGate(db);
+  const emitter = new EventEmitter();
+  const started = once(emitter, "begin") as Promise<[Transaction]>;
+  const call = db.transaction((tx) => (emitter.emit("begin", tx), once(emitter, "commit")));
+  const [tx] = await started;
+  await waitForImmediate();
+  await tx.run(INSERT, 1);
+  gate.send("saved");
+  emitter.emit("error", new Error("refused"));
+  await call.catch(ignoreError);
+  await db.ticket();
+  assertKnownIssue(socket.messages, [], ["saved"]);
+});
+
 test("a body that releases a lock neither delays nor closes the next holder's gate", async () => {
   const [db, other] = [await createDatabase(), await createDatabase()];
   const { socket, gate } = createGate(other);

@@ -447,6 +447,7 @@ test("a ticket fails behind a call whose error a combinator discarded", async ()
     const combinators = [
       (call) => Promise.all([Promise.reject(new Error("first")), call]),
       (call) => Promise.race([0, call]),
+      (call) => Promise.any([call, 0]),
       (call) => Promise.any([call, db.batch("not an array")]),
       (call) => Promise.all([0, call]),
       (call) => Promise.race([call, new Promise(() => undefined)]),
@@ -462,7 +463,7 @@ test("a ticket fails behind a call whose error a combinator discarded", async ()
         gate.send("refused");
         await recordResult(db.ticket());
       }`;
-  const codes = [...Array<string>(2).fill("DISCARDED_CALL"), ...Array<string>(7).fill("ok")];
+  const codes = [...Array<string>(2).fill("DISCARDED_CALL"), ...Array<string>(8).fill("ok")];
   const expected = Array<string[]>(4)
     .fill(codes.flatMap((code) => ["refused", code]))
     .flat();

@@ -18,6 +18,12 @@ COPY_ITEMS = "INSERT INTO t SELECT v FROM item"
 INSERT_ROW = "INSERT INTO t VALUES (5)"
 COUNT_ROWS = "SELECT count(*) FROM t WHERE id = 5"
 WAIT = "SELECT pagegate_wait(pagegate_ticket())"
+UNOBSERVED_FILE = pytest.mark.xfail(
+    CAN_SUSPEND,
+    reason="the extension does not observe the locks of that file",
+    raises=AssertionError,
+    strict=True,
+)
 
 
 def open_databases(
@@ -84,15 +90,18 @@ def test_reset_beside_a_returning_cursor_hides_no_rollback(cluster: Cluster, nam
         f"CREATE TEMP TABLE t (id UNIQUE); {ATTACH_WITH_VFS}; BEGIN",
         pytest.param(
             f"BEGIN; INSERT INTO t VALUES (1); {ATTACH_WITH_VFS.split(';')[0]}",
-            marks=pytest.mark.xfail(
-                CAN_SUSPEND,
-                reason="the extension gets no call between the ATTACH and the commit",
-                raises=AssertionError,
-                strict=True,
-            ),
+            marks=UNOBSERVED_FILE,
+        ),
+        pytest.param(
+            ATTACH_WITH_VFS.replace("vfs=", "cache=shared&vfs=") + "; BEGIN", marks=UNOBSERVED_FILE
         ),
     ],
-    ids=["temporary table", "temporary table and another VFS", "another VFS after the first write"],
+    ids=[
+        "temporary table",
+        "temporary table and another VFS",
+        "another VFS after the first write",
+        "another VFS with a shared cache",
+    ],
 )
 def test_reset_without_a_lock_of_main_hides_no_rollback(
     cluster: Cluster, name: str, script: str

@@ -428,6 +428,18 @@ async fn failed_script_after_a_large_temporary_write_stops_only_for_its_own() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn failed_script_that_commits_after_a_large_temporary_write_is_undone() {
+    let cluster = TestCluster::start().await;
+    let schema = format!(
+        "{STAGING_SCHEMA}; INSERT INTO staged VALUES (randomblob(900000));
+         UPDATE staged SET value = randomblob(length(value))"
+    );
+    let mut db = create_database(&cluster.connect_host().await, "room", &schema).await;
+    run_failing_script(&mut db, "BEGIN IMMEDIATE; INSERT INTO item VALUES (1); COMMIT").await;
+    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM item").await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn failed_script_that_set_a_header_field_of_temp_stops_the_generation() {
     let cluster = TestCluster::start().await;
     let mut db = create_database(&cluster.connect_host().await, "room", MAKE_PRIVATE).await;

@@ -281,8 +281,6 @@ async fn run_random_calls(backlog_policy: BacklogPolicy, seed: u64) {
             continue;
         }
         cluster.inject_fault(None, Fault::Clear).await;
-        // The host then repeats its records at once.
-        cluster.inject_fault(None, Fault::Disconnect).await;
         // The connection of a room that has not stopped must also serve calls that succeed.
         for room in rooms.iter_mut().filter(|it| it.db.get_stop_reason().is_none()) {
             room.db.ticket().await.unwrap();

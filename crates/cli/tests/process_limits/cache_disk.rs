@@ -197,6 +197,21 @@ async fn slow_disk_gives_way_to_the_store() {
     assert_eq!(sum_versions(&db).await, 0);
 }
 
+/// An expected failure. A synchronous body of Node.js needs a local room, and fetches the rest again.
+#[tokio::test]
+#[should_panic(expected = "a slow disk has discarded intact pages")]
+async fn room_stays_local_on_a_slow_disk() {
+    let _guard = begin_test().await;
+    let (cluster, disk) = (TestCluster::start().await, CacheDisk::create());
+    let host = disk.connect_host(&cluster).await;
+    let db = create_room(&host).await;
+    let is_local = async || pagegate::binding::request_lease(&db).await.unwrap().pin_if_local();
+    wait_until("the room is local", is_local).await;
+    disk.set_fault(Some(DiskFault::Delay(Duration::from_millis(900))));
+    assert_eq!(sum_versions(&db).await, 0);
+    assert!(is_local().await, "a slow disk has discarded intact pages");
+}
+
 #[tokio::test]
 async fn io_errors_of_the_cache_disk_change_no_result() {
     check_calls_and_drain(DiskFault::Error(libc::EIO)).await;

@@ -9,8 +9,9 @@
 //! | In [`FOUNDING_MARKERS`] | Founded with this random marker |
 //! | Above [`FOUNDING_MARKERS`] | Begun by an accepted loss |
 //!
-//! Only an accepted loss replaces a history, with a higher marker; see [`loss`](super::loss). Any
-//! other pair of markers is a *conflict*, and the nodes that do not have the prevailing one are *foreign*.
+//! Only an accepted loss replaces a history, with a higher marker; see [`loss`](super::loss). Two
+//! founding markers of nodes that know a process in common are merged. Any other pair of markers is
+//! a *conflict*, and the nodes that do not have the prevailing one are *foreign*.
 //!
 //! Invariants:
 //! 1. A process that finds a conflict stays in `Phase::Probing`. It announces nothing and sends no

@@ -55,10 +55,8 @@ fn two_markers_of_one_founding_are_no_conflict() {
 #[test]
 #[should_panic(expected = "unexplained damage")]
 fn faults_during_a_founding_do_not_make_an_intact_node_report_lost_state() {
-    for seed in [8651, 99_401, 239_145] {
-        let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
-        assert!(report.failures.is_empty(), "{report}");
-    }
+    let report = run_seeds(8651..8652, RunOptions::default(), |_| ());
+    assert!(report.failures.is_empty(), "{report}");
 }
 
 #[test]
