@@ -26,3 +26,6 @@ a new field, and `gate_value` allocates once more.
 **Tests.** In `host_api/results.rs`: `lost_barrier_has_no_surviving_call`, `outcome_of_each_barrier_describes_the_rows_of_its_calls` and `barrier_behind_a_discarded_failure_is_not_lost_with_a_surviving_call`.
 Two older tests that expect `Lost` now take a ticket behind their schema, whose commit would otherwise be in the group.
 For Node.js: `a ticket is not lost if one of its calls has survived` in `results.test.ts`. In `a required call that fails, ...` the ticket covers a committed call, so its error's `outcome` is now `unknown`.
+
+**The extension.** The model tester of the `core8` report (find 1) showed that `pagegate_status` still answered `lost` for such a barrier if its last call was not applied, because it kept that mark when it asked about the first
+commit. Test: `test_loss_of_a_later_commit_does_not_report_the_callers_as_lost`.

@@ -29,7 +29,7 @@ impl Ticket {
     /// For a ticket whose last commit is lost: returns whether the caller's may have survived.
     pub fn is_partial(&self, database: &SharedDatabase) -> Result<bool, Error> {
         let Some(sequence) = self.first_sequence else { return Ok(false) };
-        Ok(database.get_outcome(TicketId { sequence, ..self.id })? != Outcome::Lost)
+        Ok(database.get_outcome(self.id.with_sequence(sequence))? != Outcome::Lost)
     }
 }
 

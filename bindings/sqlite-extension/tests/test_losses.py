@@ -89,6 +89,9 @@ def test_loss_of_a_later_commit_does_not_report_the_callers_as_lost(room: Room) 
     room.reconnect_after("pagegate_reopen")
     statuses = [query_value(room.db, "SELECT pagegate_status(?)", it) for it in tickets]
     assert statuses == ["partial", "lost", "lost", "partial", "partial", "lost", "lost"]
+    # A barrier of Rust or Node.js has this form if its last call was not applied.
+    barrier = str(tickets[0]).replace("/", ":not-applied/")
+    assert query_value(room.db, "SELECT pagegate_status(?)", barrier) == "partial"
     with pytest.raises(sqlite3.OperationalError, match="is partial"):
         room.db.execute("SELECT pagegate_wait(?)", [tickets[0]])
     assert room.db.execute("SELECT v FROM t").fetchall() == [("kept",)]
