@@ -15,6 +15,8 @@ The tester's three scripts now fetch no page.
 `slow_disk_gives_way_to_the_store`, because each eviction then waited for a slow write.
 Each fast read then cancelled 100 ms, which hid a disk whose every 20th read took 1.5 s (`storage6`, find 1). It now cancels 10 ms. Test: `fast_reads_do_not_hide_frequent_slow_ones`.
 
+**Open.** With every fifth read at 135 ms the host never switches, and a scan of 16 MiB had not ended after 70 s (the model tester of the `core8` report). `frequent_reads_just_above_the_tolerated_wait_suspend_the_disk` is expected to fail.
+
 **Open.** That switch to the store discards intact pages. A synchronous body needs its whole room, so on a disk that took 200 ms for each call, a room of 16 MiB fetched 3.2 GiB in 50 s (`storage6`, find 4). No row was wrong.
 No fix was tried, and the switch stays because the stall without it was worse. `room_stays_local_on_a_slow_disk` is expected to fail.
 

@@ -65,3 +65,9 @@ for the operator. A learner discards the logs that it kept from an earlier membe
 
 **The checkers.** A reviewer found two of them weaker than before the first fix. A learner now discards its retired logs when it joins, so the audit excuses
 nothing on a learner. The oracle no longer reads markers: after an accepted loss it ignores only an injected disk or retired logs, and only until the node votes.
+
+**Open, from the model tester of the `core8` report.** No fix was tried for either.
+- Find 2: if two nodes return to their earlier disks with `declare-intact` while a node of the second founding is paused, that node replaces databases when it resumes, because members that vote do not compare markers.
+  `f4ccd7a` does the same. `a_running_member_of_a_second_founding_replaces_no_log_of_the_first` is expected to fail.
+- Find 3, a regression: under `f4ccd7a`, one member can have a higher marker than its peers for 5 s after `accept-loss`. Upgraded in that time, it takes that for a conflict. There is no test; the tester suggests
+  exempting related nodes with markers of an earlier release.

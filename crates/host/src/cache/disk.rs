@@ -377,3 +377,16 @@ fn fast_reads_do_not_hide_frequent_slow_ones() {
         assert_eq!(history.is_suspended(), is_suspended, "{fast_count} fast reads");
     }
 }
+
+/// Known issue: four fast reads cancel the 35 ms by which the fifth exceeds [`TOLERATED_WAIT`].
+#[test]
+#[should_panic(expected = "the host keeps waiting for the disk")]
+fn frequent_reads_just_above_the_tolerated_wait_suspend_the_disk() {
+    let mut history = WaitHistory::default();
+    for _ in 0..1000 {
+        (0..4).for_each(|_| history.record_wait(Duration::from_millis(1)));
+        history.last_slow_time = None;
+        history.record_wait(Duration::from_millis(135));
+    }
+    assert!(history.is_suspended(), "the host keeps waiting for the disk");
+}

@@ -263,6 +263,32 @@ fn an_earlier_disk_keeps_a_shard_that_the_second_founding_has_moved() {
     assert!(index > 0, "the earlier disk has lost its log");
 }
 
+/// Known issue: members that vote copy each other's logs without comparing their markers.
+#[test]
+#[should_panic(expected = "durable write lost: database 0 has two durable records")]
+fn a_running_member_of_a_second_founding_replaces_no_log_of_the_first() {
+    let (mut simulation, _) = start_cluster_with(Profile::default(), 0);
+    let disks = found_again(&mut simulation);
+    let session = simulation.start_open_with(1, 0, OpenMode::ExistingOrCreate, Some(9), 0);
+    simulation.wait_for_session(session);
+    simulation.write_durably(session, Write::Small);
+    simulation.close_session(session);
+    simulation.run_for(IDLE_TIME);
+    simulation.set_all_link_modes(Endpoint::Node(C), LinkMode::Drop);
+    simulation.abandon_history();
+    [A, B].into_iter().for_each(|node| simulation.stop_node(node, Termination::Crash));
+    for (node, disk) in disks.into_iter().enumerate().take(2) {
+        swap_disk(&mut simulation, node, Some(disk));
+        simulation.update_node(node, |core, now| core.declare_intact(now));
+    }
+    simulation.run_for(IDLE_TIME);
+    let get_epoch = |it: &Simulation| it.get_log(A, 0).unwrap().get_head().generation.epoch;
+    assert_ne!(get_epoch(&simulation), 9);
+    simulation.end_faults();
+    simulation.run_for(4 * IDLE_TIME);
+    assert!(get_epoch(&simulation) != 9, "the earlier disk has a log of the second founding");
+}
+
 /// Known issue: without a disk or a start marker, nothing differs from the first start.
 #[test]
 #[should_panic(expected = "durable write lost")]
