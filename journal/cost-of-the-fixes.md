@@ -13,3 +13,17 @@ Every run held 600,000 commits/s, refused and failed none, and verified 2,000 of
 
 The tail is about four times as long, and it arises before the local commit. The host was already over 80% busy, so 1 us more for each commit may explain it. Which fix adds it was not isolated. The
 candidates are the library's checks of each call, the queue of the cache disk, and the backlog's smaller granule and shared counter.
+
+## After the later fixes
+
+The same command and method, with `89545fb`. Every run again held the rate, refused and failed none, and verified 2,000 of 2,000 databases.
+
+| | `f4ccd7a` | `89545fb` |
+|---|---|---|
+| Ticket p50, ms | 32.6, 32.1, 32.6 | 41.6, 39.7, 36.6 |
+| Ticket p99, ms | 41, 39, 40 | 392, 312, 138 |
+| Local commit p99, ms | 7.5, 6.4, 7.2 | 357, 276, 102 |
+| Host CPU per commit, us | 22.4, 21.5, 22.4 | 23.0, 23.0, 23.2 |
+| Host RSS, MiB | 1,452, 1,417, 1,416 | 1,506, 1,531, 1,491 |
+
+The median p99 is 7.8 times that of `f4ccd7a`. The cause is still not isolated.
