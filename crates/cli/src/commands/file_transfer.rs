@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use pagegate::binding::{estimate_import_size, list_available_databases};
+use pagegate::binding::{estimate_import_size, list_available_databases, matches_import};
 use pagegate::{Error, Host, StopReason};
 use pagegate_protocol::{DatabaseName, MAX_FILE_SIZE};
 
@@ -27,6 +27,13 @@ const SQLITE_MAGIC: &[u8; 16] = b"SQLite format 3\0";
 
 /// The file of each database to transfer.
 type Transfers = BTreeMap<DatabaseName, PathBuf>;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Attempt {
+    First,
+    /// After a timeout, which may have left the first attempt's result in the store.
+    Repeated,
+}
 
 enum Transfer {
     Completed,
@@ -74,8 +81,21 @@ pub async fn import_directory(config_path: &Path, directory: &Path, prefix: &str
     ensure!(transfers.len() + refusals.len() > 0, "directory {directory:?} has no files");
     let host = connect_importer(config_path, transfers.values().map(PathBuf::as_path)).await?;
     let host = &host;
-    run_transfers("imported", &transfers, refusals, |name, path| async move {
-        import_database(host, name, path).await.map(|()| Transfer::Completed)
+    run_transfers("imported", &transfers, refusals, |name, path, attempt| async move {
+        match import_database(host, name, path).await {
+            Err(error)
+                if attempt == Attempt::Repeated
+                    && matches!(error.downcast_ref(), Some(Error::AlreadyExists(_))) =>
+            {
+                let comparison = matches_import(host, path.to_owned(), name.clone()).await;
+                let describe = || format!("cannot compare {path:?} with {:?}", name.as_str());
+                if !comparison.with_context(describe)? {
+                    return Err(error.context("the stored database differs from the file"));
+                }
+                Ok(Transfer::Completed)
+            }
+            result => result.map(|()| Transfer::Completed),
+        }
     })
     .await
 }
@@ -103,7 +123,7 @@ pub async fn export_directory(config_path: &Path, prefix: &str, directory: &Path
         check_no_other_database(directory, &transfers.values().map(PathBuf::as_path).collect())?;
     }
     let (host, prefix_length) = (&host, prefix.len());
-    let export = run_transfers("exported", &transfers, Vec::new(), |name, path| async move {
+    let export = run_transfers("exported", &transfers, Vec::new(), |name, path, _| async move {
         write_name_file(path, &name.as_str()[prefix_length..])?;
         match export_database(host, name, path).await {
             Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound(_))) => {
@@ -187,7 +207,7 @@ async fn run_transfers<'a, F: Future<Output = Result<Transfer>>>(
     past_participle: &str,
     transfers: &'a Transfers,
     refusals: Vec<anyhow::Error>,
-    transfer: impl Fn(&'a DatabaseName, &'a Path) -> F,
+    transfer: impl Fn(&'a DatabaseName, &'a Path, Attempt) -> F,
 ) -> Result<()> {
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} databases, {eta} remaining")?;
     let total_count = transfers.len() + refusals.len();
@@ -208,7 +228,7 @@ async fn run_transfers<'a, F: Future<Output = Result<Transfer>>>(
     refusals.into_iter().map(Err).for_each(&mut report_result);
     let transfer = &transfer;
     let mut results = stream::iter(transfers)
-        .map(|(name, path)| async move { (name, path, transfer(name, path).await) })
+        .map(|(name, path)| async move { (name, path, transfer(name, path, Attempt::First).await) })
         .buffer_unordered(CONCURRENT_TRANSFER_COUNT);
     let mut timeouts = Vec::new();
     while let Some((name, path, result)) = results.next().await {
@@ -224,16 +244,11 @@ async fn run_transfers<'a, F: Future<Output = Result<Transfer>>>(
     let mut is_store_available = true;
     for (name, path, first_error) in timeouts {
         let result = match is_store_available {
-            true => transfer(name, path).await,
+            true => transfer(name, path, Attempt::Repeated).await,
             false => Err(first_error),
         };
         is_store_available = !result.as_ref().is_err_and(is_timeout);
-        report_result(result.map_err(|error| match error.downcast_ref() {
-            Some(Error::AlreadyExists(_)) => {
-                error.context("the attempt that timed out may have created it")
-            }
-            _ => error,
-        }));
+        report_result(result);
     }
     progress.finish_and_clear();
     print_line(format_args!("{past_participle} {completed_count} databases"))?;
@@ -331,7 +346,7 @@ mod tests {
         let build_entry = |index| (format!("room-{index}").parse().unwrap(), PathBuf::new());
         let transfers: Transfers = (0..20).map(build_entry).collect();
         let (running_count, attempt_count) = (&Cell::new(0), &Cell::new(0));
-        let result = run_transfers("copied", &transfers, Vec::new(), |_, _| async move {
+        let result = run_transfers("copied", &transfers, Vec::new(), |_, _, _| async move {
             attempt_count.set(attempt_count.get() + 1);
             let other_count = running_count.replace(running_count.get() + 1);
             tokio::task::yield_now().await;

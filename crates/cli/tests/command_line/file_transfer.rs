@@ -8,11 +8,15 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use pagegate::rusqlite::Connection;
+use pagegate_protocol::admin::Fault;
+use pagegate_transport::ClusterConfig;
 use rustix::io::Errno;
 use rustix::process::Signal;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
-use crate::support::command::format_path;
-use crate::support::{TestCluster, wait_until};
+use crate::support::command::{Completion, format_path};
+use crate::support::{TestCluster, UNTIL_CLEARED, wait_until};
 
 const PAGE_SIZE: usize = 4096;
 
@@ -252,4 +256,71 @@ async fn commands_without_sql_need_no_cache_directory() {
     ] {
         cluster.build_command(arguments).with_cluster(&config_path).expect_success().await;
     }
+}
+
+/// Imports a directory with the file `room.db` while the nodes acknowledge nothing of its pages.
+/// `change_sql` runs on the file once the import has read it.
+async fn import_without_acknowledgements(cluster: &TestCluster, change_sql: &str) -> Completion {
+    const FILE_BYTES: usize = 1 << 20;
+    let directory = cluster.get_scratch_path("backup");
+    fs::create_dir(&directory).unwrap();
+    let source = Connection::open(directory.join("room.db")).unwrap();
+    source
+        .execute_batch(&format!("CREATE TABLE t AS SELECT 1 x, randomblob({FILE_BYTES})"))
+        .unwrap();
+    let config_path = write_host_config(cluster, "durability_timeout = '5s'");
+    let mut config = fs::read_to_string(&config_path).unwrap();
+    // Each relay holds a connection back, from a quarter of the file on, until the fault is active.
+    let (is_held, is_released) = (watch::Sender::new(false), watch::Sender::new(false));
+    for node in ClusterConfig::from_file(cluster.get_config_path()).unwrap().nodes {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        config = config.replace(&node.address, &listener.local_addr().unwrap().to_string());
+        let (is_held, mut is_released) = (is_held.clone(), is_released.subscribe());
+        let relay = async move |mut client: TcpStream| {
+            let mut server = TcpStream::connect(node.address).await?;
+            let ((mut requests, mut to_client), (mut replies, mut to_server)) =
+                (client.split(), server.split());
+            let relay_requests = async {
+                let mut prefix =
+                    tokio::io::AsyncReadExt::take(&mut requests, FILE_BYTES as u64 / 4);
+                if tokio::io::copy(&mut prefix, &mut to_server).await? == FILE_BYTES as u64 / 4 {
+                    is_held.send_replace(true);
+                    drop(is_released.wait_for(|is_released| *is_released).await);
+                }
+                tokio::io::copy(&mut requests, &mut to_server).await
+            };
+            tokio::try_join!(relay_requests, tokio::io::copy(&mut replies, &mut to_client))
+        };
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                tokio::spawn(relay.clone()(client));
+            }
+        });
+    }
+    fs::write(&config_path, config).unwrap();
+    let import = cluster.build_command(&["import", format_path(&directory), ""]);
+    let command = import.with_cluster(&config_path).spawn();
+    wait_until("the import sends its pages", async || *is_held.borrow()).await;
+    source.execute_batch(change_sql).unwrap();
+    cluster.inject_fault(None, Fault::DropAcks(UNTIL_CLEARED)).await;
+    is_released.send_replace(true);
+    let completion = command.wait_for_exit().await;
+    cluster.inject_fault(None, Fault::Clear).await;
+    assert!(completion.stderr.contains("will be repeated"), "{completion:?}");
+    assert_eq!(cluster.run_sql("room", "SELECT x FROM t").await, "1\n");
+    completion
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn directory_import_succeeds_for_a_file_that_it_stored_before_a_timeout() {
+    let completion = import_without_acknowledgements(&TestCluster::start().await, "").await;
+    assert!(completion.status.success(), "{completion:?}");
+    assert_eq!(completion.stdout, "imported 1 databases\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn directory_import_fails_after_a_timeout_if_the_stored_database_differs() {
+    let cluster = TestCluster::start().await;
+    let completion = import_without_acknowledgements(&cluster, "UPDATE t SET x = 2").await;
+    completion.assert_failure("the stored database differs from the file");
 }

@@ -22,7 +22,7 @@ use rusqlite::ffi;
 pub use shared::*;
 pub use shared_file::SharedFile;
 
-pub use crate::files::estimate_import_size;
+pub use crate::files::{estimate_import_size, matches_import};
 pub use crate::lease::{Commit, Lease, LeaseRequest};
 use crate::{Database, Error, StopReason, Transaction};
 

@@ -8,7 +8,7 @@ mod target;
 
 use std::path::{Path, PathBuf};
 
-use pagegate_protocol::DatabaseName;
+use pagegate_protocol::{DatabaseName, PAGE_SIZE, Page};
 
 use crate::Error;
 
@@ -23,6 +23,30 @@ pub(crate) async fn import_database(
     let estimated_size = estimate_import_size(&path);
     let directory = host.get_cache_directory().to_owned();
     host.import(name, estimated_size, move || source::read_database(&path, &directory)).await
+}
+
+/// Returns whether a durable state of database `name` is exactly what an import of `path` stores.
+///
+/// # Errors
+/// Those of reading the file for [`crate::Host::import`], [`Error::NotFound`] and
+/// [`Error::Unavailable`].
+pub async fn matches_import(
+    host: &crate::Host,
+    path: PathBuf,
+    name: DatabaseName,
+) -> Result<bool, Error> {
+    let directory = host.inner.get_cache_directory().to_owned();
+    let compare = move |pages: &mut dyn Iterator<Item = Result<Page, Error>>, file_size, _| {
+        let image = source::read_database(&path, &directory)?;
+        let mut expected_pages = image.chunks(PAGE_SIZE);
+        let mut is_equal = image.len() as u64 == file_size;
+        for page in pages {
+            let page = page?;
+            is_equal &= expected_pages.next().is_some_and(|expected| page.starts_with(expected));
+        }
+        Ok(is_equal && expected_pages.next().is_none())
+    };
+    host.inner.export(name, compare).await
 }
 
 /// Returns the bytes of the SQLite file at `path` and of its logs.
