@@ -11,3 +11,6 @@
 **Cost.** Each commit of a database with reserved space includes page 1. SQLCipher's default format is refused.
 
 **Tests.** `page_with_reserved_space_is_stored_as_sqlite_wrote_it` and `commit_with_an_encrypted_header_is_refused`.
+
+**A variant in the export.** The model tester of the `clients9` report (find 1) showed that an export still wrote its own counter into such a page, and exited with 0 for a file that failed its HMAC.
+It now leaves a page with reserved space alone: `header_of_a_page_with_reserved_space_is_not_changed`.

@@ -35,7 +35,7 @@ impl SqliteHeader<'_> {
     }
 
     /// Returns whether pages end with bytes for a codec or a checksum, which then covers the header.
-    pub(crate) fn has_reserved_space(self) -> bool {
+    pub fn has_reserved_space(self) -> bool {
         self.0[20] != 0
     }
 

@@ -73,7 +73,8 @@ impl WritePermit {
 /// Replaces the file at `path` with the first `file_size` bytes of `pages`, unless one is an error.
 ///
 /// The stored change counter is constant. SQLite validates its cache by that field, so the file gets
-/// `change_counter`, which identifies the contents.
+/// `change_counter`, which identifies the contents. A page with reserved space may have a checksum
+/// and stays as it is; its stored counter is SQLite's own.
 pub(super) fn write_database(
     path: &Path,
     pages: impl Iterator<Item = Result<Page, Error>>,
@@ -88,17 +89,20 @@ pub(super) fn write_database(
         Ok(replacement)
     })?;
     let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, replacement.get_file());
-    let mut has_valid_size = None;
-    for page in pages {
+    let mut counters = None;
+    for (index, page) in pages.enumerate() {
         let page = page?;
-        has_valid_size =
-            has_valid_size.or(page.first_chunk().map(|h| SqliteHeader(h).has_valid_size()));
+        if index == 0 {
+            let header = page.first_chunk().map(SqliteHeader);
+            // Equal counters declare the header's page count valid, so unequal ones stay unequal.
+            counters = header.filter(|header| !header.has_reserved_space()).map(|header| {
+                [change_counter, change_counter ^ u32::from(!header.has_valid_size())]
+            });
+        }
         writer.write_all(&page).map_err(&describe)?;
     }
     let file = writer.into_inner().map_err(|error| describe(error.into_error()))?;
-    // Equal counters declare the header's page count valid, so unequal ones have to stay unequal.
-    let counters = [change_counter, change_counter ^ u32::from(has_valid_size == Some(false))];
-    for (offset, counter) in COUNTER_OFFSETS.into_iter().zip(counters) {
+    for (offset, counter) in COUNTER_OFFSETS.into_iter().zip(counters.into_iter().flatten()) {
         file.write_all_at(&counter.to_be_bytes(), offset).map_err(&describe)?;
     }
     file.set_len(file_size).map_err(&describe)?;
@@ -190,6 +194,19 @@ mod tests {
     use pagegate_protocol::PAGE_SIZE;
 
     use super::*;
+
+    #[test]
+    fn header_of_a_page_with_reserved_space_is_not_changed() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("target.db");
+        for reserved_bytes in [0, 8, 80] {
+            let mut page = [0; PAGE_SIZE];
+            page[20] = reserved_bytes;
+            let pages = std::iter::once(Ok(page));
+            write_database(&path, pages, PAGE_SIZE as u64, 6, &WritePermit::default()).unwrap();
+            assert_eq!(fs::read(&path).unwrap() == page, reserved_bytes > 0, "{reserved_bytes}");
+        }
+    }
 
     #[test]
     fn cancellation_during_the_copy_keeps_the_target() {
