@@ -11,7 +11,6 @@ about 15 times more, at a load average of 65 to 80 on 32 cores. The bindings' su
 
 A model reviewer checked the three tests' changes. For the barriers, setting them in reverse order would only have moved the race, and waiting for the last could hang in a forked child.
 
-## `changes_that_queue_on_a_slow_link_are_requested_once` (open)
+## `changes_that_queue_on_a_slow_link_are_requested_once`
 
-It failed once in a full run, beside builds on the same disk: the host received over twice the changes. The cause is unknown, and the test is unchanged. It then passed 118 runs: on shared cores, beside
-large fsyncs, and with its nodes or its own process paused for 2.5 to 9 s. An untested guess is a write of the cache disk that took over 5 s, after which a prefetch downloads its pages again.
+It failed once in a full run and then passed 118 times. The cause was in the product: [polls timed out together](bug-polls-time-out-together.md).

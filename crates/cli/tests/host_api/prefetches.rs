@@ -259,20 +259,29 @@ async fn connect_through_slow_link(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn changes_that_queue_on_a_slow_link_are_requested_once() {
-    const ROOM_COUNT: usize = 80;
-    const CHANGE_BYTES: usize = ROOM_COUNT * 400_000;
+    check_changes_are_requested_once(80, 8 << 20).await;
+}
+
+/// The connections share the link, so that no node completes a reply within the timeout of a poll.
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_that_arrive_after_the_reply_timeout_are_requested_once() {
+    check_changes_are_requested_once(36, 2 << 20).await;
+}
+
+async fn check_changes_are_requested_once(room_count: usize, bytes_per_s: u32) {
+    let change_bytes = room_count * 400_000;
     let cluster = TestCluster::start_with(|options| options.storage = None).await;
-    let mut rooms = create_rooms(&cluster.connect_host().await, ROOM_COUNT, 1).await;
-    let (successor, received_bytes) = connect_through_slow_link(&cluster, 3, 8 << 20).await;
+    let mut rooms = create_rooms(&cluster.connect_host().await, room_count, 1).await;
+    let (successor, received_bytes) = connect_through_slow_link(&cluster, 3, bytes_per_s).await;
     let guards = join_all(rooms.iter().map(|db| successor.prefetch(db.name().as_str()))).await;
     assert!(guards.iter().all(Result::is_ok));
     let sql = "INSERT INTO item (payload) VALUES (randomblob(400000))";
     join_all(rooms.iter_mut().map(|db| run_durably(db, sql))).await;
     wait_until("every copy has its changes", async || {
         let byte_count = received_bytes.load(Relaxed);
-        assert!(byte_count < 2 * CHANGE_BYTES, "replies were discarded and requested again");
-        successor.get_statistics().local_file_bytes >= CHANGE_BYTES
+        assert!(byte_count < 2 * change_bytes, "replies were discarded and requested again");
+        successor.get_statistics().local_file_bytes >= change_bytes
     })
     .await;
-    assert!(received_bytes.load(Relaxed) > CHANGE_BYTES / 2, "the link was bypassed");
+    assert!(received_bytes.load(Relaxed) > change_bytes / 2, "the link was bypassed");
 }

@@ -1,5 +1,6 @@
 //! What the prefetches of a host know of the nodes' replies, and the bound on their polls.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::{MAX_CHANGE_BYTES, NodeId, PAGE_SIZE};
@@ -30,8 +31,22 @@ pub(super) struct ReplicaTraffic {
 struct NodeActivity {
     reply_time: Option<Instant>,
     timeout_time: Option<Instant>,
+    /// Each request whose reply is awaited holds a clone.
+    request_marker: Arc<()>,
     /// When the latest request for pages ended, and its latency.
     latency: Option<(Instant, Duration)>,
+}
+
+impl NodeActivity {
+    fn is_silent(&self) -> bool {
+        self.timeout_time.is_some_and(|time| time.elapsed() < SILENCE_PERIOD)
+    }
+
+    /// Returns whether the node has just replied, or owes no reply.
+    fn is_responsive(&self) -> bool {
+        let is_idle = Arc::strong_count(&self.request_marker) == 1 && !self.is_silent();
+        is_idle || self.reply_time.is_some_and(|time| time.elapsed() < SILENCE_STEP)
+    }
 }
 
 impl Default for ReplicaTraffic {
@@ -45,6 +60,11 @@ impl ReplicaTraffic {
     pub async fn admit_poll(&self, expected_bytes: usize) -> SemaphorePermit<'_> {
         let byte_count = expected_bytes.clamp(PAGE_SIZE, MAX_CHANGE_BYTES);
         self.poll_bytes.acquire_many(byte_count as u32).await.expect("it is never closed")
+    }
+
+    /// Counts a request to `node` as unanswered until the result is dropped.
+    pub fn track_request(&self, node: NodeId) -> Arc<()> {
+        self.nodes.lock().entry(node).or_default().request_marker.clone()
     }
 
     pub fn record_reply(&self, node: NodeId) {
@@ -78,8 +98,15 @@ impl ReplicaTraffic {
     }
 
     pub fn is_silent(&self, node: NodeId) -> bool {
-        let timeout_time = self.nodes.lock().get(&node).and_then(|it| it.timeout_time);
-        timeout_time.is_some_and(|time| time.elapsed() < SILENCE_PERIOD)
+        self.nodes.lock().get(&node).is_some_and(NodeActivity::is_silent)
+    }
+
+    /// Returns whether a node of `members` other than `node` is responsive. If none is, the cause may
+    /// be this host's link, to which a repeated request adds another reply.
+    pub fn has_responsive_replica(&self, node: NodeId, members: &[NodeId]) -> bool {
+        let nodes = self.nodes.lock();
+        let mut others = members.iter().filter(|member| **member != node);
+        others.any(|member| nodes.get(member).is_none_or(NodeActivity::is_responsive))
     }
 
     /// Returns the time of the latest reply of `node`, or of any node, but at least `start_time`.
@@ -90,11 +117,13 @@ impl ReplicaTraffic {
     }
 
     /// Resolves once `node`, or every node, has sent no reply for `duration` since `start_time`.
+    /// Only the steps count at whose end `is_step_counted` returns true.
     pub async fn wait_for_silence(
         &self,
         node: Option<NodeId>,
         start_time: Instant,
         duration: Duration,
+        is_step_counted: impl Fn() -> bool,
     ) {
         let mut reply_time = self.get_reply_time(node, start_time);
         let mut silent_duration = reply_time.elapsed();
@@ -103,8 +132,11 @@ impl ReplicaTraffic {
             tokio::time::sleep(step).await;
             let previous_time =
                 std::mem::replace(&mut reply_time, self.get_reply_time(node, start_time));
-            silent_duration =
-                if reply_time == previous_time { silent_duration + step } else { Duration::ZERO };
+            if reply_time != previous_time {
+                silent_duration = Duration::ZERO;
+            } else if is_step_counted() {
+                silent_duration += step;
+            }
         }
     }
 }
@@ -120,7 +152,8 @@ mod tests {
         let (traffic, duration) = (ReplicaTraffic::default(), 10 * SILENCE_STEP);
         // A start in the future counts no time before the first poll.
         let start_time = Instant::now() + duration;
-        let mut silence = std::pin::pin!(traffic.wait_for_silence(None, start_time, duration));
+        let mut silence =
+            std::pin::pin!(traffic.wait_for_silence(None, start_time, duration, || true));
         let mut context = Context::from_waker(Waker::noop());
         assert!(silence.as_mut().poll(&mut context).is_pending());
         tokio::time::sleep(2 * duration + SILENCE_STEP).await;

@@ -147,7 +147,7 @@ impl PrefetchTask {
         let mut pass_count = 1;
         loop {
             let remaining_time = self.store.config.open_timeout.saturating_sub(failure_duration);
-            match self.run_step(remaining_time).await {
+            match self.run_step(Some(remaining_time)).await {
                 Ok(step) if step.has_absent_pages => {
                     failure_duration = Duration::ZERO;
                     continue;
@@ -190,14 +190,14 @@ impl PrefetchTask {
             for _ in 0..REPLICA_COUNT {
                 self.replica_number += usize::from(traffic.is_silent(self.select_replica().0));
             }
-            let mut step = self.run_step(Duration::MAX).await;
+            let mut step = self.run_step(None).await;
             drop(permit);
             if let Ok(step) = &step {
                 (reply_bytes, reply_period) = (step.patch_bytes, reply_time.elapsed());
                 reply_time = Instant::now();
             }
             while let Ok(Step { has_absent_pages: true, .. }) = step {
-                step = self.run_step(Duration::MAX).await;
+                step = self.run_step(None).await;
             }
             interval = match step {
                 Ok(Step { has_changed: true, .. }) => MIN_POLL_INTERVAL,
@@ -207,17 +207,19 @@ impl PrefetchTask {
     }
 
     /// Reads the changes, and as many absent pages as the window allows. The wait for the window
-    /// fails once no prefetch has had a reply for `window_timeout`.
-    async fn run_step(&mut self, window_timeout: Duration) -> Result<Step, StepError> {
+    /// fails once no prefetch has had a reply for `window_timeout`, which only a first download has.
+    async fn run_step(&mut self, window_timeout: Option<Duration>) -> Result<Step, StepError> {
         let mut page_indexes: Vec<_> = {
             let copy = self.lock_copy().await;
             copy.iter_absent_pages(self.next_page_index).take(MAX_READ_PAGE_COUNT).collect()
         };
-        let wait_start = Instant::now();
+        let is_poll = window_timeout.is_none() && page_indexes.is_empty();
+        let (wait_start, window_timeout) =
+            (Instant::now(), window_timeout.unwrap_or(Duration::MAX));
         let permit = tokio::select! {
             biased;
             permit = self.window.acquire_permit(self.start_time, page_indexes.len()) => permit,
-            () = self.traffic.wait_for_silence(None, wait_start, window_timeout) => {
+            () = self.traffic.wait_for_silence(None, wait_start, window_timeout, || true) => {
                 let reason = "the requests of earlier prefetches are unanswered".into();
                 return Err(StepError::Replica { reason, duration: window_timeout });
             }
@@ -233,7 +235,7 @@ impl PrefetchTask {
         let (node, config_epoch) = self.select_replica();
         let progress_time = self.traffic.get_reply_time(None, wait_start);
         let send_time = Instant::now();
-        let result = self.read_changes(node, config_epoch, request).await;
+        let result = self.read_changes(node, config_epoch, request, is_poll).await;
         if has_pages {
             let latency = if result.is_ok() { send_time.elapsed() } else { MAX_REPLY_TIMEOUT };
             self.traffic.record_latency(node, latency);
@@ -281,11 +283,18 @@ impl PrefetchTask {
         self.traffic.find_faster_replica(self.select_replica().0, members)
     }
 
+    fn has_responsive_replica(&self, node: NodeId) -> bool {
+        let map = self.store.cluster.get_map();
+        let members = &map.get_config(map.get_shard(self.name.to_id())).members;
+        self.traffic.has_responsive_replica(node, members)
+    }
+
     async fn read_changes(
         &self,
         node: NodeId,
         config_epoch: u32,
         request: ChangeRequest,
+        is_poll: bool,
     ) -> Result<Box<Changes>, String> {
         let mut exchange = self.flusher.start_exchange();
         let (database, token) = (self.name.to_id(), exchange.token);
@@ -294,11 +303,20 @@ impl PrefetchTask {
         let round_count = self.failure_count / REPLICA_COUNT as u32;
         let reply_timeout =
             INITIAL_REPLY_TIMEOUT * (1 << round_count.min(MAX_TIMEOUT_DOUBLING_COUNT));
-        // A reply that is queued behind others is not requested again.
+        let _request_marker = self.traffic.track_request(node);
+        // A reply that is queued behind others is not requested again. No window bounds the replies
+        // to polls, so those that were discarded together could make the repeated ones time out too.
+        let is_step_counted = || !is_poll || self.has_responsive_replica(node);
+        let silence = self.traffic.wait_for_silence(
+            Some(node),
+            Instant::now(),
+            reply_timeout,
+            is_step_counted,
+        );
         let reply = tokio::select! {
             biased;
             reply = exchange.receive() => reply,
-            () = self.traffic.wait_for_silence(Some(node), Instant::now(), reply_timeout) => {
+            () = silence => {
                 self.traffic.record_timeout(node);
                 return Err(format!("it did not answer within {reply_timeout:?}"));
             }
