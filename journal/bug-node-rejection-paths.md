@@ -12,8 +12,8 @@ the hooks miss rolls the body back. `Promise.allSettled` is recognized by its va
 microtasks around each job mark what it has enqueued.
 
 **Cost.** After a body's first failure, each of its jobs takes two more microtasks and one `inspect`. An application's error that is caught above the awaiting function rolls back if the handler
-is in a branch that the body does not await, or in an element other than the last of a combinator over a generator. So does one that `Promise.any` discards,
-and one that passes through `p-map` 7, which leaves a promise pending. Through `p-limit`, `p-queue`, `async-mutex`, `p-timeout` and `p-retry` it commits.
+is in a branch that the body does not await, or in an element other than the last of a combinator over a generator. So does one that `Promise.any` discards.
+So did one that passed through `p-map` 7, until [a later fix](bug-node-task-runners.md). Through `p-limit`, `p-queue`, `async-mutex`, `p-timeout` and `p-retry` it commits.
 A first version did not follow callbacks, and rolled back bodies that used `pipeline` or `nextTick`. It also required a path from the handler that a lock adds to each task
 (the model tester of the `node5` report). That one now needs none if another job has carried the same rejection on.
 

@@ -73,8 +73,12 @@ export interface PromiseNode {
   /** Whether the job of a subscription that names it as `combinator` has settled it. */
   isCombined: boolean;
   hasSubscriber: boolean;
+  /** Whether a function that has received a rejection ends no sooner than this promise settles. */
+  mayRethrow: boolean;
   /** That of the jobs which have created and settled it. */
   trace: Trace | undefined;
+  /** The job which has settled it, if that received a rejection. */
+  settler: Rejection | undefined;
   /** That of the subscriptions which name it as `combinator`. It counts if one of them settles it. */
   elementTrace: Trace | undefined;
 }
@@ -84,6 +88,8 @@ interface Job {
   /** The promise that it runs for, unless it is a callback. */
   readonly node?: PromiseNode;
   readonly rejection?: Rejection | undefined;
+  /** The last promise that it has created, unless it has since settled another's, as `return` does. */
+  awaitedNode?: PromiseNode | undefined;
 }
 
 /** A job that has received a rejection. */
@@ -97,6 +103,8 @@ interface Rejection {
   readonly collector: object | undefined;
   /** The other promises that it has created or settled. */
   readonly targets: (object | undefined)[];
+  /** Whether it has rejected a promise that another job has received. */
+  isForwarded?: boolean;
 }
 
 /** The `asyncId` of each promise of an open body that no code, in that body or not, has resolved. */
@@ -138,8 +146,8 @@ export class PromiseGraph {
   /** Set only while tracing. */
   #runningJob: Job | undefined;
   #runningCombinator: PromiseNode | undefined;
-  /** That of the job which has enqueued the running one. */
-  #enqueuerTrace: Trace | undefined;
+  /** The job which has enqueued the running one. */
+  #enqueuer: Job | undefined;
   /** The last two promises without a parent that the running job has created. */
   #lastNode: PromiseNode | undefined;
   #previousNode: PromiseNode | undefined;
@@ -150,7 +158,8 @@ export class PromiseGraph {
   /** A combinator creates its promise, and then subscribes to each element or to a new wrapper of it. */
   addPromise(asyncId: number, parentId: number | undefined, promise: object): PromiseNode {
     const parent = parentId === undefined ? undefined : this.#nodes.get(parentId);
-    if (parent && parent === this.#lastNode) this.#lastNode = this.#previousNode;
+    if (parent && parent === this.#lastNode)
+      [this.#lastNode, this.#previousNode] = [this.#previousNode, undefined];
     const node: PromiseNode = {
       promise: new WeakRef(promise),
       source: undefined,
@@ -158,7 +167,9 @@ export class PromiseGraph {
       isSubscription: parentId !== undefined,
       isCombined: false,
       hasSubscriber: false,
+      mayRethrow: false,
       trace: this.#runningJob?.trace,
+      settler: undefined,
       elementTrace: undefined,
     };
     if (parent) setSource(node, parent);
@@ -167,6 +178,7 @@ export class PromiseGraph {
       this.#lastNode = node;
     }
     this.#runningJob?.rejection?.targets.push(promise);
+    if (this.#runningJob) this.#runningJob.awaitedNode = node;
     this.#nodes.set(asyncId, node);
     pendingIds.add(asyncId);
     return node;
@@ -183,9 +195,12 @@ export class PromiseGraph {
     node.source = undefined;
     node.isCombined = this.#runningCombinator === node;
     if (!job) return;
+    node.settler = job.rejection;
     node.trace = node === job.node ? job.trace : mergeTraces(node.trace, job.trace);
     if (node.isCombined) node.trace = mergeTraces(node.trace, node.elementTrace);
-    if (node !== job.node) job.rejection?.targets.push(node.promise.deref());
+    if (node === job.node) return;
+    job.rejection?.targets.push(node.promise.deref());
+    job.awaitedNode = undefined;
   }
 
   /** The job runs a handler or the rest of an async function, or lets `node` adopt a thenable. */
@@ -197,10 +212,9 @@ export class PromiseGraph {
     // V8 also names a pending async function as the parent of its wrapper for an awaited thenable.
     const state = source?.promise ? getPromiseState(source.promise) : "pending";
     const isRejection = state === "rejected";
-    let trace = mergeTraces(
-      node.trace,
-      state === "pending" ? this.#enqueuerTrace : source?.node.trace,
-    );
+    const enqueuer = state === "pending" ? this.#enqueuer : undefined;
+    let trace = mergeTraces(node.trace, state === "pending" ? enqueuer?.trace : source?.node.trace);
+    node.mayRethrow ||= isRejection || Boolean(enqueuer?.node?.mayRethrow);
     const collector = isRejection ? source?.combinatorPromise : undefined;
     let rejection: Rejection | undefined;
     if (source && isRejection) {
@@ -211,30 +225,33 @@ export class PromiseGraph {
       const ownPromise = node.promise.deref();
       rejection = { trace, source: source.node, isLoser, ownPromise, collector, targets: [] };
       this.#rejections.push(rejection);
+      if (source.node.settler) source.node.settler.isForwarded = true;
     }
     if (combinator && (collector ?? !isRejection)) {
       const elementTrace = collector ? { predecessors: [trace], collector } : trace;
       combinator.elementTrace = mergeTraces(combinator.elementTrace, elementTrace);
     }
     this.#runningJob = { trace, node, rejection };
-    if (trace) this.#markMicrotaskQueue(trace);
+    if (trace) this.#markMicrotaskQueue(this.#runningJob);
   }
 
   recordCallbackStart(trace: Trace | undefined): void {
     this.#lastNode = this.#previousNode = undefined;
     if (!trace) return;
     this.#runningJob = { trace };
-    this.#markMicrotaskQueue(trace);
+    this.#markMicrotaskQueue(this.#runningJob);
   }
 
   recordJobEnd(): void {
-    if (this.#runningJob?.trace) this.#markMicrotaskQueue(undefined);
+    const job = this.#runningJob;
+    if (job?.node?.mayRethrow && job.awaitedNode?.isSubscription) job.awaitedNode.mayRethrow = true;
+    if (job?.trace) this.#markMicrotaskQueue(undefined);
     this.#runningJob = this.#runningCombinator = undefined;
   }
 
   /** V8 calls no hook when a job returns a thenable. Only the order of the queue links the two jobs. */
-  #markMicrotaskQueue(trace: Trace | undefined): void {
-    void resolvedPromise.then(() => void (this.#enqueuerTrace = trace));
+  #markMicrotaskQueue(job: Job | undefined): void {
+    void resolvedPromise.then(() => void (this.#enqueuer = job));
   }
 
   /** Makes the graph follow the jobs from now on. */
@@ -272,6 +289,11 @@ export class PromiseGraph {
     return (this.#lostRejections = unfinished.filter((it) => it.isLoser || sources.has(it.source)));
   }
 
+  /** Returns whether the job that fulfilled `node` has passed on a rejection that was then lost. */
+  hasLostForwardedRejection({ settler }: PromiseNode): boolean {
+    return settler?.isForwarded === true && !this.leadsToResult(settler.trace);
+  }
+
   /** Returns whether a further rejection follows `trace`, and was lost. */
   leadsToLoss(trace: Trace | undefined): boolean {
     this.#tracesBeforeLoss ??= collectTraces(
@@ -281,13 +303,12 @@ export class PromiseGraph {
   }
 
   /**
-   * Returns whether no rejection was lost, and no code that follows one is
-   * still waiting, as a `finally` block may be. The subscription of a race to its loser runs no code.
+   * Returns whether no rejection was lost, and no function that has received one is still
+   * waiting, as a `finally` block may be. The subscription of a race to its loser runs no code.
    */
   isComplete(): boolean {
-    for (const [asyncId, { trace, isSubscription, combinator }] of this.#nodes)
-      if (trace && isSubscription && !combinator?.isCombined && pendingIds.has(asyncId))
-        return false;
+    for (const [asyncId, { mayRethrow, combinator }] of this.#nodes)
+      if (mayRethrow && !combinator?.isCombined && pendingIds.has(asyncId)) return false;
     return this.#listLostRejections().length === 0;
   }
 

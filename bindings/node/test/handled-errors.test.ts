@@ -16,6 +16,7 @@ import {
   host,
   INSERT,
   readLog,
+  runLinkedTask,
   testBothPaths,
 } from "./paths.js";
 
@@ -80,6 +81,96 @@ testBothPaths("a body catches any number of errors one function up", async (db) 
   });
   assert.deepEqual(await readLog(db), [0, 1, 2, 3]);
 });
+
+testBothPaths(
+  "a body catches an error through a runner that leaves a promise pending",
+  async (db) => {
+    const actions = [failSavepoint, translateError, failSavepoint];
+    await db.transaction(async (tx) => {
+      for (const [index, action] of actions.entries()) {
+        try {
+          await runLinkedTask(() => action(tx));
+        } catch {
+          await runLinkedTask(() => tx.run(INSERT, index));
+        }
+      }
+    });
+    assert.deepEqual(await readLog(db), [0, 1, 2]);
+  },
+);
+
+testBothPaths("an error that a runner passes to a race's loser rolls the body back", async (db) => {
+  const actions: Action[] = [
+    (tx) => tx.run(FAILING_INSERT),
+    (tx) => tx.savepoint(() => Promise.reject(new Error("refused"))),
+  ];
+  for (const action of actions) {
+    const call = db.transaction(async (tx) => {
+      await tx.run(INSERT, 1);
+      let hasFailed = false;
+      const loser = runLinkedTask(() => action(tx)).finally(() => (hasFailed = true));
+      await Promise.race([Promise.resolve(), loser]);
+      await waitUntil(() => hasFailed);
+    });
+    await assert.rejects(call, /refused|CHECK/, String(action));
+  }
+  assert.deepEqual(await readLog(db), []);
+});
+
+testBothPaths("a branch that the body does not await catches several errors", async (db) => {
+  await db.transaction(async (tx) => {
+    let hasEnded = false;
+    const runBranch = async () => {
+      for (let count = 0; count < 2; count++) {
+        await catchError(() => tx.run(FAILING_INSERT));
+        await catchError(() => tx.savepoint(() => Promise.reject(new Error("refused"))));
+      }
+      hasEnded = true;
+    };
+    void runBranch();
+    await waitUntil(() => hasEnded);
+    await tx.run(INSERT, 1);
+  });
+  assert.deepEqual(await readLog(db), [1]);
+});
+
+testBothPaths(
+  "a body is rolled back while a function that has woken it can rethrow",
+  async (db) => {
+    const waitForever = () => new Promise<never>(ignoreError);
+    const holders: ((failing: Promise<unknown>, wakeBody: () => void) => Promise<unknown>)[] = [
+      (failing, wakeBody) => failing.finally(() => (wakeBody(), waitForever())),
+      ...[waitForever, (): PromiseLike<void> => ({ then: waitForever })].map(
+        (cleanUp) => async (failing: Promise<unknown>, wakeBody: () => void) => {
+          try {
+            await failing;
+          } finally {
+            await waitForImmediate();
+            wakeBody();
+            await Promise.resolve();
+            await cleanUp();
+          }
+        },
+      ),
+      async (failing, wakeBody) => {
+        try {
+          return await failing;
+        } catch {
+          wakeBody();
+          return waitForever();
+        }
+      },
+    ];
+    for (const holdError of holders) {
+      const call = db.transaction(async (tx) => {
+        await tx.run(INSERT, 1);
+        await new Promise<void>((resolve) => void holdError(failSavepoint(tx), resolve));
+      });
+      await assert.rejects(call, /refused/, String(holdError));
+    }
+    assert.deepEqual(await readLog(db), []);
+  },
+);
 
 testBothPaths("Promise.allSettled reports an error of the application in any order", async (db) => {
   for (const isLast of [true, false]) {

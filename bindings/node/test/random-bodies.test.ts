@@ -6,7 +6,7 @@ import { EventEmitter, on } from "node:events";
 import { setImmediate as waitForImmediate, setTimeout as sleep } from "node:timers/promises";
 import { CLOSE_CODE_STOPPED, type Database, type Transaction } from "pagegate";
 import { RecordingSocket, waitUntil } from "./cluster.js";
-import { FAILING_INSERT, INSERT, readLog, testBothPaths } from "./paths.js";
+import { FAILING_INSERT, INSERT, readLog, runLinkedTask, testBothPaths } from "./paths.js";
 
 const SEED_COUNT = 20 * Number(process.env.PAGEGATE_SEEDS ?? 8);
 
@@ -219,7 +219,7 @@ const DISCARDS: ((loser: Promise<unknown>) => Promise<unknown>)[] = [
   ),
 ];
 
-async function checkErrors(db: Database, seed: number): Promise<void> {
+async function checkErrors(db: Database, seed: number, layers: Runner[]): Promise<void> {
   const pick = createPicker(seed);
   const isDiscarded = pick([true, false]);
   const body = async (tx: Transaction) => {
@@ -232,7 +232,7 @@ async function checkErrors(db: Database, seed: number): Promise<void> {
         }),
     ];
     const addLayers = (action: Action): Action => {
-      const layer = pick([undefined, undefined, undefined, ...LAYERS]);
+      const layer = pick([undefined, undefined, undefined, ...layers]);
       return layer ? addLayers(() => layer(action)) : action;
     };
     const handleFailure = () => {
@@ -255,5 +255,10 @@ async function checkErrors(db: Database, seed: number): Promise<void> {
 }
 
 testBothPaths("a body commits if and only if it has discarded no error", async (db) => {
-  for (let seed = 1; seed <= SEED_COUNT; seed++) await checkErrors(db, seed);
+  for (let seed = 1; seed <= SEED_COUNT; seed++) await checkErrors(db, seed, LAYERS);
+});
+
+testBothPaths("a runner's pending promises neither lose nor handle an error", async (db) => {
+  const layers = [...LAYERS, ...Array<Runner>(LAYERS.length).fill(runLinkedTask)];
+  for (let seed = 1; seed <= SEED_COUNT; seed++) await checkErrors(db, seed, layers);
 });
