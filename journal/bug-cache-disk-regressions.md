@@ -15,10 +15,17 @@ The tester's three scripts now fetch no page.
 `slow_disk_gives_way_to_the_store`, because each eviction then waited for a slow write.
 Each fast read then cancelled 100 ms, which hid a disk whose every 20th read took 1.5 s (`storage6`, find 1). It now cancels 10 ms. Test: `fast_reads_do_not_hide_frequent_slow_ones`.
 
-**Open.** With every fifth read at 135 ms the host never switches, and a scan of 16 MiB had not ended after 70 s (the model tester of the `core8` report). `frequent_reads_just_above_the_tolerated_wait_suspend_the_disk` is expected to fail.
+With every fifth read at 135 ms the host still never switched (the model tester of the `core8` report), because only the 35 ms above the limit counted. A slow wait now counts in full.
+Test: `frequent_reads_just_above_the_tolerated_wait_suspend_the_disk`, formerly an expected failure. The script of `storage6` 1 scans its room in 10 to 11 s with either disk, and with every read at 4 s.
 
-**Open.** That switch to the store discards intact pages. A synchronous body needs its whole room, so on a disk that took 200 ms for each call, a room of 16 MiB fetched 3.2 GiB in 50 s (`storage6`, find 4). No row was wrong.
-No fix was tried, and the switch stays because the stall without it was worse. `room_stays_local_on_a_slow_disk` is expected to fail.
+**A second regression.** The switch to the store discarded intact pages, and could not write them again. A synchronous body needs its whole room, so on a disk that took 200 ms for each call, a room of 16 MiB
+fetched 3.2 GiB in 50 s (`storage6`, find 4). During an outage of the store, a read of such a page stopped the generation.
+
+A skipped read now discards nothing (`PageCache::load_page`). The miss fetches the pages around it, which count as saved. If that fetch fails or takes 3 s, the host forgets that the disk was slow.
+The script fetches 48 MiB, and 168 MiB with a fault of 120 s. Tests: `room_stays_local_on_a_slow_disk` and `slow_disk_serves_reads_during_an_outage_of_the_store`, which both fail without the fix, and
+`slow_cache_disk_changes_no_result`. The first was an expected failure. It now counts what `make_local` fetches, because `pin_if_local` alone reports a slow disk as not local, which keeps asynchronous bodies off the event loop.
+
+What remains by design: a disk whose reads all take just under 100 ms is waited for, and changed pages that a slow disk cannot take are fetched again, as on a full one.
 
 **Rejected.** Moving a failed write to the back of its queue: later writes that fail would either grow the queue without a bound, or be refused together with those that would succeed.
 

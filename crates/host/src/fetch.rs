@@ -10,7 +10,7 @@ use pagegate_protocol::{FetchedPage, Page, count_pages};
 use pagegate_replication::client::ReadPriority;
 use tokio::sync::watch;
 
-use crate::cache::PageCache;
+use crate::cache::{PageCache, READ_TIMEOUT};
 use crate::error::Error;
 use crate::generation::LocalGeneration;
 use crate::metrics::WaitTimer;
@@ -52,6 +52,23 @@ impl LocalGeneration {
         plan_read_ahead: impl Fn(&PageCache, usize) -> Vec<u32>,
     ) -> Result<(), Error> {
         let _timer = WaitTimer::new(&self.turn_waits.pages_us);
+        let fetch = self.plan_and_fetch(page_index, miss_count, plan_read_ahead);
+        if !self.cache.lock().is_skipped(page_index) {
+            return fetch.await;
+        }
+        // The store is not the faster source, so the caller's next attempt reads from the disk.
+        if !matches!(self.get_runtime().apply_timeout(READ_TIMEOUT, fetch).await, Ok(Ok(()))) {
+            self.cache.lock().resume_disk();
+        }
+        Ok(())
+    }
+
+    async fn plan_and_fetch(
+        self: &Arc<Self>,
+        page_index: u32,
+        miss_count: u32,
+        plan_read_ahead: impl Fn(&PageCache, usize) -> Vec<u32>,
+    ) -> Result<(), Error> {
         let detached_fetch = self.detached_fetch.lock().clone();
         if let Some(mut fetch) = detached_fetch {
             drop(fetch.changed().await);
@@ -60,7 +77,7 @@ impl LocalGeneration {
         let is_congested = self.context.miss_latency.is_congested();
         let (pages, share, min_flushed, request_sequence) = {
             let mut cache = self.cache.lock();
-            if !cache.is_absent(page_index) {
+            if !cache.needs_fetch(page_index) {
                 return Ok(());
             }
             let mut pages = plan_read_ahead(&cache, usize::MAX);

@@ -45,6 +45,7 @@ pub struct Lease {
     pub(crate) is_repeatable: bool,
     is_required: bool,
     is_pinned: bool,
+    accepts_slow_disk: bool,
     has_unpublished_commit: bool,
     /// The call has committed to an attached file, so no result may say that nothing was applied.
     has_file_commit: bool,
@@ -65,6 +66,7 @@ impl Lease {
             is_repeatable: false,
             is_required: false,
             is_pinned: false,
+            accepts_slow_disk: false,
             has_unpublished_commit: false,
             has_file_commit: false,
             is_settled: false,
@@ -102,9 +104,11 @@ impl Lease {
     }
 
     /// Returns true if every page is on this host. They then stay, so no statement waits for the store.
+    /// A slow cache disk, whose pages are read from the store, counts only after [`Self::make_local`].
     pub fn pin_if_local(&mut self) -> bool {
         self.pin_pages();
-        self.get_generation().cache.lock().find_absent_page().is_none()
+        let mut cache = self.get_generation().cache.lock();
+        cache.find_absent_page().is_none() && (self.accepts_slow_disk || !cache.is_disk_suspended())
     }
 
     /// Fetches every page that is not on this host, and keeps them as [`Self::pin_if_local`] does.
@@ -114,6 +118,7 @@ impl Lease {
     /// arrive stops the generation.
     pub async fn make_local(&mut self) -> Result<(), Error> {
         self.pin_pages();
+        self.accepts_slow_disk = true;
         let generation = self.get_generation().clone();
         let initial_loss_count = generation.cache.lock().loss_count;
         let fetch = async move { generation.fetch_all_pages().await };

@@ -59,7 +59,7 @@ pub fn plan_read_ahead(
         .chain((0..page_index).rev());
     let mut chosen = FxHashSet::default();
     candidates
-        .filter(|index| cache.is_absent(*index) && chosen.insert(*index))
+        .filter(|index| cache.needs_fetch(*index) && chosen.insert(*index))
         .take(limit)
         .collect()
 }

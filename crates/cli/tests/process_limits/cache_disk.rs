@@ -197,9 +197,8 @@ async fn slow_disk_gives_way_to_the_store() {
     assert_eq!(sum_versions(&db).await, 0);
 }
 
-/// An expected failure. A synchronous body of Node.js needs a local room, and fetches the rest again.
+/// A synchronous body of Node.js needs a local room, and would fetch each discarded page again.
 #[tokio::test]
-#[should_panic(expected = "a slow disk has discarded intact pages")]
 async fn room_stays_local_on_a_slow_disk() {
     let _guard = begin_test().await;
     let (cluster, disk) = (TestCluster::start().await, CacheDisk::create());
@@ -207,9 +206,37 @@ async fn room_stays_local_on_a_slow_disk() {
     let db = create_room(&host).await;
     let is_local = async || pagegate::binding::request_lease(&db).await.unwrap().pin_if_local();
     wait_until("the room is local", is_local).await;
+    // A scan moves the pages that only memory has to the disk.
+    sum_versions(&db).await;
     disk.set_fault(Some(DiskFault::Delay(Duration::from_millis(900))));
     assert_eq!(sum_versions(&db).await, 0);
-    assert!(is_local().await, "a slow disk has discarded intact pages");
+    let fetched_count = host.get_statistics().fetched_page_count;
+    let mut lease = pagegate::binding::request_lease(&db).await.unwrap();
+    lease.make_local().await.unwrap();
+    assert!(lease.pin_if_local());
+    let refetched_count = host.get_statistics().fetched_page_count - fetched_count;
+    assert_eq!(refetched_count, 0, "a slow disk has discarded intact pages");
+}
+
+#[tokio::test]
+async fn slow_disk_serves_reads_during_an_outage_of_the_store() {
+    let _guard = begin_test().await;
+    let (cluster, disk) = (TestCluster::start().await, CacheDisk::create());
+    let host = disk.connect_host(&cluster).await;
+    let db = create_room(&host).await;
+    sum_versions(&db).await;
+    cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
+    disk.set_fault(Some(DiskFault::Delay(Duration::from_millis(500))));
+    // These rows have 15 pages, and 10 slow reads suspend the disk.
+    let sql = "SELECT count(payload) FROM item WHERE rowid BETWEEN 1000 AND 1059";
+    let call = db.transaction(|tx| tx.query_row(sql, [], |row| row.get::<_, i64>(0)));
+    let gated = await_with_timeout("a read", call).await.unwrap();
+    assert_eq!(gated.into_value_without_durability().unwrap(), 60);
+}
+
+#[tokio::test]
+async fn slow_cache_disk_changes_no_result() {
+    check_calls_and_drain(DiskFault::Delay(Duration::from_millis(300))).await;
 }
 
 #[tokio::test]

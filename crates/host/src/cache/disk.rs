@@ -23,8 +23,8 @@ use crate::runtime::BackgroundRuntime;
 /// How long a writer with a database's lock waits for a disk that makes no progress.
 pub(super) const IO_TIMEOUT: Duration = Duration::from_secs(1);
 /// A reader waits longer, because it would otherwise wait for the store.
-const READ_TIMEOUT: Duration = Duration::from_secs(3);
-/// What a wait for the disk takes beyond this adds to its delay, and a shorter wait lessens that.
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// A longer wait for the disk adds to its delay, and a shorter wait lessens that.
 const TOLERATED_WAIT: Duration = Duration::from_millis(100);
 /// Short waits count this many times less, so that they do not hide frequent long ones.
 const SHORT_WAIT_DIVISOR: u32 = 10;
@@ -53,6 +53,8 @@ pub(super) enum ReadError {
     Damaged,
     /// The page may be intact.
     TimedOut,
+    /// The read was not attempted, because the disk has been slow.
+    Skipped,
 }
 
 pub(super) struct Disk {
@@ -75,15 +77,15 @@ struct WaitHistory {
 
 impl WaitHistory {
     fn record_wait(&mut self, duration: Duration) {
-        let Some(excess) = duration.checked_sub(TOLERATED_WAIT) else {
+        if duration < TOLERATED_WAIT {
             self.delay =
                 self.delay.saturating_sub((TOLERATED_WAIT - duration) / SHORT_WAIT_DIVISOR);
             return;
-        };
+        }
         // Concurrent waits count once.
         let previous_time = self.last_slow_time.replace(Instant::now());
-        let excess = previous_time.map_or(excess, |time| excess.min(time.elapsed()));
-        self.delay = (self.delay + excess).min(MAX_DELAY);
+        let duration = previous_time.map_or(duration, |time| duration.min(time.elapsed()));
+        self.delay = (self.delay + duration).min(MAX_DELAY);
     }
 
     fn is_suspended(&self) -> bool {
@@ -154,6 +156,16 @@ impl Disk {
         is_recent(*self.shared.last_write_failure.lock())
     }
 
+    /// Returns whether callers with a database's lock do not wait for the disk.
+    pub fn is_suspended(&self) -> bool {
+        self.wait_history.lock().is_suspended()
+    }
+
+    /// Forgets that the disk has been slow.
+    pub fn resume(&self) {
+        *self.wait_history.lock() = WaitHistory::default();
+    }
+
     /// Queues the write of `pages`, and returns whether reads will find them. It waits while the queue
     /// is full, or for the result if the queue has failed pages, until the disk has made no progress
     /// for `timeout`. With at most [`IO_TIMEOUT`], it does not wait for a disk that has been slow.
@@ -177,7 +189,7 @@ impl Disk {
         let (queue_index, pages) = (location.0 % QUEUE_COUNT, Arc::<[Page]>::from(pages));
         let (queue, write_ended) = &self.shared.queues[queue_index];
         let mut wait_for_progress = |queue: &mut MutexGuard<'_, WriteQueue>| {
-            let is_slow = timeout <= IO_TIMEOUT && self.wait_history.lock().is_suspended()
+            let is_slow = timeout <= IO_TIMEOUT && self.is_suspended()
                 || queue.stall_timer.as_mut().is_some_and(|timer| timer.advance() >= timeout);
             if is_slow {
                 let error = io::Error::new(ErrorKind::TimedOut, "the disk is hung or too slow");
@@ -233,8 +245,8 @@ impl Disk {
     }
 
     fn read_on_other_thread(&self, (file_index, offset): Location) -> Result<Box<Page>, ReadError> {
-        if self.wait_history.lock().is_suspended() {
-            return Err(ReadError::TimedOut);
+        if self.is_suspended() {
+            return Err(ReadError::Skipped);
         }
         let (shared, (sender, receiver)) = (self.shared.clone(), mpsc::channel());
         let read = self.runtime.handle.spawn_blocking(move || {
@@ -378,9 +390,7 @@ fn fast_reads_do_not_hide_frequent_slow_ones() {
     }
 }
 
-/// Known issue: four fast reads cancel the 35 ms by which the fifth exceeds [`TOLERATED_WAIT`].
 #[test]
-#[should_panic(expected = "the host keeps waiting for the disk")]
 fn frequent_reads_just_above_the_tolerated_wait_suspend_the_disk() {
     let mut history = WaitHistory::default();
     for _ in 0..1000 {

@@ -17,7 +17,7 @@ use super::disk::{Disk, IO_TIMEOUT, Location, ReadError};
 use crate::error::Error;
 
 /// A database leaves half of an extent unused on average, which counts against the limit.
-const EXTENT_PAGE_COUNT: usize = 32;
+pub(super) const EXTENT_PAGE_COUNT: usize = 32;
 const EXTENT_BYTES: usize = EXTENT_PAGE_COUNT * PAGE_SIZE;
 
 /// The kernel caches a write in folios of its size, and a later write of one page then costs time
@@ -216,6 +216,10 @@ impl LocalPages {
         self.files.disk.is_failing()
     }
 
+    pub(super) fn get_disk(&self) -> &Disk {
+        &self.files.disk
+    }
+
     fn allocate_missing_extent(&mut self, page_index: u32) -> bool {
         let (position, _) = split_index(page_index);
         if self.extents.len() <= position {
@@ -276,7 +280,7 @@ impl LocalPages {
         self.clear_extent(split_index(page_index).0);
         let (mut page, mut result) = ([0; PAGE_SIZE], Err(error));
         for position in 0..self.extents.len() {
-            if result == Err(ReadError::TimedOut) {
+            if matches!(result, Err(ReadError::TimedOut | ReadError::Skipped)) {
                 return;
             }
             let start_index = (position * EXTENT_PAGE_COUNT) as u32;

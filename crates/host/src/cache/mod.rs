@@ -5,7 +5,7 @@
 //!
 //! 1. Every copy of a page, in memory or in the local files, has the contents of commit `sequence`.
 //! 2. No absent page was written after commit `eviction_sequence`. It can therefore be fetched once
-//!    that commit is flushed.
+//!    that commit is flushed. The same holds for the skipped pages, which a slow disk keeps.
 
 mod disk;
 mod first_page;
@@ -14,12 +14,15 @@ mod local_files;
 mod memory;
 mod page_buffer;
 
+use std::ops::Range;
 use std::ptr::from_ref;
 use std::sync::Arc;
 
-pub(crate) use disk::WRITE_FAILURE_PERIOD;
+use disk::ReadError;
+pub(crate) use disk::{READ_TIMEOUT, WRITE_FAILURE_PERIOD};
 pub use first_page::FirstPage;
 use frequent_pages::FrequentPages;
+use local_files::EXTENT_PAGE_COUNT;
 pub use local_files::{LocalFiles, LocalPages};
 pub use memory::MemoryBudget;
 use page_buffer::PageBuffer;
@@ -50,7 +53,9 @@ pub struct PageCache {
     has_overdraft: bool,
     /// No page below this index is absent.
     local_page_count: u32,
-    /// The number of times that a page became absent.
+    /// The extent of the latest read since the last commit that a slow disk has skipped.
+    skipped_pages: Range<u32>,
+    /// The number of times that a page became absent or was skipped.
     pub loss_count: u64,
     /// The page at which the background copy continues, or `None` once it has ended.
     pub(crate) copy_index: Option<u32>,
@@ -89,6 +94,7 @@ impl PageCache {
             pin_count: 0,
             has_overdraft: false,
             local_page_count: 0,
+            skipped_pages: 0..0,
             loss_count: 0,
             copy_index: Some(0),
             has_copy_job: false,
@@ -114,6 +120,28 @@ impl PageCache {
         page_index < count_pages(self.file_size)
             && !self.local.contains(page_index)
             && !self.slot_indexes.contains_key(&page_index)
+    }
+
+    /// Returns whether a miss fetches the page instead of reading it from the local files.
+    pub(crate) fn is_skipped(&self, page_index: u32) -> bool {
+        self.skipped_pages.contains(&page_index)
+            && self.local.contains(page_index)
+            && !self.slot_indexes.contains_key(&page_index)
+    }
+
+    /// Returns whether the page is absent or skipped.
+    pub fn needs_fetch(&self, page_index: u32) -> bool {
+        self.is_absent(page_index) || self.is_skipped(page_index)
+    }
+
+    /// Returns whether the local files are so slow that their pages are fetched from the store.
+    pub fn is_disk_suspended(&self) -> bool {
+        self.local.get_disk().is_suspended()
+    }
+
+    /// Makes every database of the host wait for the local files again.
+    pub(crate) fn resume_disk(&self) {
+        self.local.get_disk().resume();
     }
 
     /// Returns the first absent page. Over many calls, the cost is constant for each page.
@@ -173,7 +201,7 @@ impl PageCache {
         self.slots.iter().map(|slot| &*slot.page)
     }
 
-    /// Returns the page, from the local files if needed, or `None` if it is absent.
+    /// Returns the page, from the local files if needed, or `None` if it is absent or skipped.
     #[inline]
     pub fn get_page(&mut self, page_index: u32) -> Option<&Page> {
         let slot_index = self.find_slot(page_index).or_else(|| self.load_page(page_index))?;
@@ -228,6 +256,14 @@ impl PageCache {
         let Err(error) = self.local.try_read(page_index, &mut slot.page) else {
             return Some(slot_index);
         };
+        self.remove_slot(slot_index);
+        if error == ReadError::Skipped {
+            let start_index = page_index - page_index % EXTENT_PAGE_COUNT as u32;
+            self.skipped_pages = start_index..start_index.saturating_add(EXTENT_PAGE_COUNT as u32);
+            self.eviction_sequence = self.sequence;
+            self.loss_count += 1;
+            return None;
+        }
         crate::defer_log(move || {
             tracing::warn!(
                 page_index,
@@ -238,7 +274,6 @@ impl PageCache {
         // Damage is rarely confined to a page, and each page found alone would cost a round trip.
         self.local.remove_unreadable_extents(page_index, error);
         self.copy_index = Some(0);
-        self.remove_slot(slot_index);
         for slot in &mut self.slots {
             slot.is_saved &= self.local.contains(slot.page_index);
         }
@@ -258,6 +293,7 @@ impl PageCache {
             }
         }
         self.local_page_count = self.local_page_count.min(kept_page_count);
+        self.skipped_pages = 0..0;
         self.sequence += 1;
         self.file_size = file_size;
     }
@@ -293,9 +329,10 @@ impl PageCache {
 
     /// Adds a fetched page to memory, unless it may be out of date.
     pub fn install_page(&mut self, page_index: u32, page: &Page, request_sequence: u64) {
-        if self.accepts_fetched_page(page_index, request_sequence) {
+        if self.eviction_sequence <= request_sequence && self.needs_fetch(page_index) {
             let slot_index = self.claim_slot(page_index);
             *self.slots[slot_index].page = *page;
+            self.slots[slot_index].is_saved = self.local.contains(page_index);
         }
     }
 
