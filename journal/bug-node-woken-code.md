@@ -41,4 +41,4 @@ db.transaction(() => void listeners.push(AsyncResource.bind(() => gate.send("the
 
 The first is the manual's remedy for shared queues, and would close its gate whenever the body before it had failed. Three expected failures in `message-origins.test.ts` show the job, the loop and the listener.
 
-Since that fix was undone, the random bodies no longer send from such a loop, and outside code that uses `tx` is an expected failure again.
+Since that fix was undone, the random bodies no longer send from such a loop. Outside code that uses `tx` has [its own file](bug-node-outside-statements.md).

@@ -13,6 +13,7 @@
  *    remains in `#startingTask`, and no other starts until `recoverStart` has completed or failed it.
  */
 
+import type { Condition } from "./callback-origin.js";
 import { checkNativeResult, type PagegateError, RetryableError, StoppedError } from "./errors.js";
 import { addListener, removeListener, setBusy } from "./event-loop.js";
 import { type NativeDatabase, type NativeStop, POLL, submit } from "./native.js";
@@ -51,6 +52,7 @@ export interface StepHandler {
 
 export interface ActiveBody extends StepHandler {
   handleStop(error: StoppedError): void;
+  listOutsideConditions?(): Condition[];
 }
 
 export class Session extends Progress {
@@ -90,7 +92,7 @@ export class Session extends Progress {
     addListener(this);
   }
 
-  get activeBody(): object | undefined {
+  get activeBody(): ActiveBody | undefined {
     return this.#activeBody;
   }
 

@@ -358,18 +358,50 @@ test("expected failure: a loop that consumes a rolled-back body's event sends no
   assertKnownIssue(socket.messages, [], ["saved"]);
 });
 
-test("expected failure: outside code that runs a rolled-back body's statements sends nothing", async () => {
-  const db = await createDatabase();
-  const { socket, gate } = createGate(db);
+/** Begins a transaction as the driver of a query builder does, and inserts a row from outside of its body. */
+async function beginOutside(db: Database) {
   const emitter = new EventEmitter();
   const started = once(emitter, "begin") as Promise<[Transaction]>;
   const call = db.transaction((tx) => (emitter.emit("begin", tx), once(emitter, "commit")));
   const [tx] = await started;
   await waitForImmediate();
   await tx.run(INSERT, 1);
-  gate.send("saved");
-  emitter.emit("error", new Error("refused"));
-  await call.catch(ignoreError);
+  const rollBack = () => (emitter.emit("error", new Error("refused")), call.catch(ignoreError));
+  return { rollBack };
+}
+
+test("outside code that runs a rolled-back body's statements sends nothing", async () => {
+  const db = await createDatabase();
+  const [saved, refused] = [createGate(db), createGate(db)];
+  const { rollBack } = await beginOutside(db);
+  saved.gate.send("saved");
+  await rollBack();
+  refused.gate.send("refused");
+  await db.ticket();
+  await waitUntil(() => refused.socket.messages.length > 0);
+  assert.deepEqual([saved.socket.messages, saved.socket.closeCode], [[], CLOSE_CODE_STOPPED]);
+});
+
+test("outside code sends a refusal once the body's function has failed", async () => {
+  const db = await createDatabase();
+  const { socket, gate } = createGate(db);
+  const { rollBack } = await beginOutside(db);
+  void rollBack();
+  for (let count = 0; count < 10; count++) await Promise.resolve();
+  gate.send("refused");
+  await waitUntil(() => socket.messages.length > 0 || gate.isClosed);
+  assert.deepEqual(socket.messages, ["refused"]);
+});
+
+test("expected failure: outside code sends nothing after the rollback of its statements", async () => {
+  const db = await createDatabase();
+  const { socket, gate } = createGate(db);
+  const { rollBack } = await beginOutside(db);
+  const rolledBack = createLatch();
+  const reply = rolledBack.opened.then(() => gate.send("saved"));
+  await rollBack();
+  rolledBack.open();
+  await reply;
   await db.ticket();
   assertKnownIssue(socket.messages, [], ["saved"]);
 });

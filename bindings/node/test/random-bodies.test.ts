@@ -56,8 +56,16 @@ function isKept(block: Block | undefined): boolean {
   return !block || (!block.isUndone && isKept(block.outer));
 }
 
-/** With `isSequential`, the body awaits each step, and no message is in doubt. */
-async function checkMessages(db: Database, seed: number, isSequential: boolean): Promise<void> {
+/**
+ * With `isSequential`, the body awaits each step, and no message is in doubt. With `isOutside`, code to
+ * which it has passed `tx` runs the steps.
+ */
+async function checkMessages(
+  db: Database,
+  seed: number,
+  isSequential: boolean,
+  isOutside = false,
+): Promise<void> {
   const pick = createPicker(seed);
   const socket = new RecordingSocket();
   const gate = db.gate(socket);
@@ -126,8 +134,10 @@ async function checkMessages(db: Database, seed: number, isSequential: boolean):
 
   const root = { outer: undefined, isUndone: pick([true, false, false]) };
   void db.execute("DELETE FROM log");
+  const runOutside = createRunner((job) => outsideJobs.push(job));
   const call = db.transaction(async (tx) => {
-    await runSteps(tx, root, 0);
+    if (isOutside) await runOutside(() => tx.get("SELECT 1").then(() => runSteps(tx, root, 0)));
+    else await runSteps(tx, root, 0);
     if (root.isUndone) throw new Error("refused");
   });
   const outcome = await call.durable().then(() => "durable", String);
@@ -140,7 +150,8 @@ async function checkMessages(db: Database, seed: number, isSequential: boolean):
   assert.deepEqual(await readLog(db), listKept(rows), `seed ${seed}`);
   await waitUntil(() => gate.isClosed);
   const sent = socket.messages.map(Number).sort((a, b) => a - b);
-  const mayBeIncomplete = !isSequential && socket.closeCode === CLOSE_CODE_STOPPED;
+  const mayClose = !isSequential || (isOutside && !messages.every(isKept));
+  const mayBeIncomplete = mayClose && socket.closeCode === CLOSE_CODE_STOPPED;
   const expected = listKept(messages).filter((n) => !mayBeIncomplete || sent.includes(n));
   assert.deepEqual(sent, expected, `seed ${seed}`);
   assert(mayBeIncomplete || socket.closeCode === 1000, `seed ${seed}`);
@@ -153,6 +164,21 @@ testBothPaths("a sequential body sends exactly the messages that it has not undo
 testBothPaths("a gate sends no undone message, and closes if it omits another", async (db) => {
   for (let seed = 1; seed <= SEED_COUNT; seed++) await checkMessages(db, seed, false);
 });
+
+testBothPaths(
+  "outside code with tx sends no undone message, and closes no other gate",
+  async (db) => {
+    const socket = new RecordingSocket();
+    const gate = db.gate(socket);
+    const timer = setInterval(() => gate.send("tick"), 1);
+    try {
+      for (let seed = 1; seed <= SEED_COUNT; seed++) await checkMessages(db, seed, true, true);
+    } finally {
+      clearInterval(timer);
+    }
+    assert.equal(socket.closeCode, undefined);
+  },
+);
 
 /** A query builder's query is such an object. */
 const THENABLE = { then: (resolve: () => void) => resolve() };
