@@ -8,6 +8,6 @@
 
 **Fix.** At first the pragma always counted under a write lock, so one that a reader refused stopped the generation although it lost nothing. A pragma that was compiled before the lock still escaped, which the model tester of the `clients5` report (find 3) and a model developer each found. Now a change of the mode is declined under a provisional lock, so the journal stays observed. Only a pragma that is compiled and has not run when the lock is taken counts as an unobserved change.
 
-**Cost.** Under such a lock the pragma returns the current mode, as SQLite's does once a page has changed. That includes `BEGIN IMMEDIATE` with an attached file.
+**Cost.** Under such a lock the pragma returns the current mode, as SQLite's does once a page has changed. That includes `BEGIN IMMEDIATE` with an attached file, and [before SQLite 3.55](bug-extension-statement-rollback.md) any write lock.
 
 **Tests.** `test_open_journal_mode_cursor_hides_no_rollback`, `test_journal_mode_that_precedes_a_kept_lock_hides_no_rollback` and `test_refused_journal_mode_under_a_kept_lock_stops_nothing`.

@@ -8,24 +8,35 @@
 
 | Variant | Trigger | State |
 |---|---|---|
-| Suspension | A write gets `SQLITE_BUSY` from an attached file after it has opened its journal. Its reset undoes the writes in between. | Fixed, with one gap |
+| Suspension | A write gets `SQLITE_BUSY` from an attached file after it has opened its journal. Its reset undoes the writes in between. | Fixed |
 | `BEGIN` | An autocommit `RETURNING` write beside a cursor has a journal. `BEGIN` sets `nStatement` to 0 but leaves the pager's savepoint, so the next statement that fails rolls back to it. | Fixed |
-| Two cursors | Two `RETURNING` cursors end in the order in which they began. A write in between leaves a savepoint, with the same effect. | Open |
+| Two cursors | Two `RETURNING` cursors end in the order in which they began. A write in between leaves a savepoint, with the same effect. `ROLLBACK TO` finds it too. | Fixed, unless no page changes |
 
-**Fix.** The rollback cannot be seen, but the first two triggers can, and such a transaction does not commit. The extension observes the locks of attached files (`attached_file.rs`). After a write's `SQLITE_BUSY`, the transaction commits only if that statement has ended or resumed before the counters of changed rows and page accesses moved (`suspension.rs`). A `COMMIT` of rows that a write with a journal returned before the `BEGIN` is refused, which stops the generation.
+**First fix.** The rollback could not be seen, but the first two triggers could, and such a transaction did not commit. The extension observes the locks of attached files (`attached_file.rs`). After a write's `SQLITE_BUSY`, the transaction commits only if that statement has ended or resumed before the counters of changed rows and page accesses moved. A `COMMIT` of rows that a write with a journal returned before the `BEGIN` is refused, which stops the generation.
 
 The model tester of the `clients5` report noted that a shared `memdb` database has locks, although SQLite 3.53 reports no path for it. It now counts as an attached file (`test_reset_after_a_busy_shared_memory_database_hides_no_rollback`, which failed on 3.53.2 and on neither version of CI).
 
-The model tester of the `extension5` report (finds 2 and 3) showed three more mistakes. A read-only blob handle, such as that of R*Tree, counted as a possible writer and failed the retry. A pragma that was compiled earlier moved no counter; the number of such pragmas is now one. A file of another VFS could suspend a write to a temporary table before the first lock of `main`; a write that is already running at that lock now counts as suspended. That rule also refuses an FTS5 write that spills the cache after such an `ATTACH`, as the model tester of the `clients6` report showed (find 1; the expected failure `test_nested_write_that_spills_after_an_attach_commits`). Limiting it to the first locks lost a large write behind a suspended one, as the model tester of the `storage6` report showed (find 2; `test_reset_hides_no_rollback_of_a_write_that_spills`), and was undone.
+The model tester of the `extension5` report (finds 2 and 3) showed three more mistakes. A read-only blob handle, such as that of R*Tree, counted as a possible writer and failed the retry. A pragma that was compiled earlier moved no counter; the number of such pragmas is now one. A file of another VFS could suspend a write to a temporary table before the first lock of `main`; a write that is already running at that lock now counts as suspended. That rule also refused an FTS5 write that spills the cache after such an `ATTACH`, as the model tester of the `clients6` report showed (find 1; `test_nested_write_that_spills_after_an_attach_commits`). Limiting it to the first locks lost a large write behind a suspended one, as the model tester of the `storage6` report showed (find 2; `test_reset_hides_no_rollback_of_a_write_that_spills`), and was undone.
 
-**Cost.** Before 3.55, a program that resets the busy write and continues its transaction with another statement gets an error at the commit, although it lost nothing. The documentation of `sqlite3_step` asks for a rollback there. So does one that commits at once while FTS has unflushed rows (the expected failure `test_transaction_with_unflushed_words_commits_after_a_reset`). A retry, a rollback and a successful wait of the busy handler work as before. The refusal after `BEGIN` does not depend on whether a statement failed. `SQLITE_SERIALIZE_NOCOPY` returns null for an observed `memdb` database, which SQLite recognizes by its methods.
+That left two cursors open, and files of another VFS with `cache=shared` or attached inside a write transaction. A model developer found two more losses in it: SQLite locks an attached file without a statement when a compilation fails, which looked like the retry, and a suspended autocommit write that resumes after `BEGIN` leaves its savepoint behind.
 
-**Tests.** `tests/test_suspended_writes.py` and `test_failed_statement_after_a_later_begin_hides_no_rollback`. The fuzzer, with more attached files and retries, found no false ticket in 8,649 seeds on 3.40.1 and 7,759 on 3.53.2. Before the fix it found the first variant within 120 seeds. The tester's script did not expect a refused commit. A copy that accepts one still shows the bug on `f4ccd7a`, and passes. Its control, which resets the statement and then writes, is the refused correct program above.
+**Fix** (`overlap.rs`). Before 3.55 the file opens both of SQLite's journals itself, so it sees the first change of each page in each savepoint, and each page that a rollback restores. A transaction does not commit if a page was restored after writes had overlapped. That needs no call of the database file, so it also covers a file that is unobserved or detached before the commit, and it refuses no transaction for an overlap alone. The counters of page accesses and of pragmas are gone.
 
-**Still open.** Both have an expected failure before 3.55.
+No API returns the statement journal. `sqlite3PagerOpen` of 3.40.1, 3.46.1 and 3.53.2 places it between the two files whose addresses the API does return, and the extension checks their distance. With another layout, or after a `PRAGMA journal_mode` has closed a journal, it refuses the commit. Later versions use none of this.
 
-- A file whose URI names another VFS is observed only from the next lock of `main`, and never with `cache=shared`. Refusing every commit with an unobserved file would refuse correct programs, and a `DETACH` would still escape (`test_reset_without_a_lock_of_main_hides_no_rollback`).
-- With two cursors, no statement need call the VFS: a page that is already in the journal changes in memory (`test_failed_statement_after_two_returning_cursors_hides_no_rollback`).
+The wrong guess was that every rollback reads a journal. FTS keeps words in memory, and the reset discards them without a page. So a commit is also refused if `total_changes` moves between a write's `SQLITE_BUSY` and the first evidence that it has ended or resumed. A new seeded load found that, and that a second busy statement at a reused address was taken for the busy handler's retry. Beside an unobserved file, a suspension is inferred from three running statements, since a virtual table's write accounts for two. With a threshold of two, the script of `clients6` still failed (`test_nested_writes_that_merge_after_an_attach_commit`).
+
+**Cost**, before 3.55.
+
+- A write other than the retry after such an `SQLITE_BUSY` is refused if its pages are already in the journal, or if it goes to a virtual table, although nothing was lost (the expected failure in `test_transaction_continues_after_a_reset`). The documentation of `sqlite3_step` asks for a rollback there.
+- Nested `RETURNING` loops lose nothing, but are refused if a partial rollback follows: the order in which cursors close is not visible. The refusal after `BEGIN` does not depend on whether a statement failed.
+- The statement journal no longer spills to a file, and `journal_mode` is declined under any write lock.
+- Each journaled page walks the connection's statements. A one-row transaction in Python, on a loaded machine, took 11 to 14 µs of its thread against 9 to 12 with 5 cached statements, and 18 to 22 against 12 to 16 with 120 (three alternating runs, dev profile).
+- `SQLITE_SERIALIZE_NOCOPY` returns null for an observed `memdb` database, which SQLite recognizes by its methods.
+
+**Tests.** `tests/test_suspended_writes.py`, `test_failed_statement_after_a_later_begin_hides_no_rollback` and `test_failed_statement_after_two_returning_cursors_hides_no_rollback`. The seeded load checks one transaction of cursors, busy writes, virtual tables and savepoints against a model. It found a false ticket in 341 of 5,350 seeds before this fix, and in none of about 6,000 on each of 3.40.1, 3.46.1 and 3.53.2 after it. The `extension5` report's fuzzer found none in over 2,500 seeds on each. The script of `clients4` did not expect a refused commit. A copy that accepts one still shows the bug on `f4ccd7a`, and passes. So do those of `clients6` (find 1), `storage6` (find 2) and `extension5` (finds 2 to 4).
+
+**Still open.** If the second cursor and the write that leaves the savepoint both change no page of `main`, neither makes a call. The leftover savepoint then causes the same calls as a `SAVEPOINT` statement, which makes none either, so no rule in a VFS can refuse this program and accept every correct `ROLLBACK TO`. The expected failure is the last case of the test with two cursors.
 
 **Rejected**, from SQLite's source.
 
@@ -33,8 +44,9 @@ The model tester of the `extension5` report (finds 2 and 3) showed three more mi
 |---|---|
 | Return another code than `SQLITE_BUSY`, which ends the statement | It breaks every retry loop, also one that rolls back. |
 | `sqlite3_interrupt` at the suspension | It fails the `ROLLBACK` of a driver that does not reset, and every open cursor. |
-| Observe the statement journal | It stays in memory up to 64 KiB, and only a process-wide setting before the initialization changes that. |
-| Open the statement journal early, as the rollback journal is | Its address is private, it could no longer spill to a file, and a record does not tell whose write it is. Refusing any two open cursors would refuse nested loops, which lose nothing. |
-| A virtual table with `xRollbackTo` | It joins a transaction only through a statement of its own, which the application's authorizer, trace and `changes()` would see. It cannot tell which writes were undone either. |
+| Observe the statement journal through `xOpen` | It stays in memory up to 64 KiB, and only a process-wide setting before the initialization changes that. |
+| Refuse every `ATTACH` with `vfs=` | The extension gets no call for it, and a `DETACH` hides it from the commit. |
+| `sqlite3_trace_v2`, which reports each statement's start | The application's own trace replaces it. Refusing such a connection would break ordinary debugging. |
+| A virtual table with `xRollbackTo` | It joins a transaction only through a statement of its own, which the application's authorizer, trace and `changes()` would see. That statement would run inside a call of the pager, where an interrupt rolls the transaction back. |
 
 **No bug of pagegate.** On a local file too, SQLite 3.53 crashes at the next step of a suspended statement whose file was detached. The fuzzer omits that. An `ATTACH` that gets `SQLITE_BUSY` beside an open FTS4 write leaves the same malformed index on both.

@@ -1,9 +1,9 @@
-//! Reports the locks of attached local files to the main database's file. The `suspension` module
+//! Reports the locks of attached local files to the main database's file. The `overlap` module
 //! needs them.
 //!
 //! Such a file belongs to another VFS, so it gets a copy of its methods in which a few are replaced.
 //! A file that is opened through the `pagegate` VFS gets that copy at once. One whose URI names
-//! another VFS gets it at the next lock of the main database.
+//! another VFS gets it at the next access of the main database at which no write can be suspended.
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_int, c_void};
@@ -15,11 +15,14 @@ use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_io_methods};
 
 use crate::api;
 use crate::file::ConnectionFile;
-use crate::suspension::can_suspend_statements;
+use crate::overlap::{can_suspend_statements, count_rowless_writes};
 use crate::transaction::{is_lockable, iter_attached_schemas};
 
 /// The address of a connection, or null once it has been closed.
 pub type ConnectionHandle = Arc<AtomicPtr<sqlite3>>;
+
+/// Identifies the methods of an observed file.
+static LOCK_FILE: unsafe extern "C" fn(*mut sqlite3_file, c_int) -> c_int = lock_file;
 
 #[repr(C)]
 struct ObservedMethods {
@@ -31,23 +34,15 @@ struct ObservedMethods {
     handle: Option<ConnectionHandle>,
 }
 
-/// Returns whether the methods of `file` were replaced now.
-///
 /// # Safety
-/// `file` is an open database file, and SQLite is in none of its methods.
-pub unsafe fn observe_file(file: *mut sqlite3_file, handle: Option<&ConnectionHandle>) -> bool {
+/// `file` is an open database file that is not observed, and SQLite is in none of its methods.
+pub unsafe fn observe_file(file: *mut sqlite3_file, handle: Option<&ConnectionHandle>) {
     // SAFETY: the caller's contract. `close_file` frees the copy.
     unsafe {
         let original = (*file).pMethods;
-        let Some(&methods) = original.as_ref().filter(|_| can_suspend_statements()) else {
-            return false;
-        };
-        let lock = lock_file as unsafe extern "C" fn(_, _) -> _;
-        if methods.xLock.is_some_and(|it| std::ptr::fn_addr_eq(it, lock)) {
-            return false;
-        }
+        let Some(&methods) = original.as_ref().filter(|_| can_suspend_statements()) else { return };
         let methods = sqlite3_io_methods {
-            xLock: Some(lock),
+            xLock: Some(LOCK_FILE),
             xShmLock: methods.xShmLock.map(|_| lock_wal as _),
             xFileControl: Some(control_file),
             xClose: Some(close_file),
@@ -57,31 +52,43 @@ pub unsafe fn observe_file(file: *mut sqlite3_file, handle: Option<&ConnectionHa
         let observed = ObservedMethods { methods, original, connection, handle };
         (*file).pMethods = Box::into_raw(Box::new(observed)).cast();
     }
-    true
 }
 
-/// Returns whether a file had not been observed before.
+/// Observes the attached files, and returns whether one of them remains unobserved. A file could
+/// already have suspended any write without a row but the `own_write_count` that make this call.
 ///
 /// # Safety
 /// `handle` has an open connection, and this thread holds it.
-pub unsafe fn observe_attached_files(handle: &ConnectionHandle) -> bool {
-    let (connection, mut has_new_file) = (handle.load(SeqCst), false);
+pub unsafe fn observe_attached_files(handle: &ConnectionHandle, own_write_count: usize) -> bool {
+    let (connection, mut has_unobserved_file) = (handle.load(SeqCst), false);
     // SAFETY: the caller's contract. The operation stores a file, and a parameter is a C string or
     // null.
     unsafe {
-        for schema in iter_attached_schemas(connection).filter(|it| is_lockable(connection, *it)) {
-            // Another connection's thread may take the locks of a shared cache.
+        // Another connection's thread may take the locks of a shared cache.
+        let is_shared = |schema| {
             let cache = api::uri_parameter(api::db_filename(connection, schema), c"cache".as_ptr());
-            if !cache.is_null() && CStr::from_ptr(cache) == c"shared" {
-                continue;
-            }
+            !cache.is_null() && CStr::from_ptr(cache) == c"shared"
+        };
+        let schemas = iter_attached_schemas(connection).take_while(|_| can_suspend_statements());
+        for schema in schemas.filter(|it| is_lockable(connection, *it)) {
             let (mut file, operation) =
                 (null_mut::<sqlite3_file>(), ffi::SQLITE_FCNTL_FILE_POINTER);
             api::file_control(connection, schema, operation, (&raw mut file).cast());
-            has_new_file |= !file.is_null() && observe_file(file, Some(handle));
+            let Some(methods) = file.as_ref().and_then(|it| it.pMethods.as_ref()) else { continue };
+            if methods.xLock.is_some_and(|it| std::ptr::fn_addr_eq(it, LOCK_FILE)) {
+                let observer = get_observed(file).handle.as_ref();
+                has_unobserved_file |= observer.is_some_and(|it| !Arc::ptr_eq(it, handle));
+            } else if is_shared(schema)
+                || is_shared(c"main".as_ptr())
+                || count_rowless_writes(connection) > own_write_count
+            {
+                has_unobserved_file = true;
+            } else {
+                observe_file(file, Some(handle));
+            }
         }
     }
-    has_new_file
+    has_unobserved_file
 }
 
 /// # Safety

@@ -18,9 +18,9 @@ use crate::attached_file::{ConnectionHandle, observe_attached_files};
 use crate::error::SqlError;
 use crate::functions::register_functions;
 use crate::generation::SharedGeneration;
+use crate::overlap::{Overlap, can_suspend_statements, find_statement_journal};
 use crate::process::run_blocking;
 use crate::registry::{self, ClusterId};
-use crate::suspension::Suspension;
 use crate::target::Target;
 use crate::ticket::{GenerationToken, Ticket};
 use crate::transaction::{
@@ -81,7 +81,9 @@ pub struct Binding {
     write_transaction: Option<WriteTransaction>,
     /// Whether the generation counts `write_transaction` as an open deferred commit.
     is_deferred_commit: bool,
-    suspension: Suspension,
+    overlap: Overlap,
+    /// Whether the transaction's journals report to the file. A change of the mode closes one.
+    has_observed_journals: bool,
     handle: ConnectionHandle,
     /// Set when a failure made SQLite roll back a transaction that the application may believe to
     /// be open, or when SQLite may ignore it. The connection then fails for good.
@@ -132,7 +134,8 @@ impl ConnectionFile {
             generation,
             write_transaction: None,
             is_deferred_commit: false,
-            suspension: Suspension::default(),
+            overlap: Overlap::default(),
+            has_observed_journals: false,
             // SAFETY: the pointer is set.
             handle: Arc::new(unsafe { *self.connection }.into()),
             failure: None,
@@ -158,7 +161,7 @@ impl ConnectionFile {
                 binding.generation.is_idle_begin.store(false, SeqCst);
             }
             // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
-            unsafe { binding.suspension.record_attached_lock(code, *self.connection) };
+            unsafe { binding.overlap.record_attached_lock(code, *self.connection) };
         }
     }
 
@@ -268,12 +271,27 @@ impl Binding {
         }
     }
 
-    /// A change of the mode closes the journal that a provisional transaction observes. A build with
+    fn must_observe_journal(&self) -> bool {
+        let transaction = self.write_transaction.as_ref();
+        transaction.is_some_and(|it| it.is_provisional() || can_suspend_statements())
+    }
+
+    /// Records a read or a pragma of the main database.
+    fn record_access(&mut self, connection: *mut sqlite3) {
+        if self.write_transaction.is_some() {
+            // SAFETY: SQLite calls the file on the thread that holds the connection.
+            unsafe {
+                self.overlap.record_access(observe_attached_files(&self.handle, 0), connection)
+            }
+        }
+    }
+
+    /// A change of the mode closes the journal that a transaction observes. A build with
     /// `SQLITE_DEBUG` asserts that the journal of the mode `MEMORY` is its own.
     fn must_keep_journal_mode(&self, mode: &[u8]) -> bool {
         // SAFETY: the name is a C string.
         let is_debug_build = unsafe { api::compileoption_used(c"DEBUG".as_ptr()) } != 0;
-        self.write_transaction.as_ref().is_some_and(WriteTransaction::is_provisional)
+        self.must_observe_journal()
             || is_debug_build && b"memory".starts_with(&mode.to_ascii_lowercase())
     }
 
@@ -297,13 +315,6 @@ impl Binding {
     ) -> Result<c_int, Error> {
         self.generation.database.check_running()?;
         self.serialized_bytes = None;
-        // SAFETY: SQLite calls the file on the thread that holds the connection.
-        unsafe {
-            if observe_attached_files(&self.handle) {
-                self.suspension.record_unobserved_file(connection);
-            }
-            self.suspension.record_main_access(connection);
-        }
         if !self.file.lock(level) {
             return Ok(ffi::SQLITE_BUSY);
         }
@@ -315,11 +326,16 @@ impl Binding {
             self.serialized_bytes = Some(bytes);
         }
         if level == ffi::SQLITE_LOCK_RESERVED && self.write_transaction.is_none() {
-            // SAFETY: as above.
-            let (transaction, is_exclusive) = unsafe {
-                self.suspension.begin_transaction(connection);
-                (WriteTransaction::begin(connection), needs_exclusive_lock(connection))
+            // SAFETY: SQLite calls the file on the thread that holds the connection.
+            let (has_unobserved_file, transaction, is_exclusive) = unsafe {
+                self.overlap.begin_transaction(connection);
+                (
+                    observe_attached_files(&self.handle, 1),
+                    WriteTransaction::begin(connection),
+                    needs_exclusive_lock(connection),
+                )
             };
+            self.has_observed_journals = false;
             // Both locks are taken or neither.
             while is_exclusive && !self.file.lock(ffi::SQLITE_LOCK_EXCLUSIVE) {
                 if !call_busy_handler(busy_handler) {
@@ -329,7 +345,8 @@ impl Binding {
             }
             if transaction.is_deferred_commit() {
                 self.generation.is_provisional.store(transaction.is_provisional(), SeqCst);
-                self.generation.is_idle_begin.store(transaction.is_provisional_begin(), SeqCst);
+                let is_idle_begin = transaction.is_provisional_begin() && !has_unobserved_file;
+                self.generation.is_idle_begin.store(is_idle_begin, SeqCst);
                 self.generation.begin_deferred_commit();
                 self.is_deferred_commit = true;
                 if let Err(error) = self.generation.database.check_running() {
@@ -350,6 +367,8 @@ impl Binding {
     }
 
     fn begin_journal(&mut self, connection: *mut sqlite3) -> Result<c_int, Error> {
+        // SAFETY: SQLite calls the journal on the thread that holds the connection.
+        self.has_observed_journals = unsafe { find_statement_journal(connection) }.is_some();
         let Some(transaction) = self.write_transaction.as_mut().filter(|it| it.is_provisional())
         else {
             return Ok(SQLITE_OK);
@@ -407,13 +426,14 @@ impl Binding {
     }
 
     /// Fails if SQLite may have undone a successful write of the transaction.
-    fn check_complete(&self, connection: *mut sqlite3) -> Result<(), Error> {
+    fn check_complete(&mut self, connection: *mut sqlite3) -> Result<(), Error> {
         // SAFETY: SQLite calls the file on the thread that holds the connection.
         let is_undone = |it: &WriteTransaction| unsafe { it.may_have_undone_result(connection) };
-        if !self.suspension.can_commit() {
+        // SAFETY: as above.
+        if !unsafe { self.overlap.can_commit(connection) } {
             Err(Error::Unsupported(
                 "before SQLite 3.55, a transaction that continued after a write got SQLITE_BUSY \
-                 from an attached file",
+                 from an attached file, or that was partly rolled back after overlapping writes",
             ))
         } else if self.write_transaction.as_ref().is_some_and(is_undone) {
             Err(Error::Unsupported(
@@ -432,7 +452,14 @@ impl Binding {
         connection: *mut sqlite3,
     ) -> Result<c_int, Error> {
         // A rollback syncs too. The file fails only a commit.
-        let completeness = self.check_complete(connection);
+        let completeness = if can_suspend_statements() && !self.has_observed_journals {
+            Err(Error::Unsupported(
+                "before SQLite 3.55, a transaction whose journals the extension cannot observe, as \
+                 after a change of journal_mode under its write lock",
+            ))
+        } else {
+            self.check_complete(connection)
+        };
         let is_refused = writes_other_database || completeness.is_err();
         let is_admitted =
             run_blocking(|| self.file.try_admit(is_refused)).map_err(|error| {
@@ -496,7 +523,10 @@ impl MainFile for ConnectionFile {
     /// An open cursor or transaction keeps its lock, so this is the only call of a statement whose
     /// pages are cached. A write transaction needs no check: its commit fails.
     fn check_page_access(&mut self) -> c_int {
-        if self.binding.as_ref().is_none_or(|it| it.generation.database.check_running().is_ok()) {
+        let Some(binding) = &mut self.binding else { return SQLITE_OK };
+        // SAFETY: the pointer of a bound file is valid until the file is closed.
+        binding.record_access(unsafe { *self.connection });
+        if binding.generation.database.check_running().is_ok() {
             return SQLITE_OK;
         }
         self.run_operation(ffi::SQLITE_IOERR_READ, |binding, connection| {
@@ -583,8 +613,8 @@ impl MainFile for ConnectionFile {
     fn check_pragma(&mut self, name: &[u8], value: Option<&mut [u8]>) -> c_int {
         let connection = self.connection;
         let Ok(binding) = self.get_usable_binding() else { return SQLITE_OK };
-        // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
-        unsafe { binding.suspension.record_main_access(*connection) };
+        // SAFETY: the pointer of a bound file is valid until the file is closed.
+        binding.record_access(unsafe { *connection });
         match (name, value) {
             // Under a lock, this is the last call that can fail `sqlite3_serialize`.
             (b"page_count", _) => {
@@ -614,10 +644,33 @@ impl MainFile for ConnectionFile {
             .then(|| Box::new(replace_functions) as _)
     }
 
-    fn find_observed_journal(&self) -> Option<NonNull<sqlite3_file>> {
-        self.binding.as_ref()?.write_transaction.as_ref().filter(|it| it.is_provisional())?;
+    fn find_observed_journals(&self) -> [Option<NonNull<sqlite3_file>>; 2] {
+        if !self.binding.as_ref().is_some_and(Binding::must_observe_journal) {
+            return [None; 2];
+        }
         // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
-        unsafe { find_journal(*self.connection) }
+        unsafe {
+            let connection = *self.connection;
+            let find_second = || find_statement_journal(connection);
+            [find_journal(connection), can_suspend_statements().then(find_second).flatten()]
+        }
+    }
+
+    fn record_page_change(&mut self) {
+        if let Some(binding) = self.binding.as_mut().filter(|_| can_suspend_statements()) {
+            // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
+            unsafe {
+                let has_unobserved_file = observe_attached_files(&binding.handle, 1);
+                binding.overlap.record_page_change(has_unobserved_file, *self.connection);
+            }
+        }
+    }
+
+    fn record_page_rollback(&mut self) {
+        if let Some(binding) = &mut self.binding {
+            // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
+            unsafe { binding.overlap.record_page_rollback(*self.connection) };
+        }
     }
 
     fn begin_journal(&mut self) -> c_int {

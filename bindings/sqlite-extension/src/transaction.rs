@@ -23,7 +23,7 @@ use pagegate::binding::find_first_keyword;
 use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_stmt};
 
 use crate::api;
-use crate::suspension::can_suspend_statements;
+use crate::overlap::can_suspend_statements;
 
 /// The index of the first attached schema, after `main` and `temp`.
 const FIRST_ATTACHED_INDEX: c_int = 2;
@@ -92,6 +92,18 @@ pub unsafe fn iter_running_writes(
     // SAFETY: the module's contract.
     unsafe {
         iter_running_statements(connection).filter(|statement| api::stmt_readonly(*statement) == 0)
+    }
+}
+
+/// Iterates over the running writes that have a `RETURNING` clause.
+pub unsafe fn iter_returning_writes(
+    connection: *mut sqlite3,
+) -> impl Iterator<Item = *mut sqlite3_stmt> {
+    // SAFETY: the module's contract.
+    unsafe {
+        iter_running_writes(connection).filter(|it| {
+            api::column_count(*it) > 0 && !starts_with_keyword(get_text(*it), "PRAGMA")
+        })
     }
 }
 
@@ -202,7 +214,7 @@ pub unsafe fn needs_exclusive_lock(connection: *mut sqlite3) -> bool {
 
 /// Iterates over the texts of the pragmas that write, are compiled and have not run. Each later run
 /// compiles such a pragma again.
-pub unsafe fn iter_pending_pragmas<'a>(connection: *mut sqlite3) -> impl Iterator<Item = &'a [u8]> {
+unsafe fn iter_pending_pragmas<'a>(connection: *mut sqlite3) -> impl Iterator<Item = &'a [u8]> {
     // SAFETY: the module's contract.
     unsafe {
         iter_statements(connection)
@@ -243,8 +255,7 @@ unsafe fn has_statement_journal_with_rows(connection: *mut sqlite3) -> bool {
     unsafe {
         can_suspend_statements()
             && api::get_autocommit(connection) != 0
-            && iter_running_writes(connection)
-                .any(|it| api::column_count(it) > 0 && !starts_with_keyword(get_text(it), "PRAGMA"))
+            && iter_returning_writes(connection).next().is_some()
             && has_several_running_statements(connection)
     }
 }

@@ -482,25 +482,103 @@ def test_failed_statement_after_a_later_begin_hides_no_rollback(
     assert outcome == ((STOPPED, ["2"]) if is_undone else (None, ["4"]))
 
 
-@pytest.mark.xfail(
-    sqlite3.sqlite_version_info < (3, 55),
-    reason="SQLite rolls back to an earlier statement's journal, without a call of the VFS",
-    raises=AssertionError,
-    strict=True,
+def roll_back_partly(db: sqlite3.Connection, rollback: str) -> None:
+    if rollback == "statement":
+        assert get_error_name(db, "INSERT INTO t (id) VALUES (9), (1)") is not None
+    else:
+        for sql in ["SAVEPOINT s", "INSERT INTO t (id) VALUES (9)", "ROLLBACK TO s"]:
+            db.execute(sql)
+
+
+INSERT_MORE_ROWS = "INSERT INTO t (id) VALUES (5), (6) RETURNING id"
+INSERT_TEMPORARY_ROWS = "INSERT INTO scratch VALUES (1), (2) RETURNING v"
+UPDATE_NO_ROW = "UPDATE t SET id = id + 1 WHERE id > 99"
+
+
+@pytest.mark.parametrize("journal_mode", ["DELETE", "MEMORY"])
+@pytest.mark.parametrize("rollback", ["statement", "savepoint"])
+@pytest.mark.parametrize(
+    ("second_sql", "third_sql"),
+    [
+        (INSERT_MORE_ROWS, "INSERT INTO t (id) VALUES (7), (8)"),
+        (INSERT_MORE_ROWS, UPDATE_NO_ROW),
+        (INSERT_TEMPORARY_ROWS, "INSERT INTO t (id) VALUES (7), (8)"),
+        pytest.param(
+            INSERT_TEMPORARY_ROWS,
+            UPDATE_NO_ROW,
+            marks=pytest.mark.xfail(
+                sqlite3.sqlite_version_info < (3, 55),
+                reason="writes that change no page make no call of the VFS",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
 )
 def test_failed_statement_after_two_returning_cursors_hides_no_rollback(
-    cluster: Cluster, name: str
+    cluster: Cluster, name: str, second_sql: str, third_sql: str, rollback: str, journal_mode: str
+) -> None:
+    db = open_database(cluster, name)
+    db.execute("CREATE TEMP TABLE scratch (v UNIQUE)")
+    db.executescript(f"PRAGMA journal_mode = {journal_mode}; BEGIN")
+    first, second = start_insert(db), db.execute(second_sql)
+    first.close()
+    db.execute(third_sql)
+    second.close()
+    db.execute("UPDATE t SET v = 'new' WHERE id = 1")
+    roll_back_partly(db, rollback)
+    is_committed = get_error_name(db, "COMMIT") is None
+    wait_for_durability(db)
+    rows = cluster.recover_rows(name, "SELECT count(*) FROM t WHERE v = 'new'")
+    assert rows == [str(int(is_committed))]
+
+
+@pytest.mark.parametrize("rollback", ["statement", "savepoint"])
+def test_write_in_a_loop_over_a_returning_cursor_commits(
+    cluster: Cluster, name: str, rollback: str
 ) -> None:
     db = open_database(cluster, name)
     db.execute("BEGIN")
-    first = start_insert(db)
-    second = db.execute("INSERT INTO t (id) VALUES (5), (6) RETURNING id")
-    first.close()
-    db.execute("INSERT INTO t (id) VALUES (7), (8)")
-    second.close()
-    assert get_error_name(db, "INSERT INTO t (id) VALUES (9), (1)") is not None
-    is_committed = get_error_name(db, "COMMIT") is None
-    assert cluster.recover_rows(name, "SELECT count(*) FROM t") == ["8" if is_committed else "2"]
+    for (row_id,) in db.execute(INSERT_ROWS, [1]):
+        assert get_error_name(db, "INSERT INTO t (id) VALUES (9), (1)") is not None
+        db.execute("INSERT INTO t (id) VALUES (? + 10)", [row_id])
+    roll_back_partly(db, rollback)
+    db.execute("COMMIT")
+    wait_for_durability(db)
+    assert cluster.recover_rows(name, "SELECT id FROM t WHERE id > 2") == ["3", "4", "13", "14"]
+
+
+def test_nested_returning_cursors_commit_without_a_rollback(cluster: Cluster, name: str) -> None:
+    db = open_database(cluster, name)
+    db.execute("BEGIN")
+    for (row_id,) in db.execute(INSERT_ROWS, [1]):
+        query_value(db, "INSERT INTO t (id) VALUES (? + 10) RETURNING id", row_id)
+    db.execute("COMMIT")
+    # The next transaction is not affected.
+    db.execute("BEGIN")
+    roll_back_partly(db, "savepoint")
+    db.execute("DELETE FROM t WHERE id = 2")
+    db.execute("COMMIT")
+    wait_for_durability(db)
+    assert cluster.recover_rows(name, "SELECT id FROM t") == ["1", "3", "4", "13", "14"]
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_transaction_with_a_closed_journal_does_not_commit(
+    cluster: Cluster, name: str, is_prepared: bool
+) -> None:
+    other, db = open_database(cluster, name), RawConnection(cluster.build_uri(name))
+    assert db.execute("PRAGMA journal_mode = TRUNCATE") == 0
+    pragma = db.prepare_statement("PRAGMA journal_mode = MEMORY") if is_prepared else None
+    assert db.execute("BEGIN IMMEDIATE") == 0
+    pragma = pragma or db.prepare_statement("PRAGMA journal_mode = MEMORY")
+    assert db.api.sqlite3_step(pragma) == sqlite3.SQLITE_ROW
+    db.api.sqlite3_finalize(pragma)
+    code = db.execute("INSERT INTO t (id) VALUES (3); COMMIT")
+    is_refused = is_prepared and sqlite3.sqlite_version_info < (3, 55)
+    assert code == (sqlite3.SQLITE_PERM if is_refused else 0)
+    assert db.execute("INSERT INTO t (id) VALUES (4)") == 0
+    wait_for_durability(other)
 
 
 @pytest.mark.parametrize("sql", ["SELECT * FROM t", "ATTACH 'catalog.db' AS catalog"])

@@ -18,12 +18,6 @@ COPY_ITEMS = "INSERT INTO t SELECT v FROM item"
 INSERT_ROW = "INSERT INTO t VALUES (5)"
 COUNT_ROWS = "SELECT count(*) FROM t WHERE id = 5"
 WAIT = "SELECT pagegate_wait(pagegate_ticket())"
-UNOBSERVED_FILE = pytest.mark.xfail(
-    CAN_SUSPEND,
-    reason="the extension does not observe the locks of that file",
-    raises=AssertionError,
-    strict=True,
-)
 
 
 def open_databases(
@@ -84,17 +78,21 @@ def test_reset_beside_a_returning_cursor_hides_no_rollback(cluster: Cluster, nam
 
 
 @pytest.mark.parametrize(
+    ("sql", "query"),
+    [
+        ("INSERT INTO main.t SELECT 5 UNION SELECT 6", COUNT_ROWS),
+        ("INSERT INTO words (rowid, v) VALUES (1, 'a')", "SELECT count(*) FROM words('a')"),
+        ("INSERT INTO old_words VALUES ('a')", "SELECT count(*) FROM old_words WHERE v MATCH 'a'"),
+    ],
+    ids=["table", "FTS5", "FTS3"],
+)
+@pytest.mark.parametrize(
     "script",
     [
         f"{ATTACH}; CREATE TEMP TABLE t (id UNIQUE); BEGIN",
         f"CREATE TEMP TABLE t (id UNIQUE); {ATTACH_WITH_VFS}; BEGIN",
-        pytest.param(
-            f"BEGIN; INSERT INTO t VALUES (1); {ATTACH_WITH_VFS.split(';')[0]}",
-            marks=UNOBSERVED_FILE,
-        ),
-        pytest.param(
-            ATTACH_WITH_VFS.replace("vfs=", "cache=shared&vfs=") + "; BEGIN", marks=UNOBSERVED_FILE
-        ),
+        f"BEGIN; INSERT INTO t VALUES (1); {ATTACH_WITH_VFS.split(';')[0]}",
+        ATTACH_WITH_VFS.replace("vfs=", "cache=shared&vfs=") + "; BEGIN",
     ],
     ids=[
         "temporary table",
@@ -104,15 +102,68 @@ def test_reset_beside_a_returning_cursor_hides_no_rollback(cluster: Cluster, nam
     ],
 )
 def test_reset_without_a_lock_of_main_hides_no_rollback(
-    cluster: Cluster, name: str, script: str
+    cluster: Cluster, name: str, script: str, sql: str, query: str
 ) -> None:
+    script = f"CREATE VIRTUAL TABLE old_words USING fts3 (v); {script}"
     db, other, _catalog = open_databases(cluster, name, script)
     statement = db.start_statement(COPY_ITEMS, sqlite3.SQLITE_BUSY)
-    assert db.execute("INSERT INTO main.t SELECT 5 UNION SELECT 6") == 0
+    assert db.execute(sql) == 0
+    db.api.sqlite3_reset(statement)
+    # A file that is no longer attached at the commit counts too.
+    assert db.execute("DETACH catalog") == 0
+    is_committed = db.execute("COMMIT") == 0
+    wait_for_durability(other)
+    assert cluster.recover_rows(name, query) == [str(int(is_committed))]
+
+
+@pytest.mark.parametrize(
+    "event", ["failed compilation", "second busy write", "rollback to a savepoint"]
+)
+def test_lock_beside_a_suspended_write_hides_no_rollback(
+    cluster: Cluster, name: str, event: str
+) -> None:
+    script = f"{ATTACH}; BEGIN; SAVEPOINT s; CREATE TABLE u (v)"
+    db, other, catalog = open_databases(cluster, name, script)
+    statement = db.start_statement(COPY_ITEMS, sqlite3.SQLITE_BUSY)
+    if event == "second busy write":
+        assert db.execute(COPY_ITEMS) == sqlite3.SQLITE_BUSY
+    catalog.execute("COMMIT")
+    if event == "failed compilation":
+        assert db.execute("SELECT * FROM missing") == sqlite3.SQLITE_ERROR
+    elif event == "rollback to a savepoint":
+        assert db.execute("ROLLBACK TO s") == 0
+    assert db.execute("INSERT INTO t SELECT 5 FROM item") == 0
     db.api.sqlite3_reset(statement)
     is_committed = db.execute("COMMIT") == 0
     wait_for_durability(other)
     assert cluster.recover_rows(name, COUNT_ROWS) == [str(int(is_committed))]
+
+
+def test_begin_beside_a_suspended_write_hides_no_rollback(cluster: Cluster, name: str) -> None:
+    db, other, catalog = open_databases(cluster, name, ATTACH)
+    cursor = db.start_statement("SELECT * FROM sqlite_schema", sqlite3.SQLITE_ROW)
+    statement = db.start_statement(COPY_ITEMS, sqlite3.SQLITE_BUSY)
+    catalog.execute("COMMIT")
+    assert db.execute("BEGIN") == 0
+    assert db.api.sqlite3_step(statement) == sqlite3.SQLITE_DONE
+    db.api.sqlite3_reset(cursor)
+    assert db.execute("INSERT INTO t VALUES (8), (9)") == sqlite3.SQLITE_CONSTRAINT
+    is_confirmed = db.execute("COMMIT") == 0 and get_error_name(other, WAIT) is None
+    assert cluster.recover_rows(name, "SELECT id FROM t") == ["9"] * is_confirmed
+
+
+@pytest.mark.parametrize("attach", [ATTACH, ATTACH_WITH_VFS], ids=["default", "another VFS"])
+def test_partial_rollbacks_after_a_retry_commit(cluster: Cluster, name: str, attach: str) -> None:
+    script = f"CREATE VIRTUAL TABLE documents USING fts5 (v); {attach}; BEGIN; {INSERT_ROW}"
+    db, other, catalog = open_databases(cluster, name, script)
+    statement = db.start_statement("INSERT INTO documents SELECT v FROM item", sqlite3.SQLITE_BUSY)
+    catalog.execute("COMMIT")
+    db.api.sqlite3_reset(statement)
+    assert db.api.sqlite3_step(statement) == sqlite3.SQLITE_DONE
+    assert db.execute("INSERT INTO t VALUES (6), (5)") == sqlite3.SQLITE_CONSTRAINT
+    assert db.execute("SAVEPOINT s; DELETE FROM documents; ROLLBACK TO s; COMMIT") == 0
+    wait_for_durability(other)
+    assert cluster.recover_rows(name, "SELECT * FROM t, documents('9')") == ["5|9"]
 
 
 @pytest.mark.parametrize("attach", [ATTACH, ATTACH_WITH_VFS], ids=["default", "another VFS"])
@@ -212,12 +263,29 @@ def test_reset_hides_no_rollback_of_a_prepared_pragma(cluster: Cluster, name: st
     assert cluster.recover_rows(name, "PRAGMA user_version") == [str(int(is_committed))]
 
 
-@pytest.mark.xfail(
-    CAN_SUSPEND,
-    reason="the flush of FTS5 looks like another write",
-    raises=AssertionError,
-    strict=True,
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT * FROM t",
+        INSERT_ROW,
+        pytest.param(
+            "INSERT INTO t VALUES (2); DELETE FROM t",
+            marks=pytest.mark.xfail(
+                CAN_SUSPEND,
+                reason="a write to a journaled page looks like one that the reset has undone",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
 )
+def test_transaction_continues_after_a_reset(cluster: Cluster, name: str, sql: str) -> None:
+    first_sql, _, last_sql = sql.rpartition(";")
+    db, _other, _catalog = open_databases(cluster, name, f"{ATTACH}; BEGIN; {first_sql}")
+    assert db.execute(COPY_ITEMS) == sqlite3.SQLITE_BUSY
+    assert db.execute(f"{last_sql}; COMMIT") == 0
+
+
 def test_transaction_with_unflushed_words_commits_after_a_reset(
     cluster: Cluster, name: str
 ) -> None:
@@ -252,12 +320,6 @@ def test_retry_beside_the_blob_handle_of_an_rtree_commits(cluster: Cluster, name
     assert db.execute(f"{sql}; COMMIT") == 0
 
 
-@pytest.mark.xfail(
-    CAN_SUSPEND,
-    reason="the nested write looks like one behind a suspended write",
-    raises=AssertionError,
-    strict=True,
-)
 def test_nested_write_that_spills_after_an_attach_commits(cluster: Cluster, name: str) -> None:
     db = connect(cluster.build_uri(name))
     db.executescript(
@@ -265,6 +327,22 @@ def test_nested_write_that_spills_after_an_attach_commits(cluster: Cluster, name
         "CREATE TABLE t (v); ATTACH 'file:catalog.db?vfs=unix' AS catalog"
     )
     db.execute("INSERT INTO documents VALUES (?)", ["word " * 100_000])
+    assert get_error_name(db, "COMMIT") is None
+
+
+def test_nested_writes_that_merge_after_an_attach_commit(cluster: Cluster, name: str) -> None:
+    connect("catalog.db").execute(
+        "CREATE TABLE item AS WITH RECURSIVE series (v) AS "
+        "(VALUES (1) UNION ALL SELECT v + 1 FROM series WHERE v < 5000) "
+        "SELECT printf('%01000d', v) AS v FROM series"
+    )
+    db = connect(cluster.build_uri(name))
+    db.executescript(
+        "CREATE VIRTUAL TABLE documents USING fts5 (v); BEGIN;"
+        "CREATE TABLE t (v);"
+        "ATTACH 'file:catalog.db?mode=ro&vfs=unix' AS catalog;"
+        "INSERT INTO documents SELECT v FROM item"
+    )
     assert get_error_name(db, "COMMIT") is None
 
 

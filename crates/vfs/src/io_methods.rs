@@ -15,6 +15,9 @@ use crate::staging::SECTOR_SIZE;
 /// A thread keeps the buffer of a journal of up to this size for its next one.
 const MAX_REUSED_JOURNAL_BYTES: usize = 1 << 20;
 
+/// A journal's header has this size, and a page at least this size. Every other access is smaller.
+const MIN_PAGE_BYTES: usize = 512;
+
 thread_local! {
     static SPARE_JOURNAL: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
@@ -52,11 +55,15 @@ pub trait MainFile: Send {
     fn get_pragma_hook(&self, _name: &[u8]) -> Option<Box<dyn FnOnce()>> {
         None
     }
-    /// Follows a RESERVED lock. To have [`Self::begin_journal`] called, returns the result of
-    /// `SQLITE_FCNTL_JOURNAL_POINTER` for this file.
-    fn find_observed_journal(&self) -> Option<NonNull<sqlite3_file>> {
-        None
+    /// Follows a RESERVED lock. Returns this file's rollback journal and its statement journal, if
+    /// they are to call the next three methods.
+    fn find_observed_journals(&self) -> [Option<NonNull<sqlite3_file>>; 2] {
+        [None; 2]
     }
+    /// Runs before SQLite writes a page to a journal, in order to change it.
+    fn record_page_change(&mut self) {}
+    /// Runs before SQLite reads a page from a journal, in order to restore it.
+    fn record_page_rollback(&mut self) {}
     /// Runs before SQLite changes the first page of the transaction, in every journal mode. An error
     /// fails that change.
     fn begin_journal(&mut self) -> c_int {
@@ -77,12 +84,12 @@ pub fn finish_read(buffer: &mut [u8], length: usize) -> c_int {
     if length == buffer.len() { SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ }
 }
 
-/// A rollback journal, or a temporary file for which no directory is writable.
+/// A journal, or a temporary file for which no directory is writable.
 ///
 /// A journal is private to its connection and never hot: the writes that it would undo
 /// are only staged, and are dropped with the lock.
 ///
-/// The second field is the database file that observes the next write.
+/// The second field is the database file that observes it.
 pub(super) struct MemoryFile(Vec<u8>, Option<NonNull<sqlite3_file>>);
 
 impl MemoryFile {
@@ -95,6 +102,20 @@ impl MemoryFile {
         let (overwritten, appended) = bytes.split_at(bytes.len().min(self.0.len() - offset));
         self.0[offset..][..overwritten.len()].copy_from_slice(overwritten);
         self.0.extend_from_slice(appended);
+    }
+
+    /// Runs `operation` on the observer, if an access of `length` bytes is a page or the header.
+    fn notify_observer(
+        &self,
+        length: usize,
+        operation: impl FnOnce(&mut dyn MainFile) -> c_int,
+    ) -> c_int {
+        let observer = self.1.filter(|_| length >= MIN_PAGE_BYTES);
+        // SAFETY: SQLite closes a journal before its database, and is in no method of that.
+        match observer.map(|it| unsafe { get_contents(it.as_ptr()) }) {
+            Some(Contents::Database(file)) => run_operation(file, operation),
+            _ => SQLITE_OK,
+        }
     }
 }
 
@@ -153,8 +174,8 @@ pub(super) unsafe fn open_file(file: *mut sqlite3_file, contents: Contents) {
 /// every mode, and closes it as usual.
 ///
 /// # Safety
-/// `journal` is the result of `SQLITE_FCNTL_JOURNAL_POINTER` for a database of this VFS, whose pager
-/// is taking its RESERVED lock.
+/// `journal` is the rollback or statement journal of a database of this VFS, whose pager is taking
+/// its RESERVED lock.
 pub(super) unsafe fn open_journal(journal: *mut sqlite3_file) {
     // SAFETY: the caller's contract. A journal has the size of any file of the VFS.
     unsafe {
@@ -204,6 +225,10 @@ unsafe extern "C" fn read_bytes(
     match unsafe { get_contents(file) } {
         Contents::Database(file) => run_operation(file, |file| file.read(offset as u64, buffer)),
         Contents::Memory(memory) => {
+            memory.notify_observer(buffer.len(), |file| {
+                file.record_page_rollback();
+                SQLITE_OK
+            });
             let source = memory.0.get(offset as usize..).unwrap_or_default();
             let length = source.len().min(buffer.len());
             buffer[..length].copy_from_slice(&source[..length]);
@@ -242,11 +267,14 @@ unsafe extern "C" fn write_bytes(
     match unsafe { get_contents(file) } {
         Contents::Database(file) => run_operation(file, |file| file.write(offset as u64, bytes)),
         Contents::Memory(memory) => {
-            // SAFETY: SQLite closes a journal before its database, and is in no method of that.
-            let code = match memory.1.take().map(|it| unsafe { get_contents(it.as_ptr()) }) {
-                Some(Contents::Database(file)) => run_operation(file, |file| file.begin_journal()),
-                _ => SQLITE_OK,
-            };
+            let code = memory.notify_observer(bytes.len(), |file| {
+                // Only a rollback journal has a header. A page follows its number.
+                if offset == 0 {
+                    return file.begin_journal();
+                }
+                file.record_page_change();
+                SQLITE_OK
+            });
             if code == SQLITE_OK {
                 memory.write(offset as usize, bytes);
             }
@@ -290,16 +318,16 @@ unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c
 unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: see the module's comment.
     let Contents::Database(database) = (unsafe { get_contents(file) }) else { return SQLITE_OK };
-    let mut journal = None;
+    let mut journals = [None; 2];
     let code = run_operation(database, |database| {
         let code = database.lock(level);
         if (code, level) == (SQLITE_OK, ffi::SQLITE_LOCK_RESERVED) {
-            journal = database.find_observed_journal();
+            journals = database.find_observed_journals();
         }
         code
     });
-    if let Some(journal) = journal.map(NonNull::as_ptr) {
-        // SAFETY: this is the journal of `file`, whose pager is taking its RESERVED lock.
+    for journal in journals.into_iter().flatten().map(NonNull::as_ptr) {
+        // SAFETY: this is a journal of `file`, whose pager is taking its RESERVED lock.
         unsafe {
             open_journal(journal);
             if (*journal).pMethods == &raw const IO_METHODS
