@@ -37,3 +37,12 @@ try { await call; } finally { await db.ticket(); }
 
 Closing the gate in the second pair would also disconnect a client whose two requests are refused in one `Promise.all`, at every retry. A ticket that waited for the function of the third would deadlock.
 Two expected failures in `process.test.ts` show the first and the third. `{ required: true }` is sound in each, and so is the call's own `durable()`.
+
+### A second check
+
+Another model developer recorded the hook events of the first and third pair, and of a hand-written timeout, on Node.js 20, 22 and 24. They are equal from the rejection on, and a control with a `catch` that does something differs.
+The first pair does differ earlier, in the stack of the subscription. Seeing that would take a hook and a stack capture for the promises of the whole process, and would miss the hand-written timeout and `finally`.
+
+So a sound rule must refuse the correct program of each pair. One was built: an error counts as handled only if the call has a `catch` of its own, or its `code` is read. It ends both expected failures for tickets, and the manual's program passes.
+But an application's own error has no `code` to read. In a room whose four players catch every refusal with `try`, and a third of whose requests are refused, it failed 191 to 195 of the 200 tickets of successful
+requests, in three runs. It was not kept. The [manual](../docs/node.md#reply-only-for-an-applied-call) shows the safe form of each program.

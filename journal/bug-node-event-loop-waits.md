@@ -16,4 +16,8 @@ the idle trimmer evicted pages during a scan.
 ## Still open: a damaged local file
 
 Damage is found inside a statement, which cannot move to another thread. Failing that read would end the call, and on a private connection the generation, for a fault that otherwise costs one round trip.
-Verifying every local page first would read the whole database for each body. Neither was built. An expected failure in `event-loop.test.ts` shows it.
+Verifying every local page first would read the whole database for each body. An expected failure in `event-loop.test.ts` shows it.
+
+Failing the read was then built, with the miss policy of `repeatable_transaction`. With the cache file of a 6 MiB database truncated and a simulated latency of 25 ms, a scan held the event loop for 1 to 4 ms in place of 64 to 84 ms.
+But each of three bodies that commit today then stopped its generation. Even as an error of that call alone, it would stop the generation for a required call. A body runs at most once, so it cannot be repeated, and a replay of
+its statements could give other values than those that it has read, as with `random()`. It was not kept.

@@ -30,3 +30,6 @@ a.transaction(async (tx) => { await b.transaction(() => gateOfB.send("a has paid
 
 To send the first sooner would send the second although `rest` may fail, which is worse than a delay. To let the others pass would break the gate's order.
 An expected failure in `message-origins.test.ts` shows it.
+
+A later attempt exempted a call that the body makes before its first statement. That ends the expected failure, but it also sends the second message above, and failed
+`a message from a process or a call that a rolled-back body started closes the gate`. It was not kept.

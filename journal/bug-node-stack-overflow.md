@@ -15,3 +15,6 @@ Node.js 22 must be required, was wrong.
 
 This work found that Node.js 20, 22 and 24 abort with "async hook stack has become corrupted" if a timeout ends a microtask of an `afterEvaluate` context while any hook is enabled. A program without the package
 does the same. The terminated job never pops its context, and no public function can. Without the hook, a rolled-back body's timer would send its message. An expected failure in `process.test.ts` shows it.
+
+Six ways around it were run on those three versions, without the package. A hook with only `init`, a hook that disables itself before a job of another context, and `--no-force-async-hooks-checks` all abort.
+`AsyncLocalStorage`, and a hook with `trackPromises: false`, survive only on Node.js 24. `v8.promiseHooks` alone survives everywhere, but sees no timer or callback.
