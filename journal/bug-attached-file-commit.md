@@ -21,3 +21,12 @@ commit 0, which always survives, so `get_outcome` answers `PartlyApplied` in pla
 **Cost.** Such a script's own error arrives as text, in `FailedAfterFileCommit` and in the log. Unlike on stock SQLite, a `transaction` that is rolled back loses its `ATTACH`.
 
 **Tests.** In `host_api/failed_calls.rs`: `failed_script_changes_no_attached_file_or_reports_it`, `call_that_has_committed_to_an_attached_file_is_never_lost` and `failed_transaction_keeps_no_attachment`.
+
+## A regression: a write that changed nothing stopped the generation
+
+**Found by** the model tester of the `clients6` report, find 2. A change shows in a file's open journal, but a WAL is always open, so every write lock on such a file counted as a commit.
+
+A script's commit to a file now counts only if SQLite has written a page since the script began (`SQLITE_DBSTATUS_CACHE_WRITE`), which is checked before the next commit and at the end. That counter is the sum over the
+current schemas, so after an `ATTACH` or a `DETACH` every such commit counts as before. `SQLITE_FCNTL_DATA_VERSION` was no help, since it also advances at an empty commit, and a WAL hook would replace the automatic checkpoint.
+
+**Test.** `failed_script_stops_only_if_it_has_changed_a_wal_file` replaces the expected failure, and has its case.

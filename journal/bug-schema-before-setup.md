@@ -14,7 +14,8 @@ because an exact definition hid one for any number of arguments.
 
 If a parse fails after `case_sensitive_like` has been turned off, the library defines its deterministic `like` again. A first version did so only for calls without the raw connection, which the model tester
 of the `clients2` report found (find 3). While the pragma is on, such a schema stays refused, although a long-lived stock connection would accept it and corrupt the index.
-As on stock SQLite, a write that follows the pragma in the same call is not checked.
+A write that followed the pragma in the same call still corrupted the index (the model tester of the `clients9` report, find 2b). A call that has compiled a write while it had the pragma on now parses the schema again before its commit,
+and fails if that is malformed. Parsing at the pragma itself was rejected: it would refuse a call that only reads with it on. Test: `call_that_changes_case_sensitive_like_corrupts_no_index`.
 
 Such a `like` that a closure defines is [refused](bug-hidden-like-override.md).
 

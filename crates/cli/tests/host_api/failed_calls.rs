@@ -447,19 +447,35 @@ async fn failed_script_that_set_a_header_field_of_temp_stops_the_generation() {
     assert_state_lost(&db, "user_version").await;
 }
 
-/// A known issue: SQLite does not tell whether a transaction has changed a file in WAL mode.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a script that changed nothing has stopped the generation")]
-async fn failed_script_that_changes_no_row_of_a_wal_file_does_not_stop() {
+async fn failed_script_stops_only_if_it_has_changed_a_wal_file() {
+    const NO_CHANGE: &str = "DELETE FROM staged WHERE value = 0";
     let cluster = TestCluster::start().await;
-    let schema = format!(
-        "ATTACH '{}' AS local; PRAGMA local.journal_mode = WAL; CREATE TABLE local.staged (value)",
-        cluster.get_scratch_path("local.db").display()
-    );
-    let mut db = create_database(&cluster.connect_host().await, "room", &schema).await;
-    drop(try_sql(&mut db, "DELETE FROM staged WHERE value = 0; SELECT absent").await);
-    let reason = db.get_stop_reason();
-    assert_eq!(reason, None, "a script that changed nothing has stopped the generation");
+    let host = cluster.connect_host().await;
+    let cases = [
+        ("", false),
+        ("INSERT INTO item VALUES (1)", false),
+        ("BEGIN IMMEDIATE; COMMIT", false),
+        ("BEGIN; INSERT INTO staged VALUES (1)", false),
+        ("INSERT INTO staged VALUES (1)", true),
+        ("INSERT INTO staged VALUES (1); DELETE FROM staged WHERE value = 0", true),
+        ("INSERT INTO staged VALUES (1); DETACH local; ATTACH '' AS local", true),
+        ("CREATE TABLE local.other (value)", true),
+        ("PRAGMA local.user_version = 1", true),
+    ];
+    for (index, (sql, changes_file)) in cases.into_iter().enumerate() {
+        let schema = format!(
+            "ATTACH '{}' AS local; PRAGMA local.journal_mode = WAL; CREATE TABLE local.staged (value)",
+            cluster.get_scratch_path(format!("{index}.db")).display()
+        );
+        let mut db = host.open_or_create(&index.to_string()).await.unwrap();
+        run_durably(&mut db, &schema).await;
+        run_durably(&mut db, "CREATE TABLE item (value)").await;
+        let result = try_sql(&mut db, &format!("{NO_CHANGE}; {sql}; SELECT absent")).await;
+        let is_reported = matches!(result, Err(Error::FailedAfterFileCommit { .. }));
+        assert_eq!(is_reported, changes_file, "{sql}: {result:?}");
+        assert_eq!(db.get_stop_reason().is_some(), changes_file, "{sql}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -169,6 +169,40 @@ async fn index_with_like_is_maintained_only_with_the_default_like() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn call_that_changes_case_sensitive_like_corrupts_no_index() {
+    const INDEX: &str = "CREATE INDEX bot ON player (name) WHERE name LIKE 'bot%'";
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let cases = [
+        (INDEX, "ON; INSERT INTO player VALUES ('BOT')", false),
+        (INDEX, "ON; DELETE FROM player WHERE name > ''; OFF", false),
+        (INDEX, "ON; REINDEX; OFF", false),
+        (INDEX, "ON; SELECT * FROM player; OFF; INSERT INTO player VALUES ('BOT')", true),
+        (INDEX, "OFF; INSERT INTO player VALUES ('BOT')", true),
+        (INDEX, "ON; DROP INDEX bot; INSERT INTO player VALUES ('BOT')", true),
+        ("CREATE VIRTUAL TABLE note USING fts5(body)", "ON; INSERT INTO note VALUES ('a')", true),
+    ];
+    for (index, (schema, script, is_applied)) in cases.into_iter().enumerate() {
+        for is_transaction in [false, true] {
+            let name = format!("{index}/{is_transaction}");
+            let mut db = host.open_or_create(&name).await.unwrap();
+            let table = "CREATE TABLE player (name); INSERT INTO player VALUES ('BOT')";
+            run_durably(&mut db, &format!("{table}; {schema}")).await;
+            let pragma = |value| format!("PRAGMA case_sensitive_like = {value}");
+            let sql = script.replacen("ON", &pragma("ON"), 1).replace("OFF", &pragma("OFF"));
+            let result = match is_transaction {
+                true => db.transaction(move |tx| tx.execute_batch(&sql)).durable().await,
+                false => submit_sql(&db, &sql).durable().await,
+            };
+            assert_eq!(result.is_ok(), is_applied, "{script}: {result:?}");
+            assert!(result.err().is_none_or(|it| it.to_string().contains("non-deterministic")));
+            run_durably(&mut db, &pragma("OFF")).await;
+            assert_eq!(query_value::<String>(&mut db, "PRAGMA integrity_check").await, "ok");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn index_with_like_works_whenever_case_sensitive_like_is_off() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;

@@ -160,6 +160,33 @@ async fn like_of_a_closure_is_used_or_refused() {
     }
 }
 
+fn define_math_overrides(connection: &Connection) -> rusqlite::Result<()> {
+    let flags = FunctionFlags::SQLITE_DETERMINISTIC;
+    connection.create_scalar_function("LOG", -1, flags | FunctionFlags::SQLITE_UTF8, |_| Ok(1))?;
+    connection
+        .create_scalar_function("median", -1, flags | FunctionFlags::SQLITE_UTF8, |_| Ok(2))?;
+    connection.create_scalar_function("mod", 2, flags | FunctionFlags::SQLITE_UTF16, |_| Ok(3))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn math_function_of_the_application_is_used_or_refused() {
+    const QUERY: &str =
+        "SELECT format('%d %d %d %d %d', log(100), log(2, 8), median(5), mod(9, 5), sqrt(49))";
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let setup = ConnectionSetup::new(define_math_overrides);
+    let options = OpenOptions::new().create().connection_setup(&setup);
+    let mut db = host.open_with("setup", options).await.unwrap();
+    assert_eq!(query_value::<String>(&mut db, QUERY).await, "1 1 2 3 7");
+
+    let mut db = create_database(&host, "closure").await;
+    let flags = FunctionFlags::SQLITE_UTF8;
+    let result =
+        db.transaction(move |tx| tx.create_scalar_function("median", -1, flags, |_| Ok(2))).await;
+    assert!(matches!(result, Err(Error::Unsupported(_))), "{result:?}");
+    assert_eq!(query_value::<String>(&mut db, QUERY).await, "2 3 5 4 7");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn pragma_in_a_statement_applies_to_its_database_only() {
     let cluster = TestCluster::start().await;

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rusqlite::ffi;
 
 use super::flags::FLAGS;
+use super::hooks::verify_file_commit;
 use super::schema_key::STATISTICS_PREFIX;
 use super::state::{ConnectionState, Phase, SchemaState, SideEffect};
 
@@ -94,11 +95,13 @@ fn is_one_of(text: &[u8], names: &[&str]) -> bool {
     names.iter().any(|name| text.eq_ignore_ascii_case(name.as_bytes()))
 }
 
+/// The usual spellings of a pragma's false and true.
+const BOOLEAN_SPELLINGS: [[&str; 4]; 2] = [["0", "off", "no", "false"], ["1", "on", "yes", "true"]];
+
 /// Returns whether `value` is certain to leave `foreign_keys` as it is.
 fn keeps_foreign_keys(state: &ConnectionState, value: &[u8]) -> bool {
     let is_enabled = state.is_option_enabled(ffi::SQLITE_DBCONFIG_ENABLE_FKEY);
-    let spellings = [["0", "off", "no", "false"], ["1", "on", "yes", "true"]];
-    is_one_of(value, &spellings[usize::from(is_enabled)])
+    is_one_of(value, &BOOLEAN_SPELLINGS[usize::from(is_enabled)])
 }
 
 /// Returns whether the pragma leaves state in the connection, or why it is denied.
@@ -134,6 +137,7 @@ fn check_pragma(
                         change it at the start of a call, or in the connection's setup");
         }
         state.has_like_of_pragma.set(true);
+        state.has_changed_like.set(!is_setup && !is_one_of(value, &BOOLEAN_SPELLINGS[0]));
     }
     if is_one_of(name, &["hard_heap_limit", "soft_heap_limit"])
         && value != b"0"
@@ -171,6 +175,15 @@ fn check_action(
 ) -> Result<bool, &'static str> {
     if !SCHEMA_NEUTRAL_ACTIONS.contains(&action) {
         state.record_schema_change(SchemaState::Modified);
+    }
+    // The pragma expires the cached statements.
+    let writes = [ffi::SQLITE_INSERT, ffi::SQLITE_UPDATE, ffi::SQLITE_DELETE, ffi::SQLITE_REINDEX];
+    if state.has_changed_like.get() && writes.contains(&action) && schema != Some(b"temp") {
+        state.has_write_with_changed_like.set(true);
+    }
+    if [ffi::SQLITE_ATTACH, ffi::SQLITE_DETACH].contains(&action) {
+        verify_file_commit(state);
+        state.initial_write_count.take();
     }
     match action {
         ffi::SQLITE_TRANSACTION if state.phase.get() == Phase::Transaction => {

@@ -154,8 +154,8 @@ fn iter_attached_indexes(state: &ConnectionState) -> impl Iterator<Item = i32> {
     (FIRST_ATTACHED_INDEX..).take_while(|index| state.get_transaction_state(*index).is_some())
 }
 
-/// Returns what the transaction changes beside the main database.
-fn find_side_effect(state: &ConnectionState) -> SideEffect {
+/// Iterates over what the transaction may change beside the main database.
+fn iter_side_effects(state: &ConnectionState) -> impl Iterator<Item = SideEffect> {
     let classify_change =
         |index| if has_path(state, index) { SideEffect::File } else { SideEffect::Connection };
     // `BEGIN IMMEDIATE` writes the first page of an empty `temp`.
@@ -164,15 +164,23 @@ fn find_side_effect(state: &ConnectionState) -> SideEffect {
         .chain(temporary_index)
         .filter(|index| has_page_change(state, *index))
         .map(classify_change)
-        .max()
-        .unwrap_or_default()
+}
+
+/// Records a commit to an attached file that has ended, unless the call has written no page at all.
+pub(super) fn verify_file_commit(state: &ConnectionState) {
+    if state.has_unverified_file_commit.take()
+        && state.initial_write_count.get() != Some(state.count_written_pages())
+    {
+        state.record_side_effect(SideEffect::File);
+    }
 }
 
 fn permit_commit(state: &ConnectionState) -> bool {
     if state.phase.get() == Phase::Transaction || state.is_aborted.get() {
         return false;
     }
-    let side_effect = find_side_effect(state);
+    verify_file_commit(state);
+    let side_effect = iter_side_effects(state).max().unwrap_or_default();
     // The call's earlier commits can still be discarded, and a commit to a file cannot.
     if iter_attached_indexes(state).any(|index| is_writing(state, index)) && is_writing(state, 0)
         || side_effect == SideEffect::File && state.file.borrow().has_confirmed_writes()
@@ -182,7 +190,13 @@ fn permit_commit(state: &ConnectionState) -> bool {
     if state.failure.borrow().is_some() {
         return false;
     }
-    state.record_side_effect(side_effect);
+    for side_effect in iter_side_effects(state) {
+        if side_effect == SideEffect::File && state.initial_write_count.get().is_some() {
+            state.has_unverified_file_commit.set(true);
+        } else {
+            state.record_side_effect(side_effect);
+        }
+    }
     true
 }
 

@@ -1,15 +1,18 @@
 //! Refuses a closure's `like` function that SQLite would never call, because the library's
-//! definitions for two and three arguments in UTF-8 are a better match.
+//! definitions for two and three arguments in UTF-8 are a better match. It also refuses a math function
+//! for any number of arguments.
 //!
 //! A weaker definition would hide none, but SQLite would then keep using it in cached statements
 //! after the closure has defined the usual override for two arguments.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
 
 use pagegate_host::Error;
 use rusqlite::Connection;
 use rusqlite::ffi::{self, SQLITE_UTF8, SQLITE_UTF16BE, SQLITE_UTF16LE};
+
+use super::state::ConnectionState;
 
 /// An argument count and an encoding.
 type Signature = (c_int, c_int);
@@ -27,29 +30,40 @@ const HIDDEN_SIGNATURES: [Signature; 7] = [
 
 struct Search {
     handle: *mut ffi::sqlite3,
-    signatures: Vec<Signature>,
+    /// The candidates, and then those that are defined.
+    signatures: Vec<(&'static CStr, Signature)>,
 }
 
 /// Deletes the hidden definitions of `connection`, and fails if it had any. No statement is running.
-pub(super) fn remove_hidden_overrides(connection: &Connection) -> Result<(), Error> {
+pub(super) fn remove_hidden_overrides(
+    connection: &Connection,
+    state: &ConnectionState,
+) -> Result<(), Error> {
+    let likes = HIDDEN_SIGNATURES.into_iter().filter(|_| state.has_default_like.get());
+    let mut signatures: Vec<_> = likes.map(|signature| (c"like", signature)).collect();
+    signatures.extend(state.math_functions.borrow().iter().map(|it| (it.0, (-1, SQLITE_UTF8))));
     // SAFETY: the connection is open, and the callback gets the context that it expects.
     let Search { handle, mut signatures } = unsafe {
-        let mut search = Search { handle: connection.handle(), signatures: Vec::new() };
+        let mut search = Search { handle: connection.handle(), signatures };
         let (handle, context) = (search.handle, (&raw mut search).cast());
-        ffi::sqlite3_exec(handle, c"SELECT 1".as_ptr(), Some(find_overrides), context, null_mut());
+        let sql = c"SELECT 1".as_ptr();
+        if ffi::sqlite3_exec(handle, sql, Some(find_overrides), context, null_mut())
+            != ffi::SQLITE_OK
+        {
+            return Ok(());
+        }
         search
     };
     let is_utf16 = || {
         let encoding = connection.pragma_query_value(None, "encoding", |row| row.get(0));
         encoding.is_ok_and(|it: String| it != "UTF-8")
     };
-    signatures.retain(|&(argument_count, _)| argument_count < 0 || !is_utf16());
-    for &signature in &signatures {
+    signatures.retain(|&(_, (argument_count, _))| argument_count < 0 || !is_utf16());
+    for &(name, signature) in &signatures {
         // SAFETY: the connection is open.
-        unsafe { delete_like(handle, signature) };
+        unsafe { delete_function(handle, name, signature) };
     }
-    let feature =
-        "a like function for any number of arguments or for UTF-16, outside of the setup,";
+    let feature = "a like or math function for any number of arguments, or like for UTF-16, outside of the setup,";
     if signatures.is_empty() { Ok(()) } else { Err(Error::Unsupported(feature)) }
 }
 
@@ -63,16 +77,19 @@ unsafe extern "C" fn find_overrides(
     // SAFETY: `remove_hidden_overrides` passed a `Search` with an open connection.
     unsafe {
         let Search { handle, signatures } = &mut *context.cast();
-        let is_defined = |it: &Signature| delete_like(*handle, *it) == ffi::SQLITE_BUSY;
-        signatures.extend(HIDDEN_SIGNATURES.into_iter().filter(is_defined));
+        signatures.retain(|it| delete_function(*handle, it.0, it.1) == ffi::SQLITE_BUSY);
     }
     ffi::SQLITE_OK
 }
 
 /// # Safety
 /// `handle` is an open connection.
-unsafe fn delete_like(handle: *mut ffi::sqlite3, (argument_count, encoding): Signature) -> c_int {
-    let (create, name) = (ffi::sqlite3_create_function_v2, c"like".as_ptr());
+unsafe fn delete_function(
+    handle: *mut ffi::sqlite3,
+    name: &CStr,
+    (argument_count, encoding): Signature,
+) -> c_int {
+    let (create, name) = (ffi::sqlite3_create_function_v2, name.as_ptr());
     // SAFETY: the caller's contract.
     unsafe { create(handle, name, argument_count, encoding, null_mut(), None, None, None, None) }
 }

@@ -28,10 +28,12 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, DropBehavior, ErrorCode, OpenFlags, Statement, ffi};
 
 use super::flags::FlagValues;
-use super::hooks::{install_hooks, restore_hooks, run_with_hook_check};
+use super::hooks::{install_hooks, restore_hooks, run_with_hook_check, verify_file_commit};
 use super::like_overrides::remove_hidden_overrides;
 use super::linked_vfs::open_with;
-use super::math_functions::register_math_functions;
+use super::math_functions::{
+    MathSignature, list_missing_functions, register_math_functions, remove_overridden_functions,
+};
 use super::planner::{can_mark_all_tables, connect_rtrees};
 use super::row_counts::RowCounts;
 use super::schema_key::{SchemaKey, quote_name};
@@ -94,13 +96,30 @@ impl SqlConnection {
         miss_policy: MissPolicy,
         setup: Option<&ConnectionSetup>,
     ) -> Result<Box<Self>, Failure> {
+        Self::open_with_functions(generation, miss_policy, setup, list_missing_functions())
+    }
+
+    fn open_with_functions(
+        generation: &Arc<LocalGeneration>,
+        miss_policy: MissPolicy,
+        setup: Option<&ConnectionSetup>,
+        math_functions: Vec<MathSignature>,
+    ) -> Result<Box<Self>, Failure> {
         let state = Rc::new(ConnectionState::default());
+        state.math_functions.replace(math_functions);
         state.file.borrow_mut().bind(generation.clone(), miss_policy);
         let result = Self::open_file(state.clone(), generation.get_config().sqlite_cache_kib);
         let connection = state.failure.take().map_or_else(|| Ok(result?), Err)?;
         if let Some(setup) = setup {
             connection.run_setup(setup)?;
             connection.record_initial_attachments();
+            // Even a deleted function hides the setup's, so only a new connection can lack it.
+            let mut functions = state.math_functions.borrow().clone();
+            remove_overridden_functions(connection.get_connection(), &mut functions, true)?;
+            if functions.len() < state.math_functions.borrow().len() {
+                drop(connection);
+                return Self::open_with_functions(generation, miss_policy, Some(setup), functions);
+            }
         }
         let result = connection.define_default_like(setup.is_some());
         connection.check_failure()?;
@@ -129,7 +148,9 @@ impl SqlConnection {
             install_hooks(&state);
         }
         state.is_private.set(!RowCounts::can_restore());
-        register_math_functions(&connection)?;
+        // An automatic extension may have defined some.
+        remove_overridden_functions(&connection, &mut state.math_functions.borrow_mut(), false)?;
+        register_math_functions(&connection, &state.math_functions.borrow())?;
         connection.set_prepared_statement_cache_capacity(OWN_STATEMENT_CACHE_CAPACITY);
         let sql = format!(
             "PRAGMA main.journal_mode = MEMORY; PRAGMA main.synchronous = OFF;
@@ -228,6 +249,7 @@ impl SqlConnection {
 
     /// Returns whether this call has committed to an attached file.
     pub fn has_file_commit(&self) -> bool {
+        verify_file_commit(&self.state);
         self.state.side_effect.get() == SideEffect::File
     }
 
@@ -345,6 +367,8 @@ impl SqlConnection {
     ) -> Result<(), Failure> {
         let state = &*self.state;
         self.mode = mode;
+        let is_script_with_state = state.has_earlier_state.get() && mode == CallMode::Autocommit;
+        state.initial_write_count.set(is_script_with_state.then(|| state.count_written_pages()));
         counts.restore(&self.handles.transaction, state.keeps_change_count.get());
         if state.has_earlier_state.get() && (mode == CallMode::Autocommit || is_repeatable) {
             self.initial_flags = Some(FlagValues::read(&self.handles.transaction)?);
@@ -394,7 +418,9 @@ impl SqlConnection {
     /// The backlog is reserved unless it is full and `backlog_policy` waits.
     pub fn commit(&mut self) -> Result<rusqlite::Result<Option<PendingCommit>>, Failure> {
         self.end_statements();
-        if let Err(error) = self.finish_statements() {
+        if let Err(error) =
+            self.check_schema_after_like_change().and_then(|()| self.finish_statements())
+        {
             return self.roll_back().map(|()| Err(error));
         }
         if self.state.file.borrow().changes_schema() {
@@ -409,6 +435,20 @@ impl SqlConnection {
             self.is_discarded = true;
             self.restore_flags();
         })
+    }
+
+    /// SQLite refuses an index with `LIKE` under `case_sensitive_like` only when it parses the schema.
+    fn check_schema_after_like_change(&self) -> rusqlite::Result<()> {
+        if !self.state.has_write_with_changed_like.get() {
+            return Ok(());
+        }
+        let phase = self.state.phase.replace(Phase::Library);
+        let parse =
+            |()| self.get_connection().prepare("SELECT 1 FROM main.sqlite_schema").map(drop);
+        let result = self.reset_schema().and_then(parse);
+        self.state.record_schema_change(SchemaState::Modified);
+        self.state.phase.set(phase);
+        result
     }
 
     fn finish_statements(&mut self) -> rusqlite::Result<()> {
@@ -546,9 +586,8 @@ impl SqlConnection {
         if state.statement_count.take() > 0 || self.has_lock_in_autocommit() {
             self.reset_running_statements();
         }
-        if had_raw_access
-            && state.has_default_like.get()
-            && let Err(error) = remove_hidden_overrides(self.get_connection())
+        verify_file_commit(state);
+        if had_raw_access && let Err(error) = remove_hidden_overrides(self.get_connection(), state)
         {
             state.record_failure(error);
         }
@@ -586,6 +625,8 @@ impl SqlConnection {
         state.is_aborted.set(false);
         state.has_discarded_rows.set(false);
         state.has_dropped_view.set(false);
+        state.has_changed_like.set(false);
+        state.has_write_with_changed_like.set(false);
     }
 
     /// Records that the result of [`Self::commit`] will not be published, after [`Self::unbind`].

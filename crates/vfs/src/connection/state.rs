@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use rusqlite::ffi;
 
+use super::math_functions::MathSignature;
 use super::schema_key::SchemaKey;
 use crate::commit::PendingCommit;
 use crate::file::{DatabaseFile, Failure};
@@ -66,6 +67,10 @@ pub(super) struct ConnectionState {
     pub is_locked: Cell<bool>,
     /// The most lasting change of this call that discarding its staged pages does not undo.
     pub side_effect: Cell<SideEffect>,
+    /// [`Self::count_written_pages`] before this script, unless it has compiled `ATTACH` or `DETACH`.
+    pub initial_write_count: Cell<Option<(c_int, usize)>>,
+    /// A commit to an attached file has begun, which `side_effect` lacks because it may change nothing.
+    pub has_unverified_file_commit: Cell<bool>,
     /// A temporary object exists, or this call has compiled a statement that creates one or sets a
     /// header field of `temp`.
     pub has_temporary_object: Cell<bool>,
@@ -90,6 +95,12 @@ pub(super) struct ConnectionState {
     pub has_default_like: Cell<bool>,
     /// `case_sensitive_like` has defined `like`, with which a schema that uses it is malformed.
     pub has_like_of_pragma: Cell<bool>,
+    /// This call has turned `case_sensitive_like` on, and not off again.
+    pub has_changed_like: Cell<bool>,
+    /// This call has compiled a write meanwhile.
+    pub has_write_with_changed_like: Cell<bool>,
+    /// The math functions that the library has registered.
+    pub math_functions: RefCell<Vec<MathSignature>>,
     /// The application has had the raw connection, on which it may have replaced a hook.
     pub has_raw_access: Cell<bool>,
     /// SQLite has called the library's authorizer since this was last cleared.
@@ -138,6 +149,22 @@ impl ConnectionState {
 
     pub fn record_side_effect(&self, side_effect: SideEffect) {
         self.side_effect.set(self.side_effect.get().max(side_effect));
+    }
+
+    /// Returns how many pages SQLite has written to the current schemas, and how many of those are attached.
+    pub fn count_written_pages(&self) -> (c_int, usize) {
+        let (operation, mut count, mut maximum) = (ffi::SQLITE_DBSTATUS_CACHE_WRITE, 0, 0);
+        // SAFETY: the connection is open, and both pointers are valid.
+        unsafe {
+            ffi::sqlite3_db_status(
+                self.handle.get(),
+                operation,
+                &raw mut count,
+                &raw mut maximum,
+                0,
+            )
+        };
+        (count, self.iter_attachments().count())
     }
 
     /// Returns the value of a boolean `SQLITE_DBCONFIG` option.

@@ -17,17 +17,43 @@ use rusqlite::ffi::{self, sqlite3_value};
 /// The flags of SQLite's own versions, with which a schema may use them in an index or a constraint.
 const FUNCTION_FLAGS: c_int = ffi::SQLITE_UTF8 | ffi::SQLITE_DETERMINISTIC | ffi::SQLITE_INNOCUOUS;
 
-/// Registers the functions that the linked SQLite lacks.
-pub(crate) fn register_math_functions(connection: &Connection) -> rusqlite::Result<()> {
+/// A function's name and argument count.
+pub(super) type MathSignature = (&'static CStr, c_int);
+
+/// Lists the functions that the linked SQLite lacks.
+pub(super) fn list_missing_functions() -> Vec<MathSignature> {
     // SAFETY: the argument is a C string.
-    let has_option = |name: &CStr| unsafe { ffi::sqlite3_compileoption_used(name.as_ptr()) != 0 };
-    if !has_option(c"ENABLE_MATH_FUNCTIONS") {
-        scalar::register_functions(connection)?;
-    }
-    if !has_option(c"ENABLE_PERCENTILE") {
-        percentile::register_functions(connection)?;
-    }
-    Ok(())
+    let lacks_option = |name: &CStr| unsafe { ffi::sqlite3_compileoption_used(name.as_ptr()) == 0 };
+    let scalars = lacks_option(c"ENABLE_MATH_FUNCTIONS").then(scalar::iter_signatures);
+    let percentiles = lacks_option(c"ENABLE_PERCENTILE").then(percentile::iter_signatures);
+    scalars.into_iter().flatten().chain(percentiles.into_iter().flatten()).collect()
+}
+
+/// Removes the `signatures` for which `connection` has a definition that SQLite would prefer to a
+/// built-in function. With `is_registered`, one that has or replaced the library's does not count.
+pub(super) fn remove_overridden_functions(
+    connection: &Connection,
+    signatures: &mut Vec<MathSignature>,
+    is_registered: bool,
+) -> rusqlite::Result<()> {
+    connection.pragma_query(None, "function_list", |row| {
+        let (name, is_built_in) = (row.get_ref(0)?.as_bytes()?, row.get::<_, bool>(1)?);
+        let (encoding, argument_count) = (row.get_ref(3)?.as_bytes()?, row.get::<_, c_int>(4)?);
+        if !(is_built_in || is_registered && encoding == b"utf8" && argument_count >= 0) {
+            signatures.retain(|it| {
+                !name.eq_ignore_ascii_case(it.0.to_bytes()) || ![-1, it.1].contains(&argument_count)
+            });
+        }
+        Ok(())
+    })
+}
+
+pub(super) fn register_math_functions(
+    connection: &Connection,
+    signatures: &[MathSignature],
+) -> rusqlite::Result<()> {
+    scalar::register_functions(connection, signatures)?;
+    percentile::register_functions(connection, signatures)
 }
 
 fn check_code(code: c_int) -> rusqlite::Result<()> {

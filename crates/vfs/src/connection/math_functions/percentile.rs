@@ -5,7 +5,7 @@ use std::ffi::{CStr, c_int};
 use rusqlite::Connection;
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
-use super::{FUNCTION_FLAGS, check_code, get_number};
+use super::{FUNCTION_FLAGS, MathSignature, check_code, get_number};
 
 /// SQLite treats fractions that differ by at most this as equal.
 const FRACTION_TOLERANCE: f64 = 0.001;
@@ -57,14 +57,24 @@ impl Sample {
     }
 }
 
-pub(super) fn register_functions(connection: &Connection) -> rusqlite::Result<()> {
-    for function in &FUNCTIONS {
+pub(super) fn iter_signatures() -> impl Iterator<Item = MathSignature> {
+    FUNCTIONS
+        .iter()
+        .map(|function| (function.name, 1 + c_int::from(function.max_fraction.is_some())))
+}
+
+pub(super) fn register_functions(
+    connection: &Connection,
+    signatures: &[MathSignature],
+) -> rusqlite::Result<()> {
+    let functions = iter_signatures().zip(&FUNCTIONS).filter(|it| signatures.contains(&it.0));
+    for ((name, argument_count), function) in functions {
         // SAFETY: the connection is open, and the user data is static and never written.
         check_code(unsafe {
             ffi::sqlite3_create_window_function(
                 connection.handle(),
-                function.name.as_ptr(),
-                1 + c_int::from(function.max_fraction.is_some()),
+                name.as_ptr(),
+                argument_count,
                 FUNCTION_FLAGS,
                 std::ptr::from_ref(function).cast_mut().cast(),
                 Some(add_row),

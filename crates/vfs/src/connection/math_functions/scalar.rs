@@ -6,7 +6,7 @@ use std::ffi::{CStr, c_int};
 use rusqlite::Connection;
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
-use super::{FUNCTION_FLAGS, check_code, get_number};
+use super::{FUNCTION_FLAGS, MathSignature, check_code, get_number};
 
 // Rust's versions of these are approximations that differ from the C library's, which SQLite calls.
 unsafe extern "C" {
@@ -67,13 +67,20 @@ fn compute_logarithm(base: f64, x: f64) -> f64 {
     if base > 0.0 && base != 1.0 && x > 0.0 { x.ln() / base.ln() } else { f64::NAN }
 }
 
-pub(super) fn register_functions(connection: &Connection) -> rusqlite::Result<()> {
-    for (name, function) in &FUNCTIONS {
-        let argument_count = match function {
-            Function::Constant(_) => 0,
-            Function::Rounding(_) | Function::Logarithm(_) | Function::Unary(_) => 1,
-            Function::Binary(_) => 2,
-        };
+pub(super) fn iter_signatures() -> impl Iterator<Item = MathSignature> {
+    FUNCTIONS.iter().map(|(name, function)| match function {
+        Function::Constant(_) => (*name, 0),
+        Function::Rounding(_) | Function::Logarithm(_) | Function::Unary(_) => (*name, 1),
+        Function::Binary(_) => (*name, 2),
+    })
+}
+
+pub(super) fn register_functions(
+    connection: &Connection,
+    signatures: &[MathSignature],
+) -> rusqlite::Result<()> {
+    let functions = iter_signatures().zip(&FUNCTIONS).filter(|it| signatures.contains(&it.0));
+    for ((name, argument_count), (_, function)) in functions {
         // SAFETY: the connection is open, and the user data is static and never written.
         check_code(unsafe {
             ffi::sqlite3_create_function_v2(

@@ -1,13 +1,14 @@
 //! bindings/sqlite-extension/tests/test_shell_functions.py compares every function with SQLite's own.
 
 use rusqlite::Connection;
+use rusqlite::functions::FunctionFlags;
 
-use super::register_math_functions;
+use super::{list_missing_functions, register_math_functions, remove_overridden_functions};
 
 #[test]
 fn untrusted_schema_can_use_the_functions() {
     let connection = Connection::open_in_memory().unwrap();
-    register_math_functions(&connection).unwrap();
+    register_math_functions(&connection, &list_missing_functions()).unwrap();
     connection
         .execute_batch(
             "PRAGMA trusted_schema = OFF;
@@ -19,4 +20,15 @@ fn untrusted_schema_can_use_the_functions() {
         .unwrap();
     assert_eq!(connection.query_row("SELECT cell FROM center", [], |row| row.get(0)), Ok(23.5));
     assert!(connection.execute("INSERT INTO point VALUES (-1)", []).is_err());
+}
+
+/// An automatic extension runs before the library registers its functions.
+#[test]
+fn earlier_definition_is_kept() {
+    let (connection, mut functions) =
+        (Connection::open_in_memory().unwrap(), list_missing_functions());
+    connection.create_scalar_function("log", 1, FunctionFlags::SQLITE_UTF8, |_| Ok(7)).unwrap();
+    remove_overridden_functions(&connection, &mut functions, false).unwrap();
+    register_math_functions(&connection, &functions).unwrap();
+    assert_eq!(connection.query_row("SELECT log(10) + log(2, 8)", [], |row| row.get(0)), Ok(10.0));
 }
