@@ -25,8 +25,7 @@ Meanwhile merges are not paced, and checkpoints wait for them in proportion, whi
 
 The report suggested admitting a repair's copies by their later size. That would leave shards with two replicas on disks that can hold them.
 
-**Open.** With 1.6 times the reserve free, merges of small databases still take a node into its reserve. With another node down, shards were unavailable for 10 s on a disk of 20 MB/s, and over 15 s at 5 MB/s
-(the model tester of the `storage6` report, find 3). It came with this fix, whose bug was worse. `early_bases_of_small_databases_leave_the_reserve` is the expected failure.
+Attempts 4, 6 and 7 still let [merges make a node refuse commits](bug-merges-refuse-commits.md).
 
 **Cost.** Above about 80% a node writes up to 16 times as much for compaction, and more near the reserve. Speed was not measured. A database that is larger than the free space still cannot be compacted.
 

@@ -83,6 +83,8 @@ pub(crate) struct Outbox {
     pub needs_disk_space: bool,
     /// Whether that is so, and the peers can replace whatever the files `orphan-*` hold.
     pub may_remove_orphans: bool,
+    /// That of the `Node`, at the last tick.
+    pub has_refused_record: bool,
     /// The disk space that copies from peers and compactions may take.
     pub spare_disk_bytes: u64,
     /// The part of it that the copies of a voter may take.

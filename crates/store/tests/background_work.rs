@@ -232,18 +232,27 @@ fn checkpoints_free_the_open_wal_segment_of_a_nearly_full_disk() {
 #[test]
 fn merges_that_free_nothing_leave_the_space_for_a_delete() {
     let options = StorageOptions { reserved_disk_bytes: 1 << 20, ..Default::default() };
-    let mut cluster = start_cluster(Default::default(), 1, &options);
-    // All share one segment, of which more is live than the disk has space to move.
-    (0..200).for_each(|n| write_pages(&mut cluster, &format!("room/{n}"), 0..4, ALL_NODES));
-    cluster.advance_time(SECOND, 30);
-    (0..50).for_each(|n| write_pages(&mut cluster, &format!("room/{n}"), 0..4, ALL_NODES));
-    cluster.advance_time(SECOND, 30);
-    let segment_bytes = count_segment_bytes(&cluster, 0);
-    cluster.limit_free_bytes(0, options.reserved_disk_bytes);
-    cluster.advance_time(SECOND, 60);
-    assert!(count_segment_bytes(&cluster, 0) > segment_bytes, "no merge ran");
-    let free_bytes = cluster.get_status(0).free_disk_bytes;
-    assert!(free_bytes > options.get_held_disk_bytes() / 4, "{free_bytes} bytes are free");
+    // New bases are written, but no layer is moved out of a segment that cannot be emptied.
+    for (pages, is_merged) in [(0..4, false), (3..4, true)] {
+        let mut cluster = start_cluster(Default::default(), 1, &options);
+        // All share one segment, of which more is live than the disk has space to move.
+        (0..200).for_each(|n| write_pages(&mut cluster, &format!("room/{n}"), 0..4, ALL_NODES));
+        cluster.advance_time(SECOND, 30);
+        (0..50).for_each(|n| {
+            write_pages(&mut cluster, &format!("room/{n}"), pages.clone(), ALL_NODES)
+        });
+        cluster.advance_time(SECOND, 30);
+        let segment_bytes = count_segment_bytes(&cluster, 0);
+        cluster.limit_free_bytes(0, options.reserved_disk_bytes);
+        cluster.advance_time(SECOND, 60);
+        assert_eq!(
+            count_segment_bytes(&cluster, 0) > segment_bytes,
+            is_merged,
+            "whether a merge ran"
+        );
+        let free_bytes = cluster.get_status(0).free_disk_bytes;
+        assert!(free_bytes > options.get_held_disk_bytes() / 4, "{free_bytes} bytes are free");
+    }
 }
 
 /// A known bug: a copy is written to the WAL, and then to a segment.
@@ -388,10 +397,7 @@ fn a_node_that_refused_a_record_is_healthy_again_without_further_space() {
     assert_eq!(cluster.get_status(2).disk_error, None);
 }
 
-/// A known bug: early bases take the space down to where the node counts as full, and it then
-/// rewrites every changed database within its reserve.
 #[test]
-#[should_panic(expected = "the node's own merges make it refuse commits")]
 fn early_bases_of_small_databases_leave_the_reserve() {
     let (reserved_disk_bytes, checkpoint_wal_bytes) = (2 << 20, 64 << 10);
     let options =
@@ -417,6 +423,106 @@ fn early_bases_of_small_databases_leave_the_reserve() {
         );
         if !cluster.held_jobs.is_empty() {
             cluster.run_held_job();
+        }
+    }
+}
+
+/// Returns a cluster with the small disk's options, whose databases of `page_count` pages take 8 MiB,
+/// and have up to half as much of superseded pages.
+fn start_cluster_with_superseded_pages(page_count: u32, random: &mut StdRng) -> Cluster {
+    let options = StorageOptions {
+        checkpoint_wal_bytes: 128 << 10,
+        dedicated_file_bytes: 32 << 10,
+        layer_slack_bytes: 2 << 10,
+        ..build_small_disk_options()
+    };
+    let mut cluster = start_cluster(Default::default(), 1, &options);
+    for is_first_write in [true, false] {
+        for n in 0..2048 / page_count {
+            let start =
+                if is_first_write { 0 } else { random.random_range(page_count / 2..page_count) };
+            write_pages(&mut cluster, &format!("room/{n}"), start..page_count, ALL_NODES);
+        }
+        cluster.advance_time(SECOND, 30);
+    }
+    let mut cluster = start_cluster(cluster.copy_directories(), 2, &options);
+    cluster.advance_time(SECOND, 30);
+    cluster
+}
+
+#[test]
+fn merges_take_no_space_that_commits_or_chunks_need() {
+    let (reserved_bytes, mut merge_count) = (build_small_disk_options().reserved_disk_bytes, 0);
+    for seed in 0..16 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let page_count = [4, 7, 32, 256][seed as usize % 4];
+        let mut cluster = start_cluster_with_superseded_pages(page_count, &mut random);
+        cluster.is_held = Job::is_merge;
+        let free_bytes = reserved_bytes * random.random_range(102..180) / 100;
+        cluster.limit_free_bytes(0, free_bytes);
+        for _ in 0..200 {
+            cluster.advance_time(SECOND, 1);
+            let status = cluster.get_status(0);
+            assert!(
+                !status.is_refusing_writes,
+                "seed {seed}: a merge makes the node refuse commits"
+            );
+            assert!(
+                status.disk_error.is_none() || free_bytes < reserved_bytes / 4 * 5 + (64 << 10),
+                "seed {seed}: a merge makes the node refuse chunks"
+            );
+            if !cluster.held_jobs.is_empty() {
+                cluster.run_held_job();
+                merge_count += 1;
+            }
+        }
+    }
+    assert!(merge_count > 100, "{merge_count} merges");
+}
+
+#[test]
+fn a_large_database_that_has_shrunk_no_longer_makes_merges_early() {
+    let options = build_small_disk_options();
+    let mut cluster = start_cluster(Default::default(), 1, &options);
+    for (name, pages) in [("large", 0..1000), ("large", 0..1), ("room", 0..200)] {
+        write_pages(&mut cluster, name, pages, ALL_NODES);
+        cluster.advance_time(SECOND, 30);
+    }
+    cluster.limit_free_bytes(0, 2 * options.reserved_disk_bytes);
+    cluster.is_held = Job::is_merge;
+    write_pages(&mut cluster, "room", 180..200, ALL_NODES);
+    cluster.advance_time(SECOND, 30);
+    assert_eq!(cluster.held_jobs.len(), 0);
+}
+
+#[test]
+fn slow_merges_of_shared_segments_keep_up_without_the_reserve() {
+    /// 16 times what the commits write.
+    const MERGED_BYTES_PER_TICK: i64 = (192 << 10) / 5;
+    let reserved_bytes = build_small_disk_options().reserved_disk_bytes;
+    for seed in 0..6 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let page_count = [4, 7, 32][seed as usize % 3];
+        let mut cluster = start_cluster_with_superseded_pages(page_count, &mut random);
+        cluster.is_held = Job::is_merge;
+        cluster.limit_free_bytes(0, reserved_bytes * random.random_range(140..170) / 100);
+        let mut credit_bytes = 0;
+        for round in 0..600 {
+            for _ in 0..3 {
+                let name = format!("room/{}", random.random_range(0..2048 / page_count));
+                let page = random.random_range(0..page_count);
+                write_pages_within(&mut cluster, &name, page..page + 1, page_count, ALL_NODES);
+            }
+            for _ in 0..5 {
+                cluster.advance_time(SECOND / 5, 1);
+                credit_bytes = credit_bytes.min(0) + MERGED_BYTES_PER_TICK;
+                if credit_bytes > 0 && !cluster.held_jobs.is_empty() {
+                    let earlier_bytes = cluster.count_disk_bytes(0);
+                    cluster.run_held_job();
+                    credit_bytes -= (cluster.count_disk_bytes(0) - earlier_bytes) as i64;
+                }
+            }
+            assert_eq!(cluster.get_status(0).disk_error, None, "seed {seed}, round {round}");
         }
     }
 }

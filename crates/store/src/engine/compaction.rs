@@ -21,6 +21,7 @@ use pagegate_replication::replica::Replica;
 
 use super::debt::{Debt, is_outgrown};
 use super::inventory::Inventory;
+use super::space_limits::{Shortage, SpaceLimits};
 use crate::StorageOptions;
 use crate::disk::DiskPace;
 use crate::pages::{BASE_LEVEL, Entry, FileId, FileKind, Layer, Merge, MergeGroup};
@@ -57,44 +58,20 @@ struct Sweep {
     /// The most that the running job writes, and what it has written.
     output_bytes: u64,
     written_bytes: Arc<AtomicU64>,
-    sparse_files: BTreeMap<FileId, u64>,
-}
-
-/// The disk space that the output of one job may take.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct SpaceLimits {
-    pub spare_bytes: u64,
-    pub level_bytes: u64,
-    pub cleanup_bytes: u64,
-    pub is_scarce: bool,
-}
-
-impl SpaceLimits {
-    /// Returns whether the node refuses some records already.
-    fn is_full(self) -> bool {
-        self.level_bytes == 0
-    }
-
-    /// Returns the limit for a new base of `entry`.
-    fn get_base_limit(self, entry: &Entry, options: &StorageOptions) -> u64 {
-        let has_much_to_free = is_outgrown(entry, options, 1.0)
-            || entry.count_layer_bytes() >= entry.base.file_size / 4 * 5;
-        let base_bytes = entry.layers.first().map_or(0, |base| base.extent.length);
-        if !has_much_to_free && !self.is_full() {
-            self.level_bytes
-        } else if base_bytes < options.dedicated_file_bytes {
-            // It frees no shared segment yet, so it leaves the space for moving the other parts.
-            self.spare_bytes
-        } else {
-            // Commits may be refused until the old layers are removed.
-            self.cleanup_bytes
-        }
-    }
+    /// The files that a cleanup empties, and the live bytes of the segments among them at its start.
+    sparse_files: BTreeSet<FileId>,
+    moved_bytes: u64,
 }
 
 /// Returns the most that a merge of all layers of `entry` writes: each page once, and an index.
 fn estimate_base_bytes(entry: &Entry) -> u64 {
     entry.count_layer_bytes().min(entry.base.file_size + entry.base.file_size / 16)
+}
+
+/// Lowers `skipped_bytes` to the `usable_bytes` at which a merge fits that lacks `missing_bytes`.
+fn record_skip(skipped_bytes: &mut Option<u64>, limits: SpaceLimits, missing_bytes: u64) {
+    let needed_bytes = limits.usable_bytes + missing_bytes;
+    *skipped_bytes = Some(skipped_bytes.map_or(needed_bytes, |bytes| bytes.min(needed_bytes)));
 }
 
 #[derive(Debug, Default)]
@@ -107,12 +84,14 @@ pub(super) struct Compactor {
     pub debt: Debt,
     /// Whether a merge of the last cleanup that is due on any disk did not fit this one.
     pub has_skipped_cleanup: bool,
-    /// The least `cleanup_bytes` at which a merge that the last cleanup skipped would fit.
+    /// The least `usable_bytes` at which a merge that the last cleanup skipped would fit.
     skipped_bytes: Option<u64>,
-    /// Whether space was scarce, and whether the disk was full, when the last cleanup started.
-    last_shortage: (bool, bool),
-    /// The largest base that any database has needed since the node's start.
+    /// The shortage when the last cleanup started.
+    last_shortage: Shortage,
+    /// The largest base that any database needs. It falls at the end of a cleanup, to the largest
+    /// one that was seen since the end of the previous cleanup.
     largest_base_bytes: u64,
+    largest_seen_base_bytes: u64,
     /// The databases that a job is merging.
     merging: BTreeSet<DatabaseId>,
     /// The databases with a tail in a sparse file, which only a checkpoint can move.
@@ -142,7 +121,7 @@ impl Sweep {
             }
             SweepKind::Cleanup if needs_base => vec![(0..layers.len(), BASE_LEVEL)],
             SweepKind::Cleanup => (layers.iter().enumerate())
-                .filter(|(_, layer)| self.sparse_files.contains_key(&layer.extent.file))
+                .filter(|(_, layer)| self.sparse_files.contains(&layer.extent.file))
                 .map(|(index, layer)| (index..index + 1, layer.level))
                 .collect(),
         }
@@ -152,6 +131,12 @@ impl Sweep {
 impl Compactor {
     pub fn is_idle(&self) -> bool {
         self.sweeps.is_empty() && (self.due_sweeps.is_empty() || !self.may_start_sweeps)
+    }
+
+    /// Returns whether the last cleanup started at [`Shortage::Refusing`], and has merges left.
+    pub fn is_ending_refusals(&self) -> bool {
+        self.last_shortage == Shortage::Refusing
+            && (self.sweeps.contains_key(&SweepKind::Cleanup) || self.skipped_bytes.is_some())
     }
 
     /// Returns the most that the running jobs have yet to write.
@@ -174,7 +159,8 @@ impl Compactor {
     pub fn check_entry(&mut self, id: DatabaseId, inventory: &Inventory, options: &StorageOptions) {
         self.debt.update_database(id, inventory, options);
         let Some(entry) = inventory.get_entry(id) else { return };
-        self.largest_base_bytes = self.largest_base_bytes.max(estimate_base_bytes(entry));
+        self.largest_seen_base_bytes = self.largest_seen_base_bytes.max(estimate_base_bytes(entry));
+        self.largest_base_bytes = self.largest_base_bytes.max(self.largest_seen_base_bytes);
         for layers in entry.layers.chunk_by(|older, newer| older.level == newer.level) {
             let kind = SweepKind::Level(layers[0].level);
             if layers.len() >= options.merge_fan_in.max(2) && !self.sweeps.contains_key(&kind) {
@@ -202,6 +188,30 @@ impl Compactor {
         self.may_start_sweeps = true;
     }
 
+    /// Gives `sweep` those of `files` whose live layers fit the disk together. A file is freed only
+    /// once all of its layers have moved, so moving a part of each would only take space.
+    fn select_sparse_files(
+        &mut self,
+        sweep: &mut Sweep,
+        files: Vec<(FileId, u64)>,
+        limits: SpaceLimits,
+    ) {
+        self.debt.sparse_bytes = 0;
+        for (file, live_bytes) in files {
+            // A checkpoint moves the tails, whose space is accounted for already.
+            let moved_bytes = if file.kind == FileKind::Tail { 0 } else { live_bytes };
+            if sweep.moved_bytes + moved_bytes <= limits.cleanup_bytes {
+                sweep.sparse_files.insert(file);
+                sweep.moved_bytes += moved_bytes;
+                self.debt.sparse_bytes += live_bytes;
+            } else {
+                let shortage = live_bytes.saturating_sub(limits.cleanup_bytes).max(1);
+                self.has_skipped_cleanup = true;
+                record_skip(&mut self.skipped_bytes, limits, shortage);
+            }
+        }
+    }
+
     fn start_sweeps(
         &mut self,
         inventory: &Inventory,
@@ -227,11 +237,10 @@ impl Compactor {
             if kind == SweepKind::Cleanup {
                 let range = (LOW_DISK_MIN_LIVE_PERCENT - MIN_LIVE_PERCENT) as f64;
                 let percent = LOW_DISK_MIN_LIVE_PERCENT - (range * allowed_share) as u64;
-                sweep.sparse_files = inventory.list_sparse_files(percent);
-                self.debt.sparse_bytes = sweep.sparse_files.values().sum();
-                self.debt.remove_empty_databases(inventory);
                 (self.has_skipped_cleanup, self.skipped_bytes) = (false, None);
-                self.last_shortage = (limits.is_scarce, limits.is_full());
+                self.select_sparse_files(&mut sweep, inventory.list_sparse_files(percent), limits);
+                self.debt.remove_empty_databases(inventory);
+                self.last_shortage = limits.shortage;
             }
             self.sweeps.insert(kind, sweep);
         }
@@ -248,21 +257,21 @@ impl Compactor {
     ) -> Option<(SweepKind, Vec<Merge>, DiskPace, Arc<AtomicU64>)> {
         // A node that refuses commits may make none of its own, and removals free space after one.
         if !self.sweeps.contains_key(&SweepKind::Cleanup)
-            && ((limits.is_scarce, limits.is_full()) > self.last_shortage
-                || self.skipped_bytes.is_some_and(|bytes| bytes <= limits.cleanup_bytes))
+            && (limits.shortage > self.last_shortage
+                || self.skipped_bytes.is_some_and(|bytes| bytes <= limits.usable_bytes))
         {
             self.handle_commit();
         }
-        let allowed_share = match limits.is_full() {
-            true => 0.0,
-            false => self.compute_allowed_share(limits.spare_bytes, inventory, options),
+        let allowed_share = match limits.shortage {
+            Shortage::Refusing => 0.0,
+            _ => self.compute_allowed_share(limits.spare_bytes, inventory, options),
         };
         let is_pressed = allowed_share < 1.0;
         if std::mem::take(&mut self.may_start_sweeps) {
             self.start_sweeps(inventory, limits, allowed_share, now);
         }
         let running_count = self.sweeps.values().filter(|sweep| sweep.is_running).count();
-        if running_count >= if limits.is_scarce { 1 } else { MAX_JOB_COUNT } {
+        if running_count >= if limits.shortage >= Shortage::Scarce { 1 } else { MAX_JOB_COUNT } {
             return None;
         }
         let ready = self
@@ -270,12 +279,10 @@ impl Compactor {
             .iter_mut()
             .filter(|(_, sweep)| !sweep.is_running && (now >= sweep.next_start || is_pressed));
         let (&kind, sweep) = ready.min_by_key(|(_, sweep)| sweep.next_start)?;
-        let limit_bytes =
-            if kind == SweepKind::Cleanup { limits.cleanup_bytes } else { limits.level_bytes };
         let (mut selected, mut job_bytes, mut examined_count) = (Vec::new(), 0, 0);
         let mut used_bytes = 0;
         for (id, entry) in inventory.iter_entries(sweep.cursor).take(MAX_EXAMINED_COUNT) {
-            let is_sparse = |file| sweep.sparse_files.contains_key(file);
+            let is_sparse = |file| sweep.sparse_files.contains(file);
             if entry.tail.iter().any(|tail| is_sparse(&tail.extent.file)) {
                 self.sparse_tails.push(id);
             }
@@ -285,13 +292,15 @@ impl Compactor {
             });
             let needs_base =
                 kind == SweepKind::Cleanup && is_outgrown(entry, options, allowed_share);
-            let base_bytes = if needs_base { estimate_base_bytes(entry) } else { 0 };
-            let missing_bytes = match needs_base {
-                true => {
-                    (used_bytes + base_bytes).saturating_sub(limits.get_base_limit(entry, options))
-                }
-                false => 0,
+            let base_bytes = estimate_base_bytes(entry);
+            self.largest_seen_base_bytes = self.largest_seen_base_bytes.max(base_bytes);
+            let base_limit_bytes = match entry.layers.first().filter(|_| needs_base) {
+                // The new base takes the place of a move.
+                Some(base) if is_sparse(&base.extent.file) => limits.cleanup_bytes,
+                Some(_) => limits.get_base_limit(entry, sweep.moved_bytes, options),
+                None => u64::MAX,
             };
+            let missing_bytes = (used_bytes + base_bytes).saturating_sub(base_limit_bytes);
             // A database whose base does not fit may still keep a sparse file from being freed.
             let writes_base = needs_base && missing_bytes == 0;
             let ranges = sweep.select_layers(kind, entry, options, writes_base);
@@ -299,6 +308,11 @@ impl Compactor {
             let input_bytes: u64 = inputs.map(|layer| layer.extent.length).sum();
             let output_bytes =
                 if writes_base { base_bytes } else { input_bytes.min(2 * entry.base.file_size) };
+            let limit_bytes = match kind {
+                SweepKind::Level(_) => limits.level_bytes,
+                SweepKind::Cleanup if writes_base => base_limit_bytes,
+                SweepKind::Cleanup => limits.cleanup_bytes,
+            };
             let excess_bytes = (used_bytes + output_bytes).saturating_sub(limit_bytes);
             let shortage = [missing_bytes, excess_bytes].into_iter().filter(|it| *it > 0).min();
             if shortage.is_some() && !selected.is_empty() {
@@ -308,8 +322,7 @@ impl Compactor {
             if let Some(shortage) = shortage {
                 count_branch("compaction: skipped for disk space");
                 if kind == SweepKind::Cleanup {
-                    let earlier_bytes = self.skipped_bytes.unwrap_or(u64::MAX);
-                    self.skipped_bytes = Some(earlier_bytes.min(limit_bytes + shortage));
+                    record_skip(&mut self.skipped_bytes, limits, shortage);
                     // A base that is only early is no reason to free space by other means.
                     self.has_skipped_cleanup |=
                         excess_bytes > 0 || is_outgrown(entry, options, 1.0);
@@ -340,6 +353,7 @@ impl Compactor {
                 self.sweeps.remove(&kind);
                 if kind == SweepKind::Cleanup {
                     self.debt.sparse_bytes = 0;
+                    self.largest_base_bytes = std::mem::take(&mut self.largest_seen_base_bytes);
                 }
                 // A sweep that was due meanwhile may have waited for this one.
                 self.may_start_sweeps = self.due_sweeps.iter().any(|due| match (kind, *due) {

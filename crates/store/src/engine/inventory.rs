@@ -162,14 +162,14 @@ impl Inventory {
         self.used_files.contains_key(&file)
     }
 
-    /// Lists the files of which less than `min_live_percent` is live, each with its live bytes.
-    pub fn list_sparse_files(&self, min_live_percent: u64) -> BTreeMap<FileId, u64> {
+    /// Lists the files of which less than `min_live_percent` is live, each with its live bytes, the
+    /// sparsest first.
+    pub fn list_sparse_files(&self, min_live_percent: u64) -> Vec<(FileId, u64)> {
         let is_sparse = |file: &UsedFile| file.live_bytes * 100 < file.length * min_live_percent;
-        self.used_files
-            .iter()
-            .filter(|(_, file)| is_sparse(file))
-            .map(|(id, file)| (*id, file.live_bytes))
-            .collect()
+        let mut files: Vec<_> =
+            self.used_files.iter().filter(|(_, file)| is_sparse(file)).collect();
+        files.sort_by_key(|(_, file)| file.live_bytes * 100 / file.length);
+        files.into_iter().map(|(id, file)| (*id, file.live_bytes)).collect()
     }
 
     /// Returns whether a commit would change the catalog or free a file.

@@ -16,6 +16,7 @@ mod inventory;
 mod job;
 mod open;
 mod scrub;
+mod space_limits;
 mod transfer;
 
 use std::collections::VecDeque;
@@ -31,12 +32,13 @@ pub(crate) use self::checkpoint::is_space_scarce;
 use self::checkpoint::{Checkpointer, RETRY_INTERVAL};
 use self::commit::Committer;
 pub(crate) use self::commit::remove_unused_file;
-use self::compaction::{Compactor, SpaceLimits, apply_merge};
+use self::compaction::{Compactor, apply_merge};
 use self::inventory::Inventory;
 pub use self::job::{Completion, Job, JobClass, JobContext, TransferInfo};
 use self::job::{Outcome, ScrubResult, Task};
 pub(crate) use self::open::OpenStore;
 use self::scrub::Scrubber;
+use self::space_limits::SpaceLimits;
 use crate::disk::{DiskPace, PaceSuspension};
 use crate::outbox::Outbox;
 use crate::pages::{Entry, Merge, MergeResult, PageError, WrittenFile};
@@ -343,15 +345,9 @@ impl Engine {
         let kept_bytes = if may_use_reserve { held_bytes / 2 } else { held_bytes };
         let usable_bytes = free_disk_bytes.saturating_sub(kept_bytes);
         let unfolded_bytes = self.count_unfolded_bytes(outbox);
-        let limits = SpaceLimits {
-            spare_bytes: outbox.spare_disk_bytes,
-            // These merges free little, so no commit is refused for them.
-            level_bytes: outbox
-                .spare_disk_bytes
-                .saturating_sub(self.options.reserved_disk_bytes / 4 * 3),
-            cleanup_bytes: usable_bytes.saturating_sub(unfolded_bytes).max(usable_bytes / 4),
-            is_scarce: is_space_scarce(outbox, &self.options),
-        };
+        let usable_bytes = usable_bytes.saturating_sub(unfolded_bytes).max(usable_bytes / 4);
+        let was_refusing = outbox.has_refused_record || self.compactor.is_ending_refusals();
+        let limits = SpaceLimits::new(outbox, usable_bytes, was_refusing, &self.options);
         let Self { inventory, compactor, options, .. } = self;
         let job = compactor.take_merges(replica, inventory, limits, options, now);
         compactor

@@ -50,6 +50,7 @@ impl Node {
     }
 
     fn update_space_demand(&mut self) {
+        self.outbox.has_refused_record = self.has_refused_record;
         self.outbox.needs_disk_space = self.lacks_space_for_chunks()
             || self.has_refused_record
             || self.engine.has_skipped_cleanup()

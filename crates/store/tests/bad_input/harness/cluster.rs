@@ -112,6 +112,10 @@ impl Cluster {
         member.capacity_bytes = member.disk.count_bytes() + free_bytes;
     }
 
+    pub fn count_disk_bytes(&self, index: usize) -> u64 {
+        self.members[index].disk.count_bytes()
+    }
+
     /// Runs the oldest of `held_jobs` on `disk` instead of the node's own.
     pub fn run_held_job_on(&mut self, disk: Arc<dyn Disk>) {
         let context = JobContext::new(Directory::new(disk));

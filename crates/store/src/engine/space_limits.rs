@@ -1,0 +1,90 @@
+//! The disk space that the output of one merge job may take.
+//!
+//! Invariant: until a node refuses records, a merge leaves the space that they need, and a margin for
+//! those that arrive meanwhile. No merge thus causes the state in which merges may use the reserve.
+//! The one exception is a base that frees much and exceeds half of the reserve, which might never
+//! fit later.
+
+use super::checkpoint::is_space_scarce;
+use super::debt::is_outgrown;
+use crate::StorageOptions;
+use crate::outbox::Outbox;
+use crate::pages::Entry;
+
+/// The margin is this share of `reserved_disk_bytes`.
+const RESERVE_PER_MARGIN: u64 = 16;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Shortage {
+    #[default]
+    None,
+    /// See [`is_space_scarce`].
+    Scarce,
+    /// The node would refuse a chunk, and has refused nothing.
+    Full,
+    /// The node has no space for any commit, or had none for a record and still has none for a chunk.
+    Refusing,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SpaceLimits {
+    pub shortage: Shortage,
+    pub spare_bytes: u64,
+    /// All space but that for the next checkpoint and for a delete.
+    pub usable_bytes: u64,
+    /// For a merge whose input is freed when it ends.
+    pub cleanup_bytes: u64,
+    /// For a base that frees no shared segment yet. It leaves space for moving the other parts.
+    shared_base_bytes: u64,
+    /// For the sweep of a level, which frees little.
+    pub level_bytes: u64,
+}
+
+impl SpaceLimits {
+    /// With `was_refusing`, [`Shortage::Refusing`] lasts until chunks fit. Just above the reserve no
+    /// merge would fit otherwise.
+    pub fn new(
+        outbox: &Outbox,
+        usable_bytes: u64,
+        was_refusing: bool,
+        options: &StorageOptions,
+    ) -> Self {
+        let (spare_bytes, reserved_bytes) = (outbox.spare_disk_bytes, options.reserved_disk_bytes);
+        // `spare_disk_bytes` includes half of the reserve, and chunks need another quarter.
+        let above_batches_bytes = spare_bytes.saturating_sub(reserved_bytes / 2);
+        let above_chunks_bytes = above_batches_bytes.saturating_sub(reserved_bytes / 4);
+        let (shortage, available_bytes) = match above_chunks_bytes {
+            0 if above_batches_bytes == 0 || was_refusing => (Shortage::Refusing, 0),
+            0 => (Shortage::Full, above_batches_bytes),
+            bytes if is_space_scarce(outbox, options) => (Shortage::Scarce, bytes),
+            bytes => (Shortage::None, bytes),
+        };
+        let margin_bytes = reserved_bytes / RESERVE_PER_MARGIN;
+        let (cleanup_bytes, shared_base_bytes) = match shortage {
+            Shortage::Refusing => (usable_bytes, spare_bytes),
+            _ => (
+                available_bytes.saturating_sub(margin_bytes),
+                // Two more margins hold the largest shared segment of the default options.
+                available_bytes.saturating_sub(3 * margin_bytes),
+            ),
+        };
+        let level_bytes = above_chunks_bytes.saturating_sub(2 * margin_bytes);
+        Self { shortage, spare_bytes, usable_bytes, cleanup_bytes, shared_base_bytes, level_bytes }
+    }
+
+    /// Returns the limit for a job that includes a new base of `entry`, in a cleanup that moves
+    /// `moved_bytes` out of sparse files.
+    pub fn get_base_limit(self, entry: &Entry, moved_bytes: u64, options: &StorageOptions) -> u64 {
+        let base_bytes = entry.layers.first().map_or(0, |base| base.extent.length);
+        let has_much_to_free = is_outgrown(entry, options, 1.0)
+            || entry.count_layer_bytes() >= entry.base.file_size / 4 * 5;
+        if has_much_to_free && entry.base.file_size > options.reserved_disk_bytes / 2 {
+            // Commits may be refused until the old layers are removed.
+            self.usable_bytes
+        } else if base_bytes < options.dedicated_file_bytes {
+            self.shared_base_bytes.saturating_sub(moved_bytes)
+        } else {
+            self.cleanup_bytes
+        }
+    }
+}
