@@ -10,3 +10,6 @@ With an idle timeout of 300 ms, the checker made the report in 3 of 3 runs, and 
 no violation. The record of the first run was not kept, so that run is explained by inference.
 
 **Fix.** None: every result is true. The manual now says that later calls can survive.
+
+That checker also predates `PARTLY_APPLIED`, and takes it for a violation. A copy accepts it only for a barrier with a stored call since the previous ticket and an absent call, and accepts `lost` only without such a stored call.
+It met 402 partial barriers in three runs of 60 s, and no violation.
