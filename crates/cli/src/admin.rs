@@ -15,7 +15,7 @@ use pagegate_protocol::{
 };
 use pagegate_transport::{ClusterConfig, Connector, RpcClient, fetch_status};
 
-use crate::cluster_status::{ClusterStatus, NodeAnswer};
+use crate::cluster_status::{ClusterStatus, NodeAnswer, NodeReport};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
@@ -146,10 +146,21 @@ impl AdminClient {
         // This also fetches the map, which alone may list the lost nodes. A member that has only just
         // started does not know of the loss yet, and would ignore the command.
         let deadline = Instant::now() + START_TIMEOUT;
-        while has_starting_member(&self.get_cluster_status().await) && Instant::now() < deadline {
+        let status = loop {
+            let status = self.get_cluster_status().await;
+            if !has_starting_member(&status) || Instant::now() >= deadline {
+                break status;
+            }
             tokio::time::sleep(START_TIMEOUT / 12).await;
-        }
-        let replica_count = self.run_command(None, AdminRequest::AcceptLoss).await?;
+        };
+        // A node that is down is needed only as a member of an unavailable shard.
+        let is_needed = |node: &&NodeReport| {
+            let has_node = |shard: &ShardId| status.shards[shard.0 as usize].contains(&node.id);
+            node.status.is_some() || status.unavailable_shard_ids.iter().any(has_node)
+        };
+        let nodes = status.nodes.iter().filter(is_needed).map(|node| self.get_node(node.id));
+        let replica_count =
+            self.call_nodes(nodes.collect::<Result<_>>()?, AdminRequest::AcceptLoss).await?;
         self.wait_until_available().await.with_context(|| {
             format!("accepted the loss on {replica_count} shard replicas, but that is not enough")
         })?;
@@ -228,10 +239,8 @@ impl AdminClient {
         replies.await.iter().filter(|it| matches!(it, Ok(Ok(Reply::Transfer { .. })))).count() >= 2
     }
 
-    /// Sends `request` and sums the replies' shard counts. A node that fails does not prevent the
-    /// others from applying the request; the error then names both groups.
+    /// Calls `node`, or every node if it is `None`.
     async fn run_command(&self, node: Option<NodeId>, request: AdminRequest) -> Result<u32> {
-        let connector = self.config.load_connector(Role::Admin)?;
         self.discover_nodes(node.as_slice()).await;
         let nodes: Vec<_> = match node {
             Some(id) => vec![self.get_node(id)?],
@@ -242,6 +251,13 @@ impl AdminClient {
                 .map(|node| self.get_node(node.id))
                 .collect::<Result<_>>()?,
         };
+        self.call_nodes(nodes, request).await
+    }
+
+    /// Sends `request` and sums the replies' shard counts. A node that fails does not prevent the
+    /// others from applying the request; the error then names both groups.
+    async fn call_nodes(&self, nodes: Vec<NodeInfo>, request: AdminRequest) -> Result<u32> {
+        let connector = self.config.load_connector(Role::Admin)?;
         let calls =
             nodes.iter().map(|node| call_node(&connector, node, request.clone(), COMMAND_TIMEOUT));
         let (mut total_shard_count, mut applied_ids, mut errors) = (0, Vec::new(), Vec::new());

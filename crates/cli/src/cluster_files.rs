@@ -144,6 +144,13 @@ impl ClusterDirectory {
     ) -> Result<()> {
         let (role, config_path) = (Role::Node(node.id), self.get_node_config_path(node.id));
         if config_path.exists() {
+            // After a reset without any voter's state, the controller can reuse a removed node's id.
+            let nodes = read_config::<NodeConfig>(&config_path)?.nodes;
+            ensure!(
+                nodes.iter().any(|it| it.id == node.id && it.address == node.address),
+                "{config_path:?} belongs to an earlier node {} with another address; remove it",
+                node.id
+            );
             return Ok(());
         }
         // Without a configuration, a credential is the possibly partial file of an earlier attempt.

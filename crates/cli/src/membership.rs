@@ -1,6 +1,7 @@
 //! Changes of a running cluster's nodes, and of the files that describe them.
 
 use std::fs::File;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -132,8 +133,9 @@ fn remove_from_config_files(config_path: &Path, map: &ClusterMap, id: NodeId) ->
 }
 
 /// Changes the address of node `id` in the map, in `config_path` and in the nodes' files beside it.
-/// A call that failed can be repeated.
-pub async fn set_address(config_path: &Path, id: NodeId, address: &str) -> Result<()> {
+/// A call that failed can be repeated. Returns the node's `listen` if that does not follow from its
+/// previous address, and therefore stays.
+pub async fn set_address(config_path: &Path, id: NodeId, address: &str) -> Result<Option<String>> {
     let nodes = ClusterConfig::from_file(config_path)?.nodes;
     if let Some(node) = nodes.iter().find(|node| node.id != id && node.address == address) {
         bail!("node {} already has address {address:?}", node.id);
@@ -150,18 +152,35 @@ pub async fn set_address(config_path: &Path, id: NodeId, address: &str) -> Resul
         }
     };
     let directory = ClusterDirectory::new(config_path.parent().unwrap_or(Path::new("")));
-    let map = admin.get_map();
+    let (map, mut kept_listen) = (admin.get_map(), None);
+    let _lock = lock_config_files(config_path)?;
     let paths = map.nodes.iter().map(|node| directory.get_node_config_path(node.id));
     for path in paths.filter(|path| path.exists()) {
         update_config(&path, |config: &mut NodeConfig| {
             if config.id == id {
-                let is_wildcard = config.nodes.iter().all(|node| node.address != config.listen);
-                config.listen = format_listen_address(address, is_wildcard);
+                match derive_listen_address(config, address) {
+                    Some(listen) => config.listen = listen,
+                    None => kept_listen = Some(config.listen.clone()),
+                }
             }
             update_address(&mut config.nodes);
         })?;
     }
-    update_nodes(config_path, update_address)
+    update_config(config_path, |config: &mut ClusterConfig| update_address(&mut config.nodes))?;
+    Ok(kept_listen)
+}
+
+/// Returns the `listen` for a node's new `address`, if the one in `config` is its previous address
+/// or that port on every interface.
+fn derive_listen_address(config: &NodeConfig, address: &str) -> Option<String> {
+    let previous_address = &config.nodes.iter().find(|node| node.id == config.id)?.address;
+    let (_, previous_port) = previous_address.rsplit_once(':')?;
+    let is_wildcard = (config.listen.parse::<SocketAddr>())
+        .is_ok_and(|it| it.ip().is_unspecified() && previous_port.parse() == Ok(it.port()));
+    (is_wildcard || config.listen == *previous_address).then(|| match previous_address == address {
+        true => config.listen.clone(),
+        false => format_listen_address(address, is_wildcard),
+    })
 }
 
 pub async fn cancel_removal(admin: &AdminClient, id: NodeId) -> Result<()> {
@@ -226,9 +245,4 @@ fn lock_config_files(config_path: &Path) -> Result<File> {
     let lock = File::open(ClusterConfig::from_file(config_path)?.ca)?;
     lock.lock()?;
     Ok(lock)
-}
-
-fn update_nodes(config_path: &Path, update: impl FnOnce(&mut Vec<NodeInfo>)) -> Result<()> {
-    let _lock = lock_config_files(config_path)?;
-    update_config(config_path, |config: &mut ClusterConfig| update(&mut config.nodes))
 }

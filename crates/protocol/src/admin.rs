@@ -184,7 +184,8 @@ pub struct NodeStatus {
     /// The shards of which this node does not hold a complete, voting replica.
     pub incomplete_shards: Vec<(ShardId, ShardCondition)>,
     /// The shards that this node is joining and has durably copied, each with the epoch that the
-    /// controller may now end. An entry with [`Self::RECOVERING_EPOCH`] is of a recovering shard instead.
+    /// controller may now end. An entry with [`Self::RECOVERING_EPOCH`] is of a recovering shard instead,
+    /// and [`Self::COMPARING_ENTRY`] is of no shard.
     pub copied_shards: Vec<(ShardId, u32)>,
     /// The number of shards that this node has left, and whose logs it has not yet deleted.
     pub retired_shard_count: u32,
@@ -225,6 +226,14 @@ pub struct NodeStatus {
 impl NodeStatus {
     /// No configuration has this epoch, so a release that does not know such entries ignores them.
     pub const RECOVERING_EPOCH: u32 = 0;
+
+    /// No configuration has this epoch either.
+    pub const COMPARING_ENTRY: (ShardId, u32) = (ShardId(0), u32::MAX);
+
+    /// Returns whether a peer was silent so recently that it may not yet know which commits it lacks.
+    pub fn is_comparing(&self) -> bool {
+        self.copied_shards.contains(&Self::COMPARING_ENTRY)
+    }
 
     /// Returns whether the node votes on some databases of `shard` only once it has copied them.
     pub fn is_recovering(&self, shard: ShardId) -> bool {

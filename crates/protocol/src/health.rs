@@ -4,11 +4,15 @@
 //! each have a say. `status`, `wait-ready`, `/readyz` and the metrics all use this one function.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use crate::admin::{NodeStatus, ShardCondition};
 use crate::{ClusterMap, NodeId, REPLICA_COUNT, ShardId};
 
 const QUORUM_SIZE: usize = REPLICA_COUNT / 2 + 1;
+
+/// The time in which a reachable member learns from its peers, and reports, that it lacks a commit.
+pub const LAG_DETECTION_TIME: Duration = Duration::from_secs(8);
 
 /// The status of each node, or why it did not answer.
 pub type NodeStatuses = BTreeMap<NodeId, Result<NodeStatus, String>>;
@@ -24,6 +28,8 @@ pub struct ClusterHealth {
     pub damaged_shards: Vec<ShardId>,
     /// Why stopping one node could stop a shard. `None` means that any one node may restart.
     pub not_ready_reason: Option<String>,
+    /// Whether that reason is only a comparison, which ends within [`LAG_DETECTION_TIME`].
+    pub is_only_comparing: bool,
     /// The nodes that answered, but that hosts or peers report as silent, each with that report.
     pub silent_nodes: BTreeMap<NodeId, String>,
 }
@@ -87,6 +93,13 @@ impl ClusterHealth {
                 health.not_ready_reason =
                     problem.or_else(|| find_pending_change(map, statuses, shard));
             }
+        }
+        let comparing =
+            statuses.iter().find(|(_, it)| it.as_ref().is_ok_and(NodeStatus::is_comparing));
+        if let (None, Some((node, _))) = (&health.not_ready_reason, comparing) {
+            health.is_only_comparing = true;
+            health.not_ready_reason =
+                Some(format!("node {node} is comparing its logs with a peer that was silent"));
         }
         health
     }

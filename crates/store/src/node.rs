@@ -346,6 +346,7 @@ impl Node {
         let mut copied_shards = self.replica.list_copied_shards(self.outbox.durable_lsn);
         let recovering = self.replica.iter_recovering_shards();
         copied_shards.extend(recovering.map(|id| (id, NodeStatus::RECOVERING_EPOCH)));
+        copied_shards.extend(self.replica.had_silent_peer().then_some(NodeStatus::COMPARING_ENTRY));
         NodeStatus {
             process_nonce: self.replica.get_process_nonce(),
             is_refusing_writes: needs_space || self.is_wal_full() || self.wal_error.is_some(),

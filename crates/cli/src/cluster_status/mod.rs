@@ -29,6 +29,9 @@ pub struct ClusterStatus {
     pub damaged_shard_ids: Vec<ShardId>,
     /// Why stopping one node could stop a shard.
     pub not_ready_reason: Option<String>,
+    /// Whether that reason is only a comparison of logs, which ends by itself.
+    #[serde(skip)]
+    pub is_only_comparing: bool,
     /// What the operator can do about shards that wait for an unreachable node.
     pub next_step: Option<String>,
     pub nodes: Vec<NodeReport>,
@@ -137,6 +140,7 @@ impl ClusterStatus {
             unavailable_shards: health.unavailable_shards.len(),
             unavailable_shard_ids: health.unavailable_shards,
             damaged_shard_ids: health.damaged_shards,
+            is_only_comparing: health.is_only_comparing && divergence.is_none(),
             not_ready_reason: divergence.or(health.not_ready_reason),
             next_step: find_next_step(&nodes),
             waiting_shards: nodes.iter().flat_map(group_waiting_shards).collect(),

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use pagegate_controller::message::format_nodes;
 use pagegate_fs::Access;
+use pagegate_protocol::health::LAG_DETECTION_TIME;
 use pagegate_protocol::{NodeId, Role};
 use pagegate_transport::ClusterConfig;
 
@@ -21,7 +22,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const STABLE_DURATION: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Returns once any one node can be stopped without stopping a shard, or once `node` is ready.
+/// Returns once any one node can be stopped without stopping a shard, or once `node` is ready. The
+/// replicas then have every commit that was durable at the call.
 pub async fn wait_until_ready(
     admin: &AdminClient,
     node: Option<NodeId>,
@@ -29,18 +31,26 @@ pub async fn wait_until_ready(
 ) -> Result<()> {
     let start_time = Instant::now();
     let (mut report_time, mut ready_since) = (start_time, None);
+    let mut reachable_since = start_time;
     loop {
         let status = admin.get_cluster_status().await;
         let reason = match node {
             Some(id) => find_node_reason(&status, id)?,
             None => find_not_ready_reason(&status),
         };
+        let mut members = (status.nodes.iter())
+            .filter(|it| it.replica_count > 0 && node.is_none_or(|id| id == it.id));
+        if members.any(|it| it.status.is_none() || it.problem.is_some()) {
+            reachable_since = Instant::now();
+        }
         let describe = |reason| match &status.next_step {
             Some(step) => format!("{reason}; to end the wait: {step}"),
             None => reason,
         };
         match reason.map(describe) {
-            None if ready_since.get_or_insert_with(Instant::now).elapsed() >= STABLE_DURATION => {
+            None if ready_since.get_or_insert_with(Instant::now).elapsed() >= STABLE_DURATION
+                && reachable_since.elapsed() >= LAG_DETECTION_TIME =>
+            {
                 return match node {
                     Some(id) => print_line(format_args!("ready: node {id} has complete replicas")),
                     None => print_line("ready: every shard has three complete replicas"),
@@ -49,7 +59,11 @@ pub async fn wait_until_ready(
             None => {}
             Some(reason) => {
                 ready_since = None;
-                ensure!(start_time.elapsed() < timeout, "not ready within {timeout:?}: {reason}");
+                let is_ending = node.is_none() && status.is_only_comparing;
+                ensure!(
+                    is_ending || start_time.elapsed() < timeout,
+                    "not ready within {timeout:?}: {reason}"
+                );
                 if report_time.elapsed() >= REPORT_INTERVAL {
                     print_diagnostic(format_args!("waiting: {reason}"));
                     report_time = Instant::now();

@@ -9,7 +9,7 @@ use pagegate_protocol::NodeId;
 use super::cluster::{parse_address, parse_location};
 use super::output::{print_diagnostic, print_line};
 use crate::admin::AdminClient;
-use crate::cluster_status::ClusterStatus;
+use crate::cluster_status::{ClusterStatus, NodeReport};
 use crate::membership;
 
 pub async fn add_node(
@@ -42,7 +42,13 @@ to its machine, and run: pagegate store --config {}",
             return Ok(false);
         }
         let node = status.get_node(id).with_context(|| format!("node {id} was removed"))?;
-        Ok(node.health == Some(Health::Up) && status.is_controller_idle())
+        // The controller postpones the moves of these nodes' shards.
+        let is_undecided = |it: &NodeReport| {
+            it.replica_count > 0 && matches!(it.health, Some(Health::Unstable | Health::Suspect))
+        };
+        Ok(node.health == Some(Health::Up)
+            && status.is_controller_idle()
+            && !status.nodes.iter().any(is_undecided))
     })
     .await?;
     print_line(format_args!("node {id} is up, and no shard is moving"))
@@ -54,7 +60,12 @@ pub async fn remove_node(config_path: &Path, id: NodeId) -> Result<()> {
 }
 
 pub async fn set_address(config_path: &Path, id: NodeId, address: &str) -> Result<()> {
-    membership::set_address(config_path, id, &parse_address(address)?).await?;
+    let kept_listen = membership::set_address(config_path, id, &parse_address(address)?).await?;
+    if let Some(listen) = kept_listen {
+        print_diagnostic(format_args!(
+            "node-{id}.toml keeps its custom `listen = {listen:?}`; check that {address} leads there"
+        ));
+    }
     print_line(format_args!(
         "Node {id} has address {address}. Start it there with the new node-{id}.toml.
 Copy cluster.toml to the hosts, and each node-i.toml to its node, before they next start."

@@ -162,3 +162,53 @@ async fn a_node_that_starts_with_an_old_file_reaches_a_moved_node() {
     let result = cluster.build_command(&["cluster", "wait-ready", "--timeout", "10s"]).run().await;
     assert!(result.status.success(), "the node with an old file does not reach the moved node");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn listen_follows_the_address_unless_it_is_custom() {
+    let cluster = start_cluster(3).await;
+    let listeners = [(); 5].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let ports = listeners.each_ref().map(|listener| listener.local_addr().unwrap().port());
+    let format_address = |(host, index): (&str, usize)| format!("{host}:{}", ports[index]);
+    let location = format!("localhost:{}@d", ports[0]);
+    cluster.build_command(&["cluster", "add-node", "--node", &location]).expect_success().await;
+    let path = cluster.get_node_config_path(3);
+    let read_listen = || NodeConfig::from_file(&path).unwrap().listen;
+    for case in [
+        [("localhost", 0), ("localhost", 1), ("localhost", 1)],
+        [("0.0.0.0", 1), ("localhost", 1), ("0.0.0.0", 1)],
+        [("0.0.0.0", 1), ("localhost", 2), ("[::]", 2)],
+        [("0.0.0.0", 0), ("localhost", 3), ("0.0.0.0", 0)],
+        [("127.0.0.1", 3), ("localhost", 4), ("127.0.0.1", 3)],
+    ] {
+        let [listen, address, expected_listen] = &case.map(format_address);
+        let lines = [&read_listen(), listen].map(|it| format!("listen = {it:?}"));
+        let text = std::fs::read_to_string(&path).unwrap().replace(&lines[0], &lines[1]);
+        std::fs::write(&path, text).unwrap();
+        assert_eq!(&read_listen(), listen);
+        build_set_address(&cluster, 3, address).expect_success().await;
+        assert_eq!(&read_listen(), expected_listen);
+    }
+}
+
+/// The commands that edit the files of a cluster lock its `ca.pem`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn set_address_changes_no_file_while_another_command_edits_them() {
+    let mut cluster = start_cluster(3).await;
+    let address = choose_address(&cluster, 2).await;
+    cluster.kill_node(2).unwrap();
+    let ca_path = ClusterConfig::from_file(cluster.get_config_path()).unwrap().ca;
+    let lock = std::fs::File::open(ca_path).unwrap();
+    lock.lock().unwrap();
+    let command = build_set_address(&cluster, 2, &address).spawn();
+    let pid = command.get_pid().to_string();
+    wait_until("the command waits for the lock", async || {
+        let locks = std::fs::read_to_string("/proc/locks").unwrap();
+        locks.lines().any(|line| line.contains("->") && line.split(' ').any(|it| it == pid))
+    })
+    .await;
+    let has_address =
+        || std::fs::read_to_string(cluster.get_node_config_path(0)).unwrap().contains(&address);
+    assert!(!has_address());
+    drop(lock);
+    assert!(command.wait_for_exit().await.status.success() && has_address());
+}

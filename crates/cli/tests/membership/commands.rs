@@ -1,5 +1,6 @@
 //! `cluster add-node` and `cluster remove-node`.
 
+use pagegate_controller::planner::Health;
 use pagegate_transport::{ClusterConfig, NodeConfig};
 use rustix::process::Signal;
 
@@ -185,4 +186,56 @@ async fn removed_node_leaves_the_files_of_the_other_nodes() {
         let ids: Vec<_> = nodes.iter().map(|node| node.id.0).collect();
         assert_eq!(ids, [0, 1, 2, 4], "only a removed initial node stays in file {index}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn add_node_refuses_the_file_of_another_node_with_its_id() {
+    let cluster = start_cluster(3).await;
+    let path = cluster.get_node_config_path(3);
+    std::fs::copy(cluster.get_node_config_path(2), &path).unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let location = format!("{}@d", listener.local_addr().unwrap());
+    let add_node = || cluster.build_command(&["cluster", "add-node", "--node", &location]);
+    add_node().expect_failure("belongs to an earlier node 3").await;
+    std::fs::remove_file(&path).unwrap();
+    assert!(add_node().expect_success().await.contains("Added node 3"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn add_node_waits_for_its_share_although_a_member_was_recently_down() {
+    let mut cluster = start_cluster_with_timeout(3, "30s").await;
+    let leader_id = get_leader(&wait_until_healthy(&cluster).await).id;
+    let index = (leader_id.0 as usize + 1) % 3;
+    cluster.kill_node(index).unwrap();
+    let has_health =
+        |health| move |status: &ClusterStatus| status.nodes[index].health == Some(health);
+    wait_for_status(&cluster, "the node is suspect", has_health(Health::Suspect)).await;
+    cluster.start_node(index).unwrap();
+    wait_for_status(&cluster, "the node is unstable", has_health(Health::Unstable)).await;
+    let mut command = cluster.build_command(&["cluster", "add-node", "--wait"]).spawn();
+    assert!(command.read_line().await.contains("Added node 3"));
+    cluster.synchronize_nodes().unwrap();
+    assert!(command.wait_for_exit().await.status.success());
+    assert_eq!(list_replica_counts(&cluster.get_admin().get_cluster_status().await), [12; 4]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn accept_loss_needs_no_node_without_shards() {
+    let mut cluster = start_cluster_with_timeout(3, "10m").await;
+    cluster.run_sql("room", "CREATE TABLE t AS SELECT 7").await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let location = format!("{}@d", listener.local_addr().unwrap());
+    tokio::spawn(async move { while listener.accept().await.is_ok() {} });
+    let add_node = cluster.build_command(&["cluster", "add-node", "--node", &location]);
+    add_node.expect_success().await;
+    wait_for_status(&cluster, "node 2 has stored the map with node 3", |status| {
+        let own = status.nodes[2].status.as_ref();
+        status.map_version > 1 && own.is_some_and(|it| it.map_version == status.map_version)
+    })
+    .await;
+    [0, 1].into_iter().for_each(|id| destroy_node(&mut cluster, NodeId(id)));
+    [0, 1].into_iter().for_each(|index| cluster.start_node(index).unwrap());
+    wait_for_status(&cluster, "the loss is reported", ClusterStatus::has_unaccepted_loss).await;
+    cluster.build_command(&["cluster", "accept-loss"]).expect_success().await;
+    assert_eq!(cluster.get_admin().get_cluster_status().await.unavailable_shards, 0);
 }

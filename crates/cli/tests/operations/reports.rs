@@ -80,3 +80,35 @@ async fn one_command_restores_service_when_two_zones_return() {
     .await;
     cluster.build_command(&["cluster", "wait-ready", "--node", "0"]).expect_success().await;
 }
+
+/// Only the peers know of closed databases that a member has missed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cluster_is_ready_only_once_a_returned_node_has_the_databases_that_it_missed() {
+    const DATABASE_COUNT: u64 = 20;
+    let mut cluster = TestCluster::start().await;
+    let address = enable_node_metrics(&mut cluster, 0).await;
+    let (admin, mut expected_count) = (cluster.get_admin(), 0);
+    for is_noticed in [true, false] {
+        let nodes = vec![NodeId(0), NodeId(1)];
+        let fault = Fault::Partition { hosts: true, nodes, duration: UNTIL_CLEARED };
+        cluster.inject_fault(Some(2), fault).await;
+        let names =
+            (expected_count..expected_count + DATABASE_COUNT).map(|it| format!("room-{it}"));
+        let create = async |name: String| cluster.run_sql(&name, "CREATE TABLE t (x)").await;
+        futures_util::future::join_all(names.map(create)).await;
+        expected_count += DATABASE_COUNT;
+        wait_until("node 2 is silent", async || {
+            !is_noticed || !admin.get_node_status(NodeId(0)).await.unwrap().silent_peers.is_empty()
+        })
+        .await;
+        cluster.inject_fault(None, Fault::Clear).await;
+        if is_noticed {
+            wait_until("/readyz succeeds", async || fetch_page(address, "/readyz").await.0 == 200)
+                .await;
+        } else {
+            cluster.build_command(&["cluster", "wait-ready"]).expect_success().await;
+        }
+        let status = admin.get_node_status(NodeId(2)).await.unwrap();
+        assert_eq!(status.database_count, expected_count, "is_noticed: {is_noticed}");
+    }
+}

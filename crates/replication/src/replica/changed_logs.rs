@@ -12,6 +12,7 @@ use std::collections::btree_map::Entry;
 use std::ops::Bound;
 use std::time::Duration;
 
+use pagegate_protocol::health::LAG_DETECTION_TIME;
 use pagegate_protocol::{
     DatabaseId, Incarnations, LogSummary, NodeId, Position, Reply, Request, ShardConfig, ShardId,
 };
@@ -26,6 +27,8 @@ use crate::quorum::find_durable_head;
 const PASS_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a pass waits for a peer before it sends its next page.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
+// The rest of that time covers the delay before a replica reports a lag that a pass has found.
+const _: () = assert!(PASS_INTERVAL.as_secs() + 3 <= LAG_DETECTION_TIME.as_secs());
 
 /// The slots that are known to hold one version of a log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pagegate_protocol::NodeId;
+use pagegate_protocol::health::LAG_DETECTION_TIME;
 
 use super::{Replica, ReplicaOutput};
 
@@ -24,6 +25,8 @@ pub(super) struct SilentNodes {
     interval_counts: BTreeMap<NodeId, u32>,
     /// The nodes that hosts have reported, each with the remaining intervals.
     host_reports: BTreeMap<NodeId, u32>,
+    /// What remains of [`LAG_DETECTION_TIME`] since a peer was last silent.
+    remaining_detection_time: Duration,
     last_probe: Duration,
 }
 
@@ -65,6 +68,11 @@ impl Replica {
             self.shards.values().flat_map(|shard| shard.iter_peers()).collect();
         let count_interval = |peer| (peer, state.interval_counts.get(&peer).map_or(1, |it| it + 1));
         state.interval_counts = peers.into_iter().map(count_interval).collect();
+        state.remaining_detection_time =
+            match state.interval_counts.keys().any(|peer| state.is_silent(*peer)) {
+                true => LAG_DETECTION_TIME + PROBE_INTERVAL,
+                false => state.remaining_detection_time.saturating_sub(PROBE_INTERVAL),
+            };
         for (peer, count) in &self.silent_nodes.interval_counts {
             if *count > 1 && self.last_heard.contains_key(peer) {
                 self.request_map(*peer, output);
@@ -77,6 +85,11 @@ impl Replica {
         let counts = self.silent_nodes.interval_counts.iter();
         let silent = counts.filter(|(peer, _)| self.silent_nodes.is_silent(**peer));
         silent.map(|(peer, count)| (*peer, PROBE_INTERVAL * (count - 1))).collect()
+    }
+
+    /// Returns whether a peer was silent within [`LAG_DETECTION_TIME`].
+    pub fn had_silent_peer(&self) -> bool {
+        !self.silent_nodes.remaining_detection_time.is_zero()
     }
 
     /// Lists the nodes from which a host has recently received no acknowledgement.
