@@ -29,3 +29,5 @@ A recent SQLite reads the schema for that call, so during the open the file show
 | Only the API | Only `sqlite3RegisterLikeFunctions` sets the flag, on a definition for exactly 2 or 3 arguments in UTF-8. That has the highest score, and hides the others even when it is deleted. |
 | Exact definitions that fail once a destructor reports an override | A driver that defines its functions only in UTF-16 could not override `like` at all. |
 | No definition | [Another connection's pragma](false-results.md) makes `LIKE` skip rows again. |
+| A definition for each count from 4 to SQLite's limit, which would reject every wrong call | From 3.48 on the limit is 1,000. That took 70 KB and 5 to 6 ms for each connection on 3.53.2 and 3.55 (10 KB and 0.2 ms on 3.40.1), and SQLite walks all definitions for each `LIKE` that it compiles. |
+| Undoing the change of the private field | Each remaining option above gives wrong rows, or a scan for a correct `LIKE`. This one only accepts an invalid call, and then returns the rows of its first three arguments. |

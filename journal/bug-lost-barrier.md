@@ -29,3 +29,6 @@ For Node.js: `a ticket is not lost if one of its calls has survived` in `results
 
 **The extension.** The model tester of the `core8` report (find 1) showed that `pagegate_status` still answered `lost` for such a barrier if its last call was not applied, because it kept that mark when it asked about the first
 commit. Test: `test_loss_of_a_later_commit_does_not_report_the_callers_as_lost`.
+That tester's script passes with the fix: both Node.js and the extension report a partly applied ticket.
+
+The model tester of the `clients9` report (find 4) then got `partial` for such a barrier of a deleted database, because any outcome of the first commit but `Lost` counted as survival. It is now `expired`, as in the library. The same test covers it, and the script passes.

@@ -39,6 +39,10 @@ I first thought that `RETURNING` was the whole kind. Reading `sqlite3VdbeHalt` g
 
 I could not tell a reset from a final step in SQLite 3.55, so a deferred foreign key stops the generation even if the driver reports it.
 
+A later attempt compared the two in a rollback hook, for a deferred foreign key and for an interrupt: seven counters of the statement, four of the connection, its error code, `total_changes`,
+`stmt_busy` and `data_count`. All are equal on 3.53.2 and 3.55. On 3.40.1 only `data_count` differs, with the gap in the table. Deciding afterwards fails too: the step of an interrupt adds nothing to `VM_STEP`,
+and a driver can finalize the statement before the extension's next call. So a reported error cannot be told from an ignored one, and the stop stays.
+
 ## Avoiding the stop
 
 | Cause of the refusal | Options | Choice |

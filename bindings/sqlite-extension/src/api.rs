@@ -143,6 +143,8 @@ declare_routines! {
     162: fn create_function_v2(connection: *mut sqlite3, name: *const c_char, argument_count: c_int,
         flags: c_int, user_data: *mut c_void, function: ScalarFunction, step: *const c_void,
         finalizer: *const c_void, destructor: *const c_void) -> c_int;
+    165: fn db_status(connection: *mut sqlite3, counter: c_int, current: *mut c_int,
+        maximum: *mut c_int, resets: c_int) -> c_int;
     170: fn stmt_status(statement: *mut sqlite3_stmt, counter: c_int, resets: c_int) -> c_int;
     180: fn db_filename(connection: *mut sqlite3, schema: *const c_char) -> *const c_char;
     184: fn stmt_busy(statement: *mut sqlite3_stmt) -> c_int;

@@ -272,16 +272,16 @@ fn wait_for_ticket(call: &Call<'_>) -> Result<Value, SqlError> {
     let timeout = call.get_unsigned(1, "timeout_ms")?.map(Duration::from_millis);
     let outcome = process::run_blocking(|| database.wait_for_outcome(ticket.id, timeout));
     let convert_error = convert_error(database.get_name());
+    let expiry = "has expired: it belongs to another database, or its generation is too old";
     let reason = match outcome.map_err(&convert_error)? {
         Outcome::Survived => return Ok(Value::Boolean(true)),
         Outcome::Pending => "is still pending: the wait timed out",
-        Outcome::Lost if ticket.is_partial(&database).map_err(&convert_error)? => {
-            "is partial: its last commit is lost, and the caller's may be in the database"
-        }
-        Outcome::Lost => "is lost: its commit is not in the database",
-        Outcome::Expired => {
-            "has expired: it belongs to another database, or its generation is too old"
-        }
+        Outcome::Lost => match ticket.get_first_outcome(&database).map_err(&convert_error)? {
+            Outcome::Lost => "is lost: its commit is not in the database",
+            Outcome::Expired => expiry,
+            _ => "is partial: its last commit is lost, and the caller's may be in the database",
+        },
+        Outcome::Expired => expiry,
     };
     Err(build_error(format!("ticket {ticket} {reason}")))
 }
@@ -292,8 +292,11 @@ fn get_status(call: &Call<'_>) -> Result<Value, SqlError> {
     let status = match database.get_outcome(ticket.id) {
         Ok(Outcome::Survived) => "durable",
         Ok(Outcome::Pending) => "pending",
-        Ok(Outcome::Lost) if ticket.is_partial(&database).map_err(&convert_error)? => "partial",
-        Ok(Outcome::Lost) => "lost",
+        Ok(Outcome::Lost) => match ticket.get_first_outcome(&database).map_err(&convert_error)? {
+            Outcome::Lost => "lost",
+            Outcome::Expired => "expired",
+            _ => "partial",
+        },
         Ok(Outcome::Expired) => "expired",
         Err(Error::Stopped(_)) => "failed",
         Err(error) => return Err(convert_error(error)),

@@ -110,6 +110,7 @@ unsafe fn bind_main_database(connection: *mut sqlite3) -> Result<(), SqlError> {
         if let Some(file) = ConnectionFile::find_main_file(connection) {
             file.bind()?;
             SqlError::check_code(define_weak_like::<LoadingSqlite>(connection), "define LIKE")?;
+            let empty_schema_bytes = get_schema_bytes(connection);
             // The first statement overrides a default of the build. The second reads the page size,
             // which the unbound file could not supply. If it fails, so does the first query. The
             // third discards the empty schema, which a recent SQLite has read for a SELECT. The
@@ -123,11 +124,14 @@ unsafe fn bind_main_database(connection: *mut sqlite3) -> Result<(), SqlError> {
                 api::exec(connection, sql.as_ptr(), null(), null(), null());
             }
             ConnectionFile::find_main_file(connection).expect("it is still open").finish_open();
-            // Until a recent SQLite has read the schema once, every SELECT needs it, and so would
-            // a call of `pagegate_reopen`. The empty statement clears an error, such as SQLITE_BUSY.
-            for sql in [c"SELECT 1", c""] {
-                api::exec(connection, sql.as_ptr(), null(), null(), null());
-            }
+            // Until a recent SQLite has read a row of the schema, every SELECT needs the schema, and
+            // so would a call of `pagegate_reopen`.
+            api::exec(connection, c"SELECT 1".as_ptr(), null(), null(), null());
+            // SQLite checks a schema's functions only as it parses it, and the application has not
+            // set up the connection yet. Either statement clears an error, such as SQLITE_BUSY.
+            let is_empty = get_schema_bytes(connection) <= empty_schema_bytes;
+            let sql = if is_empty { c"" } else { c"PRAGMA writable_schema = RESET" };
+            api::exec(connection, sql.as_ptr(), null(), null(), null());
             let file = ConnectionFile::find_main_file(connection).expect("it is still open");
             return file.get_binding().expect("it is bound").check_usable();
         }
@@ -141,6 +145,17 @@ unsafe fn bind_main_database(connection: *mut sqlite3) -> Result<(), SqlError> {
         }
         misplaced_uri::check_local_path(connection)
     }
+}
+
+/// Returns the memory of the schema that `connection` has parsed, without reading the database.
+///
+/// # Safety
+/// `connection` is open, and this thread holds it.
+unsafe fn get_schema_bytes(connection: *mut sqlite3) -> c_int {
+    let (mut bytes, mut maximum, counter) = (0, 0, ffi::SQLITE_DBSTATUS_SCHEMA_USED);
+    // SAFETY: the caller's contract.
+    unsafe { api::db_status(connection, counter, &raw mut bytes, &raw mut maximum, 0) };
+    bytes
 }
 
 /// Returns the result code of an entry point, and stores the message of an error.

@@ -26,10 +26,10 @@ impl Ticket {
         Self { id, first_sequence: first_sequence.filter(|&first| first < id.sequence) }
     }
 
-    /// For a ticket whose last commit is lost: returns whether the caller's may have survived.
-    pub fn is_partial(&self, database: &SharedDatabase) -> Result<bool, Error> {
-        let Some(sequence) = self.first_sequence else { return Ok(false) };
-        Ok(database.get_outcome(self.id.with_sequence(sequence))? != Outcome::Lost)
+    /// For a ticket whose last commit is lost: returns the outcome of the first that can be the caller's.
+    pub fn get_first_outcome(&self, database: &SharedDatabase) -> Result<Outcome, Error> {
+        let Some(sequence) = self.first_sequence else { return Ok(Outcome::Lost) };
+        database.get_outcome(self.id.with_sequence(sequence))
     }
 }
 

@@ -210,13 +210,16 @@ def test_failed_begin_exclusive_keeps_no_write_lock(cluster: Cluster, name: str)
     assert get_error_name(other, TICKET) == STOPPED
 
 
-def test_write_behind_a_statement_that_was_not_reset(cluster: Cluster, name: str) -> None:
+@pytest.mark.parametrize("table", ["t", "'main'.'t'"])
+def test_write_behind_a_statement_that_was_not_reset(
+    cluster: Cluster, name: str, table: str
+) -> None:
     other = open_database(cluster, name)
     db = RawConnection(cluster.build_uri(name))
     other.execute("BEGIN IMMEDIATE")
     statement = db.start_statement("DELETE FROM t", sqlite3.SQLITE_BUSY)
     other.execute("COMMIT")
-    assert db.execute("INSERT INTO t (id) VALUES (3)") == 0
+    assert db.execute(f"INSERT INTO {table} (id) VALUES (3)") == 0
     assert get_error_name(other, TICKET) == ERROR_BEHIND_BUSY_STATEMENT
     db.api.sqlite3_finalize(statement)
     assert db.api.sqlite3_close(db.handle) == 0
@@ -311,6 +314,39 @@ def test_reported_failure_beside_a_cursor_and_an_attached_file_stops_nothing(
         db.execute("ROLLBACK")
     cursor.close()
     wait_for_durability(other)
+
+
+@pytest.mark.parametrize(
+    ("setup", "begin"),
+    [
+        ("", ""),
+        ("", "BEGIN"),
+        ("", "SAVEPOINT s"),
+        pytest.param(
+            "ATTACH 'catalog.db' AS catalog",
+            "BEGIN",
+            marks=pytest.mark.xfail(
+                sqlite3.sqlite_version_info < (3, 55),
+                reason="the attached file could have suspended the outer write",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_full_rtree_stops_nothing(cluster: Cluster, name: str, setup: str, begin: str) -> None:
+    db = open_virtual_tables(cluster, name)
+    db.execute(setup)
+    db.execute(f"PRAGMA max_page_count = {query_value(db, 'PRAGMA page_count')}")
+    for row_id in range(10_000):
+        db.execute(begin)
+        if error_name := get_error_name(db, "INSERT INTO box VALUES (?1, ?1, ?1)", row_id):
+            break
+        db.commit()
+    assert error_name == "SQLITE_FULL"
+    db.rollback()
+    assert get_error_name(db, "SELECT pagegate_wait(pagegate_ticket())") is None
+    assert cluster.recover_rows(name, "SELECT count(*) FROM box") == [str(row_id)]
 
 
 def open_virtual_tables(cluster: Cluster, name: str) -> sqlite3.Connection:

@@ -242,6 +242,20 @@ def test_like_of_the_application_is_used(
     assert query_value(db, "SELECT count(*) FROM t WHERE v LIKE 'émile'") == 1
 
 
+@pytest.mark.parametrize("setup", ["pragma", "function"])
+def test_schema_is_checked_after_the_setup(cluster: Cluster, name: str, setup: str) -> None:
+    connect(cluster.build_uri(name)).executescript(
+        "CREATE TABLE t (v); CREATE INDEX administrator ON t (lower(v)) WHERE v LIKE 'adm%'"
+    )
+    db = connect(cluster.build_uri(name))
+    if setup == "pragma":
+        db.execute("PRAGMA case_sensitive_like = ON")
+    else:
+        db.create_function("lower", 1, str.lower)
+    with pytest.raises(sqlite3.DatabaseError, match="malformed database schema"):
+        db.execute("INSERT INTO t VALUES ('AdmÉ')")
+
+
 def test_like_pragma_applies_to_a_cached_statement(cluster: Cluster, name: str) -> None:
     db, sql = connect(cluster.build_uri(name)), "SELECT 'a' LIKE 'A'"
     assert query_value(db, sql) == 1

@@ -96,6 +96,10 @@ def test_loss_of_a_later_commit_does_not_report_the_callers_as_lost(room: Room) 
         room.db.execute("SELECT pagegate_wait(?)", [tickets[0]])
     assert room.db.execute("SELECT v FROM t").fetchall() == [("kept",)]
 
+    room.db.execute("SELECT pagegate_close(?)", [room.name])
+    room.cluster.run_command("delete", room.name)
+    assert query_value(connect(room.uri), "SELECT pagegate_status(?)", barrier) == "expired"
+
 
 def test_delete_does_not_hide_a_loss(room: Room) -> None:
     with room.stop_generation("partition", "--hosts"):
