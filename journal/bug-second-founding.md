@@ -28,11 +28,10 @@ three start together, the disks equal those of one history with two members rest
 and an `accept-loss` mixes them. If it has had exactly one start more, and both peers have had more than it knows, it looks like an intact disk after a crash.
 
 A marker of an accepted loss replaces the founding marker. So two such disks of the first founding, mounted together, make the third member of a second
-founding discard its logs when it restarts.
+founding discard its logs.
 
-Maps have no founding. An earlier disk adopts a higher map of the second founding, and deletes the shards that this has moved away, as in the previous release. A higher map
-of the first founding stops the second. The manual therefore has the operator stop all nodes before mounting the earlier disks.
-The expected failure is `an_earlier_disk_keeps_a_shard_that_the_second_founding_has_moved`.
+Maps have no founding, so a higher map of the first founding stops the second. For running nodes and the second founding's maps, see
+[the running member](bug-running-second-founding.md).
 
 **Regressions of the first version,** found by the model tester of the `core6` report (finds 1 to 4).
 - Every node that had missed a replacement lost state in all its shards. Remounted disks then needed `accept-loss`, and the earlier disks lost against the second
@@ -40,11 +39,11 @@ The expected failure is `an_earlier_disk_keeps_a_shard_that_the_second_founding_
 - `accept-loss` erased two earlier disks for one running member of the second founding. It now erases no more than one:
   `an_acceptance_does_not_erase_two_earlier_disks_for_one_running_member`. The tester's script still exits with 1; a copy that restarts that member finds all 16 databases.
 - Only the first member could found a shard, so `declare-intact` did not help if it died. Now the first that answers does:
-  `two_members_that_are_declared_intact_found_a_shard_without_the_third`. Two members can then each draw a marker; nodes that know a process in common take that of the one that votes, or the higher, which can expire the first tickets.
+  `two_members_that_are_declared_intact_found_a_shard_without_the_third`. Two members can then each draw a marker; see [the first start](bug-first-start-markers.md).
 - With two markers, an unused one could prevail over the only disk with commits, which `accept-loss` then erased (`core7`, find 1). A probe's answer now tells whether
-  the disk has records: `an_unused_marker_does_not_prevail_over_one_with_records`. The tester's script keeps all 24 databases, but still exits with 1, because one shard needs `accept-loss`.
+  the disk has records: `an_unused_marker_does_not_prevail_over_one_with_records`.
 - An empty node of the previous release announces itself under marker 0, and counted as foreign. Its peers now leave that judgement to a lost node with marker 0.
-  Only the tester's script shows that, because CI has no earlier release.
+  The test is `a_peer_that_was_rolled_back_on_an_empty_disk_is_not_foreign`.
 
 **Rejected.** Stopping the running members at a foreign disk makes one stale mount an outage after a deliberate start-over. A founding time as the marker
 makes the second founding erase the first one's disks.
@@ -52,8 +51,7 @@ makes the second founding erase the first one's disks.
 **Wrong guesses,** both found by the simulator. A founder that lost its disk within the founding drew a second marker, and the loser of that conflict
 reported lost state in 17 of 1,000 seeds; a node without records now takes the prevailing marker. A lost member raised its incarnation to the founding
 marker, which hid the deliberate bug `ReuseIncarnation`. The rule for markers of earlier releases took an intact disk for a foreign one in a few of about 8,000 such seeds,
-each after a start that no peer had learned of; those seeds are now a test. A few seeds with several faults during the founding still do so, with or without markers:
-`faults_during_a_founding_do_not_make_an_intact_node_report_lost_state` is expected to fail.
+each after a start that no peer had learned of; those seeds are now a test.
 
 **Cost.** A founding takes one more round trip. A starting node ignores commits until it votes. A promise and a start record have up to 4 more bytes. A member that restarts beside a foreign disk waits
 for the operator. A learner discards the logs that it kept from an earlier membership. In a cluster of an earlier release, a restored copy may be copied again in full.
@@ -65,9 +63,3 @@ for the operator. A learner discards the logs that it kept from an earlier membe
 
 **The checkers.** A reviewer found two of them weaker than before the first fix. A learner now discards its retired logs when it joins, so the audit excuses
 nothing on a learner. The oracle no longer reads markers: after an accepted loss it ignores only an injected disk or retired logs, and only until the node votes.
-
-**Open, from the model tester of the `core8` report.** No fix was tried for either.
-- Find 2: if two nodes return to their earlier disks with `declare-intact` while a node of the second founding is paused, that node replaces databases when it resumes, because members that vote do not compare markers.
-  `f4ccd7a` does the same. `a_running_member_of_a_second_founding_replaces_no_log_of_the_first` is expected to fail.
-- Find 3, a regression: under `f4ccd7a`, one member can have a higher marker than its peers for 5 s after `accept-loss`. Upgraded in that time, it takes that for a conflict. There is no test; the tester suggests
-  exempting related nodes with markers of an earlier release.

@@ -48,6 +48,11 @@ pub enum MapError {
     DifferentShardCount { found: usize, expected: usize },
     #[error("epoch {epoch} of shard {shard} contradicts the known configuration")]
     Diverged { shard: ShardId, epoch: u32 },
+    #[error(
+        "the map moves shard {shard} away, but its member node {node} is of another founding of the \
+         cluster than this disk; mount the same founding's disks on all nodes, or empty this one"
+    )]
+    OtherFounding { shard: ShardId, node: NodeId },
 }
 
 /// The versioned placement of shards.

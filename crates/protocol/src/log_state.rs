@@ -61,6 +61,11 @@ pub(crate) struct Lineage {
 }
 
 impl LogState {
+    /// Returns the highest loss marker of a start record since the database was created.
+    pub fn get_loss_marker(&self) -> u32 {
+        self.lineage.as_ref().map_or(0, |lineage| lineage.loss_marker)
+    }
+
     /// Advances the state by `record`, which applies on `self.head`.
     pub fn apply(&mut self, record: &Record) {
         match &record.kind {

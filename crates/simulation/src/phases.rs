@@ -206,6 +206,14 @@ impl Simulation {
         self.oracles.iter_mut().for_each(|oracle| oracle.accept_loss());
     }
 
+    /// Like [`Self::abandon_history`], but the process of `node` keeps running in that history. The
+    /// oracle does not read its logs.
+    pub fn abandon_history_of_process(&mut self, node: usize) {
+        self.abandon_history();
+        self.mark_damaged(node);
+        self.nodes[node].abandoned_start_count = Some(self.nodes[node].start_count);
+    }
+
     /// Accepts the loss of the shards that wait for an operator, after stopping every host.
     pub fn accept_loss(&mut self) {
         self.accept_loss_on(&Vec::from_iter(0..self.nodes.len()));

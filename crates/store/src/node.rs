@@ -106,13 +106,18 @@ impl Node {
     /// Adopts `map` if its version is higher, and returns whether it did. The node then starts the
     /// copies that the map requires, and passes it on to its peers and to hosts. A node that is
     /// overloaded adopts the map at a later tick, so that its WAL stays bounded.
-    pub fn install_map(&mut self, map: Arc<ClusterMap>, _now: Duration) -> Result<bool, MapError> {
-        if !self.is_overloaded() {
+    /// One that the map removes from a shard may first wait for that shard's members.
+    pub fn install_map(&mut self, map: Arc<ClusterMap>, now: Duration) -> Result<bool, MapError> {
+        if map.version <= self.get_map().version {
+            return Ok(false);
+        }
+        self.get_map().check_successor(&map)?;
+        if self.is_overloaded() {
+            count_branch("node: map deferred by overload");
+        } else if self.replica.check_map_founding(&map, now, &mut self.outbox)? {
             return self.replica.install_map(map, &mut self.outbox);
         }
-        if map.version > self.deferred_map.as_ref().unwrap_or(self.get_map()).version {
-            count_branch("node: map deferred by overload");
-            self.get_map().check_successor(&map)?;
+        if self.deferred_map.as_ref().is_none_or(|deferred| map.version > deferred.version) {
             self.deferred_map = Some(map);
         }
         Ok(false)

@@ -90,6 +90,9 @@ impl Shard {
             let own = &mut record.incarnations.slots[self.get_own_slot()];
             *own = get_min_incarnation(loss_marker).max(*own);
         }
+        if loss_marker != self.record.loss_marker {
+            self.peer_foundings = Default::default();
+        }
         self.write_record(record, output);
     }
 

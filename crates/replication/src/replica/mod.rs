@@ -6,6 +6,7 @@ mod changes;
 mod confirmation;
 mod copy_sources;
 mod database;
+mod foundings;
 mod interface;
 mod joining;
 mod log;
@@ -42,6 +43,7 @@ use self::database::Database;
 pub use self::interface::*;
 pub use self::log::{BasePages, Log, PageCondition};
 use self::membership::Membership;
+pub(crate) use self::probe::are_foundings_different;
 pub use self::probe::{PROBE_PAGE, build_acceptance_marker, build_founding_marker};
 use self::shard::Shard;
 pub use self::shard_record::ShardRecord;
@@ -185,10 +187,11 @@ impl Replica {
             {
                 self.handle_complete_member(node, shard, output);
             }
-            Reply::Summary { shard, token, summary, page, next }
-                if self.is_current(shard, token, summary.incarnations) =>
-            {
-                self.handle_summary(node, shard, (summary, page, next), now, output);
+            Reply::Summary { shard, token, summary, page, next } if token == self.start_token => {
+                self.record_founding(node, shard, &summary);
+                if self.is_current(shard, token, summary.incarnations) {
+                    self.handle_summary(node, shard, (summary, page, next), now, output);
+                }
             }
             Reply::Compared { shard, token, logs, incarnations } => {
                 self.handle_compared(node, (shard, token), (logs, incarnations), now, output);
@@ -267,6 +270,7 @@ impl Replica {
                 *id,
                 shard
                     .get_wait()
+                    .or_else(|| shard.find_foreign_peers())
                     .or_else(|| self.find_awaited_peers(shard))
                     .or_else(|| self.find_catch_up_condition(*id))
                     .or_else(|| self.find_confirmation_condition(*id))

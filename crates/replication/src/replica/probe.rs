@@ -9,9 +9,9 @@
 //! | In [`FOUNDING_MARKERS`] | Founded with this random marker |
 //! | Above [`FOUNDING_MARKERS`] | Begun by an accepted loss |
 //!
-//! Only an accepted loss replaces a history, with a higher marker; see [`loss`](super::loss). Two
-//! founding markers of nodes that know a process in common are merged. Any other pair of markers is
-//! a *conflict*, and the nodes that do not have the prevailing one are *foreign*.
+//! Only an accepted loss replaces a history, with a higher marker; see [`loss`](super::loss). Markers
+//! of two [foundings](super::foundings) are a *conflict*, and the nodes that do not have the prevailing
+//! one are *foreign*. A foreign node without records takes that marker, as an empty disk does.
 //!
 //! Invariants:
 //! 1. A process that finds a conflict stays in `Phase::Probing`. It announces nothing and sends no
@@ -24,7 +24,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use pagegate_protocol::{
-    DatabaseId, ListPage, NodeId, ProcessNonces, Request, ShardConfig, ShardId, ShardSummary,
+    DatabaseId, ListPage, NodeId, ProcessNonces, Request, SLOT_COUNT, ShardConfig, ShardId,
+    ShardSummary,
 };
 
 use super::loss::Summaries;
@@ -33,6 +34,8 @@ use super::{Replica, ReplicaOutput, ShardRecord};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
 const FOUNDING_MARKERS: Range<u32> = 1 << 24..1 << 30;
+/// The markers of one founding. The previous release raises a marker by 1 at an accepted loss.
+const FOUNDING_STEP: u32 = 1 << 8;
 
 /// The page of the `Announce` with which a start probes. It follows every log, and a node answers
 /// it in every phase. Unlike `Reply::Probed`, the answer has the marker, in every release.
@@ -40,7 +43,20 @@ pub const PROBE_PAGE: ListPage = ListPage::After(DatabaseId::MAX);
 
 /// Returns the argument of [`Replica::set_founding_marker`] for a random `nonce`.
 pub fn build_founding_marker(nonce: u64) -> u32 {
-    FOUNDING_MARKERS.start + (nonce % FOUNDING_MARKERS.len() as u64) as u32
+    let offset = (nonce % FOUNDING_MARKERS.len() as u64) as u32;
+    FOUNDING_MARKERS.start + offset / FOUNDING_STEP * FOUNDING_STEP
+}
+
+/// Returns whether this release raised `loss_marker` at an accepted loss.
+pub(super) fn is_accepted_marker(loss_marker: u32) -> bool {
+    loss_marker >= FOUNDING_MARKERS.end
+}
+
+/// Returns whether the markers `left` and `right` prove that the shard was founded twice.
+pub fn are_foundings_different(left: u32, right: u32) -> bool {
+    FOUNDING_MARKERS.contains(&left.max(right))
+        && left / FOUNDING_STEP != right / FOUNDING_STEP
+        && !has_bug(Bug::IgnoreForeignDisks)
 }
 
 /// Returns the argument of [`Replica::accept_loss`]. A random `nonce` stands in for a clock that
@@ -116,16 +132,37 @@ impl Answers<'_> {
         self.count(|summary| summary.loss_marker == marker && !summary.logs.is_empty()) > 0
     }
 
-    /// Returns the marker of the nodes that vote, or else that of two intact disks, or else one that
-    /// has been used.
+    /// Returns the marker of two intact disks with records, or else that of the nodes that vote, or
+    /// else that of two intact disks, or else one that has been used.
     fn find_prevailing_marker(&self) -> Option<u32> {
         self.iter_markers().map(|(_, marker)| marker).max_by_key(|marker| {
             let disk_count = self.count(|summary| summary.loss_marker == *marker);
-            let intact_count = self.count_intact(*marker);
-            let evidence =
-                (self.count_voting(*marker), intact_count >= 2, self.has_records(*marker));
+            let (intact_count, has_records) =
+                (self.count_intact(*marker), self.has_records(*marker));
+            let has_majority = intact_count >= 2;
+            let evidence = (
+                has_majority && has_records,
+                self.count_voting(*marker),
+                has_majority,
+                has_records,
+            );
             (evidence, intact_count, disk_count, *marker)
         })
+    }
+
+    /// Returns the highest marker if only an acceptance of the previous release makes the markers
+    /// differ, and it has not given up this disk. Its nodes take up to 5 s to agree on one.
+    fn find_spreading_marker(&self) -> Option<u32> {
+        let slot = self.get_slot(self.own_id);
+        let own = &self.summaries[&self.own_id];
+        let knows_last_process = |(node, summary): (&NodeId, &ShardSummary)| {
+            (*node == self.own_id || !summary.has_lost_state)
+                && summary.nonces[slot] == own.nonces[slot]
+                && !is_accepted_marker(summary.loss_marker)
+                && !are_foundings_different(own.loss_marker, summary.loss_marker)
+        };
+        let is_current = own.nonces[slot] != 0 && self.summaries.iter().all(knows_last_process);
+        self.summaries.values().map(|summary| summary.loss_marker).max().filter(|_| is_current)
     }
 
     /// Lists the foreign nodes, if there is a conflict.
@@ -136,9 +173,9 @@ impl Answers<'_> {
         let lost_count = self.count(|summary| summary.has_lost_state);
         let has_conflict = markers.clone().any(|lower| {
             markers.clone().filter(|higher| *higher > lower).any(|higher| {
-                FOUNDING_MARKERS.contains(&higher) || self.count_voting(lower) > lost_count
+                are_foundings_different(lower, higher) || self.count_voting(lower) > lost_count
             })
-        });
+        }) && self.find_spreading_marker().is_none();
         let prevailing = self.find_prevailing_marker();
         let foreign = self.iter_markers().filter(|it| has_conflict && Some(it.1) != prevailing);
         foreign.map(|(node, _)| node).collect()
@@ -162,47 +199,19 @@ impl Answers<'_> {
 }
 
 impl Shard {
+    /// Only a node that votes gives its incarnation, which tells the peer that it is not starting.
     pub fn build_probe(&self, token: u64) -> Request {
+        let incarnation = self.get_vote().map_or(0, |_| self.get_own_incarnation());
         let (shard, config_epoch) = (self.id, self.record.config.epoch);
-        Request::Announce { shard, config_epoch, token, incarnation: 0, page: Some(PROBE_PAGE) }
+        Request::Announce { shard, config_epoch, token, incarnation, page: Some(PROBE_PAGE) }
     }
 
-    /// Returns whether this node and `peer`, which sent `summary`, are of different foundings.
-    pub fn has_other_founding(&self, peer: NodeId, summary: &ShardSummary) -> bool {
-        let incarnation =
-            self.record.config.find_slot(peer).map(|it| summary.incarnations.slots[it]);
-        let is_blank = summary.loss_marker == 0 && incarnation == Some(0);
-        let own = self.record.loss_marker;
-        own != summary.loss_marker
-            && FOUNDING_MARKERS.contains(&own.max(summary.loss_marker))
+    /// Returns whether this node and the sender of `summary` are of different foundings.
+    pub fn has_other_founding(&self, summary: &ShardSummary) -> bool {
+        let is_blank = summary.loss_marker == 0 && summary.incarnations.slots == [0; SLOT_COUNT];
+        are_foundings_different(self.record.loss_marker, summary.loss_marker)
             && !is_blank
             && !awaits_marker(summary)
-            && !has_bug(Bug::IgnoreForeignDisks)
-    }
-
-    /// Gives this node and `summary` one of two markers that members drew in one founding, as
-    /// after `declare-intact`. Nodes of different foundings know no process in common.
-    pub fn merge_founding_markers(
-        &mut self,
-        summary: &mut ShardSummary,
-        output: &mut impl ReplicaOutput,
-    ) {
-        let markers = [self.record.loss_marker, summary.loss_marker];
-        if markers.iter().all(|marker| FOUNDING_MARKERS.contains(marker))
-            && are_related(&self.record.nonces, &summary.nonces)
-            && !has_bug(Bug::IgnoreForeignDisks)
-        {
-            // A higher marker would change the timelines that a voting node has begun.
-            summary.loss_marker = match (self.get_vote().is_some(), summary.is_recovered) {
-                (true, false) => markers[0],
-                (false, true) => markers[1],
-                _ => markers[0].max(markers[1]),
-            };
-            self.write_record(
-                ShardRecord { loss_marker: summary.loss_marker, ..self.record },
-                output,
-            );
-        }
     }
 
     /// As [`Self::return_to_probe`], but the operator's declaration still holds.
@@ -223,6 +232,22 @@ impl Shard {
         (record.incarnations.slots, record.nonces) = Default::default();
         record.set_incarnation(slot, self.get_own_incarnation(), self.record.nonces[slot]);
         record
+    }
+
+    /// Returns the record with which this disk, which has no records, takes the prevailing `marker`.
+    /// A fault has led to two markers in one founding, or the disk has taken the place of another.
+    fn build_record_with_marker(&self, answers: &Answers<'_>, marker: u32) -> ShardRecord {
+        count_branch("restart: unused marker replaced");
+        let (mut record, slot) = (self.build_record_without_peers(), self.get_own_slot());
+        let knows_other_disk = |peer: &ShardSummary| {
+            peer.loss_marker == marker
+                && !peer.logs.is_empty()
+                && ![0, record.nonces[slot]].contains(&peer.nonces[slot])
+        };
+        // One peer alone may lack commits that the other disk holds.
+        record.has_lost_state |=
+            answers.count_intact(marker) < 2 && answers.count(knows_other_disk) > 0;
+        ShardRecord { loss_marker: marker, ..record }
     }
 
     /// Picks the new incarnation from `answers` without a conflict, and stores `loss_marker`.
@@ -285,14 +310,15 @@ impl Replica {
         self.founding_marker = Some(marker);
     }
 
-    /// Returns the answer to a probe. Its `is_recovered` tells whether this node votes. Under a
-    /// founding marker it lists one log with records, if there is any.
+    /// Returns the answer to a probe. Its `is_recovered` tells whether this node votes. Under the
+    /// marker of a founding it lists one log with records, if there is any.
     pub(super) fn build_probe_answer(&self, id: ShardId) -> ShardSummary {
         let shard = &self.shards[&id];
         let ShardRecord { incarnations, nonces, loss_marker, has_lost_state, .. } = shard.record;
         let logs = self.databases.range(self.map.get_id_range(id)).map(|(_, it)| it.summarize());
         let logs = logs.filter(|log| log.head.position.index > 0);
-        let logs = logs.take(FOUNDING_MARKERS.contains(&loss_marker).into()).collect();
+        let is_listed = self.founding_marker.is_some() && !is_accepted_marker(loss_marker);
+        let logs = logs.take(is_listed.into()).collect();
         let is_recovered = shard.get_vote().is_some();
         ShardSummary { incarnations, nonces, loss_marker, has_lost_state, is_recovered, logs }
     }
@@ -309,14 +335,16 @@ impl Replica {
         let known = summary.incarnations.slots[shard.get_own_slot()];
         let Phase::Probing(answers) = &mut shard.phase else {
             // The peer has started on another disk since this node's probe.
-            if shard.get_vote().is_none() && shard.has_other_founding(node, &summary) {
+            if shard.get_vote().is_none() && shard.has_other_founding(&summary) {
                 shard.repeat_probe(record, self.start_token, output);
             }
             return;
         };
         // If the answer is outdated, the announcement is refused and the restart repeats.
         let is_same_history = summary.loss_marker == record.loss_marker || own == 0;
-        answers.entry(node).or_insert(summary);
+        if self.founding_marker.is_some() || !answers.contains_key(&node) {
+            answers.insert(node, summary);
+        }
         if known > own && is_same_history && !record.has_lost_state {
             count_branch("restart: rollback detected");
             shard.write_record(ShardRecord { has_lost_state: true, ..record }, output);
@@ -336,6 +364,7 @@ impl Replica {
         let answers = Answers { config: &config, own_id, summaries };
         let mut foreign_nodes = answers.list_foreign_nodes();
         let mut may_erase = !has_records || shard.is_learner();
+        let mut forgets_peers = false;
         if answers.is_unrelated(own_id) {
             let (slot, own) = (shard.get_own_slot(), shard.get_own_incarnation());
             let known = peers.values().map(|it| it.incarnations.slots[slot]).max();
@@ -355,7 +384,9 @@ impl Replica {
                 // A disk of format 1 has no nonces that could show its age, and is compared instead.
                 (foreign_nodes, may_erase) = (vec![own_id], true);
             } else if (has_intact_peers || has_voting_peers) && !may_be_intact {
-                foreign_nodes = vec![own_id];
+                // Without records, only its incarnations of the peers can do harm.
+                foreign_nodes.extend(has_records.then_some(own_id));
+                forgets_peers = true;
             }
         }
         if !foreign_nodes.is_empty() && !has_bug(Bug::IgnoreForeignDisks) {
@@ -363,29 +394,18 @@ impl Replica {
             if marker != shard.record.loss_marker
                 && foreign_nodes.contains(&own_id)
                 && !has_records
-                && marker < FOUNDING_MARKERS.end
+                && !is_accepted_marker(marker)
             {
-                // A fault during the founding has led to two markers, or this disk is an unused one
-                // that has taken the place of another.
-                let mut record = shard.build_record_without_peers();
-                let slot = shard.get_own_slot();
-                record.loss_marker = marker;
-                record.has_lost_state |= answers.summaries.values().any(|peer| {
-                    peer.is_recovered && ![0, record.nonces[slot]].contains(&peer.nonces[slot])
-                });
-                // One disk alone may lack commits that another disk of this node holds.
-                record.has_lost_state |= answers.has_records(marker)
-                    && answers.count_intact(marker) < 2
-                    && answers.count(|summary| summary.has_lost_state) > 0;
-                // The nonce would relate this record to those of its former history.
-                record.nonces[slot] = 0;
+                let record = shard.build_record_with_marker(&answers, marker);
                 let shard = self.shards.get_mut(&id).expect("found above");
+                // A declaration must not leave this disk with one peer where it has two.
+                shard.is_declared_intact &= answers.count_intact(marker) < 2;
                 return shard.repeat_probe(record, self.start_token, output);
             }
             return self.handle_conflict(id, foreign_nodes, may_erase, output);
         }
 
-        let mut loss_marker = shard.record.loss_marker;
+        let mut loss_marker = answers.find_spreading_marker().unwrap_or(shard.record.loss_marker);
         if answers.is_blank(own_id) {
             let mut markers = answers.summaries.values().map(|summary| summary.loss_marker);
             let is_founding = answers.count(|summary| summary.has_lost_state) < 2
@@ -393,9 +413,11 @@ impl Replica {
             if let Some(marker) = markers.find(|marker| FOUNDING_MARKERS.contains(marker)) {
                 loss_marker = marker;
             } else if let Some(marker) = self.founding_marker.filter(|_| is_founding) {
-                // One member names the history, and the others probe again.
-                let founder = config.iter_nodes().find(|it| {
-                    answers.summaries.contains_key(it) || self.last_heard.contains_key(it)
+                // One member names the history, and the others probe again. One that has lost state
+                // may have left its probe.
+                let founder = config.iter_nodes().find(|it| match answers.summaries.get(it) {
+                    Some(summary) => !summary.has_lost_state,
+                    None => self.last_heard.contains_key(it),
                 });
                 if founder != Some(own_id) {
                     let shard = self.shards.get_mut(&id).expect("found above");
@@ -405,6 +427,9 @@ impl Replica {
             }
         }
         let shard = self.shards.get_mut(&id).expect("found above");
+        if forgets_peers {
+            shard.write_record(shard.build_record_without_peers(), output);
+        }
         shard.take_incarnation(&answers, loss_marker, self.start_token, output);
     }
 
@@ -431,6 +456,9 @@ impl Replica {
         }
         count_branch("restart: foreign disk found");
         shard.lost_members = if is_accepted { Vec::new() } else { foreign_nodes };
-        shard.phase = Phase::Probing(BTreeMap::new());
+        // A declaration needs one answer, but the slower peer's may decide which marker prevails.
+        if shard.list_missing_peers().is_empty() {
+            shard.phase = Phase::Probing(BTreeMap::new());
+        }
     }
 }

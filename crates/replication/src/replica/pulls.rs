@@ -140,6 +140,7 @@ impl Replica {
             }
             let is_connected = |peer: &NodeId| self.last_heard.contains_key(peer);
             let connected = shard.iter_peers().filter(is_connected);
+            let connected = connected.filter(|peer| !shard.is_foreign_peer(*peer));
             // Any peer has most of a log that a host is writing, or of one that is copied whole.
             let is_on_any_peer = catch_up.failure_count == 0
                 && (catch_up.has_buffered_batches()
@@ -287,6 +288,7 @@ impl Replica {
         let has_progressed = transfer.is_some_and(|transfer| {
             dropped_bytes.is_none()
                 && transfer.is_valid()
+                && !shard.is_foreign_transfer(&transfer)
                 && database.install_transfer(transfer, output)
         });
         self.pulls.waiting.insert(id);

@@ -16,6 +16,7 @@ const NOT_A_MEMBER: &str = "it is not a member of the shard";
 const CATCHING_UP: &str = "it is catching up after a restart";
 const UNCHECKED: &str = "it has left the shard, or has not heard from its peers since its start";
 const UNCONFIRMED: &str = "its pages were migrated and no peer has confirmed them yet";
+const OTHER_FOUNDING: &str = "its disk is of another founding of the cluster";
 const DAMAGED: &str = "its pages are damaged and await repair from a peer";
 
 /// The reason for `Reply::Unavailable`.
@@ -198,6 +199,11 @@ impl Replica {
         }
         if vote.is_none() {
             return Ok(());
+        }
+        if record.kind.is_boundary()
+            && self.shards[&self.map.get_shard(id)].is_foreign_record(&record)
+        {
+            return Err(OTHER_FOUNDING.into());
         }
         let database = Self::get_or_insert(&mut self.databases, id);
         if !database.check_fence(connection, generation, output) {

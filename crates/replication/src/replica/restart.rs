@@ -82,14 +82,20 @@ impl Replica {
         let mut record = shard.record;
         let is_current = config_epoch == record.config.epoch
             || config_epoch > record.config.epoch && has_bug(Bug::CopyBeforeJointEpoch);
-        let Some(slot) = record.config.find_slot(node).filter(|_| is_current) else { return false };
-        if page == Some(PROBE_PAGE) {
+        let slot = record.config.find_slot(node).filter(|_| is_current);
+        // A node with an earlier map needs the marker to decide on this one.
+        let is_behind = self.founding_marker.is_some() && config_epoch < record.config.epoch;
+        if page == Some(PROBE_PAGE) && (slot.is_some() || is_behind) {
+            if incarnation == 0 {
+                self.record_probe(shard_id);
+            }
             let mut summary = self.build_probe_answer(shard_id);
-            summary.incarnations.config_epoch = config_epoch;
+            summary.incarnations.config_epoch = config_epoch.max(record.config.epoch);
             let reply = Reply::Summary { shard: shard_id, token, summary, page, next: None };
             output.send_reply(connection, &reply);
-            return true;
+            return slot.is_some();
         }
+        let Some(slot) = slot else { return false };
         if shard.is_probing() {
             if self.founding_marker.is_some() {
                 // The founder has its marker now, and the previous release answers a probe only now.
@@ -131,13 +137,16 @@ impl Replica {
         &mut self,
         node: NodeId,
         shard_id: ShardId,
-        (mut summary, page, next): (ShardSummary, Option<ListPage>, Option<DatabaseId>),
+        (summary, page, next): (ShardSummary, Option<ListPage>, Option<DatabaseId>),
         now: Duration,
         output: &mut impl ReplicaOutput,
     ) {
-        let Some(shard) = self.shards.get_mut(&shard_id) else { return };
-        shard.merge_founding_markers(&mut summary, output);
-        if page == Some(PROBE_PAGE) || shard.has_other_founding(node, &summary) {
+        let shard = self.shards.get_mut(&shard_id);
+        let Some(shard) = shard.filter(|it| it.record.config.contains(node)) else { return };
+        if page == Some(PROBE_PAGE)
+            || shard.has_other_founding(&summary)
+            || shard.is_across_acceptance(&summary)
+        {
             return self.handle_probe_answer(node, shard_id, summary, output);
         }
         if let Phase::CheckingLoss(_) = shard.phase {
@@ -176,7 +185,7 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) -> Option<Summaries> {
         let shard = self.shards.get_mut(&id).expect("the caller found the shard");
-        if !shard.has_enough_peers() {
+        if shard.is_probing() || !shard.has_enough_peers() {
             return None;
         }
         let mut summaries = std::mem::take(&mut shard.summaries);
@@ -341,10 +350,13 @@ impl Replica {
                 let is_connected = |peer: &NodeId| self.last_heard.contains_key(peer);
                 shard.poll_peers(self.start_token, is_connected, output);
                 // A peer that has found a conflict answers only probes.
-                if matches!(shard.phase, Phase::CheckingLoss(_) | Phase::Announcing)
-                    && self.founding_marker.is_some()
-                {
-                    for peer in shard.list_missing_peers().into_iter().filter(is_connected) {
+                let needs_probes = match shard.phase {
+                    Phase::Probing(_) => shard.has_enough_peers(),
+                    Phase::CheckingLoss(_) | Phase::Announcing => true,
+                    _ => shard.check_peer_foundings(self.start_token, now, output),
+                };
+                if needs_probes && self.founding_marker.is_some() {
+                    for peer in shard.iter_required_peers().filter(is_connected) {
                         output.send_request(peer, &shard.build_probe(self.start_token));
                     }
                 }
@@ -415,6 +427,7 @@ impl Replica {
         now: Duration,
         output: &mut impl ReplicaOutput,
     ) {
+        self.shards.values_mut().for_each(|shard| shard.peer_foundings.remove_answer(node));
         if !is_up {
             if self.last_heard.remove(&node).is_some() {
                 self.pulls.requeue_paced();

@@ -9,6 +9,7 @@ use pagegate_protocol::{
     ShardId, ShardSummary,
 };
 
+use super::foundings::PeerFoundings;
 use super::loss::LossState;
 use super::summary_pages::SummaryAssembler;
 use super::{Change, ReplicaOutput, ShardRecord};
@@ -55,6 +56,7 @@ pub(super) struct Shard {
     /// Whether this process began without a record, and no peer knew an earlier one.
     pub is_first_start: bool,
     pub loss: LossState,
+    pub peer_foundings: PeerFoundings,
     pub next_poll: Duration,
 }
 
@@ -72,6 +74,7 @@ impl Shard {
             is_declared_intact: false,
             is_first_start: false,
             loss: LossState::default(),
+            peer_foundings: PeerFoundings::default(),
             next_poll: Duration::ZERO,
         }
     }

@@ -54,6 +54,8 @@ pub(crate) struct StorageNode {
     has_lost_power: bool,
     /// Whether the disk has injected damage that is not yet repaired.
     pub is_damaged: bool,
+    /// The `start_count` of a process that a scenario has left running in an abandoned founding.
+    pub abandoned_start_count: Option<u64>,
     /// Whether the node has stored a map on any disk, which its start marker records.
     has_start_marker: bool,
     /// Earlier states of the disk, for a rollback.
@@ -75,6 +77,7 @@ impl StorageNode {
             start_count: 0,
             has_lost_power: false,
             is_damaged: false,
+            abandoned_start_count: None,
             has_start_marker: false,
             snapshots: Vec::new(),
             space_limit_end: None,

@@ -1,13 +1,14 @@
 //! Disks of a history that no loss marker orders before the current one: those of another founding,
 //! of a loss that was accepted with a wrong clock, and of the previous release.
 
+use std::collections::HashSet;
 use std::panic::catch_unwind;
 
-use pagegate_protocol::NodeId;
 use pagegate_protocol::admin::ShardCondition;
+use pagegate_protocol::{NodeId, Request};
 use pagegate_replication::client::OpenMode;
 use pagegate_simulation::{
-    Endpoint, LinkMode, Profile, SimulatedDisk, Simulation, Termination, Write,
+    Endpoint, LinkMode, Profile, SessionState, SimulatedDisk, Simulation, Termination, Write,
 };
 use rayon::prelude::*;
 
@@ -61,6 +62,33 @@ pub fn a_disk_of_another_founding_waits_for_the_operator() {
     }
 }
 
+/// The record that gives up the foreign marker must not become durable without the logs' removal.
+#[test]
+fn a_power_loss_while_a_foreign_disk_is_erased_keeps_none_of_its_logs() {
+    for operation_count in 0..40 {
+        let (mut simulation, _) = start_cluster_with(Profile::default(), operation_count.into());
+        commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
+        let [disk, ..] = found_again(&mut simulation);
+        let session = commit_after_loss(&mut simulation, 2);
+        let sequence = simulation.get_session(session).flushed;
+        swap_disk(&mut simulation, A, Some(disk));
+        wait_for_operator(&mut simulation, &[A]);
+        simulation.accept_loss();
+        simulation.get_disk(A).plan_termination(operation_count, Termination::PowerLoss);
+        simulation.wait_until("the power is lost", |it| it.get_status(A).is_none());
+        simulation.start_node(A);
+        let has_old_log =
+            simulation.get_log(A, 0).is_some_and(|log| log.get_promised().epoch == ABANDONED_EPOCH);
+        let markers = [0, simulation.get_loss_marker(B, SHARD)];
+        assert!(!has_old_log || !markers.contains(&simulation.get_loss_marker(A, SHARD)));
+        simulation.wait_until("every member is complete", |simulation| {
+            simulation.accept_loss();
+            find_condition(simulation, A).is_none()
+        });
+        assert_eq!(recover_sequence(&mut simulation, 2), sequence);
+    }
+}
+
 #[test]
 fn the_disks_of_the_first_founding_return_in_turn_with_every_commit() {
     for commit_count in [0, 2] {
@@ -70,6 +98,8 @@ fn the_disks_of_the_first_founding_return_in_turn_with_every_commit() {
         if commit_count > 0 {
             commit_after_loss(&mut simulation, commit_count);
         }
+        // Beside two earlier disks, C finds that its own is the wrong one.
+        simulation.mark_damaged(C);
         for (node, disk) in disks.into_iter().enumerate() {
             swap_disk(&mut simulation, node, Some(disk));
             if node == A && commit_count > 0 {
@@ -188,14 +218,26 @@ fn an_unused_marker_does_not_prevail_over_one_with_records() {
         let sequence = simulation.write_durably(session, Write::Small);
         simulation.stop_node(survivor, Termination::Crash);
         simulation.replace_disk(lost, None);
-        simulation.mark_damaged(founder);
         simulation.end_faults();
-        simulation.wait_until("every member is complete", |simulation| {
-            simulation.accept_loss();
-            (A..=C).all(|node| find_condition(simulation, node).is_none())
-        });
+        simulation.wait_until_complete();
         assert_eq!(recover_sequence(&mut simulation, 1), sequence, "seed {seed}");
     }
+}
+
+#[test]
+fn members_that_vote_do_not_keep_probing_each_other() {
+    let (mut simulation, _) = start_cluster();
+    restart_nodes(&mut simulation, &[C]);
+    simulation.run_for(2 * IDLE_TIME);
+    simulation.set_link_mode(Endpoint::Node(A), Endpoint::Node(B), LinkMode::Hold);
+    simulation.run_for(IDLE_TIME);
+    let frames = simulation.take_held_frames(Endpoint::Node(A), Endpoint::Node(B));
+    let requests = frames.iter().filter(|it| it.has_requests()).flat_map(|it| it.decode_requests());
+    let pages = requests.filter_map(|request| match request {
+        Request::Announce { page, .. } => Some(page),
+        _ => None,
+    });
+    assert_eq!(pages.collect::<HashSet<_>>(), HashSet::from([None]));
 }
 
 #[test]
@@ -250,43 +292,81 @@ fn an_old_disk_of_the_previous_release_is_told_from_a_rollback_of_both_peers() {
     check_disk_without_marker(2, true);
 }
 
-/// Known issue: a map names no founding, and retired logs have no marker.
 #[test]
-#[should_panic(expected = "the earlier disk has lost its log")]
-fn an_earlier_disk_keeps_a_shard_that_the_second_founding_has_moved() {
+pub fn an_earlier_disk_keeps_a_shard_that_the_second_founding_has_moved() {
     let (mut simulation, _) = start_cluster_with_spares();
     let [disk, ..] = found_again(&mut simulation);
     simulation.replace_member(SHARD, A, D);
     swap_disk(&mut simulation, A, Some(disk));
-    simulation.run_for(IDLE_TIME);
+    simulation.run_for(4 * IDLE_TIME);
     let index = simulation.get_log(A, 0).map_or(0, |log| log.get_head().position.index);
     assert!(index > 0, "the earlier disk has lost its log");
 }
 
-/// Known issue: members that vote copy each other's logs without comparing their markers.
-#[test]
-#[should_panic(expected = "durable write lost: database 0 has two durable records")]
-fn a_running_member_of_a_second_founding_replaces_no_log_of_the_first() {
-    let (mut simulation, _) = start_cluster_with(Profile::default(), 0);
+/// Returns a cluster in which A and B vote on their disks of the first founding, by a declaration.
+/// C is cut off, and votes in the second founding with a log of a higher rank.
+fn return_beside_running_member(seed: u64, has_accepted_loss: bool) -> Simulation {
+    let (mut simulation, _) = start_cluster_with(Profile::default(), seed);
+    if has_accepted_loss {
+        abandon_disks(&mut simulation, &[A, B]);
+    }
     let disks = found_again(&mut simulation);
-    let session = simulation.start_open_with(1, 0, OpenMode::ExistingOrCreate, Some(9), 0);
+    let epoch = Some(ABANDONED_EPOCH);
+    let session = simulation.start_open_with(1, 0, OpenMode::ExistingOrCreate, epoch, 0);
     simulation.wait_for_session(session);
-    simulation.write_durably(session, Write::Small);
+    (0..3).for_each(|_| _ = simulation.write_durably(session, Write::Small));
     simulation.close_session(session);
     simulation.run_for(IDLE_TIME);
     simulation.set_all_link_modes(Endpoint::Node(C), LinkMode::Drop);
-    simulation.abandon_history();
+    simulation.abandon_history_of_process(C);
     [A, B].into_iter().for_each(|node| simulation.stop_node(node, Termination::Crash));
     for (node, disk) in disks.into_iter().enumerate().take(2) {
         swap_disk(&mut simulation, node, Some(disk));
         simulation.update_node(node, |core, now| core.declare_intact(now));
     }
     simulation.run_for(IDLE_TIME);
-    let get_epoch = |it: &Simulation| it.get_log(A, 0).unwrap().get_head().generation.epoch;
-    assert_ne!(get_epoch(&simulation), 9);
-    simulation.end_faults();
-    simulation.run_for(4 * IDLE_TIME);
-    assert!(get_epoch(&simulation) != 9, "the earlier disk has a log of the second founding");
+    assert!([A, B].iter().all(|node| find_condition(&simulation, *node).is_none()));
+    simulation
+}
+
+fn check_log_of_first_founding(simulation: &Simulation, node: usize) {
+    let state = simulation.get_log(node, 0).unwrap().compute_state();
+    assert_eq!(state.commit_sequence, 1, "the earlier disk has a log of the second founding");
+}
+
+#[test]
+pub fn a_running_member_of_a_second_founding_replaces_no_log_of_the_first() {
+    for seed in 0..6 {
+        let has_accepted_loss = seed >= 4;
+        let mut simulation = return_beside_running_member(seed, has_accepted_loss);
+        simulation.end_faults();
+        simulation.run_for(4 * IDLE_TIME);
+        [A, B].into_iter().for_each(|node| check_log_of_first_founding(&simulation, node));
+        if !has_accepted_loss {
+            check_refusal(&mut simulation, C);
+            simulation.accept_loss();
+        }
+        simulation.wait_until_complete();
+        assert_eq!(recover_sequence(&mut simulation, 2), 1);
+        simulation.check_recovery();
+    }
+}
+
+/// C and A still count on B, which is cut off.
+#[test]
+pub fn members_of_two_foundings_form_no_quorum_and_copy_no_log() {
+    for seed in 0..6 {
+        let has_accepted_loss = seed >= 4;
+        let mut simulation = return_beside_running_member(seed, has_accepted_loss);
+        simulation.set_all_link_modes(Endpoint::Node(C), LinkMode::Deliver);
+        simulation.set_all_link_modes(Endpoint::Node(B), LinkMode::Drop);
+        simulation.disconnect_link(Endpoint::Node(A), C, SETTLE_TIME * 5);
+        let session = simulation.start_open(2, 0, OpenMode::Existing);
+        simulation.run_for(4 * IDLE_TIME);
+        assert_ne!(simulation.get_session(session).state, SessionState::Open);
+        check_log_of_first_founding(&simulation, A);
+        assert_eq!(simulation.get_log(C, 0).unwrap().compute_state().commit_sequence, 3);
+    }
 }
 
 /// Known issue: without a disk or a start marker, nothing differs from the first start.

@@ -11,6 +11,7 @@ mod disk_model;
 mod exports;
 mod fault_matrix;
 mod fencing;
+mod first_starts;
 mod flushing;
 mod histories;
 mod idle_tails;

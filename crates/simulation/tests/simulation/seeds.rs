@@ -51,12 +51,14 @@ fn two_markers_of_one_founding_are_no_conflict() {
     }
 }
 
-/// Known issue: after several faults during a founding, an intact disk can look like a foreign one.
+/// In each, an intact disk has looked like a foreign one: after two markers were drawn, as a learner
+/// that heard only of empty disks, or after its peers had used an incarnation twice.
 #[test]
-#[should_panic(expected = "unexplained damage")]
 fn faults_during_a_founding_do_not_make_an_intact_node_report_lost_state() {
-    let report = run_seeds(8651..8652, RunOptions::default(), |_| ());
-    assert!(report.failures.is_empty(), "{report}");
+    for seed in [8651, 81_967, 99_401, 133_917, 157_779, 174_773, 197_611, 214_986, 239_145] {
+        let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
+        assert!(report.failures.is_empty(), "{report}");
+    }
 }
 
 #[test]

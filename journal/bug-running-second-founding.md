@@ -1,0 +1,33 @@
+# A running node of a second founding replaced or deleted the first founding's data
+
+**Found by** the model testers of the `core8` report (find 2) and the `core6` report (find 1). Both need [a second founding](bug-second-founding.md).
+
+**How it showed.** Two nodes returned to their earlier disks with `declare-intact` while the third was paused. When it resumed, 2 to 4 of 12 databases
+got the second founding's contents, and `status` was healthy. An earlier disk also adopted the second founding's map, and deleted the shards that
+this had moved away. `f4ccd7a` did both.
+
+**Cause.** Only a start compared markers. Copies, votes and maps were taken from any node with a credential. A node also stored the nonce of any process
+that announced itself, after which two foundings "knew a process in common" and merged their markers.
+
+**Fix** (`replica/foundings.rs`). A log has only records of its shard's founding. Start records and snapshots already name their marker, so no format changed.
+- A replica refuses a start record or a copy of another founding. That check has no state, so no order of messages defeats it.
+- A host forms no quorum from promises of two foundings.
+- A member copies nothing from a peer whose last summary was foreign. It stops voting once two peers are, or once a foreign peer votes and no connected one has its marker.
+  It then waits as at a start.
+- Before a map removes a node from a shard with records, without a replacement that the node knows, the node asks the new members for their marker. It refuses the map if one is foreign.
+- Markers are no longer merged.
+
+The marker of an accepted loss names no founding. A member that votes therefore no longer adopts the first such marker from a complete peer, only from one that has lost state, and counts that peer as foreign.
+
+**Not covered.** Until the second founding's node has heard from its peers, it answers hosts, so a listing or an export can show its databases for about a second.
+A map is adopted after 3 s without an answer, because the previous release gives none. The controller's log has no founding. Two foundings that have each accepted a loss are ordered by those markers.
+
+**Cost.** A node that returns after its replacement adopts the map one round trip later, or 3 s later if a member is down or of the previous release. After a peer's start, a member sends
+one more probe to each peer of each shard.
+
+**Wrong guesses.** A node first stored whether each peer was foreign, which became outdated when it took its own marker (seed 39460); it now stores the answers. A member first stopped at the first foreign answers. In 2 of 60,000 seeds with faults at the first start, those were delayed ones with a marker that
+the peers had since replaced. It now probes twice more.
+
+**Tests.** In `crates/simulation/tests/simulation/histories.rs`, `a_running_member_of_a_second_founding_replaces_no_log_of_the_first` and
+`members_of_two_foundings_form_no_quorum_and_copy_no_log` failed with `durable write lost` before the fix, and `an_earlier_disk_keeps_a_shard_that_the_second_founding_has_moved`
+was an expected failure. The first was one too, but the oracle failed it for the running member's own log; the oracle now skips that one process in these two scenarios. Both scripts pass.

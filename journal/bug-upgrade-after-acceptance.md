@@ -1,0 +1,17 @@
+# A node that was upgraded just after `accept-loss` took its disk for another history
+
+**Found by** the model tester of the `core8` report (find 3). It was a regression of [the founding markers](bug-second-founding.md).
+
+**How it showed.** A node that was upgraded within 5 s of an `accept-loss` of `f4ccd7a` stayed out of some shards with `a disk of another history`.
+
+**Cause.** In that release each lost member raises the marker by 1, and the others adopt it at their next announcement. A marker above that of two voting peers
+counted as a conflict, and the node then announced nothing, so its peers never adopted it. With the lower marker, the node took its disk for an abandoned one.
+
+**Fix.** If every peer is intact and knows the last process of this disk, no other disk has replaced it. Markers that only that release can have raised
+are then no conflict, and the node takes the highest. A founding marker is now a multiple of 256, so that it remains one founding's when a rolled-back node raises it.
+
+**Rejected.** The tester suggested exempting nodes that know any process in common. An abandoned disk knows the survivor's.
+
+**Cost.** Two foundings draw the same marker with a probability of 1 in 4 million for each shard, instead of 1 in a billion.
+
+**Tests.** `crates/replication/tests/previous_release.rs`, whose peers answer as that release does. The tester's script passes.
