@@ -117,6 +117,19 @@ async fn delete_frees_full_disks_after_a_restart() {
 }
 
 #[test]
+fn a_reserve_that_a_copy_has_made_sparse_is_allocated_again() {
+    let disk = Tmpfs::mount(4);
+    for index in 0..8 {
+        let part = fs::File::create(disk.get_path().join(format!("reserve-{index}"))).unwrap();
+        part.set_len(128 << 10).unwrap();
+    }
+    let directory = Directory::new(Arc::new(DirectoryDisk::lock(&disk.get_path()).unwrap()));
+    assert_eq!(directory.refill_reserve(1 << 20), Ok(4 << 20));
+    fill_disk(&disk, 0);
+    directory.with_reserve().create("wal-0").unwrap().write_all_at(&[1; 1 << 19], 0).unwrap();
+}
+
+#[test]
 fn files_of_pages_leave_the_inodes_that_a_rewrite_of_the_catalog_needs() {
     let disk = Tmpfs::mount_with_options("size=1m,nr_inodes=48");
     let directory = Directory::new(Arc::new(DirectoryDisk::lock(&disk.get_path()).unwrap()));

@@ -70,7 +70,11 @@ impl Reserve {
             let has_space =
                 free.bytes >= 2 * reserve_bytes && free.inode_count >= MIN_FREE_INODE_COUNT;
             let result = match disk.open(&name, CacheMode::Cached) {
-                Ok(file) if file.get_length().ok() == Some(part_bytes) => Ok(()),
+                // A copy of the directory may have made it sparse. On a full disk it counts as it is.
+                Ok(file) if file.get_length().ok() == Some(part_bytes) => match has_space {
+                    true => file.allocate(part_bytes),
+                    false => Ok(()),
+                },
                 _ if !has_space => break,
                 _ => {
                     disk.create(&name, CacheMode::Cached).and_then(|file| file.allocate(part_bytes))
