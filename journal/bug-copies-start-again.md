@@ -27,12 +27,18 @@ record moves it to the front, or requests it again without pacing. The test is `
 count as recent copies did, or as 32 MiB. The test is `full_copies_that_a_host_starts_without_a_size_stay_within_the_budget`.
 
 **A copy that does not fit** is downloaded and dropped without a pause (`core5`, find 4). A pause of 30 s was tried and undone: the model tester of the `core7` report (find 3)
-showed that it also held back the copies of records, which stopped commits.
+showed that it also held back the copies of records, which stopped commits. A damaged log now asks for records instead, and for its pages only in every 32nd attempt or once they fit.
+The script's traffic fell from 2 GiB to 382 MiB in a minute. The test is `a_repair_that_does_not_fit_mostly_asks_for_records_until_space_returns`. An intact log has no smaller request, and still repeats its own.
+
+**A source that has ended (open).** Found by reading. A link is also down after 500 ms of silence, and up again with either its old connection or a new one, so a replica cannot tell a paused source from one
+that has lost the copy. After five interruptions it waits 32 s. A fix needs the transport to report the end of a connection; shortening the wait brings back the endless restarts.
+`a_copy_that_was_often_interrupted_leaves_a_source_that_has_ended` is the expected failure.
 
 **An aborted learner** kept its copy until all three members were complete, which the dead node that it was to replace never is. It now needs two.
 The test is `an_aborted_learner_deletes_its_copy_while_the_leaving_member_is_down`.
 
 **Cost.** A catch-up of large databases starts with few copies for one round trip. If two sources fail in turn during one copy, commits that wait for it wait
 2 s longer. A node can hold two budgets of copies. The estimate is no bound: 64 large copies can follow a series of small ones.
+One small copy used to suffice; now each halves the estimate, from 32 MiB (`one_small_copy_does_not_admit_every_large_one`).
 
 **Tests.** `crates/replication/tests/copies.rs` drives a replica against slow and pausing sources, and `store/src/server/transfers.rs` tests the source's side. The four other scripts pass.

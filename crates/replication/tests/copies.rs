@@ -1,6 +1,7 @@
 //! The copies that a restarted replica requests from peers which are slow, pause, or have much to send.
 
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +12,8 @@ use pagegate_protocol::{
     ShardSummary, Snapshot, Transfer, TransferSplitter, patch,
 };
 use pagegate_replication::replica::{
-    BasePages, Change, ConnectionId, Log, PROBE_PAGE, ReadTask, Replica, ReplicaOutput,
-    TICK_INTERVAL,
+    BasePages, Change, ConnectionId, Log, PROBE_PAGE, PageCondition, ReadTask, Replica,
+    ReplicaOutput, TICK_INTERVAL,
 };
 
 const NONCE: u64 = 1 << 20;
@@ -31,6 +32,7 @@ struct Pull {
 #[derive(Default)]
 struct Output {
     pulls: Vec<Pull>,
+    copy_limit_bytes: Option<u64>,
 }
 
 impl ReplicaOutput for Output {
@@ -56,6 +58,10 @@ impl ReplicaOutput for Output {
 
     fn is_overloaded(&self) -> bool {
         false
+    }
+
+    fn get_copy_limit_bytes(&self, _: bool) -> u64 {
+        self.copy_limit_bytes.unwrap_or(u64::MAX)
     }
 }
 
@@ -132,12 +138,25 @@ impl Receiver {
         }
     }
 
+    /// Ticks until `output.pulls[index]` exists.
+    fn run_until_pull(&mut self, index: usize) {
+        let deadline = self.now + 60 * SECOND;
+        while self.output.pulls.len() <= index {
+            assert!(self.now < deadline, "copy {index} is not requested");
+            self.run_for(TICK_INTERVAL, None);
+        }
+    }
+
     /// Delivers a further page of the copy that `output.pulls[index]` requested.
     fn deliver_part(&mut self, index: usize) {
+        self.deliver_page(index, false);
+    }
+
+    fn deliver_page(&mut self, index: usize, is_last: bool) {
         let mut list = Vec::new();
         patch::encode_difference(0, None, &[1; PAGE_SIZE], &mut list);
         let Pull { node, token, ref mut splitter, .. } = self.output.pulls[index];
-        for part in splitter.take_parts(vec![list.into()], false) {
+        for part in splitter.take_parts(vec![list.into()], is_last) {
             self.replica.handle_reply(
                 node,
                 Reply::Transfer { token, part },
@@ -246,6 +265,88 @@ fn full_copies_that_a_host_starts_without_a_size_stay_within_the_budget() {
         replica.handle_request(ConnectionId(2), Role::Host, request, *now, output);
     }
     assert_eq!(receiver.output.pulls.len(), 4);
+}
+
+#[test]
+fn a_copy_outlasts_requests_that_this_node_is_slow_to_send() {
+    for delay in [SECOND / 2, SECOND, 3 * SECOND] {
+        let logs = [build_summary(0, MIB)];
+        let mut receiver = Receiver::start(&logs, &logs);
+        let mut request_time = receiver.now;
+        while receiver.now < request_time + delay {
+            assert!(receiver.now < 30 * SECOND, "no request lasts {delay:?}");
+            let pull_count = receiver.output.pulls.len();
+            // The source has not received the request yet. The other peer answers earlier pings.
+            receiver.run_for(TICK_INTERVAL, Some(receiver.output.pulls[pull_count - 1].node));
+            if receiver.output.pulls.len() > pull_count {
+                request_time = receiver.now;
+            }
+        }
+    }
+}
+
+#[test]
+fn one_small_copy_does_not_admit_every_large_one() {
+    let logs: Vec<_> = (0..80).map(|number| build_summary(number, 64 * MIB)).collect();
+    let mut receiver = Receiver::start(&logs, &logs);
+    let mut state = LogState::default();
+    (state.head, state.file_size) = (build_head(9), PAGE_SIZE as u64);
+    let snapshot = Some(Snapshot { state, ..Snapshot::default() });
+    receiver.output.pulls[0].splitter =
+        TransferSplitter::new(Transfer { snapshot, ..Transfer::default() });
+    receiver.deliver_page(0, true);
+    assert_eq!(receiver.output.pulls.len(), 6);
+}
+
+#[test]
+fn a_log_whose_copies_do_not_fit_stays_incomplete() {
+    let mut receiver = Receiver::start(&[], &[build_summary(0, MIB)]);
+    receiver.output.copy_limit_bytes = Some(1);
+    receiver.compare_log(build_summary(0, MIB));
+    for index in 0..10 {
+        receiver.run_until_pull(index);
+        receiver.deliver_page(index, true);
+        assert_ne!(receiver.replica.list_incomplete_shards(), [], "after copy {index}");
+        assert!(receiver.replica.is_voter_waiting_for_disk_space());
+    }
+}
+
+#[test]
+fn a_repair_that_does_not_fit_mostly_asks_for_records_until_space_returns() {
+    let mut receiver = Receiver::start(&[], &[build_summary(0, MIB)]);
+    receiver.replica.report_page_condition(build_summary(0, MIB).database, PageCondition::Damaged);
+    let count_full_copies = |receiver: &mut Receiver, indexes: Range<usize>| {
+        let is_full_copy = |index: &usize| {
+            receiver.run_until_pull(*index);
+            let Pull { request, splitter, .. } = &mut receiver.output.pulls[*index];
+            let is_full = request.head == Head::default();
+            if !is_full {
+                *splitter = TransferSplitter::new(Transfer::default());
+            }
+            receiver.deliver_page(*index, true);
+            is_full
+        };
+        indexes.filter(is_full_copy).count()
+    };
+    receiver.output.copy_limit_bytes = Some(1);
+    assert_eq!(count_full_copies(&mut receiver, 0..40), 2);
+    receiver.output.copy_limit_bytes = None;
+    assert_eq!(count_full_copies(&mut receiver, 40..41), 1);
+}
+
+/// A known bug: a link that is down may only be silent, so the copy waits for it.
+#[test]
+#[should_panic(expected = "the copy waits for a source that has ended")]
+fn a_copy_that_was_often_interrupted_leaves_a_source_that_has_ended() {
+    let mut receiver = Receiver::start(&[build_summary(0, 300 * MIB)], &[]);
+    for index in 0..6 {
+        receiver.deliver_part(index);
+        let (node, now) = (receiver.output.pulls[index].node, receiver.now);
+        receiver.replica.handle_link(node, false, now, &mut receiver.output);
+        receiver.run_until_pull(index + 1);
+        assert!(receiver.now - now < 30 * SECOND, "the copy waits for a source that has ended");
+        receiver.replica.handle_link(node, true, receiver.now, &mut receiver.output);
+    }
 }
 
 #[test]

@@ -75,6 +75,8 @@ pub(super) struct CatchUp {
     pub failure_count: u32,
     /// The copies that were given up after their first part.
     pub interruption_count: u32,
+    /// The copies that have left a silent peer before their first part, since one last arrived.
+    pub move_count: u32,
 }
 
 /// The node-wide state of catch-up.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use pagegate_protocol::NodeId;
 
 /// How long a peer may leave every request unanswered before its copies move to another.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
+pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
 /// The interval at which a peer that owes a copy and sends nothing is asked for a reply.
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 

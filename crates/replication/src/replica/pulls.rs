@@ -10,6 +10,7 @@ use pagegate_protocol::{
 };
 
 use super::catch_up::{Pull, Pulls};
+use super::copy_sources::SILENCE_TIMEOUT;
 use super::{Pace, Replica, ReplicaOutput, TICK_INTERVAL};
 use crate::instrumentation::count_branch;
 
@@ -34,6 +35,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(25);
 const DISK_SPACE_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The failed copies after which a target is dropped. Its records may have reached no peer.
 const MAX_TARGET_FAILURES: u32 = 6;
+/// While its full copy does not fit, a damaged log asks for one only once in this many attempts.
+const ATTEMPTS_PER_OVERSIZED_COPY: u32 = 32;
 
 impl Replica {
     /// Limits the mean rate at which this node receives paced copies. By default it is unlimited.
@@ -156,7 +159,11 @@ impl Replica {
             let log = &database.log;
             let mut request = PullRequest::default();
             // A damaged log alternates, because a peer may be able to send records but no pages.
-            if !log.pages.is_damaged() || catch_up.failure_count % 4 >= 2 {
+            let needs_pages = match catch_up.awaited_disk_bytes {
+                Some(_) => catch_up.failure_count % ATTEMPTS_PER_OVERSIZED_COPY == 0,
+                None => catch_up.failure_count % 4 < 2,
+            };
+            if !(log.pages.is_damaged() && needs_pages) {
                 request = log.build_pull_request();
             }
             let file_size = catch_up.file_size.max(log.get_base().file_size);
@@ -295,11 +302,14 @@ impl Replica {
         let catch_up = database.catch_up.as_mut().expect("a pull has a catch-up");
         let Pull { node, is_partial, .. } = self.pulls.end_pull(catch_up).expect("found above");
         if let Some(bytes) = transfer_bytes.filter(|_| is_partial && has_progressed) {
-            let earlier_bytes = self.pulls.partial_copy_bytes.unwrap_or(0);
+            let earlier_bytes = self.pulls.partial_copy_bytes.unwrap_or(UNKNOWN_PULL_BYTES);
             self.pulls.partial_copy_bytes = Some(MIN_PULL_BYTES.max(bytes).max(earlier_bytes / 2));
         }
         catch_up.awaited_disk_bytes =
             dropped_bytes.or(catch_up.awaited_disk_bytes).filter(|_| !has_progressed);
+        if transfer_bytes.is_some() {
+            catch_up.move_count = 0;
+        }
         if has_progressed {
             (catch_up.failure_count, catch_up.next_pull) = (0, now);
             catch_up.source = Some(node);
@@ -313,7 +323,10 @@ impl Replica {
                 peers.find(|peer| *peer != node && self.last_heard.contains_key(peer))
             };
             if catch_up.failure_count >= MAX_TARGET_FAILURES {
-                catch_up.target = Rank::default();
+                // A copy that did not fit has shown that a peer has the records.
+                if catch_up.awaited_disk_bytes.is_none() {
+                    catch_up.target = Rank::default();
+                }
                 self.pulls.clear_buffer(catch_up);
             }
         }
@@ -372,7 +385,12 @@ impl Replica {
             || catch_up.interruption_count.checked_sub(1).is_none_or(|exponent| {
                 now >= last_part + INTERRUPTION_TIMEOUT * (1 << exponent.min(4))
             });
-        let has_failed_source = last_heard.is_none() || !is_working(node) && peers.any(is_working);
+        // This node's own fsyncs delay its pings, so every peer may seem silent in turn.
+        let may_move = pull.has_parts
+            || catch_up.move_count == 0
+            || now >= last_part + SILENCE_TIMEOUT * (1 << catch_up.move_count.min(6));
+        let has_failed_source =
+            last_heard.is_none() || may_move && !is_working(node) && peers.any(is_working);
         // A source serves its copies in turn, and a turn on a slow link can take any time.
         if sources.get_newest_token(node, pull.is_paced) > pull.last_part_token {
             pull.overtaken_since.get_or_insert(now);
@@ -387,6 +405,7 @@ impl Replica {
             if has_failed_source {
                 // The peer has failed, and not this copy, so it continues without a backoff.
                 count_branch("catch-up: copy moved from a failed peer");
+                catch_up.move_count += u32::from(!pull.has_parts && last_heard.is_some());
                 self.pulls.end_pull(catch_up);
                 catch_up.is_queued = true;
                 self.pulls.queue.push_front(id);
