@@ -6,7 +6,7 @@
 
 **Cause.** To keep page 1 out of most commits, the file replaces the header's change counter with the stored one. It did so in ciphertext too.
 
-**Fix.** A commit whose first page lacks SQLite's magic string is refused with `Unsupported`. If pages have reserved space, as with a plaintext header or a checksum VFS, the counter stays as SQLite wrote it.
+**Fix.** A commit whose first page lacks SQLite's magic string is refused with `Unsupported`. If pages have reserved space, as with a checksum VFS, the counter stays as SQLite wrote it.
 
 **Cost.** Each commit of a database with reserved space includes page 1. SQLCipher's default format is refused.
 
@@ -14,3 +14,6 @@
 
 **A variant in the export.** The model tester of the `clients9` report (find 1) showed that an export still wrote its own counter into such a page, and exited with 0 for a file that failed its HMAC.
 It now leaves a page with reserved space alone: `header_of_a_page_with_reserved_space_is_not_changed`.
+
+**A partly encrypted header.** The same find showed that commits with `cipher_plaintext_header_size = 32` got durable tickets, and that no connection could open the database again. The open runs statements before the application can set its key, and SQLite took ciphertext for the schema format.
+The file interprets other fields of the header too, so such a commit is now refused: with reserved space, bytes 72 to 91 must be zero, as the format requires. The test is `commit_with_an_encrypted_header_is_refused`, and the tester's script passes.

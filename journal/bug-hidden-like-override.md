@@ -12,6 +12,8 @@ function, and `PRAGMA function_list` builds hundreds of rows. But while a statem
 **Rejected.** The extension's weakest definition would make these overrides work. But SQLite expires statements only when a definition is replaced, so after the usual override for two arguments a cached statement would keep the default,
 also one that another database had left in a shared connection.
 
-**Cost.** One more statement after each call that uses the raw connection. The call is also refused if it has replaced the two UTF-8 definitions too.
+**Cost.** One more statement after each call that uses the raw connection. The call is also refused if it has replaced the UTF-8 definition and defined one byte order of UTF-16.
+
+**Regression.** A definition for `SQLITE_ANY` was refused, although it replaces the library's and is used. It is now recognized by its two byte orders. SQLite does not tell whose definition it has, so a closure that defines exactly those two, and none for UTF-8, is again ignored in a UTF-8 database.
 
 **Test.** `like_of_a_closure_is_used_or_refused`.

@@ -20,7 +20,7 @@ use pagegate_protocol::{MAX_FILE_SIZE, PAGE_SIZE, count_pages, patch};
 
 use crate::change_counter::{ChangeCounter, CommitKey, VERSION_RANGE};
 use crate::commit::{EncodedPatches, PendingCommit};
-use crate::header::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};
+use crate::header::{FORMAT_VERSION_RANGE, SqliteHeader};
 use crate::page_predictor::PagePredictor;
 use crate::read_ahead::fetch_with_read_ahead;
 use crate::staging::{AbsentPage, SECTOR_SIZE, Staging, split_range};
@@ -301,7 +301,9 @@ impl DatabaseFile {
             self.get_generation().prefetch_inbox();
         }
         // The checks below, the change counter and the read-ahead all interpret the header.
-        if staging.get_header().is_some_and(|header| !header.starts_with(MAGIC)) {
+        let is_plaintext =
+            |it: &[u8]| it.first_chunk().is_some_and(|it| SqliteHeader(it).is_plaintext());
+        if staging.get_header().is_some_and(|header| !is_plaintext(header)) {
             return Err(Error::Unsupported("a database with an encrypted or invalid header").into());
         }
         if staging.get_header().is_some_and(|header| header[FORMAT_VERSION_RANGE].contains(&2)) {

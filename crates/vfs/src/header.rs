@@ -11,6 +11,9 @@ pub const FORMAT_VERSION_RANGE: Range<usize> = 18..20;
 /// The change counter, and the fields that SQLite writes along with it.
 pub(crate) const COUNTER_RANGES: [Range<usize>; 2] = [24..28, 92..100];
 
+/// The bytes that the format reserves for expansion, which must be zero.
+const UNUSED_RANGE: Range<usize> = 72..92;
+
 /// The result of [`SqliteHeader::get_layout`].
 pub(crate) type Layout = [u32; 8];
 
@@ -37,6 +40,13 @@ impl SqliteHeader<'_> {
     /// Returns whether pages end with bytes for a codec or a checksum, which then covers the header.
     pub fn has_reserved_space(self) -> bool {
         self.0[20] != 0
+    }
+
+    /// Returns false if a codec has encrypted the header, or all but its start as SQLCipher's
+    /// `cipher_plaintext_header_size` does.
+    pub(crate) fn is_plaintext(self) -> bool {
+        let has_ciphertext = self.0[UNUSED_RANGE].iter().any(|byte| *byte != 0);
+        self.0.starts_with(MAGIC) && !(self.has_reserved_space() && has_ciphertext)
     }
 
     /// Returns the size of the database in bytes.

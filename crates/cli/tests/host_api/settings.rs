@@ -128,6 +128,8 @@ async fn like_of_a_closure_is_used_or_refused() {
         ("UTF-8", 2, utf8, true),
         ("UTF-8", -1, utf8, false),
         ("UTF-8", 2, utf16, false),
+        // This is `SQLITE_ANY`.
+        ("UTF-8", 2, utf8 | utf16, true),
         ("UTF-16", 2, utf8, true),
         ("UTF-16", 2, utf16, true),
         ("UTF-16", -1, utf16, false),

@@ -151,7 +151,13 @@ async fn commit_with_an_encrypted_header_is_refused() {
     let (host, options) = (cluster.connect_host().await, pagegate::OpenOptions::new().create());
     let open = || pagegate::binding::SharedDatabase::open(&host, "room".parse().unwrap(), options);
     let mut file = tokio::task::block_in_place(open).unwrap().open_file();
-    file.write(0, &[0x5a; 4096]).unwrap();
-    let result = file.sync(false, || false);
-    assert!(matches!(result, Err(Error::Unsupported(_))), "{result:?}");
+    // SQLCipher can leave these first 32 bytes unencrypted.
+    let plaintext = b"SQLite format 3\0\x10\0\x01\x01\x50\x40\x20\x20\0\0\0\x01\0\0\0\x01";
+    for length in [0, plaintext.len()] {
+        let mut page = [0x5a; 4096];
+        page[..length].copy_from_slice(&plaintext[..length]);
+        file.write(0, &page).unwrap();
+        let result = file.sync(false, || false);
+        assert!(matches!(result, Err(Error::Unsupported(_))), "{length}: {result:?}");
+    }
 }

@@ -58,7 +58,12 @@ pub(super) fn remove_hidden_overrides(
         let encoding = connection.pragma_query_value(None, "encoding", |row| row.get(0));
         encoding.is_ok_and(|it: String| it != "UTF-8")
     };
-    signatures.retain(|&(_, (argument_count, _))| argument_count < 0 || !is_utf16());
+    // `SQLITE_ANY` defines both byte orders, and has replaced the library's definition too.
+    let found = signatures.clone();
+    let is_any = |count| {
+        [SQLITE_UTF16LE, SQLITE_UTF16BE].iter().all(|&it| found.contains(&(c"like", (count, it))))
+    };
+    signatures.retain(|&(_, (count, _))| count < 0 || !(is_any(count) || is_utf16()));
     for &(name, signature) in &signatures {
         // SAFETY: the connection is open.
         unsafe { delete_function(handle, name, signature) };
