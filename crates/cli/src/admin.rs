@@ -170,6 +170,11 @@ impl AdminClient {
     /// Waits until each shard has two complete replicas after a recovery command, for as long as their
     /// copies make progress. Fails early if a shard needs an operator's acceptance of a loss.
     pub async fn wait_until_available(&self) -> Result<()> {
+        self.wait_until_available_with(COPY_TIMEOUT).await
+    }
+
+    /// As [`Self::wait_until_available`]. It fails once no copy has ended for `copy_timeout`.
+    pub async fn wait_until_available_with(&self, copy_timeout: Duration) -> Result<()> {
         let [mut unblocked_time, mut accepted_time, mut progress_time] = [Instant::now(); 3];
         let mut pending_shards: Vec<_> = self.get_map().iter_shards().collect();
         let mut last_conditions = Vec::new();
@@ -201,8 +206,8 @@ impl AdminClient {
                 "{count} shards are still unavailable; see `pagegate status`"
             );
             ensure!(
-                progress_time.elapsed() < COPY_TIMEOUT,
-                "{} shards have completed no copy for {COPY_TIMEOUT:?}; see `pagegate status`",
+                progress_time.elapsed() < copy_timeout,
+                "{} shards have completed no copy for {copy_timeout:?}; see `pagegate status`",
                 pending_shards.len()
             );
             Ok(count == 0 && pending_shards.is_empty())

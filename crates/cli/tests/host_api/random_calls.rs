@@ -235,7 +235,7 @@ fn query_model(model: &Connection, query: &str) -> String {
     model.query_row(query, [], |row| row.get(0)).unwrap()
 }
 
-async fn run_random_calls(backlog_policy: BacklogPolicy, seed: u64) {
+async fn run_random_calls(backlog_policy: BacklogPolicy, seed: u64, reconnects: bool) {
     let mut random = StdRng::seed_from_u64(seed);
     let cluster = TestCluster::start().await;
     let first_host = cluster.connect_host().await;
@@ -274,6 +274,9 @@ async fn run_random_calls(backlog_policy: BacklogPolicy, seed: u64) {
                 let sql = "INSERT INTO filler VALUES (randomblob(1200000))";
                 drop(submit_sql(&room.db, sql).await.unwrap());
             }
+            if has_full_backlog && reconnects {
+                cluster.inject_fault(None, Fault::Disconnect).await;
+            }
             let would_wait = has_full_backlog && backlog_policy == BacklogPolicy::Wait;
             room.run_calls(&mut random, if has_full_backlog { 8 } else { 16 }, would_wait).await;
         }
@@ -281,6 +284,10 @@ async fn run_random_calls(backlog_policy: BacklogPolicy, seed: u64) {
             continue;
         }
         cluster.inject_fault(None, Fault::Clear).await;
+        if reconnects {
+            // The host then repeats its whole backlog at once.
+            cluster.inject_fault(None, Fault::Disconnect).await;
+        }
         // The connection of a room that has not stopped must also serve calls that succeed.
         for room in rooms.iter_mut().filter(|it| it.db.get_stop_reason().is_none()) {
             room.db.ticket().await.unwrap();
@@ -303,10 +310,20 @@ fn get_seed() -> u64 {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn failed_and_cancelled_calls_leave_no_trace() {
-    run_random_calls(BacklogPolicy::Wait, get_seed()).await;
+    run_random_calls(BacklogPolicy::Wait, get_seed(), false).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn failed_and_refused_calls_leave_no_trace() {
-    run_random_calls(BacklogPolicy::Refuse, get_seed() + 1000).await;
+    run_random_calls(BacklogPolicy::Refuse, get_seed() + 1000, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_calls_leave_no_trace_across_reconnects_with_a_full_backlog() {
+    run_random_calls(BacklogPolicy::Wait, get_seed() + 2000, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_calls_leave_no_trace_across_reconnects_with_a_full_backlog() {
+    run_random_calls(BacklogPolicy::Refuse, get_seed() + 3000, true).await;
 }

@@ -1,11 +1,13 @@
 use std::fs;
+use std::time::Duration;
 
+use pagegate_protocol::admin::Fault;
 use rustix::process::Signal;
 
 use super::http::{enable_node_metrics, fetch_page};
 use super::load::Load;
 use crate::support::command::send_signal;
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TestCluster, UNTIL_CLEARED, await_with_timeout, wait_until};
 
 async fn start_cluster() -> TestCluster {
     TestCluster::start_with(|options| options.latency = "5ms..15ms".parse().unwrap()).await
@@ -80,4 +82,24 @@ async fn drain_under_load_flushes_every_commit_with_a_node_down() {
     let load = Load::start(&cluster.connect_host().await).await;
     cluster.kill_node(2).unwrap();
     load.drain_and_verify(&cluster).await;
+}
+
+/// The second member of a shard has a hung disk, so it never completes its copy of a missed commit.
+#[tokio::test(flavor = "multi_thread")]
+async fn wait_for_availability_fails_if_no_copy_makes_progress() {
+    let mut cluster = TestCluster::start().await;
+    let partition = Fault::Partition { hosts: true, nodes: Vec::new(), duration: UNTIL_CLEARED };
+    cluster.inject_fault(Some(1), partition).await;
+    cluster.inject_fault(Some(1), Fault::StallDisk(UNTIL_CLEARED)).await;
+    cluster.run_sql("room", "CREATE TABLE item (id);").await;
+    wait_until("node 1 is catching up", async || {
+        let status = cluster.get_admin().get_cluster_status().await;
+        status.nodes[1].status.as_ref().is_some_and(|it| !it.incomplete_shards.is_empty())
+    })
+    .await;
+    cluster.kill_node(2).unwrap();
+    let admin = cluster.get_admin();
+    let wait = admin.wait_until_available_with(Duration::from_secs(2));
+    let error = await_with_timeout("the wait's own timeout", wait).await.unwrap_err();
+    assert!(error.to_string().contains("have completed no copy"), "{error}");
 }
