@@ -30,3 +30,5 @@ A script's commit to a file now counts only if SQLite has written a page since t
 current schemas, so after an `ATTACH` or a `DETACH` every such commit counts as before. `SQLITE_FCNTL_DATA_VERSION` was no help, since it also advances at an empty commit, and a WAL hook would replace the automatic checkpoint.
 
 **Test.** `failed_script_stops_only_if_it_has_changed_a_wal_file` replaces the expected failure, and has its case.
+
+**The testers' scripts** of `clients6` 2 and 3 (both variants of each), of the lead of `clients4`, of `clients2` 5 and of `node5` 2 pass, in one run each on a development build.

@@ -14,3 +14,5 @@ A closure's definition for any number of arguments is refused [as that of `like`
 **Cost.** One `PRAGMA function_list` for each new connection, and another with a setup. Such a setup runs twice. A call that uses the raw connection makes 34 more probes. None was timed.
 
 **Tests.** `math_function_of_the_application_is_used_or_refused` and `earlier_definition_is_kept`.
+
+The tester's script passes, with and without `--auto-extension`.

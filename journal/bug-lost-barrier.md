@@ -32,3 +32,5 @@ commit. Test: `test_loss_of_a_later_commit_does_not_report_the_callers_as_lost`.
 That tester's script passes with the fix: both Node.js and the extension report a partly applied ticket.
 
 The model tester of the `clients9` report (find 4) then got `partial` for such a barrier of a deleted database, because any outcome of the first commit but `Lost` counted as survival. It is now `expired`, as in the library. The same test covers it, and the script passes.
+
+The `core8` report's script, which resolves a partly applied barrier through Node.js and the extension, passes.

@@ -7,7 +7,7 @@ a timeline matches only the ends of one. The first start record of format 2 now 
 conversion keeps its entries. The test is `a_ticket_of_format_1_keeps_its_outcome_among_generations_without_a_commit`, and the script passes.
 
 **Seventeen closes during partitions of 1.5 s** expired a ticket, although each close succeeded. A close waited one second for its record. It now waits as for a commit, up to `durability_timeout`.
-Sending the record in the background would not help a process that exits after its close, as the script's do.
+Sending the record in the background would not help a process that exits after its close, as the script's do. The script passes.
 
 **Cost.** In an outage, the close of a database without pending commits takes up to `durability_timeout` instead of 1 s, as that of any other does. `drain` keeps its own timeout.
 

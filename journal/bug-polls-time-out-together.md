@@ -28,4 +28,4 @@ Otherwise a second request could only add load. Requests for pages keep the old 
 **Cost.** If the requests to all three replicas are lost, those polls are repeated after 16 s instead of 1 s. An open then has more changes to read.
 A host that polls many more nodes than it has replies in flight usually finds a responsive replica, and behaves as before.
 
-**Test.** `changes_that_arrive_after_the_reply_timeout_are_requested_once` fails without the fix. The first test has the same workload and limits.
+**Test.** `changes_that_arrive_after_the_reply_timeout_are_requested_once` fails without the fix. The first test has the same workload and limits. The scripts of `host` 5 and 10 still pass.

@@ -28,3 +28,5 @@ The fetch of all pages is gone.
 **Tests.** In `host_api/failed_calls.rs`: `private_connection_never_blocks_a_repeatable_transaction`, `private_connection_fetches_only_the_pages_that_it_needs`,
 `write_behind_an_ignored_miss_is_applied_once_on_a_private_connection` and `rerun_on_a_private_connection_starts_with_the_settings_of_the_first_run`. `host_api/random_calls.rs` runs seeded calls of every kind with misses,
 errors, refusals and cancellations, on four kinds of connection, and compares them with stock SQLite.
+
+The tester's script passes: its 100 calls fetch 412 pages.

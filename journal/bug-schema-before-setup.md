@@ -24,3 +24,5 @@ Such a `like` that a closure defines is [refused](bug-hidden-like-override.md).
 **Cost.** A second parse and one `PRAGMA function_list` for each connection with a setup.
 
 **Tests.** `schema_may_use_a_function_that_overloads_a_built_in_name`, `malformed_schema_can_be_opened_and_repaired`, `index_with_like_is_maintained_only_with_the_default_like` and `setup_may_define_like_for_any_number_of_arguments`.
+
+The scripts of `clients2` 3 and `clients9` 2b pass. That of `clients4` 4 still shows that a connection which has used the pragma refuses to create such an index, as stock SQLite does.
