@@ -140,12 +140,17 @@ impl AdminClient {
     /// `None`. Durable commits may be lost. Returns the number of replicas affected; without `node`,
     /// once every shard is available.
     pub async fn accept_loss(&self, node: Option<NodeId>) -> Result<u32> {
-        if node.is_some() {
-            return self.run_command(node, AdminRequest::AcceptLoss).await;
+        match node {
+            Some(_) => self.run_command(node, AdminRequest::AcceptLoss).await,
+            None => self.accept_loss_with(START_TIMEOUT).await,
         }
+    }
+
+    /// As [`Self::accept_loss`] on every node, after up to `start_timeout` for members that are starting.
+    pub async fn accept_loss_with(&self, start_timeout: Duration) -> Result<u32> {
         // This also fetches the map, which alone may list the lost nodes. A member that has only just
         // started does not know of the loss yet, and would ignore the command.
-        let deadline = Instant::now() + START_TIMEOUT;
+        let deadline = Instant::now() + start_timeout;
         let status = loop {
             let status = self.get_cluster_status().await;
             if !has_starting_member(&status) || Instant::now() >= deadline {

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagegate::{Error, OpenOptions};
 use pagegate_protocol::admin::{Fault, ShardCondition};
@@ -10,7 +10,7 @@ use pagegate_protocol::{DatabaseName, NodeId};
 
 use crate::support::command::Invocation;
 use crate::support::ledger::Ledger;
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TestCluster, UNTIL_CLEARED, await_with_timeout, wait_until};
 use crate::{close_ledgers, get_node_status, verify_counts, wait_for_status};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -119,6 +119,43 @@ async fn a_shard_on_three_missing_mounts_is_unavailable_until_they_return_in_tur
     verify_counts(&cluster, &counts).await;
 }
 
+/// Starts nodes 0 and 1 on empty directories.
+fn lose_two_disks(cluster: &mut TestCluster) {
+    [0, 1].into_iter().for_each(|index| cluster.kill_node(index).unwrap());
+    [0, 1].into_iter().for_each(|index| swap_directory(cluster, index, "old", "new"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn accept_loss_waits_for_members_that_do_not_know_of_their_loss_yet() {
+    let mut cluster = TestCluster::start().await;
+    let nodes = vec![NodeId(0), NodeId(1)];
+    let partition = Fault::Partition { hosts: false, nodes, duration: UNTIL_CLEARED };
+    cluster.inject_fault(Some(2), partition).await;
+    lose_two_disks(&mut cluster);
+    for index in [0, 1] {
+        wait_for_status(&cluster, index, "the node has started", |_| true).await;
+    }
+    let end_partition = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.inject_fault(Some(2), Fault::Clear).await;
+    };
+    let accept = cluster.get_admin().accept_loss_with(UNTIL_CLEARED);
+    let (result, ()) = tokio::join!(await_with_timeout("the acceptance", accept), end_partition);
+    result.unwrap();
+}
+
+/// A survivor of the previous release reports an accepted loss until its next announcement, 5 s later.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_wait_after_accept_loss_outlasts_an_announcement_interval() {
+    let mut cluster = TestCluster::start().await;
+    lose_two_disks(&mut cluster);
+    wait_for_operator(&cluster, 0, cluster.get_admin().get_map().shards.len()).await;
+    let start_time = Instant::now();
+    let error = cluster.get_admin().wait_until_available().await.unwrap_err();
+    assert!(error.to_string().contains("still unavailable"), "{error}");
+    assert!(start_time.elapsed() > Duration::from_secs(6), "{:?}", start_time.elapsed());
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_disk_that_returns_after_an_accepted_loss_does_not_replace_later_commits() {
     let mut cluster = TestCluster::start().await;
@@ -132,8 +169,7 @@ async fn a_disk_that_returns_after_an_accepted_loss_does_not_replace_later_commi
     // With its epoch, this generation outranks all later ones.
     let options = OpenOptions { epoch: Some(7), ..OpenOptions::default() };
     host.open_with("room", options).await.unwrap().close().await.unwrap();
-    [0, 1].into_iter().for_each(|index| cluster.kill_node(index).unwrap());
-    [0, 1].into_iter().for_each(|index| swap_directory(&mut cluster, index, "old", "new"));
+    lose_two_disks(&mut cluster);
     cluster.start_node(2).unwrap();
     for index in 0..3 {
         wait_for_operator(&cluster, index, cluster.get_admin().get_map().shards.len()).await;
