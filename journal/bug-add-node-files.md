@@ -12,3 +12,4 @@ lists a node with `seeds_only`, so it can found no cluster. The files of nodes t
 
 **A regression.** The model tester of the `core4` report (find 3) showed that `remove-node` left the node in those files, so a later edit that reused its address stopped every node with "listed twice".
 It now removes an added node from them (`removed_node_leaves_the_files_of_the_other_nodes`). An initial node stays, because a shorter list would let fewer empty nodes found a cluster.
+That tester's script passes.

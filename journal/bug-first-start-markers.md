@@ -29,4 +29,4 @@ by the rule for any disk, or if its one intact peer has records and knows anothe
 
 **Tests.** `faults_during_a_founding_do_not_make_an_intact_node_report_lost_state` has the seeds, and 239145, which passed already. A change of any message changes
 a seed's course, so the lasting test is `faults_at_the_first_start_stop_no_shard_and_make_no_intact_disk_lose_state`, which failed in 1 of 4,000 seeds before the fix (seed 1072).
-`an_unused_marker_does_not_prevail_over_one_with_records` no longer runs `accept-loss`. The tester's script passes in both modes.
+`an_unused_marker_does_not_prevail_over_one_with_records` no longer runs `accept-loss`, and fails with the removed rule. The tester's script passes in both modes.

@@ -10,4 +10,4 @@
 
 **Cost.** None measured. The calls go through `nix`, and so through the C library, where the fault tests intercept them; `rustix` would have bypassed those faults. `system_calls.c` now injects the same errors into `openat`, `renameat` and `unlinkat`.
 
-**Test.** `a_directory_that_later_appears_at_the_path_does_not_change`.
+**Test.** `a_directory_that_later_appears_at_the_path_does_not_change`. With the previous `DirectoryDisk` it fails at its first assertion, because the listing shows the later directory.

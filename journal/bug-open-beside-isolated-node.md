@@ -21,7 +21,9 @@ and again waits up to 3 s between attempts. Rivals that open more often than eve
 
 **Not fixed.** Two full nodes that restart before any open has decided such a log wait for space to copy it, and refuse to open, list or delete that database.
 Letting them vote below their required rank was rejected: a review showed that a delete then returns `NotFound` for a database that exists, and that a
-listing omits it. `declare-intact` ends the wait. The expected failure is `two_full_nodes_that_restart_can_delete_a_database_whose_last_commit_they_refused`.
+listing omits it. Letting such a copy spend the whole reserve passed the test's commit of 14 pages, and failed again at 120; it would also take the space that
+the deletes of other databases need. Taking the third node's state without its pages would allow the delete, but gives up two intact copies of the confirmed commits.
+Nor can the nodes drop the record: their disks equal those of a confirmed commit with one member restored from a copy and the other lagging. `declare-intact` ends the wait. The expected failure is `two_full_nodes_that_restart_can_delete_a_database_whose_last_commit_they_refused`.
 
 **Tests.** Every simulation now ends with an open beside an isolated node that has an extra record; before, liveness was checked only without faults or with one node stopped.
 The deliberate bug `RetryOpenWithSameSource` fails it. Also `an_export_decides_the_last_commit_although_the_nearest_node_is_cut_off_from_its_peers`,

@@ -26,6 +26,8 @@ rule that lets a cluster start lets them start. A permit that the first start co
 Two histories that the previous release formed can have the same marker, and it stored no identity. If the old disk knows higher incarnations and all
 three start together, the disks equal those of one history with two members restored from a copy. The shard then names the two current members as lost,
 and an `accept-loss` mixes them. If it has had exactly one start more, and both peers have had more than it knows, it looks like an intact disk after a crash.
+A second review found that argument exact only if the two histories share no database name. For a shared name, the generations that created the two logs could prove two histories.
+A summary does not have them, and no copy is served before the markers are compared, so that needs a new wire format, and would leave the other case. It was not built.
 
 A marker of an accepted loss replaces the founding marker. So two such disks of the first founding, mounted together, make the third member of a second
 founding discard its logs.
@@ -60,6 +62,9 @@ for the operator. A learner discards the logs that it kept from an earlier membe
 `abandoned_disks_do_not_make_a_current_disk_look_old_after_a_marker_without_a_clock`, which was an expected failure. On real processes:
 `a_disk_of_an_earlier_founding_waits_for_the_operator`. Both scripts pass. The expected failures are `members_without_disks_and_start_markers_serve_no_empty_shard` and
 `an_old_disk_of_the_previous_release_is_told_from_a_rollback_of_both_peers`. The model check covers the new probe, but has no founding marker.
+
+**A lead that did not hold.** A foreign disk stores its blank record before it removes its logs, so a crash between the two might have kept them under a blank marker.
+Both changes are in one WAL frame. `a_power_loss_while_a_foreign_disk_is_erased_keeps_none_of_its_logs` cuts the power at each of 40 disk operations, and fails if the removal is left out.
 
 **The checkers.** A reviewer found two of them weaker than before the first fix. A learner now discards its retired logs when it joins, so the audit excuses
 nothing on a learner. The oracle no longer reads markers: after an accepted loss it ignores only an injected disk or retired logs, and only until the node votes.

@@ -28,7 +28,7 @@ The test is `a_shard_is_unavailable_while_its_second_member_copies_a_database`.
 
 The recovery commands waited for ever for a copy that made no progress, and now fail after 10 minutes in which no member's condition changes. `accept-loss` failed at once
 beside a node of the previous release, which reports the loss until the other lost member has recovered, and now allows 8 s for that; a longer copy needs a second command. It also waits up to 3 s for members that have only just started,
-which would miss the command. The first has the test `wait_for_availability_fails_if_no_copy_makes_progress`, and the other two have none.
+which would miss the command. The first has the test `wait_for_availability_fails_if_no_copy_makes_progress`.
 
 The model tester of the `core3` report (find 7) found that `declare-intact` skips a joining node whose move then completes. The command failed, and a second run succeeded. A joining node now
 keeps the declaration, which takes effect once it is a member. The test is `a_declaration_covers_a_joining_node_whose_move_then_completes`.
@@ -41,3 +41,6 @@ A restart that had to repeat, because its only peer had missed its last start, d
 `host_leaves_a_running_process_whose_address_leads_to_a_copy`. `shard_is_unavailable_only_if_two_replicas_do_not_vote` had required the wrong answer for two members without a copy.
 
 The scripts pass. That of operator 8 took an unavailable shard for a failure of its harness. Its adapted copy requires that report, and still fails on the previous release.
+
+`accept_loss_waits_for_members_that_do_not_know_of_their_loss_yet` and `the_wait_after_accept_loss_outlasts_an_announcement_interval` cover `accept-loss` just after a start and
+beside a survivor of the previous release. The first fails without the wait, and the second with the former timeout of 3 s. CI has no earlier release, so the second checks only the length of the wait.

@@ -14,4 +14,4 @@ are then no conflict, and the node takes the highest. A founding marker is now a
 
 **Cost.** Two foundings draw the same marker with a probability of 1 in 4 million for each shard, instead of 1 in a billion.
 
-**Tests.** `crates/replication/tests/previous_release.rs`, whose peers answer as that release does. The tester's script passes.
+**Tests.** `crates/replication/tests/previous_release.rs`, whose peers answer as that release does; its first test fails without the fix. The tester's script passes.
