@@ -17,3 +17,6 @@ It now leaves a page with reserved space alone: `header_of_a_page_with_reserved_
 
 **A partly encrypted header.** The same find showed that commits with `cipher_plaintext_header_size = 32` got durable tickets, and that no connection could open the database again. The open runs statements before the application can set its key, and SQLite took ciphertext for the schema format.
 The file interprets other fields of the header too, so such a commit is now refused: with reserved space, bytes 72 to 91 must be zero, as the format requires. The test is `commit_with_an_encrypted_header_is_refused`, and the tester's script passes.
+
+**A variant in the import.** The model tester of the `operator10` report (find 3) showed that the switch from WAL mode broke the checksum of a `cksumvfs` file's first page. Such a file is refused, with the pragma that converts it:
+`import_refuses_to_change_the_mode_of_a_file_with_page_checksums`. Refusing all reserved space would refuse the files of other builds of SQLite, which have no checksum. The script ends at the refusal.

@@ -9,6 +9,9 @@ entry of `copied_shards` that `f4ccd7a` ignores. `/readyz` thus speaks of the co
 
 **Rejected.** A comparison at each peer's return, as suggested, misses a lag whose fault no peer has seen, and would change the replicas' messages for the sake of a report.
 
-**Cost.** `wait-ready` takes at least 8 s instead of 1 s, so a rolling restart takes up to 8 s more for each node. That wait does not count against `--timeout`.
+**Cost.** `wait-ready` takes at least 8 s instead of 1 s, so a rolling restart takes up to 8 s more for each node.
 
 **Test.** The script passes, as does `cluster_is_ready_only_once_a_returned_node_has_the_databases_that_it_missed`.
+
+**A regression.** The model tester of the `operator10` report (find 2) showed that a replaced node with a hung disk kept that report for ever, and that `wait-ready` then ignored its timeout. Only members count now,
+and the timeout is extended by at most 16 s: `only_a_member_delays_readiness_by_a_comparison`.

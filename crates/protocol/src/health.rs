@@ -94,8 +94,10 @@ impl ClusterHealth {
                     problem.or_else(|| find_pending_change(map, statuses, shard));
             }
         }
-        let comparing =
-            statuses.iter().find(|(_, it)| it.as_ref().is_ok_and(NodeStatus::is_comparing));
+        let comparing = statuses.iter().find(|(node, status)| {
+            status.as_ref().is_ok_and(NodeStatus::is_comparing)
+                && map.shards.iter().any(|config| config.members.contains(node))
+        });
         if let (None, Some((node, _))) = (&health.not_ready_reason, comparing) {
             health.is_only_comparing = true;
             health.not_ready_reason =

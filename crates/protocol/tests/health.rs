@@ -76,3 +76,22 @@ fn missing_acknowledgements_of_a_recovering_node_are_not_blamed_on_the_network_a
     let health = ClusterHealth::from_statuses(&map, &statuses, |_, _, _| true);
     assert!(health.silent_nodes[&NodeId(0)].ends_with("only after its catch-up"), "{health:?}");
 }
+
+#[test]
+fn only_a_member_delays_readiness_by_a_comparison() {
+    let build_node =
+        |id| NodeInfo { id: NodeId(id), address: format!("node-{id}:1"), zone: id.to_string() };
+    let map = ClusterMap::build((0..3).map(build_node).collect(), 1).unwrap();
+    for (comparing_id, is_ready) in [(2, false), (3, true)] {
+        let build_status = |id| {
+            let mut status = NodeStatus { map_version: 1, ..NodeStatus::default() };
+            status
+                .copied_shards
+                .extend((id == comparing_id).then_some(NodeStatus::COMPARING_ENTRY));
+            (NodeId(id), Ok(status))
+        };
+        let health =
+            ClusterHealth::from_statuses(&map, &(0..4).map(build_status).collect(), |_, _, _| true);
+        assert_eq!(health.not_ready_reason.is_none(), is_ready, "{health:?}");
+    }
+}

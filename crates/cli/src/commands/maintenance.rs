@@ -59,7 +59,9 @@ pub async fn wait_until_ready(
             None => {}
             Some(reason) => {
                 ready_since = None;
-                let is_ending = node.is_none() && status.is_only_comparing;
+                let is_ending = node.is_none()
+                    && status.is_only_comparing
+                    && start_time.elapsed() < timeout.saturating_add(2 * LAG_DETECTION_TIME);
                 ensure!(
                     is_ending || start_time.elapsed() < timeout,
                     "not ready within {timeout:?}: {reason}"

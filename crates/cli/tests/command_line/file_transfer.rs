@@ -324,3 +324,26 @@ async fn directory_import_fails_after_a_timeout_if_the_stored_database_differs()
     let completion = import_without_acknowledgements(&cluster, "UPDATE t SET x = 2").await;
     completion.assert_failure("the stored database differs from the file");
 }
+
+#[tokio::test]
+async fn import_refuses_to_change_the_mode_of_a_file_with_page_checksums() {
+    let cluster = TestCluster::start().await;
+    for (reserved_bytes, mode) in [(8, "WAL"), (8, "DELETE"), (12, "WAL")] {
+        let name = format!("{reserved_bytes}-{mode}");
+        let path = cluster.get_scratch_path(&name);
+        Connection::open(&path).unwrap().execute_batch("VACUUM").unwrap();
+        // The header's reserved bytes, and the start of the empty page's content area.
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[20] = reserved_bytes;
+        let usable_size = PAGE_SIZE as u16 - u16::from(reserved_bytes);
+        bytes[105..107].copy_from_slice(&usable_size.to_be_bytes());
+        fs::write(&path, bytes).unwrap();
+        let sql = format!("PRAGMA journal_mode = {mode}; CREATE TABLE t AS SELECT 1 AS x");
+        Connection::open(&path).unwrap().execute_batch(&sql).unwrap();
+        let import = cluster.build_command(&["import", format_path(&path), &name]);
+        match (reserved_bytes, mode) {
+            (8, "WAL") => import.expect_failure("journal_mode = DELETE").await,
+            _ => import.expect_success().await,
+        };
+    }
+}

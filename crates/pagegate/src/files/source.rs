@@ -19,6 +19,8 @@ use pagegate_vfs::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};
 
 const MIN_PAGE_SIZE: usize = 512;
 const WAL_FORMAT_VERSION: u8 = 2;
+/// The reserved bytes of each page by which `cksumvfs` recognizes its files.
+const CHECKSUM_BYTES: u8 = 8;
 /// With `writable_schema`, a schema that needs the application's functions is no error here.
 const RECOVERY_SQL: &str =
     "PRAGMA writable_schema = ON; PRAGMA synchronous = OFF; PRAGMA journal_mode = DELETE";
@@ -43,6 +45,7 @@ pub(super) fn read_database(path: &Path, scratch_directory: &Path) -> Result<Vec
     if versions.iter().flatten().any(is_recent) {
         std::thread::sleep(TIMESTAMP_RESOLUTION);
     }
+    check_no_wal_with_checksums(&real_path)?;
     let result = match versions {
         [_, None, None] => check_no_writer(&real_path).and_then(|()| read_file(&real_path)),
         [None, Some(_), _] => Err(Error::from_file_reason(path, "it is empty, but has a WAL")),
@@ -98,6 +101,25 @@ fn check_no_writer(path: &Path) -> Result<(), Error> {
     if result.flatten().map_err(Error::wrap_io("read", path))? {
         let reason = "a connection has locked it exclusively, and may have written uncommitted \
                       pages; end its transaction, or close it";
+        return Err(Error::from_file_reason(path, reason));
+    }
+    Ok(())
+}
+
+/// Refuses a WAL-mode file of SQLite's `cksumvfs`, because the change of mode would break the
+/// checksum of its first page.
+fn check_no_wal_with_checksums(path: &Path) -> Result<(), Error> {
+    let mut header = [0; SqliteHeader::SIZE];
+    let read_header = || fs::File::open(path)?.read_at(&mut header, 0);
+    // SAFETY: it closes the only descriptor that it uses.
+    let result = unsafe { run_with_private_descriptors(read_header) };
+    result.flatten().map_err(Error::wrap_io("read", path))?;
+    if header.starts_with(MAGIC)
+        && header[FORMAT_VERSION_RANGE].contains(&WAL_FORMAT_VERSION)
+        && header[FORMAT_VERSION_RANGE.end] == CHECKSUM_BYTES
+    {
+        let reason = "it is in WAL mode, and its pages have the 8 reserved bytes of `cksumvfs`; run \
+                      `PRAGMA journal_mode = DELETE` on it with that VFS";
         return Err(Error::from_file_reason(path, reason));
     }
     Ok(())
