@@ -10,7 +10,7 @@
 2. A cleanup moved layers out of all sparse segments, in the order of their databases. It ran out of space with each of them half emptied, and had freed none.
 
 **Fix.** `store/src/engine/space_limits.rs` has one invariant: until a node refuses records, a merge leaves their space and a sixteenth of the reserve.
-The exception is a base that frees a fifth of a database larger than half of the reserve, since it might never fit later.
+The exceptions are a base that frees a fifth of a database larger than an eighth of the reserve, which would fit ever less, and one cleanup for each 20 s in which the node reports a full disk.
 A cleanup empties only as many segments as fit, the sparsest first, and new bases in shared segments leave the space for that.
 The largest base, which decides how early merges start, is now measured again by each cleanup. It never fell before, even after a delete.
 
@@ -18,13 +18,16 @@ The largest base, which decides how early merges start, is now measured again by
 
 - The invariant alone passed the tester's script, which runs for 60 s. At 5 MB/s the nodes refused commits after 100 s instead, for the second cause.
 - Ending the use of the reserve as soon as one commit fits left an idle node just above the reserve, where no merge fit. It now lasts until chunks fit, or the cleanup has nothing left.
+- The first fix had only the first exception, from half of the reserve on. A node with 170 MiB free then never compacted rooms of 59 MiB, never copied a missed one, and stayed `dead`, although it recovered
+  with 120 MiB (the model tester of the `operator10` report, find 1). Rooms just below that size were merged only at a refusal, which stalled tickets for up to 2.8 s in that tester's load.
+  The test is `a_node_that_keeps_reporting_a_full_disk_uses_its_reserve_to_free_space`, and the script passes in both modes.
 - Not counting a merge's output against commits was not built. Dead bytes in segments that stay 90% live are never repaid, so it only lowers the reserve.
 
 **Result.** In 200 s of the script at 5 MB/s, no ticket took over 0.02 s, and both nodes stayed `up`. `f4ccd7a` reported unavailable shards after 145 s of that run.
 With the load of the third test below, at three disk speeds and nine seeds, a node reported a full disk in 23 of 27 runs before, in 18 with the invariant alone, and in none now.
 
-**Cost.** Near the reserve a node may rewrite as fast as its disk allows: in that script it wrote 1,100 MiB, and `f4ccd7a` 400. A database of up to half of the reserve that does not fit above it is compacted
-only once a commit was refused. A node that refuses commits for 30 s during the merge of a larger one still counts as `dead`, and may be evacuated.
+**Cost.** Near the reserve a node may rewrite as fast as its disk allows: in that script it wrote 1,100 MiB, and `f4ccd7a` 400.
+A node that refuses commits for 30 s during one of the exceptions still counts as `dead`, and may be evacuated.
 
 **Tests.** `early_bases_of_small_databases_leave_the_reserve`, `merges_take_no_space_that_commits_or_chunks_need`, `slow_merges_of_shared_segments_keep_up_without_the_reserve`
 and `a_large_database_that_has_shrunk_no_longer_makes_merges_early` fail without the fix.

@@ -85,6 +85,8 @@ pub(crate) struct Outbox {
     pub may_remove_orphans: bool,
     /// That of the `Node`, at the last tick.
     pub has_refused_record: bool,
+    /// Whether a chunk or a voter's copy lacked disk space then.
+    pub reports_full_disk: bool,
     /// The disk space that copies from peers and compactions may take.
     pub spare_disk_bytes: u64,
     /// The part of it that the copies of a voter may take.

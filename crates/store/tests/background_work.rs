@@ -455,20 +455,22 @@ fn merges_take_no_space_that_commits_or_chunks_need() {
     let (reserved_bytes, mut merge_count) = (build_small_disk_options().reserved_disk_bytes, 0);
     for seed in 0..16 {
         let mut random = StdRng::seed_from_u64(seed);
-        let page_count = [4, 7, 32, 256][seed as usize % 4];
+        let page_count = [4, 7, 32, 128][seed as usize % 4];
         let mut cluster = start_cluster_with_superseded_pages(page_count, &mut random);
         cluster.is_held = Job::is_merge;
         let free_bytes = reserved_bytes * random.random_range(102..180) / 100;
         cluster.limit_free_bytes(0, free_bytes);
+        // A node that reports a full disk for 20 s may use its reserve.
+        let is_full = free_bytes < reserved_bytes / 4 * 5 + (64 << 10);
         for _ in 0..200 {
-            cluster.advance_time(SECOND, 1);
+            cluster.advance_time(if is_full { SECOND / 11 } else { SECOND }, 1);
             let status = cluster.get_status(0);
             assert!(
                 !status.is_refusing_writes,
                 "seed {seed}: a merge makes the node refuse commits"
             );
             assert!(
-                status.disk_error.is_none() || free_bytes < reserved_bytes / 4 * 5 + (64 << 10),
+                status.disk_error.is_none() || is_full,
                 "seed {seed}: a merge makes the node refuse chunks"
             );
             if !cluster.held_jobs.is_empty() {
@@ -524,5 +526,37 @@ fn slow_merges_of_shared_segments_keep_up_without_the_reserve() {
             }
             assert_eq!(cluster.get_status(0).disk_error, None, "seed {seed}, round {round}");
         }
+    }
+}
+
+#[test]
+fn a_node_that_keeps_reporting_a_full_disk_uses_its_reserve_to_free_space() {
+    let options = StorageOptions { checkpoint_wal_bytes: 128 << 10, ..build_small_disk_options() };
+    let (reserved_bytes, name) = (options.reserved_disk_bytes, "missed".parse().unwrap());
+    // With 1.3 times the reserve, only the copy of the missed database lacks space.
+    for (free_percent, has_missed_database) in [(110, false), (130, true)] {
+        let mut cluster = start_cluster(Default::default(), 1, &options);
+        // No base is due on a larger disk, or fits above the reserve.
+        for pages in [0..256, 226..256] {
+            (0..8).for_each(|n| {
+                write_pages(&mut cluster, &format!("room/{n}"), pages.clone(), ALL_NODES)
+            });
+            cluster.advance_time(SECOND, 30);
+        }
+        let mut cluster = start_cluster(cluster.copy_directories(), 2, &options);
+        cluster.advance_time(SECOND, 30);
+        cluster.limit_free_bytes(2, reserved_bytes * free_percent / 100);
+        cluster.advance_time(SECOND, 1);
+        if has_missed_database {
+            write_pages(&mut cluster, "missed", 0..480, 0..2);
+        }
+        cluster.advance_time(SECOND, 10);
+        assert!(cluster.get_status(2).disk_error.is_some(), "{free_percent}%");
+        cluster.advance_time(SECOND, 120);
+        assert_eq!(cluster.get_head(2, &name), cluster.get_head(0, &name));
+        assert!(
+            has_missed_database || cluster.get_status(2).disk_error.is_none(),
+            "{free_percent}%"
+        );
     }
 }

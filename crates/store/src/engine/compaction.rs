@@ -41,6 +41,8 @@ const LOW_DISK_MIN_LIVE_PERCENT: u64 = 90;
 const AMPLE_SPACE_SHARE: f64 = 0.25;
 /// The share of that data which they keep until the disk is full. It bounds the rewrites.
 const MIN_ALLOWED_SHARE: f64 = 1.0 / 16.0;
+/// See [`Shortage::Lasting`]. By default the controller gives such a node up after 30 s.
+const LASTING_SHORTAGE_DURATION: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum SweepKind {
@@ -88,6 +90,8 @@ pub(super) struct Compactor {
     skipped_bytes: Option<u64>,
     /// The shortage when the last cleanup started.
     last_shortage: Shortage,
+    /// Since when the node has reported a full disk, without a cleanup that could use the reserve.
+    shortage_start: Option<Duration>,
     /// The largest base that any database needs. It falls at the end of a cleanup, to the largest
     /// one that was seen since the end of the previous cleanup.
     largest_base_bytes: u64,
@@ -137,6 +141,12 @@ impl Compactor {
     pub fn is_ending_refusals(&self) -> bool {
         self.last_shortage == Shortage::Refusing
             && (self.sweeps.contains_key(&SweepKind::Cleanup) || self.skipped_bytes.is_some())
+    }
+
+    /// Returns whether the shortage is [`Shortage::Lasting`].
+    pub fn update_shortage_timer(&mut self, reports_full_disk: bool, now: Duration) -> bool {
+        self.shortage_start = reports_full_disk.then(|| self.shortage_start.unwrap_or(now));
+        self.shortage_start.is_some_and(|start| now >= start + LASTING_SHORTAGE_DURATION)
     }
 
     /// Returns the most that the running jobs have yet to write.
@@ -353,6 +363,7 @@ impl Compactor {
                 self.sweeps.remove(&kind);
                 if kind == SweepKind::Cleanup {
                     self.debt.sparse_bytes = 0;
+                    self.shortage_start.take_if(|_| self.last_shortage >= Shortage::Lasting);
                     self.largest_base_bytes = std::mem::take(&mut self.largest_seen_base_bytes);
                 }
                 // A sweep that was due meanwhile may have waited for this one.

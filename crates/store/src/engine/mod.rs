@@ -347,7 +347,9 @@ impl Engine {
         let unfolded_bytes = self.count_unfolded_bytes(outbox);
         let usable_bytes = usable_bytes.saturating_sub(unfolded_bytes).max(usable_bytes / 4);
         let was_refusing = outbox.has_refused_record || self.compactor.is_ending_refusals();
-        let limits = SpaceLimits::new(outbox, usable_bytes, was_refusing, &self.options);
+        let is_lasting = self.compactor.update_shortage_timer(outbox.reports_full_disk, now);
+        let limits =
+            SpaceLimits::new(outbox, usable_bytes, was_refusing, is_lasting, &self.options);
         let Self { inventory, compactor, options, .. } = self;
         let job = compactor.take_merges(replica, inventory, limits, options, now);
         compactor

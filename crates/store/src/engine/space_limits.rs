@@ -2,8 +2,8 @@
 //!
 //! Invariant: until a node refuses records, a merge leaves the space that they need, and a margin for
 //! those that arrive meanwhile. No merge thus causes the state in which merges may use the reserve.
-//! The one exception is a base that frees much and exceeds half of the reserve, which might never
-//! fit later.
+//! One exception is a base that frees much and exceeds an eighth of the reserve, which would fit
+//! ever less. The other is [`Shortage::Lasting`].
 
 use super::checkpoint::is_space_scarce;
 use super::debt::is_outgrown;
@@ -22,6 +22,9 @@ pub(super) enum Shortage {
     Scarce,
     /// The node would refuse a chunk, and has refused nothing.
     Full,
+    /// The node has reported a full disk for so long that only the reserve may end that. It applies
+    /// to one cleanup at a time.
+    Lasting,
     /// The node has no space for any commit, or had none for a record and still has none for a chunk.
     Refusing,
 }
@@ -47,6 +50,7 @@ impl SpaceLimits {
         outbox: &Outbox,
         usable_bytes: u64,
         was_refusing: bool,
+        is_lasting: bool,
         options: &StorageOptions,
     ) -> Self {
         let (spare_bytes, reserved_bytes) = (outbox.spare_disk_bytes, options.reserved_disk_bytes);
@@ -55,13 +59,14 @@ impl SpaceLimits {
         let above_chunks_bytes = above_batches_bytes.saturating_sub(reserved_bytes / 4);
         let (shortage, available_bytes) = match above_chunks_bytes {
             0 if above_batches_bytes == 0 || was_refusing => (Shortage::Refusing, 0),
+            _ if is_lasting => (Shortage::Lasting, 0),
             0 => (Shortage::Full, above_batches_bytes),
             bytes if is_space_scarce(outbox, options) => (Shortage::Scarce, bytes),
             bytes => (Shortage::None, bytes),
         };
         let margin_bytes = reserved_bytes / RESERVE_PER_MARGIN;
         let (cleanup_bytes, shared_base_bytes) = match shortage {
-            Shortage::Refusing => (usable_bytes, spare_bytes),
+            Shortage::Lasting | Shortage::Refusing => (usable_bytes, spare_bytes),
             _ => (
                 available_bytes.saturating_sub(margin_bytes),
                 // Two more margins hold the largest shared segment of the default options.
@@ -78,7 +83,7 @@ impl SpaceLimits {
         let base_bytes = entry.layers.first().map_or(0, |base| base.extent.length);
         let has_much_to_free = is_outgrown(entry, options, 1.0)
             || entry.count_layer_bytes() >= entry.base.file_size / 4 * 5;
-        if has_much_to_free && entry.base.file_size > options.reserved_disk_bytes / 2 {
+        if has_much_to_free && entry.base.file_size > options.reserved_disk_bytes / 8 {
             // Commits may be refused until the old layers are removed.
             self.usable_bytes
         } else if base_bytes < options.dedicated_file_bytes {

@@ -56,6 +56,8 @@ impl Node {
             || self.engine.has_skipped_cleanup()
             || self.outbox.spare_disk_bytes < AMPLE_DISK_BYTES
                 && self.replica.is_waiting_for_disk_space();
+        self.outbox.reports_full_disk = self.outbox.needs_disk_space
+            && (self.lacks_space_for_chunks() || self.replica.is_voter_waiting_for_disk_space());
         let has_source = |(_, condition): &(_, ShardCondition)| {
             matches!(condition, ShardCondition::CatchingUp(_))
         };
