@@ -4,6 +4,9 @@
 
 **Cause.** Only a later generation ends an unfinished batch, and nothing starts one.
 
-**Open.** No fix was tried. A node cannot tell a dead importer from a paused one, so a fix needs something that opens such names after a timeout.
+**Tried.** Each node dropped the chunks at the end of a log at its next checkpoint. That stands for any timeout, since a host or a peer can pause for longer. Of 1,500 simulator seeds, 66 failed, 25 of them with
+a lost durable write: the node has acknowledged those chunks, and hosts and peers rely on them.
+
+**Open.** A node cannot tell a dead importer from a paused one, so a fix needs something that opens such names after a timeout.
 
 **Test.** `an_interrupted_import_frees_its_space_by_itself` is expected to fail.

@@ -9,5 +9,5 @@
 
 **Cost.** A nearly full node creates WAL segments more often, and stops keeping unused ones at 1.5 times the reserve instead of 1.25.
 
-**Open.** A copy is written to the WAL and then to a segment, so it needs twice its size free. The repair of a damaged database learns that only after each download.
-A fix has to write copies past the WAL, which changes what a crash can leave; it was not tried. `a_copy_needs_only_the_space_of_its_database` is the expected failure.
+**Open.** A copy is written to the WAL and then to a segment, so it needs twice its size free. Admitting it with once its size free was tried: the download succeeded, but its checkpoint then failed with `ENOSPC`
+for good, and kept 197 MiB of WAL. A fix has to write copies past the WAL, which changes what a crash can leave; it was not built. `a_copy_needs_only_the_space_of_its_database` is the expected failure.
