@@ -1,23 +1,23 @@
-# Outside code with a body's `tx` sent a message for a rolled-back write
+# Outside code with a body's `tx` sends a message for a rolled-back write
 
-**Found by** the model tester of the `node5` report, beside find 5, as a variant of [woken code](bug-node-woken-code.md).
+**Found by** the model tester of the `node5` report, beside find 5, as a variant of [woken code](bug-node-woken-code.md). It is in `f4ccd7a` too, and is still open.
 
 **How it showed.** A Kysely driver began a body in `beginTransaction`, and handed its `tx` out. The application inserted a row, sent "saved" through a gate, and threw. The message left in 40 of 40 refused requests.
 
-**Cause.** The body had not scheduled that code, so the message had no origin.
+**Cause.** The body has not scheduled that code, so the message has no origin.
 
-**Fix.** Unlike a queued job, such code calls the package. Its statement gives it a position in the body, as for an SQL savepoint. Until the body fails or ends, a message of that code through the same database's gate depends on the body,
-and closes the gate if that is rolled back. The mark cannot delay or close another database's gate, and a body whose statements all come from its own code has none.
+## Failed attempt: marking the code that runs a statement
 
-With four players and a timer in one room, none of the 40 messages left, and only those 40 gates closed. No gate closed if the replies followed `commit` and `rollback`, also through a shared `p-queue`.
-A first version kept the mark until the transaction had ended, and closed the gate of each refusal if the driver did not await its rollback.
+In `163a74b`, a statement gave outside code a position in the body, as for an SQL savepoint. Until the body failed or ended, a message of that code through the same database's gate depended on the body,
+and closed the gate if that was rolled back. None of the 40 messages left. It was undone, because the model tester of the `node10` report showed two faults, each in 10 of 10 runs:
 
-**Cost.** A refusal that outside code sends before the body fails closes its gate. So does another request's message to that room, if a shared worker sends it after such a statement and before the failure.
-The promises that descend from such code carry a position.
+- It closed the gate of a player that had never used `tx`, even if the body committed (find 3). The position passed to whatever awaited a promise that marked code had settled, such as the next job of a shared `p-queue`
+  or a cached promise.
+- "saved" still left after `Promise.all`, `pMap` or a promise that an earlier request had cached (find 4). Code keeps one position, and a combinator passes on only that of its last element.
 
-**Tests.** `outside code that runs a rolled-back body's statements sends nothing` in `message-origins.test.ts` and `outside code with tx sends no undone message, and closes no other gate` in `random-bodies.test.ts` fail on `98833db`.
+Passing the mark to less code widens the second fault, and passing it to more widens the first. Even the job that receives a statement's result may send for another player, since a queue starts its next task there.
+After the failure, the same code must be able to send "refused". Refusing every statement from outside a body would be sound, but would break such drivers and every shared limiter.
 
-## Still open
-
-After the failure, the same code must be able to send "refused", so its "saved" leaves too. An expected failure in `message-origins.test.ts` shows that. Code keeps one position, so it loses the mark when it
-uses or awaits another transaction. Refusing every statement from outside a body would be sound, but would break such drivers and every shared limiter.
+**Tests.** In `message-origins.test.ts`, `a job behind another body's statement in a shared queue keeps its gate` and `code that awaits a cached promise of a rolled-back request keeps its gate` fail with the mark,
+and the tester's three players receive their message again. Five expected failures show a message after a statement, after `Promise.all`, after another transaction, after the rollback, and to another room.
+The [manual](../docs/node.md#reply-only-for-an-applied-call) shows the safe form.

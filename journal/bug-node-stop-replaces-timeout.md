@@ -11,5 +11,6 @@ no violation. The record of the first run was not kept, so that run is explained
 
 **Fix.** None: every result is true. The manual now says that later calls can survive.
 
-That checker also predates `PARTLY_APPLIED`, and takes it for a violation. A copy accepts it only for a barrier with a stored call since the previous ticket and an absent call, and accepts `lost` only without such a stored call.
-It met 402 partial barriers in three runs of 60 s, and no violation.
+That checker also predates `PARTLY_APPLIED`, and takes it for a violation. A first copy met 402 partial barriers in three runs of 60 s and no violation, but the model tester of the `node10` report found it too weak.
+It accepted a partial barrier behind any absent call of the generation, which a deliberate, handled failure satisfied for 267 of 281. It did not check a close that was `lost`, and it let every asynchronous body time out after 300 ms.
+That tester's copy requires a stored call since the previous ticket and an earlier call that was stopped or discarded, and has the original timeouts. In two runs of 60 s it found no violation, and no `lost` close with a stored call.

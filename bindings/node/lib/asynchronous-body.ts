@@ -13,27 +13,22 @@
 
 import { setImmediate } from "node:timers";
 import { Body } from "./body.js";
-import type { Condition } from "./callback-origin.js";
 import { createTerminationError, PagegateError, UsageError } from "./errors.js";
-import { addSqlConditions } from "./message-origin.js";
 import { RUN_STATEMENT, STATUS_OK } from "./native.js";
 import { PromiseGraph } from "./promise-graph.js";
 import { getSavepointOperation, type Operation, writeSharedRequest } from "./query.js";
 import { Queue } from "./queue.js";
 import { addChangedBody, isTimeSliceOver } from "./scheduler.js";
 import {
-  getCurrentPosition,
   getCurrentScope,
   getPromiseNode,
   getPromiseScope,
-  isCodeOf,
-  recordStatement,
   resolveWithoutScope,
   runInScope,
   Scope,
 } from "./scope.js";
 import type { Session } from "./session.js";
-import { type SavepointOperation, SqlSavepoints } from "./sql-savepoints.js";
+import type { SavepointOperation } from "./sql-savepoints.js";
 import { StatementFailure } from "./statement-failure.js";
 import { TrackedPromise } from "./tracked-promise.js";
 import { Transaction, type TransactionBody } from "./transaction.js";
@@ -60,8 +55,6 @@ export class AsynchronousBody extends Body {
   graph: PromiseGraph | undefined;
   #innermostScope = this.scope;
   #hasUsedSavepoint = false;
-  /** Whether code that it has not scheduled has run a statement through its `tx`. */
-  #hasOutsideStatement = false;
   #pendingStatements: Queue<PendingStatement> | undefined;
   #failures: StatementFailure[] | undefined;
   /** The value of `graph.promiseCount` when the function began to wait for a library thread. */
@@ -274,23 +267,10 @@ export class AsynchronousBody extends Body {
     writeSharedRequest(operation, parameters);
     this.#requestRound();
     this.#isSubmitting = true;
-    if (!isCodeOf(this)) {
-      this.#hasOutsideStatement = true;
-      recordStatement((this.sqlSavepoints ??= new SqlSavepoints()));
-    }
     const record = this.recordSubmission(operation);
     const promise = this.#submitStatement(operation, record);
     this.#isSubmitting = false;
     return promise;
-  }
-
-  /** The message of outside code that follows a statement of this body may describe that statement. */
-  listOutsideConditions(): Condition[] {
-    if (!this.#hasOutsideStatement || isCodeOf(this)) return [];
-    // A driver need not await the rollback before its caller sends a refusal.
-    if (this.hasSettled && this.hasFailed) return [];
-    if (getCurrentPosition()?.savepoints !== this.sqlSavepoints) return [];
-    return addSqlConditions({ scope: this.#innermostScope, isIndirect: true });
   }
 
   #submitStatement(operation: Operation, record: SavepointOperation | undefined): Promise<unknown> {

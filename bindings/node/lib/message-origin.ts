@@ -2,7 +2,6 @@
 
 import type { Condition, Origin } from "./callback-origin.js";
 import { getPositionIndex, getUnconfirmedOrigin, Scope } from "./scope.js";
-import type { ActiveBody } from "./session.js";
 
 /**
  * A message may describe the last statement that its code is known to follow, or the body's latest
@@ -34,9 +33,7 @@ const sharedState = globalThis as { [CONDITION_SOURCES]?: (() => Condition[])[] 
 const conditionSources = (sharedState[CONDITION_SOURCES] ??= []);
 conditionSources.push(listOwnConditions);
 
-/** `activeBody` is that of the gate's database. */
-export function getMessageOrigin(activeBody: ActiveBody | undefined): Origin | undefined {
+export function getMessageOrigin(): Origin | undefined {
   const conditions = conditionSources.flatMap((listConditions) => listConditions());
-  conditions.push(...(activeBody?.listOutsideConditions?.() ?? []));
   return conditions.length > 0 ? conditions : undefined;
 }

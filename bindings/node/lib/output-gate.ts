@@ -125,7 +125,7 @@ export class OutputGate {
     const endCallIndex = isInBody ? 0 : nextCallIndex;
     if (scope && scope.owner.session !== this.#session && scope.owner.isRunning)
       throw new UsageError("a body cannot use the gate of another database");
-    const origin = getMessageOrigin(this.#session.activeBody);
+    const origin = getMessageOrigin();
     const message = {
       release,
       byteCount,

@@ -77,8 +77,6 @@ export interface PromiseNode {
   mayRethrow: boolean;
   /** That of the jobs which have created and settled it. */
   trace: Trace | undefined;
-  /** The job which has settled it, if that received a rejection. */
-  settler: Rejection | undefined;
   /** That of the subscriptions which name it as `combinator`. It counts if one of them settles it. */
   elementTrace: Trace | undefined;
 }
@@ -103,8 +101,6 @@ interface Rejection {
   readonly collector: object | undefined;
   /** The other promises that it has created or settled. */
   readonly targets: (object | undefined)[];
-  /** Whether it has rejected a promise that another job has received. */
-  isForwarded?: boolean;
 }
 
 /** The `asyncId` of each promise of an open body that no code, in that body or not, has resolved. */
@@ -169,7 +165,6 @@ export class PromiseGraph {
       hasSubscriber: false,
       mayRethrow: false,
       trace: this.#runningJob?.trace,
-      settler: undefined,
       elementTrace: undefined,
     };
     if (parent) setSource(node, parent);
@@ -195,7 +190,6 @@ export class PromiseGraph {
     node.source = undefined;
     node.isCombined = this.#runningCombinator === node;
     if (!job) return;
-    node.settler = job.rejection;
     node.trace = node === job.node ? job.trace : mergeTraces(node.trace, job.trace);
     if (node.isCombined) node.trace = mergeTraces(node.trace, node.elementTrace);
     if (node === job.node) return;
@@ -225,7 +219,6 @@ export class PromiseGraph {
       const ownPromise = node.promise.deref();
       rejection = { trace, source: source.node, isLoser, ownPromise, collector, targets: [] };
       this.#rejections.push(rejection);
-      if (source.node.settler) source.node.settler.isForwarded = true;
     }
     if (combinator && (collector ?? !isRejection)) {
       const elementTrace = collector ? { predecessors: [trace], collector } : trace;
@@ -287,11 +280,6 @@ export class PromiseGraph {
     );
     for (const { source } of carriers) sources.delete(source);
     return (this.#lostRejections = unfinished.filter((it) => it.isLoser || sources.has(it.source)));
-  }
-
-  /** Returns whether the job that fulfilled `node` has passed on a rejection that was then lost. */
-  hasLostForwardedRejection({ settler }: PromiseNode): boolean {
-    return settler?.isForwarded === true && !this.leadsToResult(settler.trace);
   }
 
   /** Returns whether a further rejection follows `trace`, and was lost. */

@@ -275,12 +275,6 @@ export function getUnconfirmedOrigin(): Origin | undefined {
   return unconfirmed?.length ? unconfirmed : undefined;
 }
 
-/** Returns whether the running code is that of `owner`, or a callback that depends on it. */
-export function isCodeOf(owner: ScopeOwner): boolean {
-  if (currentScope?.owner === owner) return true;
-  return currentOrigin?.some(({ scope }) => scope.owner === owner) ?? false;
-}
-
 export function getLastAsyncId(): number {
   return lastAsyncId;
 }

@@ -13,7 +13,6 @@
  *    remains in `#startingTask`, and no other starts until `recoverStart` has completed or failed it.
  */
 
-import type { Condition } from "./callback-origin.js";
 import { checkNativeResult, type PagegateError, RetryableError, StoppedError } from "./errors.js";
 import { addListener, removeListener, setBusy } from "./event-loop.js";
 import { type NativeDatabase, type NativeStop, POLL, submit } from "./native.js";
@@ -52,7 +51,6 @@ export interface StepHandler {
 
 export interface ActiveBody extends StepHandler {
   handleStop(error: StoppedError): void;
-  listOutsideConditions?(): Condition[];
 }
 
 export class Session extends Progress {
@@ -92,7 +90,7 @@ export class Session extends Progress {
     addListener(this);
   }
 
-  get activeBody(): ActiveBody | undefined {
+  get activeBody(): object | undefined {
     return this.#activeBody;
   }
 

@@ -60,7 +60,6 @@ export class StatementFailure {
   #hasCaught({ promise, kind }: Receiver, graph: PromiseGraph | undefined): boolean {
     const node = getPromiseNode(promise);
     if (kind === "catch" || graph?.leadsToResult(node?.trace)) return true;
-    if (node && graph?.hasLostForwardedRejection(node)) return false;
     if (kind === "handler") return !this.isAbandoned && !graph?.leadsToLoss(node?.trace);
     return (
       !this.isAbandoned || (node !== undefined && (node.hasSubscriber || node === graph?.root))

@@ -3,11 +3,11 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
-import { setImmediate as waitForImmediate } from "node:timers/promises";
+import { setImmediate as waitForImmediate, setTimeout as sleep } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import type { Transaction } from "pagegate";
-import { waitUntil } from "./cluster.js";
+import { assertKnownIssue, waitUntil } from "./cluster.js";
 import {
   CHECK_ERROR,
   cluster,
@@ -19,6 +19,7 @@ import {
   runLinkedTask,
   testBothPaths,
 } from "./paths.js";
+import { TaskQueue } from "./task-queue.js";
 
 type Action = (tx: Transaction) => Promise<unknown>;
 
@@ -46,6 +47,21 @@ async function failSavepoint(tx: Transaction): Promise<void> {
     await inner.run(INSERT, 99);
     throw new Error("refused");
   });
+}
+
+/** Runs both tasks in a queue and awaits its idle state. A handler receives the error of `firstTask`. */
+async function runBeforeLastTask(
+  firstTask: () => Promise<unknown>,
+  lastTask: () => Promise<unknown>,
+): Promise<void> {
+  const queue = new TaskQueue(2);
+  let hasEnded = false;
+  void queue
+    .add(firstTask)
+    .catch(ignoreError)
+    .then(() => (hasEnded = true));
+  void queue.add(() => waitUntil(() => hasEnded).then(lastTask));
+  await queue.waitUntilIdle();
 }
 
 testBothPaths("an error of the application may be caught in any function above", async (db) => {
@@ -99,23 +115,112 @@ testBothPaths(
   },
 );
 
-testBothPaths("an error that a runner passes to a race's loser rolls the body back", async (db) => {
-  const actions: Action[] = [
+testBothPaths("a task that catches a statement's error may reject other promises", async (db) => {
+  const catchAndAbort = async (tx: Transaction) => {
+    const controller = new AbortController();
+    sleep(600_000, undefined, { signal: controller.signal }).catch(ignoreError);
+    try {
+      await tx.run(FAILING_INSERT);
+    } catch {
+      // It reads nothing of the error.
+    } finally {
+      controller.abort();
+    }
+  };
+  const rejectOrder = async (tx: Transaction, reject: (error: Error) => void) => {
+    try {
+      await tx.run(FAILING_INSERT);
+    } catch {
+      reject(new Error("refused"));
+    }
+  };
+  const tasks: Action[] = [
+    catchAndAbort,
     (tx) => tx.run(FAILING_INSERT),
-    (tx) => tx.savepoint(() => Promise.reject(new Error("refused"))),
+    (tx) => new Promise((_, reject) => void rejectOrder(tx, reject)),
   ];
-  for (const action of actions) {
-    const call = db.transaction(async (tx) => {
-      await tx.run(INSERT, 1);
-      let hasFailed = false;
-      const loser = runLinkedTask(() => action(tx)).finally(() => (hasFailed = true));
-      await Promise.race([Promise.resolve(), loser]);
-      await waitUntil(() => hasFailed);
-    });
-    await assert.rejects(call, /refused|CHECK/, String(action));
+  for (const [index, task] of tasks.entries()) {
+    await db.transaction((tx) =>
+      runBeforeLastTask(
+        () => task(tx),
+        () => tx.run(INSERT, index),
+      ),
+    );
   }
-  assert.deepEqual(await readLog(db), []);
+  assert.deepEqual(await readLog(db), [0, 1, 2]);
 });
+
+testBothPaths(
+  "expected failure: a savepoint's error may be caught above a queue's task",
+  async (db) => {
+    const call = db.transaction((tx) =>
+      runBeforeLastTask(
+        () => catchError(() => failSavepoint(tx)),
+        () => tx.run(INSERT, 1),
+      ),
+    );
+    assertKnownIssue(await call.then(() => "committed", String), "committed", "Error: refused");
+  },
+);
+
+/** Each catches the error where it awaits the task, and rejects the promise that it has returned. */
+const RUNNERS: Record<string, (start: () => Promise<unknown>) => Promise<unknown>> = {
+  "at once": runLinkedTask,
+  "before the next task": (start) => {
+    const queue = new TaskQueue(1);
+    const result = queue.add(start);
+    void queue.add(() => waitForImmediate());
+    return result;
+  },
+  "in a later job": (start) =>
+    new Promise((resolve, reject) => {
+      const runTask = async () => {
+        try {
+          resolve(await start());
+        } catch (cause) {
+          await Promise.resolve();
+          reject(new AggregateError([cause]));
+        }
+      };
+      void runTask().then(ignoreError);
+    }),
+  "before its cleanup": (start) =>
+    new Promise((resolve, reject) => {
+      const runTask = async () => {
+        try {
+          resolve(await start());
+        } catch (cause) {
+          reject(new Error("failed", { cause }));
+        } finally {
+          await Promise.resolve();
+        }
+      };
+      void runTask().then(ignoreError);
+    }),
+};
+
+for (const [name, runTask] of Object.entries(RUNNERS)) {
+  testBothPaths(
+    `expected failure: an error that a runner passes to a race's loser ${name} rolls back`,
+    async (db) => {
+      const actions: Action[] = [
+        (tx) => tx.run(FAILING_INSERT),
+        (tx) => tx.savepoint(() => Promise.reject(new Error("refused"))),
+      ];
+      for (const [index, action] of actions.entries()) {
+        const call = db.transaction(async (tx) => {
+          await tx.run(INSERT, index);
+          let hasFailed = false;
+          const loser = runTask(() => action(tx)).finally(() => (hasFailed = true));
+          await Promise.race([Promise.resolve(), loser]);
+          await waitUntil(() => hasFailed);
+        });
+        await call.catch(ignoreError);
+      }
+      assertKnownIssue(await readLog(db), [], [0, 1]);
+    },
+  );
+}
 
 testBothPaths("a branch that the body does not await catches several errors", async (db) => {
   await db.transaction(async (tx) => {

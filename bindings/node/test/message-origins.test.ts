@@ -17,6 +17,7 @@ import {
   readLog,
   testBothPaths,
 } from "./paths.js";
+import { TaskQueue } from "./task-queue.js";
 
 const ignoreError = () => undefined;
 
@@ -366,20 +367,42 @@ async function beginOutside(db: Database) {
   const [tx] = await started;
   await waitForImmediate();
   await tx.run(INSERT, 1);
+  const commit = () => (emitter.emit("commit"), call);
   const rollBack = () => (emitter.emit("error", new Error("refused")), call.catch(ignoreError));
-  return { rollBack };
+  return { tx, commit, rollBack };
 }
 
-test("outside code that runs a rolled-back body's statements sends nothing", async () => {
-  const db = await createDatabase();
-  const [saved, refused] = [createGate(db), createGate(db)];
+type OutsideTransaction = Awaited<ReturnType<typeof beginOutside>>;
+
+const OUTSIDE_WAITS: Record<string, (transaction: OutsideTransaction) => Promise<unknown>> = {
+  "its statement": ({ tx }) => tx.run(INSERT, 2),
+  "Promise.all": ({ tx }) => Promise.all([tx.run(INSERT, 2), waitForImmediate()]),
+  "another transaction": async () => (await beginOutside(await createDatabase())).commit(),
+  "the rollback": ({ rollBack }) => rollBack(),
+};
+
+for (const [name, wait] of Object.entries(OUTSIDE_WAITS)) {
+  test(`expected failure: outside code with a rolled-back body's tx sends nothing after ${name}`, async () => {
+    const db = await createDatabase();
+    const { socket, gate } = createGate(db);
+    const transaction = await beginOutside(db);
+    await wait(transaction);
+    gate.send("saved");
+    if (name !== "the rollback") await transaction.rollBack();
+    await db.ticket();
+    assert.deepEqual(await readLog(db), []);
+    assertKnownIssue(socket.messages, [], ["saved"]);
+  });
+}
+
+test("expected failure: outside code with a rolled-back body's tx sends nothing to another room", async () => {
+  const [db, other] = [await createDatabase(), await createDatabase()];
+  const { socket, gate } = createGate(other);
   const { rollBack } = await beginOutside(db);
-  saved.gate.send("saved");
+  gate.send("saved");
   await rollBack();
-  refused.gate.send("refused");
-  await db.ticket();
-  await waitUntil(() => refused.socket.messages.length > 0);
-  assert.deepEqual([saved.socket.messages, saved.socket.closeCode], [[], CLOSE_CODE_STOPPED]);
+  await Promise.all([db.ticket(), other.ticket()]);
+  assertKnownIssue(socket.messages, [], ["saved"]);
 });
 
 test("outside code sends a refusal once the body's function has failed", async () => {
@@ -393,17 +416,48 @@ test("outside code sends a refusal once the body's function has failed", async (
   assert.deepEqual(socket.messages, ["refused"]);
 });
 
-test("expected failure: outside code sends nothing after the rollback of its statements", async () => {
+test("a job behind another body's statement in a shared queue keeps its gate", async () => {
+  for (const isCommitted of [false, true]) {
+    const db = await createDatabase();
+    const { socket, gate } = createGate(db);
+    const queue = new TaskQueue(1);
+    const [enqueued, sent] = [createLatch(), createLatch()];
+    void queue.add(() => enqueued.opened);
+    const failLater = () => sent.opened.then(() => Promise.reject(new Error("refused")));
+    const call = db.transaction(async (tx) => {
+      const inserted = queue.add(() => tx.run(INSERT, 1));
+      enqueued.open();
+      await inserted;
+      await (isCommitted ? tx.savepoint(failLater).catch(ignoreError) : failLater());
+    });
+    await enqueued.opened;
+    await queue.add(() => waitForImmediate());
+    gate.send("pong");
+    sent.open();
+    await (isCommitted ? call : assert.rejects(call, /refused/));
+    await waitUntil(() => socket.messages.length > 0 || gate.isClosed);
+    assert.deepEqual([socket.messages, socket.closeCode], [["pong"], undefined]);
+  }
+});
+
+test("code that awaits a cached promise of a rolled-back request keeps its gate", async () => {
   const db = await createDatabase();
   const { socket, gate } = createGate(db);
-  const { rollBack } = await beginOutside(db);
-  const rolledBack = createLatch();
-  const reply = rolledBack.opened.then(() => gate.send("saved"));
-  await rollBack();
-  rolledBack.open();
-  await reply;
-  await db.ticket();
-  assertKnownIssue(socket.messages, [], ["saved"]);
+  const [cached, sent] = [createLatch(), createLatch()];
+  let prices: Promise<void> | undefined;
+  const request = beginOutside(db).then(async ({ rollBack }) => {
+    await (prices = (async () => await waitForImmediate())());
+    cached.open();
+    await sent.opened;
+    await rollBack();
+  });
+  await cached.opened;
+  await prices;
+  gate.send("pong");
+  sent.open();
+  await request;
+  await waitUntil(() => socket.messages.length > 0 || gate.isClosed);
+  assert.deepEqual([socket.messages, socket.closeCode], [["pong"], undefined]);
 });
 
 test("a body that releases a lock neither delays nor closes the next holder's gate", async () => {

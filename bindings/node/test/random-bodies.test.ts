@@ -56,16 +56,8 @@ function isKept(block: Block | undefined): boolean {
   return !block || (!block.isUndone && isKept(block.outer));
 }
 
-/**
- * With `isSequential`, the body awaits each step, and no message is in doubt. With `isOutside`, code to
- * which it has passed `tx` runs the steps.
- */
-async function checkMessages(
-  db: Database,
-  seed: number,
-  isSequential: boolean,
-  isOutside = false,
-): Promise<void> {
+/** With `isSequential`, the body awaits each step, and no message is in doubt. */
+async function checkMessages(db: Database, seed: number, isSequential: boolean): Promise<void> {
   const pick = createPicker(seed);
   const socket = new RecordingSocket();
   const gate = db.gate(socket);
@@ -134,10 +126,8 @@ async function checkMessages(
 
   const root = { outer: undefined, isUndone: pick([true, false, false]) };
   void db.execute("DELETE FROM log");
-  const runOutside = createRunner((job) => outsideJobs.push(job));
   const call = db.transaction(async (tx) => {
-    if (isOutside) await runOutside(() => tx.get("SELECT 1").then(() => runSteps(tx, root, 0)));
-    else await runSteps(tx, root, 0);
+    await runSteps(tx, root, 0);
     if (root.isUndone) throw new Error("refused");
   });
   const outcome = await call.durable().then(() => "durable", String);
@@ -150,8 +140,7 @@ async function checkMessages(
   assert.deepEqual(await readLog(db), listKept(rows), `seed ${seed}`);
   await waitUntil(() => gate.isClosed);
   const sent = socket.messages.map(Number).sort((a, b) => a - b);
-  const mayClose = !isSequential || (isOutside && !messages.every(isKept));
-  const mayBeIncomplete = mayClose && socket.closeCode === CLOSE_CODE_STOPPED;
+  const mayBeIncomplete = !isSequential && socket.closeCode === CLOSE_CODE_STOPPED;
   const expected = listKept(messages).filter((n) => !mayBeIncomplete || sent.includes(n));
   assert.deepEqual(sent, expected, `seed ${seed}`);
   assert(mayBeIncomplete || socket.closeCode === 1000, `seed ${seed}`);
@@ -164,21 +153,6 @@ testBothPaths("a sequential body sends exactly the messages that it has not undo
 testBothPaths("a gate sends no undone message, and closes if it omits another", async (db) => {
   for (let seed = 1; seed <= SEED_COUNT; seed++) await checkMessages(db, seed, false);
 });
-
-testBothPaths(
-  "outside code with tx sends no undone message, and closes no other gate",
-  async (db) => {
-    const socket = new RecordingSocket();
-    const gate = db.gate(socket);
-    const timer = setInterval(() => gate.send("tick"), 1);
-    try {
-      for (let seed = 1; seed <= SEED_COUNT; seed++) await checkMessages(db, seed, true, true);
-    } finally {
-      clearInterval(timer);
-    }
-    assert.equal(socket.closeCode, undefined);
-  },
-);
 
 /** A query builder's query is such an object. */
 const THENABLE = { then: (resolve: () => void) => resolve() };
@@ -245,7 +219,12 @@ const DISCARDS: ((loser: Promise<unknown>) => Promise<unknown>)[] = [
   ),
 ];
 
-async function checkErrors(db: Database, seed: number, layers: Runner[]): Promise<void> {
+async function checkErrors(
+  db: Database,
+  seed: number,
+  layers: Runner[],
+  loserLayers = layers,
+): Promise<void> {
   const pick = createPicker(seed);
   const isDiscarded = pick([true, false]);
   const body = async (tx: Transaction) => {
@@ -257,9 +236,9 @@ async function checkErrors(db: Database, seed: number, layers: Runner[]): Promis
           throw new Error("refused", { cause });
         }),
     ];
-    const addLayers = (action: Action): Action => {
-      const layer = pick([undefined, undefined, undefined, ...layers]);
-      return layer ? addLayers(() => layer(action)) : action;
+    const addLayers = (action: Action, choices = layers): Action => {
+      const layer = pick([undefined, undefined, undefined, ...choices]);
+      return layer ? addLayers(() => layer(action), choices) : action;
     };
     const handleFailure = () => {
       const [handler, failure] = [pick(HANDLERS), addLayers(pick(failures))];
@@ -268,7 +247,7 @@ async function checkErrors(db: Database, seed: number, layers: Runner[]): Promis
     if (pick([true, false])) await handleFailure();
     if (isDiscarded) {
       let hasFailed = false;
-      const failure = addLayers(pick(failures));
+      const failure = addLayers(pick(failures), loserLayers);
       await pick(DISCARDS)(failure().finally(() => (hasFailed = true)));
       await waitUntil(() => hasFailed);
       for (let count = 0; count < 2; count++) await waitForImmediate();
@@ -285,6 +264,9 @@ testBothPaths("a body commits if and only if it has discarded no error", async (
 });
 
 testBothPaths("a runner's pending promises neither lose nor handle an error", async (db) => {
-  const layers = [...LAYERS, ...Array<Runner>(LAYERS.length).fill(runLinkedTask)];
-  for (let seed = 1; seed <= SEED_COUNT; seed++) await checkErrors(db, seed, layers);
+  const addRunner = (runner: Runner) => [...LAYERS, ...LAYERS.map(() => runner)];
+  // A runner that awaits the savepoint itself is its handler. handled-errors.test.ts has that case.
+  const runHelper: Runner = (start) => runLinkedTask(async () => await start());
+  for (let seed = 1; seed <= SEED_COUNT; seed++)
+    await checkErrors(db, seed, addRunner(runLinkedTask), addRunner(runHelper));
 });
