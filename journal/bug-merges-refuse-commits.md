@@ -31,3 +31,7 @@ A node that refuses commits for 30 s during one of the exceptions still counts a
 
 **Tests.** `early_bases_of_small_databases_leave_the_reserve`, `merges_take_no_space_that_commits_or_chunks_need`, `slow_merges_of_shared_segments_keep_up_without_the_reserve`
 and `a_large_database_that_has_shrunk_no_longer_makes_merges_early` fail without the fix.
+
+**A changed test.** `merges_that_free_nothing_leave_the_space_for_a_delete` required a merge of a segment that could not be emptied. None runs now, so that case asserts the opposite, and a second
+case writes new bases. The model tester of the `operator10` report found that no case then moved a segment. `moves_out_of_a_sparse_segment_leave_the_space_for_a_delete` does so on 25 disk sizes, with the
+same limit, and fails if merges may take all of the held space.

@@ -255,6 +255,40 @@ fn merges_that_free_nothing_leave_the_space_for_a_delete() {
     }
 }
 
+#[test]
+fn moves_out_of_a_sparse_segment_leave_the_space_for_a_delete() {
+    let options = StorageOptions { reserved_disk_bytes: 1 << 20, ..Default::default() };
+    let mut cluster = start_cluster(Default::default(), 1, &options);
+    // All share one segment, of which 600 KiB stay live.
+    for room_count in [50, 13] {
+        (0..room_count)
+            .for_each(|n| write_pages(&mut cluster, &format!("room/{n}"), 0..4, ALL_NODES));
+        cluster.advance_time(SECOND, 30);
+    }
+    // The restart removes the segment of the WAL, which would otherwise give its space to the move.
+    let mut cluster = start_cluster(cluster.copy_directories(), 2, &options);
+    cluster.advance_time(SECOND, 30);
+    let mut lowest_free_bytes = u64::MAX;
+    for free_bytes in (500 << 10..1000 << 10).step_by(20 << 10) {
+        let mut cluster = start_cluster(cluster.copy_directories(), 3, &options);
+        cluster.advance_time(SECOND, 30);
+        cluster.is_held = Job::is_merge;
+        cluster.limit_free_bytes(0, free_bytes);
+        let capacity_bytes = cluster.count_disk_bytes(0) + free_bytes;
+        for _ in 0..20 {
+            cluster.advance_time(SECOND, 1);
+            if !cluster.held_jobs.is_empty() {
+                cluster.run_held_job();
+                let free_bytes = capacity_bytes.saturating_sub(cluster.count_disk_bytes(0));
+                lowest_free_bytes = lowest_free_bytes.min(free_bytes);
+            }
+        }
+    }
+    let held_bytes = options.get_held_disk_bytes();
+    assert!(lowest_free_bytes < held_bytes, "no move came near the limit: {lowest_free_bytes}");
+    assert!(lowest_free_bytes > held_bytes / 4, "{lowest_free_bytes} bytes are free");
+}
+
 /// A known bug: a copy is written to the WAL, and then to a segment.
 #[test]
 #[should_panic(expected = "the node does not copy a database that fits its disk")]
