@@ -6,8 +6,10 @@
 
 **Cause.** The failed nested statement rolls the transaction back, and R*Tree runs its next one. That takes the write lock in autocommit mode with two running writes, which looked like a write behind one that had returned.
 
-**Fix.** If all running writes but one name the schema `main`, as a virtual table's do, and that one has returned no row and cannot be suspended, it is in its first step and reports the rollback. Before SQLite 3.55 it can be suspended if a file is attached, or if a lock has returned `SQLITE_BUSY` since a write last took one alone. In those cases the generation still stops, and the test with an attached file is an expected failure. The outer write then looks like a suspended one, whose reset would hide the rollback of the next.
+**Fix**, from SQLite 3.55 on. If all running writes but one name the schema `main`, as a virtual table's do, and that one has returned no row, it is in its first step and reports the rollback.
+
+**Still open** before 3.55, where the outer write looks like a suspended one. The fix first applied there too, unless a file was attached or a lock had returned `SQLITE_BUSY`. The model tester of the `extension10` report (find 5) lost a write to `main.t` behind a suspended statement, after a `DETACH` or a backup had hidden that evidence. That part was undone.
 
 **Cost.** None.
 
-**Tests.** `test_full_rtree_stops_nothing`, and against a false ticket `test_write_behind_a_statement_that_was_not_reset` with a qualified name. The tester's script passes on 3.40.1 and 3.55. In the tester's 432 combinations of tables and faults, only [a failed outermost `RELEASE`](bug-extension-repeated-release.md) still stops the generation.
+**Tests.** `test_full_rtree_stops_nothing`, an expected failure before 3.55. Against a false ticket, `test_qualified_write_behind_a_detached_file_gets_no_early_ticket` and `test_write_behind_a_statement_that_was_not_reset`. The first tester's script passes on 3.55, where only [a failed outermost `RELEASE`](bug-extension-repeated-release.md) still stops the generation in 432 combinations of tables and faults. The second tester's passes on 3.40.1 and 3.53.2.

@@ -26,17 +26,28 @@ No API returns the statement journal. `sqlite3PagerOpen` of 3.40.1, 3.46.1 and 3
 
 The wrong guess was that every rollback reads a journal. FTS keeps words in memory, and the reset discards them without a page. So a commit is also refused if `total_changes` moves between a write's `SQLITE_BUSY` and the first evidence that it has ended or resumed. A new seeded load found that, and that a second busy statement at a reused address was taken for the busy handler's retry. Beside an unobserved file, a suspension is inferred from three running statements, since a virtual table's write accounts for two. With a threshold of two, the script of `clients6` still failed (`test_nested_writes_that_merge_after_an_attach_commit`).
 
+**Second round.** The model tester of the `extension10` report broke that fix. The scripts of these finds now pass before 3.55. That tester also showed that two tests had become weaker, and their row checks and cases were restored.
+
+| Find | Cause | Fix and test |
+|---|---|---|
+| 1, a loss | After `ROLLBACK TO` an outer savepoint, even one cursor releases the wrong index. | That counts as an overlap. `test_savepoint_that_one_cursor_leaves_hides_no_rollback` |
+| 2, a loss, and 4, a refused loop | The fix trusted a cursor whose address had changed a page. A cached statement keeps its address, and a cursor without a journal can change a page unseen. | No cursor is trusted. A leftover savepoint begins at a write beside one, so the commit is refused if such a write is the oldest that a later rollback restores. The same test, and `test_write_in_a_loop_over_a_returning_cursor_commits` |
+| 3, every commit refused | With a small `szOsFile`, as of an APSW VFS, journals are larger than the database's file. | The VFS has a minimum size. `test_default_vfs_may_have_small_files` |
+| 6, a loss | `SQLITE_BUSY_SNAPSHOT` follows a lock that succeeded. | The release of a WAL's write lock counts as `SQLITE_BUSY`. `test_reset_after_a_stale_snapshot_hides_no_rollback` |
+| 7, 811 MiB for a database of 15 | Inside a savepoint, SQLite keeps all records of a statement if it needs one. | The journal continues in a temporary file after 4 MiB. `test_large_statement_journal_is_not_kept_in_memory` |
+
 **Cost**, before 3.55.
 
 - A write other than the retry after such an `SQLITE_BUSY` is refused if its pages are already in the journal, or if it goes to a virtual table, although nothing was lost (the expected failure in `test_transaction_continues_after_a_reset`). The documentation of `sqlite3_step` asks for a rollback there.
 - Nested `RETURNING` loops lose nothing, but are refused if a partial rollback follows: the order in which cursors close is not visible. The refusal after `BEGIN` does not depend on whether a statement failed.
-- The statement journal no longer spills to a file, and `journal_mode` is declined under any write lock.
+- A `ROLLBACK TO` beside an open cursor fails the commit, and so does one whose first undone change was made beside a cursor.
+- The statement journal ignores `temp_store`, and `journal_mode` is declined under any write lock.
 - Each journaled page walks the connection's statements. A one-row transaction in Python, on a loaded machine, took 11 to 14 µs of its thread against 9 to 12 with 5 cached statements, and 18 to 22 against 12 to 16 with 120 (three alternating runs, dev profile).
 - `SQLITE_SERIALIZE_NOCOPY` returns null for an observed `memdb` database, which SQLite recognizes by its methods.
 
-**Tests.** `tests/test_suspended_writes.py`, `test_failed_statement_after_a_later_begin_hides_no_rollback` and `test_failed_statement_after_two_returning_cursors_hides_no_rollback`. The seeded load checks one transaction of cursors, busy writes, virtual tables and savepoints against a model. It found a false ticket in 341 of 5,350 seeds before this fix, and in none of about 6,000 on each of 3.40.1, 3.46.1 and 3.53.2 after it. The `extension5` report's fuzzer found none in over 2,500 seeds on each. The script of `clients4` did not expect a refused commit. A copy that accepts one still shows the bug on `f4ccd7a`, and passes. So do those of `clients6` (find 1), `storage6` (find 2) and `extension5` (finds 2 to 4).
+**Tests.** `tests/test_suspended_writes.py`, `test_failed_statement_after_a_later_begin_hides_no_rollback` and `test_failed_statement_after_two_returning_cursors_hides_no_rollback`. A seeded load, which is not in the repository, checks one transaction of cursors, busy writes, virtual tables and savepoints against a model. It found a false ticket in 341 of 5,350 seeds before this fix, and in none of about 6,000 on each of 3.40.1, 3.46.1 and 3.53.2 after it. The `extension5` report's fuzzer found none in over 2,500 seeds on each. The script of `clients4` did not expect a refused commit. A copy that accepts one still shows the bug on `f4ccd7a`, and passes. So do those of `clients6` (find 1), `storage6` (find 2) and `extension5` (finds 2 to 4).
 
-**Still open.** If the second cursor and the write that leaves the savepoint both change no page of `main`, neither makes a call. The leftover savepoint then causes the same calls as a `SAVEPOINT` statement, which makes none either, so no rule in a VFS can refuse this program and accept every correct `ROLLBACK TO`. The expected failure is the last case of the test with two cursors.
+**Still open.** If the second cursor and the write that leaves the savepoint both change no page of `main`, neither makes a call. Nor does a `ROLLBACK TO` that restores none. The leftover savepoint then causes the same calls as a `SAVEPOINT` statement, which makes none either, so no rule in a VFS can refuse this program and accept every correct `ROLLBACK TO`. The expected failure is the last case of the test with two cursors.
 
 **Rejected**, from SQLite's source.
 

@@ -21,6 +21,8 @@ use crate::transaction::{is_lockable, iter_attached_schemas};
 /// The address of a connection, or null once it has been closed.
 pub type ConnectionHandle = Arc<AtomicPtr<sqlite3>>;
 
+const WAL_WRITE_LOCK_OFFSET: c_int = 0;
+
 /// Identifies the methods of an observed file.
 static LOCK_FILE: unsafe extern "C" fn(*mut sqlite3_file, c_int) -> c_int = lock_file;
 
@@ -135,7 +137,13 @@ unsafe extern "C" fn lock_wal(
     unsafe {
         let lock = (*get_observed(file).original).xShmLock;
         let code = lock.map_or(ffi::SQLITE_MISUSE, |lock| lock(file, offset, count, flags));
-        if flags & ffi::SQLITE_SHM_LOCK == 0 { code } else { report_lock(file, code) }
+        if flags & ffi::SQLITE_SHM_LOCK != 0 {
+            report_lock(file, code);
+        } else if offset == WAL_WRITE_LOCK_OFFSET {
+            // SQLite gets that lock and releases it before it returns `SQLITE_BUSY_SNAPSHOT`.
+            report_lock(file, ffi::SQLITE_BUSY);
+        }
+        code
     }
 }
 

@@ -26,7 +26,7 @@ use crate::ticket::{GenerationToken, Ticket};
 use crate::transaction::{
     WriteTransaction, find_journal, has_running_keyword, has_running_write,
     has_several_running_statements, is_page_error_reported, is_serializing,
-    is_writing_attached_database, iter_running_writes, needs_exclusive_lock,
+    is_writing_attached_database, needs_exclusive_lock,
 };
 use crate::{api, process};
 
@@ -84,8 +84,6 @@ pub struct Binding {
     overlap: Overlap,
     /// Whether the transaction's journals report to the file. A change of the mode closes one.
     has_observed_journals: bool,
-    /// Whether a lock has returned `SQLITE_BUSY` since a write last took one alone.
-    was_busy: bool,
     handle: ConnectionHandle,
     /// Set when a failure made SQLite roll back a transaction that the application may believe to
     /// be open, or when SQLite may ignore it. The connection then fails for good.
@@ -138,7 +136,6 @@ impl ConnectionFile {
             is_deferred_commit: false,
             overlap: Overlap::default(),
             has_observed_journals: false,
-            was_busy: false,
             // SAFETY: the pointer is set.
             handle: Arc::new(unsafe { *self.connection }.into()),
             failure: None,
@@ -160,7 +157,6 @@ impl ConnectionFile {
     /// Records the result `code` of a lock of one of the connection's attached files.
     pub fn record_attached_lock(&mut self, code: c_int) {
         if let Some(binding) = &mut self.binding {
-            binding.was_busy |= code & 0xff == ffi::SQLITE_BUSY;
             if code & 0xff == ffi::SQLITE_BUSY && binding.is_deferred_commit {
                 binding.generation.is_idle_begin.store(false, SeqCst);
             }
@@ -333,10 +329,9 @@ impl Binding {
             // SAFETY: SQLite calls the file on the thread that holds the connection.
             let (has_unobserved_file, transaction, is_exclusive) = unsafe {
                 self.overlap.begin_transaction(connection);
-                self.was_busy = self.was_busy && iter_running_writes(connection).nth(1).is_some();
                 (
                     observe_attached_files(&self.handle, 1),
-                    WriteTransaction::begin(connection, self.was_busy),
+                    WriteTransaction::begin(connection),
                     needs_exclusive_lock(connection),
                 )
             };
@@ -573,9 +568,7 @@ impl MainFile for ConnectionFile {
         }
         let busy_handler = self.busy_handler;
         self.run_operation(ffi::SQLITE_IOERR_LOCK, |binding, connection| {
-            let code = binding.lock(level, busy_handler, connection)?;
-            binding.was_busy |= code == ffi::SQLITE_BUSY;
-            Ok(code)
+            binding.lock(level, busy_handler, connection)
         })
     }
 
@@ -663,20 +656,20 @@ impl MainFile for ConnectionFile {
         }
     }
 
-    fn record_page_change(&mut self) {
+    fn record_page_change(&mut self, position: (usize, i64)) {
         if let Some(binding) = self.binding.as_mut().filter(|_| can_suspend_statements()) {
             // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
             unsafe {
                 let has_unobserved_file = observe_attached_files(&binding.handle, 1);
-                binding.overlap.record_page_change(has_unobserved_file, *self.connection);
+                binding.overlap.record_page_change(position, has_unobserved_file, *self.connection);
             }
         }
     }
 
-    fn record_page_rollback(&mut self) {
+    fn record_page_rollback(&mut self, position: (usize, i64)) {
         if let Some(binding) = &mut self.binding {
             // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
-            unsafe { binding.overlap.record_page_rollback(*self.connection) };
+            unsafe { binding.overlap.record_page_rollback(position, *self.connection) };
         }
     }
 

@@ -8,6 +8,10 @@
 //! Invariant: a transaction does not commit if SQLite has restored a page from a journal after such
 //! an overlap. The file sees each page that enters or leaves its rollback or statement journal.
 //!
+//! A cursor that is alone can still be the second of two, if neither changed a page while both were
+//! open. The savepoint that it leaves then begins at a write beside it. So a transaction does not
+//! commit either if such a write is the oldest that a rollback undoes, once the cursor has ended.
+//!
 //! A virtual table can keep a write in memory, where a reset undoes it without a journal. So a
 //! transaction also does not commit if rows have changed while a write may have been suspended.
 //!
@@ -17,11 +21,12 @@ use std::ffi::c_int;
 use std::ptr::{NonNull, null, null_mut};
 
 use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_vfs};
+use rustc_hash::FxHashMap;
 
 use crate::api;
 use crate::transaction::{
-    find_journal, has_several_running_statements, iter_returning_writes, iter_running_statements,
-    iter_running_writes,
+    find_journal, has_running_keyword, has_several_running_statements, iter_returning_writes,
+    iter_running_statements, iter_running_writes,
 };
 
 /// The oldest version known to end a statement at `SQLITE_BUSY` from a lock, and not to suspend it.
@@ -58,11 +63,21 @@ pub struct Overlap {
     suspension: Option<Suspension>,
     /// Whether that write only appears to have resumed. SQLite also locks a file to read its schema.
     is_resumption_uncertain: bool,
-    /// The address of the latest `RETURNING` write that changed a page while it was the only one.
-    cursor_address: usize,
+    /// The journaled pages by their positions, from the first one beside an open cursor on.
+    records: FxHashMap<(usize, i64), Record>,
+    record_count: u64,
+    /// The oldest record that SQLite has restored since it last wrote one.
+    restored_record: Option<Record>,
     /// Whether a rollback of a statement or to a savepoint can undo too much from now on.
     is_overlapped: bool,
     is_undone: bool,
+}
+
+/// A page in a journal. The default is older than every other.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Record {
+    sequence: u64,
+    is_beside_cursor: bool,
 }
 
 /// The connection's state when a write got `SQLITE_BUSY`. It may still be suspended.
@@ -139,6 +154,11 @@ impl Overlap {
         }
     }
 
+    /// Accounts for the pages that SQLite has restored since it last changed one.
+    fn check_rollback(&mut self) {
+        self.is_undone |= self.restored_record.take().is_some_and(|it| it.is_beside_cursor);
+    }
+
     /// Records the result `code` of a lock of an attached file.
     ///
     /// # Safety
@@ -197,7 +217,8 @@ impl Overlap {
         if *self != Self::default() && unsafe { iter_running_writes(connection).nth(1).is_none() } {
             *self = Self::default();
         }
-        self.is_undone = false;
+        (self.is_undone, self.restored_record) = (false, None);
+        self.records.clear();
     }
 
     /// Records that a page enters a journal. The first change of a page in a savepoint does that.
@@ -206,9 +227,11 @@ impl Overlap {
     /// See the module's comment.
     pub unsafe fn record_page_change(
         &mut self,
+        position: (usize, i64),
         has_unobserved_file: bool,
         connection: *mut sqlite3,
     ) {
+        self.check_rollback();
         // SAFETY: the caller's contract.
         unsafe {
             self.check_suspension(connection);
@@ -225,12 +248,12 @@ impl Overlap {
                 }
             }
             let mut cursors = iter_returning_writes(connection);
-            match (cursors.next(), cursors.next()) {
-                (None, _) => {}
-                (Some(it), None) if api::data_count(it) == 0 => self.cursor_address = it.addr(),
-                // A cursor that has changed no page can have started beside another.
-                (Some(it), None) => self.is_overlapped |= it.addr() != self.cursor_address,
-                (Some(_), Some(_)) => self.is_overlapped = true,
+            let is_beside_cursor = cursors.next().is_some_and(|it| api::data_count(it) > 0);
+            self.is_overlapped |= cursors.next().is_some();
+            if is_beside_cursor || !self.records.is_empty() {
+                self.record_count += 1;
+                self.records
+                    .insert(position, Record { sequence: self.record_count, is_beside_cursor });
             }
         }
     }
@@ -239,9 +262,23 @@ impl Overlap {
     ///
     /// # Safety
     /// See the module's comment.
-    pub unsafe fn record_page_rollback(&mut self, connection: *mut sqlite3) {
+    pub unsafe fn record_page_rollback(
+        &mut self,
+        position: (usize, i64),
+        connection: *mut sqlite3,
+    ) {
         // SAFETY: the caller's contract.
-        unsafe { self.check_suspension(connection) };
+        unsafe {
+            self.check_suspension(connection);
+            if iter_returning_writes(connection).any(|it| api::data_count(it) > 0) {
+                // After `ROLLBACK TO`, a cursor releases a savepoint with the wrong index.
+                self.is_overlapped |= has_running_keyword(connection, &["ROLLBACK"]);
+            } else {
+                let record = self.records.get(&position).copied().unwrap_or_default();
+                self.restored_record =
+                    Some(self.restored_record.map_or(record, |it| it.min(record)));
+            }
+        }
         self.is_undone |= self.is_overlapped;
     }
 
@@ -250,6 +287,7 @@ impl Overlap {
     pub unsafe fn can_commit(&mut self, connection: *mut sqlite3) -> bool {
         // SAFETY: the caller's contract.
         unsafe { self.check_suspension(connection) };
+        self.check_rollback();
         !self.is_undone
     }
 }

@@ -327,11 +327,9 @@ unsafe fn has_running_begin(connection: *mut sqlite3) -> bool {
 }
 
 impl WriteTransaction {
-    /// `was_busy` tells that a lock has returned `SQLITE_BUSY` to a write that may still be running.
-    ///
     /// # Safety
     /// See the module's comment.
-    pub unsafe fn begin(connection: *mut sqlite3, was_busy: bool) -> Self {
+    pub unsafe fn begin(connection: *mut sqlite3) -> Self {
         // SAFETY: the caller's contract.
         unsafe {
             let committer = find_committer(connection);
@@ -355,10 +353,11 @@ impl WriteTransaction {
                 can_close_journal: is_provisional
                     && iter_pending_pragmas(connection).any(|it| contains_word(it, "journal_mode")),
             };
-            // After a nested write has failed and rolled back, R*Tree runs the next one.
+            // After a nested write has failed and rolled back, R*Tree runs the next one. The outer
+            // write looks like a suspended one.
             let is_outer = |it: &*mut sqlite3_stmt| !has_main_qualifier(get_text(*it));
             if matches!(committer, Committer::Unknown)
-                && !(was_busy && can_suspend_statements())
+                && !can_suspend_statements()
                 && iter_running_writes(connection).filter(is_outer).count() == 1
                 && let Some(state) = transaction.find_outer_write(connection)
             {

@@ -210,6 +210,19 @@ def test_failed_begin_exclusive_keeps_no_write_lock(cluster: Cluster, name: str)
     assert get_error_name(other, TICKET) == STOPPED
 
 
+def test_qualified_write_behind_a_detached_file_gets_no_early_ticket(
+    cluster: Cluster, name: str
+) -> None:
+    other, catalog = open_database(cluster, name), connect("catalog.db")
+    db = RawConnection(cluster.build_uri(name))
+    catalog.execute("CREATE TABLE item (v)")
+    assert db.execute("ATTACH 'file:catalog.db?vfs=unix' AS catalog") == 0
+    catalog.execute("BEGIN IMMEDIATE")
+    db.start_statement("DELETE FROM item", sqlite3.SQLITE_BUSY)
+    assert db.execute("DETACH catalog; INSERT INTO main.t (id) VALUES (3)") == 0
+    assert get_error_name(other, TICKET) == ERROR_BEHIND_BUSY_STATEMENT
+
+
 @pytest.mark.parametrize("table", ["t", "'main'.'t'"])
 def test_write_behind_a_statement_that_was_not_reset(
     cluster: Cluster, name: str, table: str
@@ -316,27 +329,15 @@ def test_reported_failure_beside_a_cursor_and_an_attached_file_stops_nothing(
     wait_for_durability(other)
 
 
-@pytest.mark.parametrize(
-    ("setup", "begin"),
-    [
-        ("", ""),
-        ("", "BEGIN"),
-        ("", "SAVEPOINT s"),
-        pytest.param(
-            "ATTACH 'catalog.db' AS catalog",
-            "BEGIN",
-            marks=pytest.mark.xfail(
-                sqlite3.sqlite_version_info < (3, 55),
-                reason="the attached file could have suspended the outer write",
-                raises=AssertionError,
-                strict=True,
-            ),
-        ),
-    ],
+@pytest.mark.xfail(
+    sqlite3.sqlite_version_info < (3, 55),
+    reason="the outer write looks like a suspended one",
+    raises=AssertionError,
+    strict=True,
 )
-def test_full_rtree_stops_nothing(cluster: Cluster, name: str, setup: str, begin: str) -> None:
+@pytest.mark.parametrize("begin", ["", "BEGIN", "SAVEPOINT s"])
+def test_full_rtree_stops_nothing(cluster: Cluster, name: str, begin: str) -> None:
     db = open_virtual_tables(cluster, name)
-    db.execute(setup)
     db.execute(f"PRAGMA max_page_count = {query_value(db, 'PRAGMA page_count')}")
     for row_id in range(10_000):
         db.execute(begin)
@@ -565,23 +566,59 @@ def test_failed_statement_after_two_returning_cursors_hides_no_rollback(
     roll_back_partly(db, rollback)
     is_committed = get_error_name(db, "COMMIT") is None
     wait_for_durability(db)
-    rows = cluster.recover_rows(name, "SELECT count(*) FROM t WHERE v = 'new'")
-    assert rows == [str(int(is_committed))]
+    ids = (
+        [2, 3, 4]
+        + [5, 6] * (second_sql == INSERT_MORE_ROWS)
+        + [7, 8] * (third_sql != UPDATE_NO_ROW)
+    )
+    expected_rows = ["1|1", *(f"{it}|0" for it in ids)] if is_committed else ["1|0", "2|0"]
+    assert cluster.recover_rows(name, "SELECT id, v IS 'new' FROM t") == expected_rows
+
+
+@pytest.mark.parametrize("rollback", ["statement", "savepoint", "enclosing savepoint"])
+@pytest.mark.parametrize("sql", [INSERT_ROWS, "DELETE FROM job RETURNING id"])
+def test_write_in_a_loop_over_a_returning_cursor_commits(
+    cluster: Cluster, name: str, sql: str, rollback: str
+) -> None:
+    db = open_database(cluster, name)
+    db.executescript("CREATE TABLE job (id); BEGIN; SAVEPOINT job; INSERT INTO job VALUES (3), (4)")
+    for (row_id,) in db.execute(sql.replace("?1", "1")):
+        assert get_error_name(db, "INSERT INTO t (id) VALUES (9), (1)") is not None
+        db.execute("INSERT INTO t (id) VALUES (? + 10)", [row_id])
+    if rollback == "enclosing savepoint":
+        db.execute("ROLLBACK TO job")
+    else:
+        roll_back_partly(db, rollback)
+    db.execute("COMMIT")
+    wait_for_durability(db)
+    expected_ids = [] if rollback == "enclosing savepoint" else ["13", "14"]
+    assert cluster.recover_rows(name, "SELECT id FROM t WHERE id > 4") == expected_ids
 
 
 @pytest.mark.parametrize("rollback", ["statement", "savepoint"])
-def test_write_in_a_loop_over_a_returning_cursor_commits(
-    cluster: Cluster, name: str, rollback: str
+@pytest.mark.parametrize("cause", ["rollback beside a cursor", "cached cursor"])
+def test_savepoint_that_one_cursor_leaves_hides_no_rollback(
+    cluster: Cluster, name: str, cause: str, rollback: str
 ) -> None:
     db = open_database(cluster, name)
-    db.execute("BEGIN")
-    for (row_id,) in db.execute(INSERT_ROWS, [1]):
-        assert get_error_name(db, "INSERT INTO t (id) VALUES (9), (1)") is not None
-        db.execute("INSERT INTO t (id) VALUES (? + 10)", [row_id])
+    db.executescript(
+        "CREATE TABLE player (id INTEGER PRIMARY KEY, v NOT NULL); BEGIN; SAVEPOINT a; SAVEPOINT b"
+    )
+    upsert = "INSERT INTO player VALUES (1, 1) ON CONFLICT DO UPDATE SET v = 1 RETURNING id"
+    if cause == "cached cursor":
+        db.execute(upsert).fetchall()
+        first, cursor = db.execute(f"{upsert}, v"), db.execute(upsert)
+        first.close()
+    else:
+        cursor = start_insert(db)
+        db.execute("ROLLBACK TO a")
+    db.execute("INSERT INTO t (id) VALUES (7), (8)")
+    cursor.close()
     roll_back_partly(db, rollback)
-    db.execute("COMMIT")
+    is_committed = get_error_name(db, "COMMIT") is None
     wait_for_durability(db)
-    assert cluster.recover_rows(name, "SELECT id FROM t WHERE id > 2") == ["3", "4", "13", "14"]
+    rows = cluster.recover_rows(name, "SELECT count(*) FROM t WHERE id = 7")
+    assert rows == [str(int(is_committed))]
 
 
 def test_nested_returning_cursors_commit_without_a_rollback(cluster: Cluster, name: str) -> None:

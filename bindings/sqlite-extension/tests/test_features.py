@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import resource
 import sqlite3
 import sys
 from pathlib import Path
@@ -283,3 +284,43 @@ def test_like_with_four_arguments_is_an_error_in_a_condition(cluster: Cluster, n
     db = connect(cluster.build_uri(name))
     db.executescript("CREATE TABLE t (v TEXT COLLATE NOCASE UNIQUE)")
     assert get_error_name(db, "SELECT * FROM t WHERE like('a%', v, '!', 1)") == "SQLITE_ERROR"
+
+
+SMALL_VFS_PROGRAM = """
+import ctypes, sqlite3, sys
+api = ctypes.CDLL("libsqlite3.so.0")
+api.sqlite3_vfs_find.restype = ctypes.POINTER(ctypes.c_int)
+# The second field is szOsFile. This program opens no file of the default VFS.
+api.sqlite3_vfs_find(None)[1] = 16
+local = sqlite3.connect(":memory:")
+local.enable_load_extension(True)
+local.load_extension(sys.argv[1])
+sqlite3.connect(sys.argv[2], uri=True).execute("CREATE TABLE t (v)")
+"""
+
+
+def test_default_vfs_may_have_small_files(cluster: Cluster, name: str) -> None:
+    uri = cluster.build_uri(name)
+    cluster.run_program([sys.executable, "-c", SMALL_VFS_PROGRAM, cluster.library, uri])
+
+
+def get_resident_bytes() -> int:
+    return int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
+
+
+def test_large_statement_journal_is_not_kept_in_memory(cluster: Cluster, name: str) -> None:
+    db = connect(cluster.build_uri(name))
+    db.executescript(
+        "CREATE TABLE t (v NOT NULL, body); WITH RECURSIVE series (v) AS (VALUES (1) UNION ALL "
+        "SELECT v + 1 FROM series WHERE v < 2000) "
+        "INSERT INTO t SELECT 0, zeroblob(3000) FROM series; BEGIN; UPDATE t SET v = 2; SAVEPOINT s"
+    )
+    initial_bytes = get_resident_bytes()
+    # The savepoint needs one page of each statement, so SQLite keeps all 31 of them: 240 MiB.
+    for row_id in range(31, 2001):
+        db.execute("UPDATE t SET v = v + 1 WHERE rowid <= 30 OR rowid = ?", [row_id])
+    assert get_resident_bytes() - initial_bytes < 100 << 20
+    db.execute("ROLLBACK TO s")
+    db.execute("COMMIT")
+    wait_for_durability(db)
+    assert cluster.recover_rows(name, "SELECT DISTINCT v FROM t") == ["2"]

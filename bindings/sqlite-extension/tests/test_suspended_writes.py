@@ -101,16 +101,16 @@ def test_reset_beside_a_returning_cursor_hides_no_rollback(cluster: Cluster, nam
         "another VFS with a shared cache",
     ],
 )
+@pytest.mark.parametrize("detach", ["", "DETACH catalog"])
 def test_reset_without_a_lock_of_main_hides_no_rollback(
-    cluster: Cluster, name: str, script: str, sql: str, query: str
+    cluster: Cluster, name: str, script: str, sql: str, query: str, detach: str
 ) -> None:
     script = f"CREATE VIRTUAL TABLE old_words USING fts3 (v); {script}"
     db, other, _catalog = open_databases(cluster, name, script)
     statement = db.start_statement(COPY_ITEMS, sqlite3.SQLITE_BUSY)
     assert db.execute(sql) == 0
     db.api.sqlite3_reset(statement)
-    # A file that is no longer attached at the commit counts too.
-    assert db.execute("DETACH catalog") == 0
+    assert db.execute(detach) == 0
     is_committed = db.execute("COMMIT") == 0
     wait_for_durability(other)
     assert cluster.recover_rows(name, query) == [str(int(is_committed))]
@@ -133,6 +133,22 @@ def test_lock_beside_a_suspended_write_hides_no_rollback(
     elif event == "rollback to a savepoint":
         assert db.execute("ROLLBACK TO s") == 0
     assert db.execute("INSERT INTO t SELECT 5 FROM item") == 0
+    db.api.sqlite3_reset(statement)
+    is_committed = db.execute("COMMIT") == 0
+    wait_for_durability(other)
+    assert cluster.recover_rows(name, COUNT_ROWS) == [str(int(is_committed))]
+
+
+def test_reset_after_a_stale_snapshot_hides_no_rollback(cluster: Cluster, name: str) -> None:
+    other, audit = connect(cluster.build_uri(name)), connect("audit.db")
+    other.executescript(f"{SCHEMA} CREATE TABLE u (id UNIQUE)")
+    audit.executescript("PRAGMA journal_mode = WAL; CREATE TABLE entry (id)")
+    db = RawConnection(cluster.build_uri(name))
+    trigger = "CREATE TEMP TRIGGER log AFTER INSERT ON u BEGIN INSERT INTO entry VALUES (1); END"
+    assert db.execute(f"ATTACH 'audit.db' AS audit; {trigger}; BEGIN; SELECT * FROM entry") == 0
+    audit.execute("INSERT INTO entry VALUES (0)")
+    statement = db.start_statement("INSERT INTO u VALUES (1)", sqlite3.SQLITE_BUSY)
+    assert db.execute(INSERT_ROW) == 0
     db.api.sqlite3_reset(statement)
     is_committed = db.execute("COMMIT") == 0
     wait_for_durability(other)

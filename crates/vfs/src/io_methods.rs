@@ -3,8 +3,10 @@
 //! SQLite calls each method with a file that [`open_file`] initialized, from one thread at a time,
 //! and with buffers that are valid for the stated lengths.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::ffi::{CStr, c_char, c_int, c_void};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::ptr::NonNull;
 
@@ -17,6 +19,10 @@ const MAX_REUSED_JOURNAL_BYTES: usize = 1 << 20;
 
 /// A journal's header has this size, and a page at least this size. Every other access is smaller.
 const MIN_PAGE_BYTES: usize = 512;
+
+/// A statement journal continues in a temporary file from this offset on. Inside a savepoint it can
+/// grow far beyond the size of the database.
+const SPILL_OFFSET: usize = 4 << 20;
 
 thread_local! {
     static SPARE_JOURNAL: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
@@ -60,10 +66,11 @@ pub trait MainFile: Send {
     fn find_observed_journals(&self) -> [Option<NonNull<sqlite3_file>>; 2] {
         [None; 2]
     }
-    /// Runs before SQLite writes a page to a journal, in order to change it.
-    fn record_page_change(&mut self) {}
+    /// Runs before SQLite writes a page to a journal, in order to change it. The position is the
+    /// journal's address and the page's offset in it.
+    fn record_page_change(&mut self, _position: (usize, i64)) {}
     /// Runs before SQLite reads a page from a journal, in order to restore it.
-    fn record_page_rollback(&mut self) {}
+    fn record_page_rollback(&mut self, _position: (usize, i64)) {}
     /// Runs before SQLite changes the first page of the transaction, in every journal mode. An error
     /// fails that change.
     fn begin_journal(&mut self) -> c_int {
@@ -89,12 +96,23 @@ pub fn finish_read(buffer: &mut [u8], length: usize) -> c_int {
 /// A journal is private to its connection and never hot: the writes that it would undo
 /// are only staged, and are dropped with the lock.
 ///
-/// The second field is the database file that observes it.
-pub(super) struct MemoryFile(Vec<u8>, Option<NonNull<sqlite3_file>>);
+/// The second field is the database file that observes it. A statement journal has the third.
+pub(super) struct MemoryFile(
+    Vec<u8>,
+    Option<NonNull<sqlite3_file>>,
+    Option<OnceCell<Option<File>>>,
+);
 
 impl MemoryFile {
     pub fn new() -> Self {
-        Self(SPARE_JOURNAL.try_with(Cell::take).unwrap_or_default(), None)
+        Self(SPARE_JOURNAL.try_with(Cell::take).unwrap_or_default(), None, None)
+    }
+
+    /// Returns the file that has the bytes at `offset`, unless no directory is writable. SQLite reads
+    /// a statement journal in the units in which it has written it, and never asks for its size.
+    fn find_spill_file(&self, offset: usize) -> Option<&File> {
+        let file = self.2.as_ref().filter(|_| offset >= SPILL_OFFSET)?;
+        file.get_or_init(|| tempfile::tempfile().ok()).as_ref()
     }
 
     fn write(&mut self, offset: usize, bytes: &[u8]) {
@@ -225,10 +243,14 @@ unsafe extern "C" fn read_bytes(
     match unsafe { get_contents(file) } {
         Contents::Database(file) => run_operation(file, |file| file.read(offset as u64, buffer)),
         Contents::Memory(memory) => {
-            memory.notify_observer(buffer.len(), |file| {
-                file.record_page_rollback();
+            memory.notify_observer(buffer.len(), |database| {
+                database.record_page_rollback((file.addr(), offset));
                 SQLITE_OK
             });
+            if let Some(spill_file) = memory.find_spill_file(offset as usize) {
+                let result = spill_file.read_exact_at(buffer, offset as u64);
+                return result.map_or(ffi::SQLITE_IOERR_READ, |()| SQLITE_OK);
+            }
             let source = memory.0.get(offset as usize..).unwrap_or_default();
             let length = source.len().min(buffer.len());
             buffer[..length].copy_from_slice(&source[..length]);
@@ -267,14 +289,18 @@ unsafe extern "C" fn write_bytes(
     match unsafe { get_contents(file) } {
         Contents::Database(file) => run_operation(file, |file| file.write(offset as u64, bytes)),
         Contents::Memory(memory) => {
-            let code = memory.notify_observer(bytes.len(), |file| {
+            let code = memory.notify_observer(bytes.len(), |database| {
                 // Only a rollback journal has a header. A page follows its number.
                 if offset == 0 {
-                    return file.begin_journal();
+                    return database.begin_journal();
                 }
-                file.record_page_change();
+                database.record_page_change((file.addr(), offset));
                 SQLITE_OK
             });
+            if let Some(spill_file) = memory.find_spill_file(offset as usize) {
+                let result = spill_file.write_all_at(bytes, offset as u64);
+                return result.map_or(ffi::SQLITE_IOERR_WRITE, |()| code);
+            }
             if code == SQLITE_OK {
                 memory.write(offset as usize, bytes);
             }
@@ -326,7 +352,8 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
         }
         code
     });
-    for journal in journals.into_iter().flatten().map(NonNull::as_ptr) {
+    for (journal, can_spill) in journals.into_iter().zip([false, true]) {
+        let Some(journal) = journal.map(NonNull::as_ptr) else { continue };
         // SAFETY: this is a journal of `file`, whose pager is taking its RESERVED lock.
         unsafe {
             open_journal(journal);
@@ -334,6 +361,7 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
                 && let Contents::Memory(memory) = get_contents(journal)
             {
                 memory.1 = NonNull::new(file);
+                memory.2 = can_spill.then(OnceCell::new);
             }
         }
     }

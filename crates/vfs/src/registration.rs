@@ -17,6 +17,9 @@ use crate::io_methods::{Contents, MainFile, MemoryFile, OpenFile, open_file};
 /// The start of the path of every remote database and of its journal.
 const REMOTE_PREFIX: &str = "pagegate:";
 
+/// More than SQLite's own journal in memory needs, so that it gives all files of a pager one size.
+const MIN_FILE_BYTES: usize = 128;
+
 /// The result code of an operation that cannot be made durable.
 pub const UNSUPPORTED_CODE: c_int = ffi::SQLITE_PERM;
 
@@ -68,7 +71,7 @@ pub unsafe fn build_vfs(
     // own `pAppData`.
     let vfs = sqlite3_vfs {
         iVersion: base.iVersion.min(2),
-        szOsFile: base.szOsFile.max(size_of::<OpenFile>() as c_int),
+        szOsFile: base.szOsFile.max(size_of::<OpenFile>().max(MIN_FILE_BYTES) as c_int),
         zName: name.as_ptr(),
         xOpen: Some(open_path),
         xDelete: Some(delete_path),
