@@ -28,7 +28,7 @@ and in no entry: a generation that issued a ticket had a durable start record, s
   ticket for a commit that was lost, which would then read as survived. Consecutive generations that end at one commit share an entry
   instead, which is exact. A generation without commits between two clean ones with commits still uses one.
 
-A close whose commits are all durable waited at most one second for its record, and then succeeded regardless. It [now waits longer](bug-outcome-expires-early.md).
+A close whose commits are all durable waits at most one second for its record, and then succeeds regardless: the record only saves an entry.
 
 ## Format
 

@@ -42,6 +42,9 @@ const MAX_COPIED_CHUNK_COUNT: usize = 4;
 /// records queue behind them, on the host and in each node's WAL.
 const BURST_BYTES: usize = 128 << 10;
 
+/// How long a close record may stay unacknowledged after the last commit has become durable.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Phase {
     Running,
@@ -211,9 +214,10 @@ impl Flusher {
         (self.flushed_sequence == self.committed_sequence).then_some(position)
     }
 
-    /// As [`Self::find_close_position`], once that record is durable.
-    pub fn find_completed_close(&self) -> Option<Position> {
-        self.find_close_position().filter(|_| self.queue.is_empty())
+    /// As [`Self::find_close_position`], once that record is durable or has timed out.
+    pub fn find_completed_close(&self, now: Duration) -> Option<Position> {
+        self.find_close_position()
+            .filter(|_| self.queue.is_empty() || self.has_timed_out(CLOSE_TIMEOUT, now))
     }
 
     /// Loads both ends of the queue, and the buffer of the next commit, into the CPU's cache.

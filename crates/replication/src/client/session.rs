@@ -136,7 +136,7 @@ impl Session {
             let flushed = flusher.get_flushed_sequence();
             output.emit(self.id, Event::Progress { flushed, released_bytes });
         }
-        if let Some(position) = flusher.find_completed_close() {
+        if let Some(position) = flusher.find_completed_close(now) {
             flusher.declare_durable(output);
             return Flow::Break(Event::Closed(position));
         }

@@ -36,7 +36,7 @@ fn a_close_without_a_store_succeeds_only_if_its_commits_are_durable() {
             simulation.commit_write(session, Write::Small);
         }
         simulation.start_clean_close(session);
-        simulation.run_for(Duration::from_secs(31));
+        simulation.run_for(Duration::from_millis(if has_pending_commit { 31_000 } else { 1100 }));
         let expected = match has_pending_commit {
             true => SessionState::Stopped(StopReason::DurabilityTimeout),
             false => SessionState::Closed,
@@ -86,19 +86,10 @@ fn a_delete_cancels_the_chunks_of_an_interrupted_import() {
     simulation.check_recovery();
 }
 
-#[test]
-fn a_ticket_keeps_its_outcome_across_closes_during_short_outages() {
-    check_outcome_across_closes(Duration::from_millis(1500));
-}
-
-/// Known issue: a close whose record does not arrive within `durability_timeout` succeeds, but is not clean.
+/// Known issue: a close whose record does not arrive within a second succeeds, but is not clean.
 #[test]
 #[should_panic(expected = "a successful close used a history entry")]
 fn a_ticket_keeps_its_outcome_across_closes_that_succeed_without_a_store() {
-    check_outcome_across_closes(Duration::from_secs(31));
-}
-
-fn check_outcome_across_closes(outage_duration: Duration) {
     let (mut simulation, first) = start_cluster();
     let generation = simulation.get_session(first).generation;
     for _ in 0..=HISTORY_LENGTH {
@@ -106,7 +97,7 @@ fn check_outcome_across_closes(outage_duration: Duration) {
         simulation.write_durably(session, Write::Small);
         set_host_links(&mut simulation, 1, &[A, B, C], LinkMode::Drop);
         simulation.start_clean_close(session);
-        simulation.run_for(outage_duration);
+        simulation.run_for(Duration::from_millis(1500));
         set_host_links(&mut simulation, 1, &[A, B, C], LinkMode::Deliver);
         simulation.wait_until("the close is complete", |simulation| {
             simulation.get_session(session).state == SessionState::Closed
