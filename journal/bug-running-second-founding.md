@@ -20,7 +20,17 @@ that announced itself, after which two foundings "knew a process in common" and 
 The marker of an accepted loss names no founding. A member that votes therefore no longer adopts the first such marker from a complete peer, only from one that has lost state, and counts that peer as foreign.
 
 **Not covered.** Until the second founding's node has heard from its peers, it answers hosts, so a listing or an export can show its databases for about a second.
-A map is adopted after 3 s without an answer, because the previous release gives none. The controller's log has no founding. Two foundings that have each accepted a loss are ordered by those markers.
+A map is adopted after 3 s without an answer, because the previous release gives none. An accepted loss in the second founding hides that founding: its marker looks like one that the earlier disk has missed.
+
+**Found in the first version** by the model tester of the `core10` report.
+- Find 3: an earlier disk with the marker of an accepted loss adopted the map. A complete member of a later map with a first marker is now foreign to it. The script passes, and the test has that case.
+- Find 4, a regression: a node that was paused across its replacement and an accepted loss refused every map. A member's higher marker now proves nothing about a map. The script passes, and
+  `a_member_that_was_cut_off_across_its_replacement_and_an_accepted_loss_adopts_the_map` fails without the fix.
+
+**Open** (`core10`, find 2). An earlier disk that refuses the map still stores it, in the controller's log, which has no founding. Once every node has its earlier disk, no node has the second marker,
+and the controller installs the map. The new members then report lost state, and an `accept-loss` lets the earlier disks delete their shards. Waiting for the members' markers without a timeout was tried, and the test
+still failed: the new members are unknown to the earlier map, or blank. A fix needs a founding in the controller's log. Removing the `controller` files of those disks restored all 8 databases in a copy of the tester's script.
+The expected failure is `earlier_disks_refuse_a_map_of_the_second_founding_from_their_controller`.
 
 **Cost.** A node that returns after its replacement adopts the map one round trip later, or 3 s later if a member is down or of the previous release. After a peer's start, a member sends
 one more probe to each peer of each shard.

@@ -5,13 +5,17 @@
 **How it showed.** A node that was upgraded within 5 s of an `accept-loss` of `f4ccd7a` stayed out of some shards with `a disk of another history`.
 
 **Cause.** In that release each lost member raises the marker by 1, and the others adopt it at their next announcement. A marker above that of two voting peers
-counted as a conflict, and the node then announced nothing, so its peers never adopted it. With the lower marker, the node took its disk for an abandoned one.
+counted as a conflict, and the node then announced nothing, so its peers never adopted it.
 
-**Fix.** If every peer is intact and knows the last process of this disk, no other disk has replaced it. Markers that only that release can have raised
-are then no conflict, and the node takes the highest. A founding marker is now a multiple of 256, so that it remains one founding's when a rolled-back node raises it.
+**Fix.** If every peer is intact and knows the last process of this disk, a higher marker that only that release can have raised is no conflict.
+A founding marker is now a multiple of 256, so that it remains one founding's when a rolled-back node raises it.
+
+**A regression of the first version,** found by the model tester of the `core10` report (find 1). It also let a node with the *lower* marker take the higher one and keep its logs.
+That release accepts a loss without a learner that is down, so the learner's abandoned log then replaced a confirmed commit on all three members. That half is undone:
+`a_disk_with_a_lower_marker_has_lost_state_although_its_peers_know_its_last_process` failed before, and the script passes.
 
 **Rejected.** The tester suggested exempting nodes that know any process in common. An abandoned disk knows the survivor's.
 
-**Cost.** Two foundings draw the same marker with a probability of 1 in 4 million for each shard, instead of 1 in a billion.
+**Cost.** A node that is upgraded in those 5 s with the lower marker copies the shard again from its two peers. Two foundings draw the same marker with a probability of 1 in 4 million for each shard, instead of 1 in a billion.
 
 **Tests.** `crates/replication/tests/previous_release.rs`, whose peers answer as that release does; its first test fails without the fix. The tester's script passes.

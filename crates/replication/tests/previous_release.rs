@@ -93,7 +93,7 @@ fn get_record(replica: &Replica) -> ShardRecord {
 #[test]
 fn a_member_that_is_upgraded_just_after_an_accepted_loss_keeps_its_logs_and_announces_itself() {
     for first_marker in [0, build_founding_marker(7 << 20)] {
-        for offsets in [[2, 1, 1], [1, 2, 1], [1, 2, 2], [2, 2, 1]] {
+        for offsets in [[2, 1, 1], [2, 2, 1]] {
             let [own, left, right] = offsets.map(|offset| first_marker + offset);
             let (replica, output) = start_member(own, [left, right].map(build_summary));
             assert_eq!(output.announced_incarnation, 3, "markers {offsets:?}");
@@ -110,6 +110,14 @@ fn a_disk_that_such_an_acceptance_has_given_up_loses_its_logs() {
     (summary.incarnations.slots[0], summary.nonces[0]) = (3, 14);
     let (replica, _) = start_member(0, [summary.clone(), summary]);
     assert!(replica.iter_logs(None).all(|(_, log)| log.is_empty()));
+}
+
+/// As a learner that was down, which that release's acceptance does not wait for.
+#[test]
+fn a_disk_with_a_lower_marker_has_lost_state_although_its_peers_know_its_last_process() {
+    let (replica, _) = start_member(0, [1, 1].map(build_summary));
+    let record = get_record(&replica);
+    assert_eq!((record.loss_marker, record.has_lost_state), (0, true));
 }
 
 /// That release takes an incarnation on an empty disk before it learns the marker.

@@ -89,6 +89,18 @@ impl Shard {
         answer.is_some_and(|it| self.has_other_founding(it) || self.is_across_acceptance(it))
     }
 
+    /// Returns whether `node`, a member in a later map, is of another history. A higher marker of an
+    /// accepted loss proves nothing, because this node may have missed that acceptance.
+    fn is_foreign_successor(&self, node: NodeId) -> bool {
+        self.peer_foundings.answers.get(&node).is_some_and(|answer| {
+            self.has_other_founding(answer)
+                || is_accepted_marker(self.record.loss_marker)
+                    && !is_accepted_marker(answer.loss_marker)
+                    && answer.is_recovered
+                    && !answer.has_lost_state
+        })
+    }
+
     fn is_outvoted(&self) -> bool {
         let iter_answers =
             || self.iter_required_peers().filter_map(|peer| self.peer_foundings.answers.get(&peer));
@@ -177,7 +189,7 @@ impl Replica {
             let shard = self.shards.get_mut(&id).expect("listed above");
             let members = map.get_members(id).into_iter();
             let members = members.filter(|it| *it != self.node && self.map.get_node(*it).is_some());
-            let foreign_member = members.clone().find(|member| shard.is_foreign_peer(*member));
+            let foreign_member = members.clone().find(|member| shard.is_foreign_successor(*member));
             let (probe, state) = (shard.build_probe(self.start_token), &mut shard.peer_foundings);
             let (deadline, next_probe) =
                 state.departure.get_or_insert((now + DEPARTURE_TIMEOUT, now));

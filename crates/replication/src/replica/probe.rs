@@ -150,19 +150,20 @@ impl Answers<'_> {
         })
     }
 
-    /// Returns the highest marker if only an acceptance of the previous release makes the markers
-    /// differ, and it has not given up this disk. Its nodes take up to 5 s to agree on one.
-    fn find_spreading_marker(&self) -> Option<u32> {
+    /// Returns whether the prober has a marker of the previous release that its peers have yet to
+    /// adopt, which takes them up to 5 s after an acceptance.
+    fn is_own_marker_spreading(&self) -> bool {
         let slot = self.get_slot(self.own_id);
         let own = &self.summaries[&self.own_id];
         let knows_last_process = |(node, summary): (&NodeId, &ShardSummary)| {
             (*node == self.own_id || !summary.has_lost_state)
                 && summary.nonces[slot] == own.nonces[slot]
-                && !is_accepted_marker(summary.loss_marker)
+                && summary.loss_marker <= own.loss_marker
                 && !are_foundings_different(own.loss_marker, summary.loss_marker)
         };
-        let is_current = own.nonces[slot] != 0 && self.summaries.iter().all(knows_last_process);
-        self.summaries.values().map(|summary| summary.loss_marker).max().filter(|_| is_current)
+        own.nonces[slot] != 0
+            && !is_accepted_marker(own.loss_marker)
+            && self.summaries.iter().all(knows_last_process)
     }
 
     /// Lists the foreign nodes, if there is a conflict.
@@ -175,7 +176,7 @@ impl Answers<'_> {
             markers.clone().filter(|higher| *higher > lower).any(|higher| {
                 are_foundings_different(lower, higher) || self.count_voting(lower) > lost_count
             })
-        }) && self.find_spreading_marker().is_none();
+        }) && !self.is_own_marker_spreading();
         let prevailing = self.find_prevailing_marker();
         let foreign = self.iter_markers().filter(|it| has_conflict && Some(it.1) != prevailing);
         foreign.map(|(node, _)| node).collect()
@@ -405,7 +406,7 @@ impl Replica {
             return self.handle_conflict(id, foreign_nodes, may_erase, output);
         }
 
-        let mut loss_marker = answers.find_spreading_marker().unwrap_or(shard.record.loss_marker);
+        let mut loss_marker = shard.record.loss_marker;
         if answers.is_blank(own_id) {
             let mut markers = answers.summaries.values().map(|summary| summary.loss_marker);
             let is_founding = answers.count(|summary| summary.has_lost_state) < 2

@@ -294,13 +294,60 @@ fn an_old_disk_of_the_previous_release_is_told_from_a_rollback_of_both_peers() {
 
 #[test]
 pub fn an_earlier_disk_keeps_a_shard_that_the_second_founding_has_moved() {
+    for has_accepted_loss in [false, true] {
+        let (mut simulation, _) = start_cluster_with_spares();
+        if has_accepted_loss {
+            abandon_disks(&mut simulation, &[A, B]);
+        }
+        let [disk, ..] = found_again(&mut simulation);
+        simulation.replace_member(SHARD, A, D);
+        swap_disk(&mut simulation, A, Some(disk));
+        simulation.run_for(4 * IDLE_TIME);
+        let index = simulation.get_log(A, 0).map_or(0, |log| log.get_head().position.index);
+        assert!(index > 0, "the earlier disk has lost its log");
+    }
+}
+
+/// Known issue: the controller's log names no founding, so an earlier disk that has run beside the
+/// second founding offers its map later, when no node has that founding's marker any more.
+#[test]
+#[should_panic(expected = "the earlier disks have left their shard")]
+fn earlier_disks_refuse_a_map_of_the_second_founding_from_their_controller() {
+    let (mut simulation, _) =
+        start_cluster_with(Profile { spare_node_count: 3, ..Profile::default() }, 0);
+    let disks = found_again(&mut simulation);
+    for (leaving, joining) in [(A, D), (B, E), (C, F)] {
+        simulation.replace_member(SHARD, leaving, joining);
+    }
+    (D..=F).for_each(|node| simulation.replace_disk(node, None));
+    for (node, disk) in disks.into_iter().enumerate() {
+        simulation.replace_disk(node, Some(disk));
+    }
+    simulation.end_faults();
+    simulation.publish_map(&[A, B, C]);
+    simulation.run_for(IDLE_TIME);
+    let shard_count = simulation.get_status(A).unwrap().shard_count;
+    assert!(shard_count == 1, "the earlier disks have left their shard");
+}
+
+#[test]
+fn a_member_that_was_cut_off_across_its_replacement_and_an_accepted_loss_adopts_the_map() {
     let (mut simulation, _) = start_cluster_with_spares();
-    let [disk, ..] = found_again(&mut simulation);
-    simulation.replace_member(SHARD, A, D);
-    swap_disk(&mut simulation, A, Some(disk));
-    simulation.run_for(4 * IDLE_TIME);
-    let index = simulation.get_log(A, 0).map_or(0, |log| log.get_head().position.index);
-    assert!(index > 0, "the earlier disk has lost its log");
+    simulation.set_all_link_modes(Endpoint::Node(C), LinkMode::Drop);
+    simulation.replace_member(SHARD, C, D);
+    simulation.publish_map(&[A, B]);
+    [A, B].into_iter().for_each(|node| _ = swap_disk(&mut simulation, node, None));
+    wait_for_operator(&mut simulation, &[A, B]);
+    simulation.accept_loss();
+    simulation.wait_until("the members are complete", |simulation| {
+        [A, B, D].iter().all(|node| find_condition(simulation, *node).is_none())
+    });
+    simulation.stop_node(B, Termination::Crash);
+    simulation.set_all_link_modes(Endpoint::Node(C), LinkMode::Deliver);
+    simulation.wait_until("C has the map", |simulation| {
+        simulation.get_status(C).unwrap().map_version == simulation.get_map().version
+    });
+    simulation.check_recovery();
 }
 
 /// Returns a cluster in which A and B vote on their disks of the first founding, by a declaration.
