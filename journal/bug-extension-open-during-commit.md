@@ -13,3 +13,5 @@
 **Tests.** `test_connection_opens_while_another_holds_the_lock` on the bundled SQLite, `test_open_during_a_commit_gets_the_page_size` and `test_database_with_a_malformed_schema_opens_for_repair`.
 
 **Failed attempt.** Without any `SELECT` in the open, a new connection of 3.55 could not compile `SELECT pagegate_reopen(?)` after a stop. The open still tries one, and ignores `SQLITE_BUSY`.
+
+**Still open.** The model tester of the `extension10` report (find 10) showed the rest of that: from SQLite 3.49 on, a connection whose `SELECT` met the lock cannot compile that call until it has read the schema (the expected failure `test_connection_that_opened_under_a_lock_can_reopen`). No fix was built. The open's empty schema does not help, because SQLite fixes the encoding only at a schema's first row. A `:memory:` connection can make the call.

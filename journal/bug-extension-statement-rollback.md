@@ -49,6 +49,8 @@ The wrong guess was that every rollback reads a journal. FTS keeps words in memo
 
 **Still open.** If the second cursor and the write that leaves the savepoint both change no page of `main`, neither makes a call. Nor does a `ROLLBACK TO` that restores none. The leftover savepoint then causes the same calls as a `SAVEPOINT` statement, which makes none either, so no rule in a VFS can refuse this program and accept every correct `ROLLBACK TO`. The expected failure is the last case of the test with two cursors.
 
+The tester of the `extension10` report (find 8) showed one more on 3.40.1, but not on 3.45.3 or 3.54.1. Beside an unobserved file, a suspended write to a temporary table is followed by an FTS3 insert into a page that is already journaled. The insert makes no call, and the reset drops its words from memory (the expected failure `test_reset_beside_an_unobserved_file_drops_no_words`). Refusing every commit with a shared cache of another VFS would end that script. It was not done, because a file that is attached inside the transaction and detached before its commit makes no call either.
+
 **Rejected**, from SQLite's source.
 
 | Option | Why not |

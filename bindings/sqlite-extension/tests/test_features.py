@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from support import Cluster, connect, get_error_name, query_value, wait_for_durability
+from support import Cluster, connect, get_error_name, query_value, wait_for_durability, wait_until
 
 JOURNAL_MODES = ["DELETE", "TRUNCATE", "PERSIST", "MEMORY", "WAL", "OFF"]
 SETTINGS = list(itertools.product(JOURNAL_MODES, ["NORMAL", "EXCLUSIVE"], ["OFF", "FULL"]))
@@ -324,3 +324,20 @@ def test_large_statement_journal_is_not_kept_in_memory(cluster: Cluster, name: s
     db.execute("COMMIT")
     wait_for_durability(db)
     assert cluster.recover_rows(name, "SELECT DISTINCT v FROM t") == ["2"]
+
+
+@pytest.mark.xfail(
+    sqlite3.sqlite_version_info >= (3, 49),
+    reason="every SELECT needs the schema, which the open could not read",
+    raises=AssertionError,
+    strict=True,
+)
+def test_connection_that_opened_under_a_lock_can_reopen(cluster: Cluster, name: str) -> None:
+    db = connect(cluster.build_uri(name))
+    db.executescript("CREATE TABLE t (v); BEGIN EXCLUSIVE")
+    other = connect(cluster.build_uri(name))
+    db.execute("COMMIT")
+    wait_for_durability(db)
+    cluster.recover_rows(name, "SELECT 1")
+    wait_until(lambda: get_error_name(db, "SELECT pagegate_ticket()") is not None)
+    assert get_error_name(other, "SELECT pagegate_reopen(?)", name) is None

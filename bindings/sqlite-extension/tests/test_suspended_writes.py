@@ -139,6 +139,28 @@ def test_lock_beside_a_suspended_write_hides_no_rollback(
     assert cluster.recover_rows(name, COUNT_ROWS) == [str(int(is_committed))]
 
 
+@pytest.mark.xfail(
+    sqlite3.sqlite_version_info < (3, 41),
+    reason="FTS3 changes a journaled page, and makes no call of the VFS",
+    raises=AssertionError,
+    strict=True,
+)
+def test_reset_beside_an_unobserved_file_drops_no_words(cluster: Cluster, name: str) -> None:
+    insert = "INSERT INTO old_words VALUES ('a')"
+    script = (
+        "CREATE VIRTUAL TABLE old_words USING fts3 (v); CREATE TEMP TABLE t (id UNIQUE);"
+        f"{ATTACH_WITH_VFS.replace('vfs=', 'cache=shared&vfs=')}; BEGIN; {insert}"
+    )
+    db, other, _catalog = open_databases(cluster, name, script)
+    statement = db.start_statement(COPY_ITEMS, sqlite3.SQLITE_BUSY)
+    assert db.execute(insert) == 0
+    db.api.sqlite3_reset(statement)
+    is_committed = db.execute("COMMIT") == 0
+    wait_for_durability(other)
+    rows = cluster.recover_rows(name, "SELECT count(*) FROM old_words WHERE v MATCH 'a'")
+    assert rows == ["2" if is_committed else "0"]
+
+
 def test_reset_after_a_stale_snapshot_hides_no_rollback(cluster: Cluster, name: str) -> None:
     other, audit = connect(cluster.build_uri(name)), connect("audit.db")
     other.executescript(f"{SCHEMA} CREATE TABLE u (id UNIQUE)")
