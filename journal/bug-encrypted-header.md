@@ -20,3 +20,4 @@ The file interprets other fields of the header too, so such a commit is now refu
 
 **A variant in the import.** The model tester of the `operator10` report (find 3) showed that the switch from WAL mode broke the checksum of a `cksumvfs` file's first page. Such a file is refused, with the pragma that converts it:
 `import_refuses_to_change_the_mode_of_a_file_with_page_checksums`. Refusing all reserved space would refuse the files of other builds of SQLite, which have no checksum. The script ends at the refusal.
+The model tester of the `storage10` report (find 1) showed that the reserved bytes can begin in the WAL, so the check reads the recovered file: `import_refuses_page_checksums_that_begin_in_the_wal`.

@@ -6,15 +6,11 @@
 a timeline matches only the ends of one. The first start record of format 2 now begins a new entry for the last generation of format 1. A database that was already opened since its
 conversion keeps its entries. The test is `a_ticket_of_format_1_keeps_its_outcome_among_generations_without_a_commit`, and the script passes.
 
-<<<<<<< HEAD
-**Seventeen closes during partitions of 1.5 s** expired a ticket, although each close succeeded. A close waited one second for its record. It now waits as for a commit, up to `durability_timeout`.
-Sending the record in the background would not help a process that exits after its close, as the script's do. The script passes.
-=======
 **Seventeen closes during partitions of 1.5 s** expired a ticket, although each close succeeded. A close waits one second for its record. **This is not fixed.**
 - Sending the record in the background does not help a process that exits after its close, as the script's do.
 - Waiting for `durability_timeout` was built, and passed the script, but is undone. Every close and exit in an outage took 30 s, and then had the same effect. Two fault tests
   rely on the documented second: `a_close_without_a_store_succeeds_only_if_its_commits_are_durable` had to allow 31 s, and `flusher_panic_fails_blocked_writers_and_new_tickets` hung.
+  The model tester of the `storage10` report (finds 2 and 3) showed that it also made an open outlast `open_timeout`, and a Node.js process outlive its `drain`.
 - Failing the close would report an error for commits that are all durable, and keep no outcome longer: without the record, the log equals that of a crash with a lost ticket.
->>>>>>> parent of a66ad31 (Wait for a close record as long as for a commit)
 
 The answer is `expired`, and never a wrong `survived` or `lost`. The expected failure is `a_ticket_keeps_its_outcome_across_closes_that_succeed_without_a_store`.

@@ -7,7 +7,7 @@ use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use pagegate::rusqlite::Connection;
+use pagegate::rusqlite::{Connection, ffi};
 use pagegate_protocol::admin::Fault;
 use pagegate_transport::ClusterConfig;
 use rustix::io::Errno;
@@ -346,4 +346,22 @@ async fn import_refuses_to_change_the_mode_of_a_file_with_page_checksums() {
             _ => import.expect_success().await,
         };
     }
+}
+
+#[tokio::test]
+async fn import_refuses_page_checksums_that_begin_in_the_wal() {
+    let cluster = TestCluster::start().await;
+    let path = cluster.get_scratch_path("room.db");
+    let connection = Connection::open(&path).unwrap();
+    connection.execute_batch("PRAGMA journal_mode = WAL; CREATE TABLE t AS SELECT 1").unwrap();
+    let mut reserved_bytes: std::ffi::c_int = 8;
+    // SAFETY: the connection is open, and this operation takes a pointer to an `int`.
+    let code = unsafe {
+        let (operation, argument) = (ffi::SQLITE_FCNTL_RESERVE_BYTES, &raw mut reserved_bytes);
+        ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), operation, argument.cast())
+    };
+    assert_eq!(code, ffi::SQLITE_OK);
+    connection.execute_batch("VACUUM").unwrap();
+    let import = cluster.build_command(&["import", format_path(&path), "room"]);
+    import.expect_failure("journal_mode = DELETE").await;
 }

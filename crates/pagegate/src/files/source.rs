@@ -45,7 +45,7 @@ pub(super) fn read_database(path: &Path, scratch_directory: &Path) -> Result<Vec
     if versions.iter().flatten().any(is_recent) {
         std::thread::sleep(TIMESTAMP_RESOLUTION);
     }
-    check_no_wal_with_checksums(&real_path)?;
+    let is_wal = is_in_wal_mode(&real_path)?;
     let result = match versions {
         [_, None, None] => check_no_writer(&real_path).and_then(|()| read_file(&real_path)),
         [None, Some(_), _] => Err(Error::from_file_reason(path, "it is empty, but has a WAL")),
@@ -59,6 +59,12 @@ pub(super) fn read_database(path: &Path, scratch_directory: &Path) -> Result<Vec
     }
     let mut image = result?;
     normalize_image(&mut image).map_err(|reason| Error::from_file_reason(path, reason))?;
+    // The change of mode has broken the checksum of such a file's first page.
+    if is_wal && image.get(FORMAT_VERSION_RANGE.end) == Some(&CHECKSUM_BYTES) {
+        let reason = "it is in WAL mode, and its pages have the 8 reserved bytes of `cksumvfs`; run \
+                      `PRAGMA journal_mode = DELETE` on it with that VFS";
+        return Err(Error::from_file_reason(path, reason));
+    }
     match find_damage(&mut image).map_err(|error| Error::from_file_reason(path, error))? {
         Some(damage) => Err(describe_damage(path, damage)),
         None => Ok(image),
@@ -106,23 +112,14 @@ fn check_no_writer(path: &Path) -> Result<(), Error> {
     Ok(())
 }
 
-/// Refuses a WAL-mode file of SQLite's `cksumvfs`, because the change of mode would break the
-/// checksum of its first page.
-fn check_no_wal_with_checksums(path: &Path) -> Result<(), Error> {
-    let mut header = [0; SqliteHeader::SIZE];
-    let read_header = || fs::File::open(path)?.read_at(&mut header, 0);
+fn is_in_wal_mode(path: &Path) -> Result<bool, Error> {
+    let mut version = [0];
+    let offset = FORMAT_VERSION_RANGE.start as u64;
+    let read_version = || fs::File::open(path)?.read_at(&mut version, offset);
     // SAFETY: it closes the only descriptor that it uses.
-    let result = unsafe { run_with_private_descriptors(read_header) };
+    let result = unsafe { run_with_private_descriptors(read_version) };
     result.flatten().map_err(Error::wrap_io("read", path))?;
-    if header.starts_with(MAGIC)
-        && header[FORMAT_VERSION_RANGE].contains(&WAL_FORMAT_VERSION)
-        && header[FORMAT_VERSION_RANGE.end] == CHECKSUM_BYTES
-    {
-        let reason = "it is in WAL mode, and its pages have the 8 reserved bytes of `cksumvfs`; run \
-                      `PRAGMA journal_mode = DELETE` on it with that VFS";
-        return Err(Error::from_file_reason(path, reason));
-    }
-    Ok(())
+    Ok(version == [WAL_FORMAT_VERSION])
 }
 
 /// Returns false for a journal that SQLite ignores, such as one that `journal_mode = PERSIST` has left.
