@@ -6,8 +6,8 @@
 
 **Cause.** The copy made the files `reserve-*` sparse, and a start checked only their length.
 
-**Fix** (`store/src/disk/reserve.rs`). A start allocates them again, unless the disk is full already.
+**Fix** (`store/src/disk/reserve.rs`). A start allocates them again, or the first refill that finds space for them. The first fix missed that second case (the model tester of the `storage10` report, find 4).
 
 **Cost.** Eight `fallocate` calls at a start.
 
-**Test.** `a_reserve_that_a_copy_has_made_sparse_is_allocated_again`. The tester's script passes.
+**Test.** `a_reserve_that_a_copy_has_made_sparse_is_allocated_again`. Both testers' scripts pass.

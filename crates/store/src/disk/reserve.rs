@@ -8,10 +8,11 @@
 //! frees the inodes of deleted databases.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 
-use super::{CacheMode, Disk};
+use super::{CacheMode, Disk, FreeSpace};
 
 pub(super) const PART_COUNT: u64 = 8;
 /// A refill leaves this many inodes, so that it does not take back those that were just released.
@@ -25,6 +26,8 @@ fn format_name(index: u64) -> String {
 pub(super) struct Reserve {
     /// The size of each part that is known to be allocated. Part `i` is the file `reserve-i`.
     parts: Mutex<Vec<u64>>,
+    /// Whether `parts` includes a file that was found without the space to allocate it again.
+    may_be_sparse: AtomicBool,
     /// Keeps two jobs from counting on the same free inode.
     creation: Mutex<()>,
 }
@@ -65,17 +68,24 @@ impl Reserve {
         let part_bytes = reserve_bytes / PART_COUNT;
         let mut parts = self.parts.lock();
         let mut free = disk.get_free_space()?;
+        let has_space = |free: FreeSpace| {
+            free.bytes >= 2 * reserve_bytes && free.inode_count >= MIN_FREE_INODE_COUNT
+        };
+        if has_space(free) && self.may_be_sparse.swap(false, Ordering::Relaxed) {
+            parts.clear();
+        }
         while (parts.len() as u64) < PART_COUNT {
             let name = format_name(parts.len() as u64);
-            let has_space =
-                free.bytes >= 2 * reserve_bytes && free.inode_count >= MIN_FREE_INODE_COUNT;
             let result = match disk.open(&name, CacheMode::Cached) {
                 // A copy of the directory may have made it sparse. On a full disk it counts as it is.
-                Ok(file) if file.get_length().ok() == Some(part_bytes) => match has_space {
+                Ok(file) if file.get_length().ok() == Some(part_bytes) => match has_space(free) {
                     true => file.allocate(part_bytes),
-                    false => Ok(()),
+                    false => {
+                        self.may_be_sparse.store(true, Ordering::Relaxed);
+                        Ok(())
+                    }
                 },
-                _ if !has_space => break,
+                _ if !has_space(free) => break,
                 _ => {
                     disk.create(&name, CacheMode::Cached).and_then(|file| file.allocate(part_bytes))
                 }
