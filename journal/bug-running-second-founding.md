@@ -32,6 +32,9 @@ and the controller installs the map. The new members then report lost state, and
 still failed: the new members are unknown to the earlier map, or blank. A fix needs a founding in the controller's log. Removing the `controller` files of those disks restored all 8 databases in a copy of the tester's script.
 The expected failure is `earlier_disks_refuse_a_map_of_the_second_founding_from_their_controller`.
 
+**Open** (`core10`, find 5). `status` does not name a disk that refuses the map, and `accept-loss` ignores it. Reporting it as foreign was considered and not built: the status would then advise `accept-loss`, and one command would erase
+every such disk, because none knows of the others. The expected failure is `an_earlier_disk_that_refuses_the_map_reports_another_history`.
+
 **Cost.** A node that returns after its replacement adopts the map one round trip later, or 3 s later if a member is down or of the previous release. After a peer's start, a member sends
 one more probe to each peer of each shard.
 
@@ -41,3 +44,5 @@ the peers had since replaced. It now probes twice more.
 **Tests.** In `crates/simulation/tests/simulation/histories.rs`, `a_running_member_of_a_second_founding_replaces_no_log_of_the_first` and
 `members_of_two_foundings_form_no_quorum_and_copy_no_log` failed with `durable write lost` before the fix, and `an_earlier_disk_keeps_a_shard_that_the_second_founding_has_moved`
 was an expected failure. The first was one too, but the oracle failed it for the running member's own log; the oracle now skips that one process in these two scenarios. Both scripts pass.
+Those two scenarios also mark that node as damaged. `the_disks_of_the_first_founding_return_in_turn_with_every_commit` does so for an unused third disk once two earlier ones are mounted, because it now stops by itself and may report lost state.
+The model check sets no founding marker, and so covers none of this.

@@ -98,9 +98,11 @@ fn the_disks_of_the_first_founding_return_in_turn_with_every_commit() {
         if commit_count > 0 {
             commit_after_loss(&mut simulation, commit_count);
         }
-        // Beside two earlier disks, C finds that its own is the wrong one.
-        simulation.mark_damaged(C);
         for (node, disk) in disks.into_iter().enumerate() {
+            if node == B && commit_count == 0 {
+                // Beside two earlier disks, C takes their marker and may find that it has lost state.
+                simulation.mark_damaged(C);
+            }
             swap_disk(&mut simulation, node, Some(disk));
             if node == A && commit_count > 0 {
                 // This log outranks that of the old disk, which must not copy it.
@@ -306,6 +308,18 @@ pub fn an_earlier_disk_keeps_a_shard_that_the_second_founding_has_moved() {
         let index = simulation.get_log(A, 0).map_or(0, |log| log.get_head().position.index);
         assert!(index > 0, "the earlier disk has lost its log");
     }
+}
+
+/// Known issue: only the node's log has the reason.
+#[test]
+#[should_panic(expected = "a foreign disk has the condition")]
+fn an_earlier_disk_that_refuses_the_map_reports_another_history() {
+    let (mut simulation, _) = start_cluster_with_spares();
+    commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
+    let [disk, ..] = found_again(&mut simulation);
+    simulation.replace_member(SHARD, A, D);
+    swap_disk(&mut simulation, A, Some(disk));
+    check_refusal(&mut simulation, A);
 }
 
 /// Known issue: the controller's log names no founding, so an earlier disk that has run beside the

@@ -24,6 +24,13 @@ fn late_reports_of_injected_damage_are_explained() {
     }
 }
 
+/// A segment is lost that only the failed commit of a catalog refers to.
+#[test]
+fn a_node_with_a_failed_commit_does_not_count_as_repaired() {
+    let report = run_seeds(208_130..208_131, RunOptions::default(), |_| ());
+    assert!(report.failures.is_empty(), "{report}");
+}
+
 /// In each, a lost member raises the loss marker again after the other one has recovered.
 #[test]
 fn a_late_acceptance_does_not_make_the_survivor_report_lost_state() {

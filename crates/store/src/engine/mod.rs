@@ -148,7 +148,9 @@ impl Engine {
 
     /// Returns whether the durable catalog has every entry.
     pub fn is_committed(&self) -> bool {
-        !self.inventory.has_changes() && !self.committer.is_running()
+        !self.inventory.has_changes()
+            && !self.committer.is_running()
+            && !self.committer.needs_rewrite
     }
 
     fn find_layers(&self, view: &PageView) -> Option<Arc<Entry>> {
