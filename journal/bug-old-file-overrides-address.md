@@ -13,4 +13,7 @@ node. A fix needs the former addresses in the map, which changes the disk and wi
 Two narrower rules were rejected too. Falling back only if the file's other entries agree with the map still fails for a copy that is halfway through its `set-address` commands, and bypasses
 a deliberate proxy for one node. A stamp in the file, by which a generated entry would differ from an edited one, is an unknown key for the previous release, and existing files lack it.
 
+The first of these was then built for hosts: a failed connection dropped the file's last remaining override. A copy of a cluster ran beside its original, with `set-address` done for two of its three nodes, and its third
+node was killed. The copy's host connected to the original's node, and its new database then existed on all three nodes of the original. Without the change it did not. It was not kept.
+
 **Test.** `a_node_that_starts_with_an_old_file_reaches_a_moved_node` is an expected failure.

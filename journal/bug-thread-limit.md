@@ -24,3 +24,6 @@ covers a slow call's event that gets no thread, whose earlier fix had no test.
 | Is suspended, and stays on its thread | It may hold a lock that the thread's next closure needs, which then never lets it resume. `closure_may_hold_a_lock_while_it_waits_for_a_page` is such a program. |
 | Does not start while many others wait | Nobody knows which pages it needs, so one database's miss would delay another's local call. The limit of 4,096 threads is this rule, as late as possible. |
 | Does not start before every page is local | A one-row call downloads its whole database. [That was tried](bug-private-connection-fetches-everything.md), and rooms evicted one another. |
+
+The last two were then built together: once 8 calls ran on databases with absent pages, a further one fetched its whole database first, without a thread. With 40 one-row calls on rooms of 8 MB in a stall of 5 s, the host
+added 21 threads instead of 40, but fetched 63,026 pages instead of 640, and a call whose own pages were all local took 4.3 s instead of 0.4 ms (one run each). It was not kept.
