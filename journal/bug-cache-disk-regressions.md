@@ -25,6 +25,13 @@ A skipped read now discards nothing (`PageCache::load_page`). The miss fetches t
 The script fetches 48 MiB, and 168 MiB with a fault of 120 s. Tests: `room_stays_local_on_a_slow_disk` and `slow_disk_serves_reads_during_an_outage_of_the_store`, which both fail without the fix, and
 `slow_cache_disk_changes_no_result`. The first was an expected failure. It now counts what `make_local` fetches, because `pin_if_local` alone reports a slow disk as not local, which keeps asynchronous bodies off the event loop.
 
+That fix made a hung disk worse (the model tester of the `node10` report, finds 5 and 6): its pages still counted as local, so synchronous bodies waited for the store on the event loop without end, and a scan fetched only
+32 pages in each round trip. While a read hangs, pages are discarded as before, so such bodies again download their rooms first, and some are refused. The pages that a miss may fetch now grow with the cache's share of memory.
+Both scripts pass with a hung disk. Test: `local_room_fetches_no_page_on_a_hung_disk`.
+
+**Open.** On a slow disk a synchronous body waits for the store on the event loop. It could only wait for that disk instead, or download its room first, which was the second regression.
+`local_room_fetches_no_page_on_a_slow_disk` is expected to fail.
+
 What remains by design: a disk whose reads all take just under 100 ms is waited for, and changed pages that a slow disk cannot take are fetched again, as on a full one.
 
 **Rejected.** Moving a failed write to the back of its queue: later writes that fail would either grow the queue without a bound, or be refused together with those that would succeed.

@@ -206,8 +206,6 @@ async fn room_stays_local_on_a_slow_disk() {
     let db = create_room(&host).await;
     let is_local = async || pagegate::binding::request_lease(&db).await.unwrap().pin_if_local();
     wait_until("the room is local", is_local).await;
-    // A scan moves the pages that only memory has to the disk.
-    sum_versions(&db).await;
     disk.set_fault(Some(DiskFault::Delay(Duration::from_millis(900))));
     assert_eq!(sum_versions(&db).await, 0);
     let fetched_count = host.get_statistics().fetched_page_count;
@@ -216,6 +214,39 @@ async fn room_stays_local_on_a_slow_disk() {
     assert!(lease.pin_if_local());
     let refetched_count = host.get_statistics().fetched_page_count - fetched_count;
     assert_eq!(refetched_count, 0, "a slow disk has discarded intact pages");
+}
+
+/// Returns how many pages a scan fetches after `make_local`, once a scan has met `fault`. A
+/// synchronous body of Node.js would wait for those on the event loop.
+async fn count_fetches_of_local_scan(fault: DiskFault) -> u64 {
+    let _guard = begin_test().await;
+    let (cluster, disk) = (TestCluster::start().await, CacheDisk::create());
+    let host = disk.connect_host(&cluster).await;
+    let db = create_room(&host).await;
+    // Pages that are in memory at the fault reach the disk's queue, and not the disk.
+    sum_versions(&db).await;
+    disk.set_fault(Some(fault));
+    sum_versions(&db).await;
+    let mut lease = pagegate::binding::request_lease(&db).await.unwrap();
+    lease.make_local().await.unwrap();
+    let fetched_count = host.get_statistics().fetched_page_count;
+    lease.begin(pagegate::binding::CallMode::Transaction).unwrap();
+    let sql = "SELECT sum(version) FROM item";
+    assert_eq!(lease.run(|tx| tx.query_row(sql, [], |row| row.get::<_, i64>(0))), Ok(0));
+    host.get_statistics().fetched_page_count - fetched_count
+}
+
+/// An expected failure: the pages of a slow disk count as local, but are read from the store.
+#[tokio::test]
+#[should_panic(expected = "a local room has waited for the store")]
+async fn local_room_fetches_no_page_on_a_slow_disk() {
+    let count = count_fetches_of_local_scan(DiskFault::Delay(Duration::from_millis(900))).await;
+    assert_eq!(count, 0, "a local room has waited for the store");
+}
+
+#[tokio::test]
+async fn local_room_fetches_no_page_on_a_hung_disk() {
+    assert_eq!(count_fetches_of_local_scan(DiskFault::Hang).await, 0);
 }
 
 #[tokio::test]

@@ -91,7 +91,11 @@ impl WaitHistory {
     fn is_suspended(&self) -> bool {
         self.delay == MAX_DELAY
             && (self.last_slow_time.is_some_and(|time| time.elapsed() < SUSPENSION_PERIOD)
-                || self.overdue_read.as_ref().is_some_and(|read| !read.is_finished()))
+                || self.is_hung())
+    }
+
+    fn is_hung(&self) -> bool {
+        self.overdue_read.as_ref().is_some_and(|read| !read.is_finished())
     }
 }
 
@@ -246,7 +250,9 @@ impl Disk {
 
     fn read_on_other_thread(&self, (file_index, offset): Location) -> Result<Box<Page>, ReadError> {
         if self.is_suspended() {
-            return Err(ReadError::Skipped);
+            // The pages of a hung disk count as absent, so that callers fetch them before they start.
+            let is_hung = self.wait_history.lock().is_hung();
+            return Err(if is_hung { ReadError::TimedOut } else { ReadError::Skipped });
         }
         let (shared, (sender, receiver)) = (self.shared.clone(), mpsc::channel());
         let read = self.runtime.handle.spawn_blocking(move || {

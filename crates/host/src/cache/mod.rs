@@ -53,7 +53,7 @@ pub struct PageCache {
     has_overdraft: bool,
     /// No page below this index is absent.
     local_page_count: u32,
-    /// The extent of the latest read since the last commit that a slow disk has skipped.
+    /// The pages around the latest read since the last commit that a slow disk has skipped.
     skipped_pages: Range<u32>,
     /// The number of times that a page became absent or was skipped.
     pub loss_count: u64,
@@ -258,8 +258,9 @@ impl PageCache {
         };
         self.remove_slot(slot_index);
         if error == ReadError::Skipped {
-            let start_index = page_index - page_index % EXTENT_PAGE_COUNT as u32;
-            self.skipped_pages = start_index..start_index.saturating_add(EXTENT_PAGE_COUNT as u32);
+            // The read-ahead chooses among these, and memory must be able to keep them.
+            let count = (self.slots.len() / 4).max(EXTENT_PAGE_COUNT / 2) as u32;
+            self.skipped_pages = page_index.saturating_sub(count)..page_index.saturating_add(count);
             self.eviction_sequence = self.sequence;
             self.loss_count += 1;
             return None;
