@@ -31,4 +31,7 @@ current schemas, so after an `ATTACH` or a `DETACH` every such commit counts as 
 
 **Test.** `failed_script_stops_only_if_it_has_changed_a_wal_file` replaces the expected failure, and has its case.
 
+A later spill of `main` counted too (the model tester of the `extension10` report, find 9), so the check now also runs when `main` takes its write lock. **Open:** an uncommitted spill of an attached file still counts, because SQLite
+reports no lock of such a file. `failed_script_does_not_stop_for_an_uncommitted_spill_to_a_wal_file` is expected to fail.
+
 **The testers' scripts** of `clients6` 2 and 3 (both variants of each), of the lead of `clients4`, of `clients2` 5 and of `node5` 2 pass, in one run each on a development build.

@@ -449,10 +449,9 @@ async fn failed_script_that_set_a_header_field_of_temp_stops_the_generation() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn failed_script_stops_only_if_it_has_changed_a_wal_file() {
-    const NO_CHANGE: &str = "DELETE FROM staged WHERE value = 0";
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host().await;
-    let cases = [
+    check_scripts_beside_wal_file(&[
+        ("INSERT INTO item VALUES (zeroblob(3000000))", false),
+        ("INSERT INTO staged VALUES (1); INSERT INTO item VALUES (zeroblob(3000000))", true),
         ("", false),
         ("INSERT INTO item VALUES (1)", false),
         ("BEGIN IMMEDIATE; COMMIT", false),
@@ -462,8 +461,24 @@ async fn failed_script_stops_only_if_it_has_changed_a_wal_file() {
         ("INSERT INTO staged VALUES (1); DETACH local; ATTACH '' AS local", true),
         ("CREATE TABLE local.other (value)", true),
         ("PRAGMA local.user_version = 1", true),
-    ];
-    for (index, (sql, changes_file)) in cases.into_iter().enumerate() {
+    ])
+    .await;
+}
+
+/// A known issue: SQLite counts the pages that it spills together with those that it commits.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the report of a commit to the file is wrong")]
+async fn failed_script_does_not_stop_for_an_uncommitted_spill_to_a_wal_file() {
+    let sql = "BEGIN; INSERT INTO staged VALUES (zeroblob(8000000))";
+    check_scripts_beside_wal_file(&[(sql, false)]).await;
+}
+
+/// Each case is a part of a script that fails, and whether it changes the attached file.
+async fn check_scripts_beside_wal_file(cases: &[(&str, bool)]) {
+    const NO_CHANGE: &str = "DELETE FROM staged WHERE value = 0";
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    for (index, &(sql, changes_file)) in cases.iter().enumerate() {
         let schema = format!(
             "ATTACH '{}' AS local; PRAGMA local.journal_mode = WAL; CREATE TABLE local.staged (value)",
             cluster.get_scratch_path(format!("{index}.db")).display()
@@ -473,7 +488,7 @@ async fn failed_script_stops_only_if_it_has_changed_a_wal_file() {
         run_durably(&mut db, "CREATE TABLE item (value)").await;
         let result = try_sql(&mut db, &format!("{NO_CHANGE}; {sql}; SELECT absent")).await;
         let is_reported = matches!(result, Err(Error::FailedAfterFileCommit { .. }));
-        assert_eq!(is_reported, changes_file, "{sql}: {result:?}");
+        assert_eq!(is_reported, changes_file, "the report of a commit to the file is wrong: {sql}");
         assert_eq!(db.get_stop_reason().is_some(), changes_file, "{sql}");
     }
 }

@@ -10,6 +10,7 @@ use pagegate_host::Error;
 use rusqlite::ffi::{self, SQLITE_OK};
 
 use super::authorizer::ARE_HEAP_LIMITS_IGNORED;
+use super::hooks::verify_file_commit;
 use super::planner::mark_tables_as_queried;
 use super::state::{ConnectionState, Phase};
 use crate::file::{DatabaseFile, Failure};
@@ -154,6 +155,10 @@ impl MainFile for LeasedFile {
 
     fn lock(&mut self, level: c_int) -> c_int {
         self.0.is_locked.set(true);
+        if level == ffi::SQLITE_LOCK_RESERVED {
+            // The pages that this transaction spills are no change of an attached file.
+            verify_file_commit(&self.0);
+        }
         if let Some(journal) = self.0.journal.get().filter(|_| level == ffi::SQLITE_LOCK_RESERVED)
             && !*HAS_ASSERTIONS
         {
