@@ -74,9 +74,12 @@ the [manual](../README.md) describes the current product.
 ## Bugs
 
 - [A killed import leaves its scratch copy](bug-abandoned-import-copy.md)
+- [`accept-loss` failed beside a dead node without shards](bug-accept-loss-needs-unused-node.md)
 - [An `accept-loss` for two disks gave up the third](bug-acceptance-covers-survivor.md)
 - [`add-node` wrote wrong and incomplete configuration files](bug-add-node-files.md)
+- [`add-node` returned too early, or kept another node's file](bug-add-node-results.md)
 - [A call that had changed an attached file was reported as not applied](bug-attached-file-commit.md)
+- [The simulator counted a node as repaired after a failed commit](bug-audit-after-failed-commit.md)
 - [A backup omits a database on a file system that ignores case](bug-backup-merges-names.md)
 - [One unavailable shard stops the whole backup](bug-backup-with-unavailable-shard.md)
 - [A stored blob passed for a WAL frame header](bug-blob-as-wal-header.md)
@@ -94,6 +97,7 @@ the [manual](../README.md) describes the current product.
 - [The benchmark's deploy test lost its warm-up](bug-deploy-test-warmup.md)
 - [Checkpoints failed with a low limit of descriptors](bug-descriptor-limit.md)
 - [A drain omits a database that lost a commit](bug-drain-omits-loss.md)
+- [A node forgot a copy that did not fit, and reported itself complete](bug-dropped-copy-is-forgotten.md)
 - [An encrypted database was stored unreadable](bug-encrypted-header.md)
 - [An export damages, or is hidden from, a program that has its target open](bug-export-target-in-use.md)
 - [An export widens the access to a file with an ACL](bug-export-widens-access.md)
@@ -103,6 +107,7 @@ the [manual](../README.md) describes the current product.
 - [A debug build of SQLite aborted with `journal_mode = MEMORY`](bug-extension-debug-assertion.md)
 - [Exit handlers panicked, and host threads took the program's signals](bug-extension-exit-and-signals.md)
 - [The extension trusted SQLite to report a failed read](bug-extension-failed-reads.md)
+- [An R*Tree write that reported `SQLITE_FULL` stopped the generation](bug-extension-full-rtree.md)
 - [A `BEGIN IMMEDIATE` that wrote nothing counted as a lost write](bug-extension-idle-begin.md)
 - [`PRAGMA incremental_vacuum` beside a reader stopped the generation](bug-extension-incremental-vacuum.md)
 - [A schema change behind an open `PRAGMA journal_mode` was lost with a durable ticket](bug-extension-journal-mode-cursor.md)
@@ -113,17 +118,20 @@ the [manual](../README.md) describes the current product.
 - [A refused backup stored a malformed database](bug-extension-refused-backup.md)
 - [A repeated `RELEASE` succeeded without its rows](bug-extension-repeated-release.md)
 - [A replaced link to `cluster.toml` started a second host](bug-extension-replaced-link.md)
+- [The extension parsed the schema before the application's setup](bug-extension-schema-before-setup.md)
 - [`sqlite3_serialize` returned zeros for a page](bug-extension-serialize.md)
 - [A stopped connection served stale reads beside a cursor](bug-extension-stale-cursor.md)
 - [A statement rollback undid other statements' writes, and their ticket resolved](bug-extension-statement-rollback.md)
 - [A failed call left state in its connection](bug-failed-call-state.md)
 - [A failing write of the root left two catalogs each second](bug-failed-root-write.md)
+- [Faults at the first start made an intact disk look foreign](bug-first-start-markers.md)
 - [Forked workers own one database at once](bug-forked-workers-share-nonces.md)
 - [The trading game let anybody act as a player, and refused ordinary names](bug-game-input.md)
 - [The trading game hid a paused host and lost nodes, and its launcher did not stop](bug-game-processes.md)
 - [A tap in the trading game bought another offer](bug-game-wrong-offer.md)
 - [A node admitted more handshakes than it could compute, and queued few connections](bug-handshake-storm.md)
 - [A closure's `like` was ignored](bug-hidden-like-override.md)
+- [An application's math function was ignored](bug-hidden-math-override.md)
 - [A hung cache disk blocked calls and `drain`](bug-hung-cache-disk.md)
 - [An idle host missed `set-address`](bug-idle-host-misses-moves.md)
 - [SQLite ignored a failed page read](bug-ignored-page-miss.md)
@@ -139,6 +147,7 @@ the [manual](../README.md) describes the current product.
 - [A backup at the root of a volume met `lost+found`](bug-lost-and-found.md)
 - [A barrier was `Lost` although some of its calls survived](bug-lost-barrier.md)
 - [A lost write of the cache disk becomes a durable lost update](bug-lost-cache-write.md)
+- [A node's own merges made it refuse commits](bug-merges-refuse-commits.md)
 - [Missing mounts formed an empty shard, and restored disks stayed lost](bug-missing-mounts.md)
 - [In Node.js, a call that had committed to an attached file was `lost`](bug-node-attached-file-outcome.md)
 - [Synchronous bodies on a cold room never stopped the generation](bug-node-cold-synchronous-body.md)
@@ -150,6 +159,7 @@ the [manual](../README.md) describes the current product.
 - [A lone surrogate was replaced, so two names opened one database](bug-node-lone-surrogate.md)
 - [A gate sent the messages of a body that was rolled back](bug-node-message-origins.md)
 - [A message was attributed to the wrong body or savepoint](bug-node-message-positions.md)
+- [Outside code with a body's `tx` sends a message for a rolled-back write](bug-node-outside-statements.md)
 - [A synchronous body committed without its helper's write](bug-node-pending-promise.md)
 - [A node's readiness followed another's failure, and an alert missed a partition](bug-node-probes.md)
 - [The graph of a body's promises misjudged errors, and retained results](bug-node-promise-graph.md)
@@ -161,6 +171,7 @@ the [manual](../README.md) describes the current product.
 - [On Node.js 20, a stack overflow ended the process](bug-node-stack-overflow.md)
 - [A cached Node.js statement read a view that its body had replaced](bug-node-stale-view.md)
 - [A call survived behind one that a stop had rejected (an error of the checker)](bug-node-stop-replaces-timeout.md)
+- [An error that passed through `p-map` rolled a correct body back, or was lost](bug-node-task-runners.md)
 - [In a terminated worker, `confirmOwnership()` always succeeded](bug-node-terminated-worker.md)
 - [Two instances of the Node.js package wrote to each other's databases](bug-node-two-instances.md)
 - [A statement after a move or a timeout ended the process](bug-node-unawaited-statement.md)
@@ -168,6 +179,7 @@ the [manual](../README.md) describes the current product.
 - [After a `vm` timeout, each batch got the result of the one before it](bug-node-vm-timeout-in-package.md)
 - [Code that a rolled-back body had woken sent its message](bug-node-woken-code.md)
 - [`process.exit()` did not warn of a worker's commits](bug-node-worker-exit.md)
+- [An open that failed with `NotFound` fenced the creator](bug-not-found-fences-creator.md)
 - [A process that starts with an old file never reaches a moved node (open)](bug-old-file-overrides-address.md)
 - [No script ran the suites on the oldest SQLite](bug-oldest-sqlite-untested.md)
 - [An open outlasts `open_timeout` behind the host's own close](bug-open-behind-close.md)
@@ -176,6 +188,7 @@ the [manual](../README.md) describes the current product.
 - [Orphaned files kept a recovery from finishing](bug-orphans-fill-the-disk.md)
 - [A ticket's outcome expired too early](bug-outcome-expires-early.md)
 - [A paced merge stopped the checkpoints, and so all tickets](bug-paced-merge-stops-checkpoints.md)
+- [After a short stall, the polls of prefetches requested their changes again and again](bug-polls-time-out-together.md)
 - [Node.js `pragmas` turned connection sharing off](bug-pragma-list-ends-sharing.md)
 - [Prefetches saturated the link after a pause, outlasted their timeout, and returned without pages](bug-prefetch-collapse.md)
 - [A prefetch takes its host's pause for a node's silence](bug-prefetch-counts-own-pause.md)
@@ -183,11 +196,13 @@ the [manual](../README.md) describes the current product.
 - [An open discards its prefetched copy](bug-prefetched-copy-discarded.md)
 - [`repeatable_transaction` fetched a whole database, or blocked its thread](bug-private-connection-fetches-everything.md)
 - [A queued barrier succeeded over a failed write](bug-queued-barrier.md)
+- [`wait-ready` succeeded while a replica lacked closed databases](bug-ready-while-lagging.md)
 - [A rejected import is wrong, or fences the owner](bug-rejected-import.md)
 - [An open that fails as "not applied" creates the database or raises its epoch](bug-rejected-open.md)
 - [Three tests were relaxed without a record](bug-relaxed-test-limits.md)
 - [A renewal took a credential away from its readers](bug-renewal-resets-mode.md)
 - [The replacement of one dead node filled the other disks](bug-repair-fills-disks.md)
+- [A repeated import fails for a database that it has stored](bug-repeated-import-exists.md)
 - [Hooks were replaced without an error](bug-replaced-hooks.md)
 - [A nearly full node used up its reserve, and deletes then failed](bug-reserve-is-used-up.md)
 - [A reset or a sole voter started a second history of maps](bug-reset-forks-the-map.md)
@@ -195,16 +210,20 @@ the [manual](../README.md) describes the current product.
 - [With 65,536 shards, a start could outlast its timeout](bug-restart-requests-flood.md)
 - [A restore over a slow link failed for a third of its databases](bug-restore-on-slow-link.md)
 - [An `execute` was durable with only some of its writes](bug-rollback-behind-open-write.md)
+- [A running node of a second founding replaced or deleted the first founding's data](bug-running-second-founding.md)
 - [A valid database could not be opened again](bug-schema-before-setup.md)
 - [The scrub exceeded its rate on a large database](bug-scrub-rate.md)
 - [A disk of another founding was mixed with the current history](bug-second-founding.md)
 - [Short send queues dropped a database's window, and had no bound on their sum](bug-send-queue-limits.md)
+- [`set-address` overwrote a custom `listen`, and lost a concurrent update](bug-set-address-files.md)
 - [The shell differed from `sqlite3` in unlisted ways](bug-shell-differences.md)
 - [The shell failed at random if its input ended in a transaction](bug-shell-exit-in-transaction.md)
 - [The shell printed the rows of a failed transaction](bug-shell-failed-release.md)
 - [Compaction declared a database damaged after it shrank and grew](bug-shrink-and-regrow.md)
+- [A node with a slow fsync never completed a copy](bug-slow-node-completes-no-copy.md)
 - [With the first name server down, no connection succeeded](bug-slow-resolver.md)
 - [Databases of just over 1 MiB were fetched again without end](bug-small-databases-refetched.md)
+- [A copied reserve held no space](bug-sparse-reserve.md)
 - [A build with `SQLITE_DEBUG` failed an assertion](bug-sqlite-debug-journal.md)
 - [A renewed certificate is reported with its old expiry, and a stalled log blocks handshakes](bug-stale-certificate-expiry.md)
 - [A call began with a stale schema or virtual table](bug-stale-schema.md)
@@ -218,5 +237,6 @@ the [manual](../README.md) describes the current product.
 - [Damage to one copy of a root or of the catalog was not counted](bug-uncounted-damage.md)
 - [Pages that `ROLLBACK TO` undid counted towards a commit's size](bug-undone-pages.md)
 - [Unused WAL segments blocked a recovery, and exceeded their bound](bug-unused-wal-segments.md)
+- [A node that was upgraded just after `accept-loss` took its disk for another history](bug-upgrade-after-acceptance.md)
 - [A write after a handled rollback said only "constraint failed"](bug-write-after-rollback-message.md)
 - [What the fixes after format 2 cost at peak load](cost-of-the-fixes.md)
