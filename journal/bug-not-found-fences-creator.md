@@ -14,4 +14,7 @@ is durable would make hosts of the previous release report `NotFound` for a data
 
 **Cost.** An open or a delete within 3 s of an open with `create` takes one more round trip. A creator whose clock is over 3 s behind, or whose open has taken that long, can still be fenced. That stops its generation, and loses no durable commit.
 
+The fix also trades one needless fence for another (the model tester of the `history11` report, find 1): the delayed `open_or_create` of a host that was partitioned and killed now fences a plain open that began up to
+3 s later. The manual already says that an abandoned open can do so. The fix stays, because the old bug needed no fault and was a wrong answer.
+
 **Test.** `call_that_finds_no_database_fences_no_creator` failed in 3 of 3 runs without the fix. The tester's script passes in both modes.
