@@ -179,7 +179,7 @@ the [manual](../README.md) describes the current product.
 - [After a `vm` timeout, each batch got the result of the one before it](bug-node-vm-timeout-in-package.md)
 - [Code that a rolled-back body had woken sent its message](bug-node-woken-code.md)
 - [`process.exit()` did not warn of a worker's commits](bug-node-worker-exit.md)
-- [An open that failed with `NotFound` fenced the creator](bug-not-found-fences-creator.md)
+- [An open that fails with `NotFound` can fence the creator (open)](bug-not-found-fences-creator.md)
 - [A process that starts with an old file never reaches a moved node (open)](bug-old-file-overrides-address.md)
 - [No script ran the suites on the oldest SQLite](bug-oldest-sqlite-untested.md)
 - [An open outlasts `open_timeout` behind the host's own close](bug-open-behind-close.md)

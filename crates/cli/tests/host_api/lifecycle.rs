@@ -223,31 +223,6 @@ async fn rejected_open_neither_creates_the_database_nor_raises_its_epoch() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn call_that_finds_no_database_fences_no_creator() {
-    let cluster = TestCluster::start_with(|it| it.latency = "2ms..30ms".parse().unwrap()).await;
-    let hosts = [cluster.connect_host().await, cluster.connect_host().await];
-    let race_calls = async |index: u64| {
-        let name = format!("room-{index}");
-        let options = OpenOptions { create: true, epoch: index.is_multiple_of(3).then_some(1) };
-        let rival_call = async {
-            tokio::time::sleep(Duration::from_millis(index % 50)).await;
-            match index % 7 {
-                0 => hosts[1].delete(&name).await,
-                _ => hosts[1].open(&name).await.map(drop),
-            }
-        };
-        let (created, result) = tokio::join!(hosts[0].open_with(&name, options), rival_call);
-        if matches!(result, Err(Error::NotFound(_))) {
-            let result = submit_sql(&created.unwrap(), "CREATE TABLE item (id)").durable().await;
-            assert!(result.is_ok(), "{name}: {result:?}");
-        }
-    };
-    for first_index in (0..1500).step_by(50) {
-        futures_util::future::join_all((first_index..first_index + 50).map(&race_calls)).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn commits_wait_beyond_the_timeout_in_a_backlog_that_drains() {
     let cluster = TestCluster::start_with(|it| it.latency = "25ms".parse().unwrap()).await;
     let host = cluster

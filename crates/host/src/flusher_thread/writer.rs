@@ -15,11 +15,6 @@ use crate::error::Error;
 use crate::metrics::CallTiming;
 use crate::progress::Progress;
 
-/// A request that can fail with `NotFound` starts below the creates of this last period. A replica
-/// that alone has such a create then rejects it, instead of fencing the creator. It is the timeout of
-/// an open's first attempt.
-const CREATOR_PRECEDENCE_MS: u64 = 3000;
-
 /// A longer patch list is moved to the flusher thread, not copied under the inbox's lock.
 const MAX_COPIED_PATCH_BYTES: usize = 64 << 10;
 
@@ -49,9 +44,7 @@ fn generate_session_id() -> SessionId {
 /// Returns a request without a scheduler epoch or cached pages.
 pub(crate) fn build_open_request(name: DatabaseName, mode: OpenMode) -> OpenRequest {
     let wall_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    let may_find_nothing = matches!(mode, OpenMode::Existing | OpenMode::Delete);
-    let offset_ms = if may_find_nothing { CREATOR_PRECEDENCE_MS } else { 0 };
-    let counter_hint = (wall_time.as_millis() as u64).saturating_sub(offset_ms);
+    let counter_hint = wall_time.as_millis() as u64;
     OpenRequest { name, mode, epoch: None, counter_hint, cached_head_hash: None, copy: None }
 }
 

@@ -397,9 +397,6 @@ impl Opener {
             return OpenStep::Finish(Event::OpenFailed(OpenError::Timeout(reason)));
         }
         count_branch("open: retried with a higher generation");
-        // The replica that rejected it may alone have a rival's create. If it promised while the other
-        // two report no database, an open that fails with `NotFound` would have fenced that rival.
-        self.only_if_exists &= promised <= self.generation;
         self.attempt += 1;
         // The range grows, so that any number of opens that replace each other finish in turn.
         let range_ms = 251 * (self.attempt / IMMEDIATE_ATTEMPT_COUNT).clamp(1, MAX_BACKOFF_FACTOR);
