@@ -36,6 +36,14 @@ The wrong guess was that every rollback reads a journal. FTS keeps words in memo
 | 6, a loss | `SQLITE_BUSY_SNAPSHOT` follows a lock that succeeded. | The release of a WAL's write lock counts as `SQLITE_BUSY`. `test_reset_after_a_stale_snapshot_hides_no_rollback` |
 | 7, 811 MiB for a database of 15 | Inside a savepoint, SQLite keeps all records of a statement if it needs one. | The journal continues in a temporary file after 4 MiB. `test_large_statement_journal_is_not_kept_in_memory` |
 
+**Third round.** The model tester of the `extension11` report found three regressions of those fixes.
+
+| Find | Cause | Fix and test |
+|---|---|---|
+| 1 | A full `TMPDIR` was an I/O error, which rolls back the whole transaction, also with `temp_store = MEMORY` or `SQLITE_TMPDIR`. | The journal uses `SQLITE_TMPDIR`, and returns to memory if a write fails. `test_statement_journal_stays_in_memory_without_space` |
+| 2 | A checkpoint and a commit release a WAL's write lock too, and correct transactions were refused. | Neither counts. `test_released_wal_lock_suspends_nothing` |
+| 3, a loss | Every rollback beside an open cursor was trusted, so that a loop could catch a constraint error. | It is trusted only for pages that were journaled beside the same run of that cursor. A reused address can still pass, after the undetected overlap below. `test_failure_beside_a_later_cursor_hides_no_rollback` |
+
 **Cost**, before 3.55.
 
 - A write other than the retry after such an `SQLITE_BUSY` is refused if its pages are already in the journal, or if it goes to a virtual table, although nothing was lost (the expected failure in `test_transaction_continues_after_a_reset`). The documentation of `sqlite3_step` asks for a rollback there.

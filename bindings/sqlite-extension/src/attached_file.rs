@@ -22,6 +22,7 @@ use crate::transaction::{is_lockable, iter_attached_schemas};
 pub type ConnectionHandle = Arc<AtomicPtr<sqlite3>>;
 
 const WAL_WRITE_LOCK_OFFSET: c_int = 0;
+const WAL_CHECKPOINT_LOCK_OFFSET: c_int = 1;
 
 /// Identifies the methods of an observed file.
 static LOCK_FILE: unsafe extern "C" fn(*mut sqlite3_file, c_int) -> c_int = lock_file;
@@ -137,11 +138,12 @@ unsafe extern "C" fn lock_wal(
     unsafe {
         let lock = (*get_observed(file).original).xShmLock;
         let code = lock.map_or(ffi::SQLITE_MISUSE, |lock| lock(file, offset, count, flags));
-        if flags & ffi::SQLITE_SHM_LOCK != 0 {
+        // A checkpoint releases its own lock last, which withdraws the report of its write lock.
+        if flags & ffi::SQLITE_SHM_LOCK != 0 || offset == WAL_CHECKPOINT_LOCK_OFFSET {
             report_lock(file, code);
         } else if offset == WAL_WRITE_LOCK_OFFSET {
             // SQLite gets that lock and releases it before it returns `SQLITE_BUSY_SNAPSHOT`.
-            report_lock(file, ffi::SQLITE_BUSY);
+            report_lock(file, ffi::SQLITE_BUSY_SNAPSHOT);
         }
         code
     }

@@ -157,6 +157,12 @@ impl ConnectionFile {
     /// Records the result `code` of a lock of one of the connection's attached files.
     pub fn record_attached_lock(&mut self, code: c_int) {
         if let Some(binding) = &mut self.binding {
+            // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
+            let is_writing = || unsafe { is_writing_attached_database(*self.connection) };
+            // That is the end of the file's write transaction, with which `main` cannot commit.
+            if code == ffi::SQLITE_BUSY_SNAPSHOT && is_writing() {
+                return;
+            }
             if code & 0xff == ffi::SQLITE_BUSY && binding.is_deferred_commit {
                 binding.generation.is_idle_begin.store(false, SeqCst);
             }

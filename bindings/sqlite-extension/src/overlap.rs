@@ -77,7 +77,8 @@ pub struct Overlap {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Record {
     sequence: u64,
-    is_beside_cursor: bool,
+    /// See [`find_open_cursor`].
+    cursor: Option<(usize, c_int)>,
 }
 
 /// The connection's state when a write got `SQLITE_BUSY`. It may still be suspended.
@@ -123,6 +124,16 @@ pub unsafe fn count_rowless_writes(connection: *mut sqlite3) -> usize {
     unsafe { iter_running_writes(connection).filter(|it| api::data_count(*it) == 0).count() }
 }
 
+/// Returns the address of a `RETURNING` write that has a row, and the number of times that it has started.
+unsafe fn find_open_cursor(connection: *mut sqlite3) -> Option<(usize, c_int)> {
+    // SAFETY: the module's contract.
+    unsafe {
+        iter_returning_writes(connection)
+            .find(|it| api::data_count(*it) > 0)
+            .map(|it| (it.addr(), api::stmt_status(it, ffi::SQLITE_STMTSTATUS_RUN, 0)))
+    }
+}
+
 impl Overlap {
     /// Records that a write is suspended now, if it can have opened a statement journal.
     unsafe fn begin_suspension(&mut self, connection: *mut sqlite3) {
@@ -156,7 +167,7 @@ impl Overlap {
 
     /// Accounts for the pages that SQLite has restored since it last changed one.
     fn check_rollback(&mut self) {
-        self.is_undone |= self.restored_record.take().is_some_and(|it| it.is_beside_cursor);
+        self.is_undone |= self.restored_record.take().is_some_and(|it| it.cursor.is_some());
     }
 
     /// Records the result `code` of a lock of an attached file.
@@ -247,13 +258,11 @@ impl Overlap {
                     self.begin_suspension(connection);
                 }
             }
-            let mut cursors = iter_returning_writes(connection);
-            let is_beside_cursor = cursors.next().is_some_and(|it| api::data_count(it) > 0);
-            self.is_overlapped |= cursors.next().is_some();
-            if is_beside_cursor || !self.records.is_empty() {
+            let cursor = find_open_cursor(connection);
+            self.is_overlapped |= iter_returning_writes(connection).nth(1).is_some();
+            if cursor.is_some() || !self.records.is_empty() {
                 self.record_count += 1;
-                self.records
-                    .insert(position, Record { sequence: self.record_count, is_beside_cursor });
+                self.records.insert(position, Record { sequence: self.record_count, cursor });
             }
         }
     }
@@ -270,11 +279,13 @@ impl Overlap {
         // SAFETY: the caller's contract.
         unsafe {
             self.check_suspension(connection);
-            if iter_returning_writes(connection).any(|it| api::data_count(it) > 0) {
-                // After `ROLLBACK TO`, a cursor releases a savepoint with the wrong index.
-                self.is_overlapped |= has_running_keyword(connection, &["ROLLBACK"]);
-            } else {
-                let record = self.records.get(&position).copied().unwrap_or_default();
+            let cursor = find_open_cursor(connection);
+            // After `ROLLBACK TO`, a cursor releases a savepoint with the wrong index.
+            self.is_overlapped |=
+                cursor.is_some() && has_running_keyword(connection, &["ROLLBACK"]);
+            let record = self.records.get(&position).copied().unwrap_or_default();
+            // A write that fails beside a cursor restores its own pages.
+            if cursor.is_none() || record.cursor != cursor {
                 self.restored_record =
                     Some(self.restored_record.map_or(record, |it| it.min(record)));
             }

@@ -621,6 +621,25 @@ def test_savepoint_that_one_cursor_leaves_hides_no_rollback(
     assert rows == [str(int(is_committed))]
 
 
+def test_failure_beside_a_later_cursor_hides_no_rollback(cluster: Cluster, name: str) -> None:
+    db = open_database(cluster, name)
+    db.executescript(
+        "CREATE TEMP TABLE scratch (v UNIQUE); CREATE TABLE job AS VALUES (1), (2); BEGIN"
+    )
+    first = db.execute("INSERT INTO scratch VALUES (3), (4) RETURNING v")
+    second = db.execute(INSERT_TEMPORARY_ROWS)
+    first.close()
+    db.execute("INSERT INTO t (id) VALUES (7), (8)")
+    second.close()
+    third = db.execute("DELETE FROM job RETURNING 1")
+    roll_back_partly(db, "statement")
+    third.close()
+    is_committed = get_error_name(db, "COMMIT") is None
+    wait_for_durability(db)
+    expected_ids = ["1", "2", "7", "8"] if is_committed else ["1", "2"]
+    assert cluster.recover_rows(name, "SELECT id FROM t") == expected_ids
+
+
 def test_nested_returning_cursors_commit_without_a_rollback(cluster: Cluster, name: str) -> None:
     db = open_database(cluster, name)
     db.execute("BEGIN")

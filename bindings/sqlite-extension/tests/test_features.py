@@ -341,3 +341,25 @@ def test_connection_that_opened_under_a_lock_can_reopen(cluster: Cluster, name: 
     cluster.recover_rows(name, "SELECT 1")
     wait_until(lambda: get_error_name(db, "SELECT pagegate_ticket()") is not None)
     assert get_error_name(other, "SELECT pagegate_reopen(?)", name) is None
+
+
+FILE_LIMIT_PROGRAM = """
+import resource, sqlite3, sys
+local = sqlite3.connect(":memory:")
+local.enable_load_extension(True)
+local.load_extension(sys.argv[1])
+db = sqlite3.connect(sys.argv[2], uri=True)
+resource.setrlimit(resource.RLIMIT_FSIZE, (6 << 20, 6 << 20))
+db.executescript('''
+    PRAGMA temp_store = MEMORY; CREATE TABLE t (v, body); BEGIN;
+    WITH RECURSIVE series (v) AS (VALUES (1) UNION ALL SELECT v + 1 FROM series WHERE v < 2000)
+    INSERT INTO t SELECT v, zeroblob(3000) FROM series;
+    SAVEPOINT s; UPDATE t SET v = 0; ROLLBACK TO s''')
+print(db.execute("SELECT sum(v = rowid) FROM t").fetchall())
+"""
+
+
+def test_statement_journal_stays_in_memory_without_space(cluster: Cluster, name: str) -> None:
+    uri = cluster.build_uri(name, local_file_limit_mib=0)
+    arguments = [sys.executable, "-c", FILE_LIMIT_PROGRAM, cluster.library, uri]
+    assert cluster.run_program(arguments).stdout == "[(2000,)]\n"

@@ -177,6 +177,26 @@ def test_reset_after_a_stale_snapshot_hides_no_rollback(cluster: Cluster, name: 
     assert cluster.recover_rows(name, COUNT_ROWS) == [str(int(is_committed))]
 
 
+@pytest.mark.parametrize("cause", ["checkpoint", "commit"])
+def test_released_wal_lock_suspends_nothing(cluster: Cluster, name: str, cause: str) -> None:
+    db = connect(cluster.build_uri(name))
+    db.executescript(
+        "CREATE TABLE t (v); INSERT INTO t VALUES (1), (2);"
+        "CREATE TEMP TABLE job AS SELECT * FROM t;"
+        "ATTACH 'audit.db' AS audit; PRAGMA audit.journal_mode = WAL; CREATE TABLE audit.entry (v)"
+    )
+    if cause == "checkpoint":
+        db.executescript("BEGIN; INSERT INTO t VALUES (3); PRAGMA audit.wal_checkpoint(TRUNCATE)")
+    else:
+        for row in db.execute("SELECT v FROM t"):
+            if row == (1,):
+                db.execute("INSERT INTO entry VALUES (?)", row)
+        db.execute("BEGIN")
+    for row in db.execute("DELETE FROM job RETURNING v"):
+        db.execute("INSERT INTO t VALUES (?)", row)
+    assert get_error_name(db, "COMMIT") is None
+
+
 def test_begin_beside_a_suspended_write_hides_no_rollback(cluster: Cluster, name: str) -> None:
     db, other, catalog = open_databases(cluster, name, ATTACH)
     cursor = db.start_statement("SELECT * FROM sqlite_schema", sqlite3.SQLITE_ROW)

@@ -6,6 +6,7 @@
 use std::cell::{Cell, OnceCell};
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::ptr::NonNull;
@@ -112,7 +113,21 @@ impl MemoryFile {
     /// a statement journal in the units in which it has written it, and never asks for its size.
     fn find_spill_file(&self, offset: usize) -> Option<&File> {
         let file = self.2.as_ref().filter(|_| offset >= SPILL_OFFSET)?;
-        file.get_or_init(|| tempfile::tempfile().ok()).as_ref()
+        let get_directory =
+            || std::env::var_os("SQLITE_TMPDIR").map_or_else(std::env::temp_dir, Into::into);
+        file.get_or_init(|| tempfile::tempfile_in(get_directory()).ok()).as_ref()
+    }
+
+    /// Moves the spilled bytes into memory, where the journal then stays.
+    fn unspill(&mut self) -> io::Result<()> {
+        if let Some(mut file) = self.find_spill_file(SPILL_OFFSET) {
+            let mut bytes = Vec::new();
+            file.seek(SeekFrom::Start(self.0.len() as u64))?;
+            file.read_to_end(&mut bytes)?;
+            self.0.append(&mut bytes);
+        }
+        self.2 = None;
+        Ok(())
     }
 
     fn write(&mut self, offset: usize, bytes: &[u8]) {
@@ -298,8 +313,13 @@ unsafe extern "C" fn write_bytes(
                 SQLITE_OK
             });
             if let Some(spill_file) = memory.find_spill_file(offset as usize) {
-                let result = spill_file.write_all_at(bytes, offset as u64);
-                return result.map_or(ffi::SQLITE_IOERR_WRITE, |()| code);
+                if spill_file.write_all_at(bytes, offset as u64).is_ok() {
+                    return code;
+                }
+                // The application may have chosen `temp_store = MEMORY` for lack of space.
+                if memory.unspill().is_err() {
+                    return ffi::SQLITE_IOERR_WRITE;
+                }
             }
             if code == SQLITE_OK {
                 memory.write(offset as usize, bytes);
