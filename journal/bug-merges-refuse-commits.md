@@ -35,3 +35,6 @@ and `a_large_database_that_has_shrunk_no_longer_makes_merges_early` fail without
 **A changed test.** `merges_that_free_nothing_leave_the_space_for_a_delete` required a merge of a segment that could not be emptied. None runs now, so that case asserts the opposite, and a second
 case writes new bases. The model tester of the `operator10` report found that no case then moved a segment. `moves_out_of_a_sparse_segment_leave_the_space_for_a_delete` does so on 25 disk sizes, with the
 same limit, and fails if merges may take all of the held space.
+
+With the two exceptions, `merges_take_no_space_that_commits_or_chunks_need` lost its databases of 256 pages and its 200 s on a full disk, as the model tester of the `core11` report noted. Each is an expected failure now:
+`merges_of_large_databases_take_no_space_that_commits_or_chunks_need` and `merges_on_a_disk_that_stays_full_take_no_space_that_commits_need`.

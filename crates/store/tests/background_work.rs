@@ -486,18 +486,36 @@ fn start_cluster_with_superseded_pages(page_count: u32, random: &mut StdRng) -> 
 
 #[test]
 fn merges_take_no_space_that_commits_or_chunks_need() {
+    check_space_of_merges(128, SECOND / 11);
+}
+
+/// Known issue: the base of a large database may use the reserve.
+#[test]
+#[should_panic(expected = "a merge makes the node refuse")]
+fn merges_of_large_databases_take_no_space_that_commits_or_chunks_need() {
+    check_space_of_merges(256, SECOND / 11);
+}
+
+/// Known issue: a node that reports a full disk for 20 s may use its reserve.
+#[test]
+#[should_panic(expected = "a merge makes the node refuse")]
+fn merges_on_a_disk_that_stays_full_take_no_space_that_commits_need() {
+    check_space_of_merges(128, SECOND);
+}
+
+/// Runs 200 steps on each disk. A step takes a second, or `full_step` if the node reports a full disk.
+fn check_space_of_merges(max_page_count: u32, full_step: Duration) {
     let (reserved_bytes, mut merge_count) = (build_small_disk_options().reserved_disk_bytes, 0);
     for seed in 0..16 {
         let mut random = StdRng::seed_from_u64(seed);
-        let page_count = [4, 7, 32, 128][seed as usize % 4];
+        let page_count = [4, 7, 32, max_page_count][seed as usize % 4];
         let mut cluster = start_cluster_with_superseded_pages(page_count, &mut random);
         cluster.is_held = Job::is_merge;
         let free_bytes = reserved_bytes * random.random_range(102..180) / 100;
         cluster.limit_free_bytes(0, free_bytes);
-        // A node that reports a full disk for 20 s may use its reserve.
         let is_full = free_bytes < reserved_bytes / 4 * 5 + (64 << 10);
         for _ in 0..200 {
-            cluster.advance_time(if is_full { SECOND / 11 } else { SECOND }, 1);
+            cluster.advance_time(if is_full { full_step } else { SECOND }, 1);
             let status = cluster.get_status(0);
             assert!(
                 !status.is_refusing_writes,
