@@ -575,6 +575,21 @@ def test_failed_statement_after_two_returning_cursors_hides_no_rollback(
     assert cluster.recover_rows(name, "SELECT id, v IS 'new' FROM t") == expected_rows
 
 
+def test_failed_statement_directly_after_two_returning_cursors_hides_no_rollback(
+    cluster: Cluster, name: str
+) -> None:
+    db = open_database(cluster, name)
+    db.execute("BEGIN")
+    first, second = start_insert(db), db.execute(INSERT_MORE_ROWS)
+    first.close()
+    db.execute("INSERT INTO t (id) VALUES (7), (8)")
+    second.close()
+    assert get_error_name(db, "INSERT INTO t (id) VALUES (9), (1)") is not None
+    is_committed = get_error_name(db, "COMMIT") is None
+    wait_for_durability(db)
+    assert cluster.recover_rows(name, "SELECT count(*) FROM t") == ["8" if is_committed else "2"]
+
+
 @pytest.mark.parametrize("rollback", ["statement", "savepoint", "enclosing savepoint"])
 @pytest.mark.parametrize("sql", [INSERT_ROWS, "DELETE FROM job RETURNING id"])
 def test_write_in_a_loop_over_a_returning_cursor_commits(
