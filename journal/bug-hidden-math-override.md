@@ -16,3 +16,6 @@ A closure's definition for any number of arguments is refused [as that of `like`
 **Tests.** `math_function_of_the_application_is_used_or_refused` and `earlier_definition_is_kept`.
 
 The tester's script passes, with and without `--auto-extension`.
+
+**Still open.** In a UTF-8 database, a closure's math function for UTF-16 is neither used nor refused: after it defines `mod`, `mod(9, 5)` still returns the library's 4.
+`utf16_math_function_of_a_closure_is_used_or_refused` is expected to fail.

@@ -190,6 +190,21 @@ async fn math_function_of_the_application_is_used_or_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the closure's UTF-16 function is ignored")]
+async fn utf16_math_function_of_a_closure_is_used_or_refused() {
+    let cluster = TestCluster::start().await;
+    let db = create_database(&cluster.connect_host().await, "room").await;
+    let call = db.transaction(|tx| {
+        tx.create_scalar_function("mod", 2, FunctionFlags::SQLITE_UTF16, |_| Ok(3.0))?;
+        tx.query_row("SELECT mod(9, 5)", [], |row| row.get::<_, f64>(0))
+    });
+    match call.durable().await.map_err(Error::from) {
+        Err(Error::Unsupported(_)) => {}
+        result => assert_eq!(result.unwrap(), 3.0, "the closure's UTF-16 function is ignored"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn pragma_in_a_statement_applies_to_its_database_only() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;
