@@ -120,6 +120,20 @@ fn a_disk_with_a_lower_marker_has_lost_state_although_its_peers_know_its_last_pr
     assert_eq!((record.loss_marker, record.has_lost_state), (0, true));
 }
 
+/// The member with the higher marker stopped before the others adopted it, and all three restart.
+/// Both members with the lower marker start as this one does, which leaves the shard no quorum.
+#[test]
+#[should_panic(expected = "an intact disk reports lost state")]
+fn two_members_that_are_upgraded_with_the_lower_marker_keep_their_state() {
+    let build_starting_peer =
+        |marker| ShardSummary { is_recovered: false, ..build_summary(marker) };
+    let has_lost_state = |markers: [u32; 2]| {
+        get_record(&start_member(1, markers.map(build_starting_peer)).0).has_lost_state
+    };
+    assert!(!has_lost_state([1, 1]), "equal markers are a conflict");
+    assert!(!has_lost_state([2, 1]), "an intact disk reports lost state");
+}
+
 /// That release takes an incarnation on an empty disk before it learns the marker.
 #[test]
 fn a_peer_that_was_rolled_back_on_an_empty_disk_is_not_foreign() {
