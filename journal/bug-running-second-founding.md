@@ -44,5 +44,5 @@ the peers had since replaced. It now probes twice more.
 **Tests.** In `crates/simulation/tests/simulation/histories.rs`, `a_running_member_of_a_second_founding_replaces_no_log_of_the_first` and
 `members_of_two_foundings_form_no_quorum_and_copy_no_log` failed with `durable write lost` before the fix, and `an_earlier_disk_keeps_a_shard_that_the_second_founding_has_moved`
 was an expected failure. The first was one too, but the oracle failed it for the running member's own log; the oracle now skips that one process in these two scenarios. Both scripts pass.
-Those two scenarios also mark that node as damaged. `the_disks_of_the_first_founding_return_in_turn_with_every_commit` does so for an unused third disk once two earlier ones are mounted, because it now stops by itself and may report lost state.
+Those two scenarios also mark that node as damaged.
 The model check sets no founding marker, and so covers none of this.

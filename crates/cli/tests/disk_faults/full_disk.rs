@@ -118,16 +118,21 @@ async fn delete_frees_full_disks_after_a_restart() {
 
 #[test]
 fn a_reserve_that_a_copy_has_made_sparse_is_allocated_again() {
+    [true, false].into_iter().for_each(check_sparse_reserve);
+}
+
+fn check_sparse_reserve(has_space_at_start: bool) {
     let disk = Tmpfs::mount(4);
     for index in 0..8 {
         let part = fs::File::create(disk.get_path().join(format!("reserve-{index}"))).unwrap();
         part.set_len(128 << 10).unwrap();
     }
     let directory = Directory::new(Arc::new(DirectoryDisk::lock(&disk.get_path()).unwrap()));
-    // The first refill finds no space for it.
-    let path = fill_disk(&disk, 0);
-    directory.refill_reserve(1 << 20).unwrap();
-    fs::remove_file(path).unwrap();
+    if !has_space_at_start {
+        let path = fill_disk(&disk, 0);
+        directory.refill_reserve(1 << 20).unwrap();
+        fs::remove_file(path).unwrap();
+    }
     assert_eq!(directory.refill_reserve(1 << 20), Ok(4 << 20));
     fill_disk(&disk, 0);
     directory.with_reserve().create("wal-0").unwrap().write_all_at(&[1; 1 << 19], 0).unwrap();

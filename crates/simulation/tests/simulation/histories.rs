@@ -99,10 +99,6 @@ fn the_disks_of_the_first_founding_return_in_turn_with_every_commit() {
             commit_after_loss(&mut simulation, commit_count);
         }
         for (node, disk) in disks.into_iter().enumerate() {
-            if node == B && commit_count == 0 {
-                // Beside two earlier disks, C takes their marker and may find that it has lost state.
-                simulation.mark_damaged(C);
-            }
             swap_disk(&mut simulation, node, Some(disk));
             if node == A && commit_count > 0 {
                 // This log outranks that of the old disk, which must not copy it.
@@ -393,6 +389,7 @@ fn return_beside_running_member(seed: u64, has_accepted_loss: bool) -> Simulatio
 fn check_log_of_first_founding(simulation: &Simulation, node: usize) {
     let state = simulation.get_log(node, 0).unwrap().compute_state();
     assert_eq!(state.commit_sequence, 1, "the earlier disk has a log of the second founding");
+    assert_ne!(state.head.generation.epoch, ABANDONED_EPOCH);
 }
 
 #[test]
