@@ -68,6 +68,22 @@ fn faults_during_a_founding_do_not_make_an_intact_node_report_lost_state() {
     }
 }
 
+/// Known issue: after two rollbacks, a node takes its disk for a foreign one and waits for the operator.
+#[test]
+#[should_panic(expected = "WaitingForOperator([NodeId(1)])")]
+fn a_rolled_back_disk_is_not_taken_for_a_foreign_one() {
+    let report = run_seeds(290_425..290_426, RunOptions::default(), |_| ());
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+/// Known issue: a node with an intact disk discards a synced log as abandoned.
+#[test]
+#[should_panic(expected = "synced state lost: node 2")]
+fn an_intact_node_discards_no_synced_log() {
+    let report = run_seeds(471_956..471_957, RunOptions::default(), |_| ());
+    assert!(report.failures.is_empty(), "{report}");
+}
+
 #[test]
 fn a_seed_determines_every_frame_and_branch() {
     let options = RunOptions::default();
