@@ -71,3 +71,7 @@ The tester of the `extension10` report (find 8) showed one more on 3.40.1, but n
 | A virtual table with `xRollbackTo` | It joins a transaction only through a statement of its own, which the application's authorizer, trace and `changes()` would see. That statement would run inside a call of the pager, where an interrupt rolls the transaction back. |
 
 **No bug of pagegate.** On a local file too, SQLite 3.53 crashes at the next step of a suspended statement whose file was detached. The fuzzer omits that. An `ATTACH` that gets `SQLITE_BUSY` beside an open FTS4 write leaves the same malformed index on both.
+
+**Open,** from the scripts of the model tester of the `extension12` report; no fix was tried. Two are regressions of the statement journal that the extension keeps before 3.55: its file ignores `temp_store = MEMORY`, so a limit on
+file sizes ends a C program with `SIGXFSZ`; and with a missing `SQLITE_TMPDIR` it stays in memory (814 MiB instead of 17). They stay, because the undo would bring back the losses above. The third is older: a busy checkpoint of an attached file
+fails the commit. The expected failures are `test_statement_journal_in_memory_exceeds_no_file_limit`, `test_statement_journal_skips_a_missing_directory` and `test_busy_checkpoint_suspends_nothing`.

@@ -3,6 +3,7 @@
 import itertools
 import random
 import resource
+import signal
 import sqlite3
 import sys
 from pathlib import Path
@@ -363,3 +364,57 @@ def test_statement_journal_stays_in_memory_without_space(cluster: Cluster, name:
     uri = cluster.build_uri(name, local_file_limit_mib=0)
     arguments = [sys.executable, "-c", FILE_LIMIT_PROGRAM, cluster.library, uri]
     assert cluster.run_program(arguments).stdout == "[(2000,)]\n"
+
+
+MEMORY_PROGRAM = """
+import os, re, sqlite3, sys
+os.environ["SQLITE_TMPDIR"] = "missing"
+local = sqlite3.connect(":memory:")
+local.enable_load_extension(True)
+local.load_extension(sys.argv[1])
+db = sqlite3.connect(sys.argv[2], uri=True, isolation_level=None)
+get_peak_kib = lambda: int(re.search(r"VmHWM:\\s*(\\d+)", open("/proc/self/status").read())[1])
+db.executescript('''
+    CREATE TABLE tile (id INTEGER PRIMARY KEY, level NOT NULL, body);
+    CREATE TABLE player (gold NOT NULL, body);
+    WITH RECURSIVE series (v) AS (VALUES (1) UNION ALL SELECT v + 1 FROM series WHERE v < 2000)
+    INSERT INTO tile SELECT v, 0, zeroblob(1800) FROM series;
+    INSERT INTO player SELECT 0, zeroblob(1800) FROM tile LIMIT 100;
+    CREATE TRIGGER reward AFTER UPDATE ON tile WHEN new.level = 2
+    BEGIN UPDATE player SET gold = gold + 1; END;
+    BEGIN; UPDATE tile SET level = 1; SAVEPOINT s''')
+initial_kib = get_peak_kib()
+for index in range(1, 2001):
+    db.execute("UPDATE tile SET level = 2 WHERE id = ?", (index,))
+print((get_peak_kib() - initial_kib) // 1024)
+"""
+HAS_OWN_STATEMENT_JOURNAL = sqlite3.sqlite_version_info < (3, 55)
+
+
+@pytest.mark.xfail(
+    HAS_OWN_STATEMENT_JOURNAL,
+    reason="the journal stays in memory, where SQLite tries the next directory",
+    raises=AssertionError,
+    strict=True,
+)
+def test_statement_journal_skips_a_missing_directory(cluster: Cluster, name: str) -> None:
+    arguments = [sys.executable, "-c", MEMORY_PROGRAM, cluster.library, cluster.build_uri(name)]
+    assert int(cluster.run_program(arguments).stdout) < 100
+
+
+@pytest.mark.xfail(
+    HAS_OWN_STATEMENT_JOURNAL,
+    reason="the journal spills to a file in spite of temp_store",
+    raises=AssertionError,
+    strict=True,
+)
+def test_statement_journal_in_memory_exceeds_no_file_limit(cluster: Cluster, name: str) -> None:
+    program = (
+        "import resource, signal; signal.signal(signal.SIGXFSZ, signal.SIG_DFL)\n"
+        f"resource.setrlimit(resource.RLIMIT_CORE, (0, 0)){FILE_LIMIT_PROGRAM}"
+    )
+    uri = cluster.build_uri(name, local_file_limit_mib=0)
+    arguments = [sys.executable, "-c", program, cluster.library, uri]
+    result = cluster.run_program(arguments, check=False)
+    assert result.returncode != -signal.SIGXFSZ
+    result.check_returncode()

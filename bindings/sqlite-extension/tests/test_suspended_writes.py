@@ -2,6 +2,7 @@
 
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 
@@ -413,3 +414,34 @@ def test_reset_hides_no_rollback_of_a_write_that_spills(cluster: Cluster, name: 
     if db.execute("COMMIT") == 0:
         wait_for_durability(other)
         assert cluster.recover_rows(name, "SELECT count(*) FROM u") == ["1"]
+
+
+@pytest.mark.xfail(
+    CAN_SUSPEND,
+    reason="the checkpoint's failed lock looks like that of a suspended write",
+    raises=AssertionError,
+    strict=True,
+)
+def test_busy_checkpoint_suspends_nothing(cluster: Cluster, name: str) -> None:
+    db = connect(cluster.build_uri(name))
+    db.executescript(
+        "CREATE TABLE t (v); ATTACH 'audit.db' AS audit; PRAGMA audit.journal_mode = WAL;"
+        "CREATE TABLE audit.entry (v)"
+    )
+    reader, probe = connect("audit.db"), connect("audit.db")
+    reader.executescript("BEGIN; SELECT * FROM entry")
+    db.execute("INSERT INTO entry VALUES (1)")
+
+    def run_checkpoint() -> None:
+        connection = sqlite3.connect("audit.db", timeout=120)
+        while connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()[0][0]:
+            pass
+
+    with ThreadPoolExecutor() as executor, closing(reader):
+        checkpoint = executor.submit(run_checkpoint)
+        while probe.execute("PRAGMA wal_checkpoint").fetchall() != [(1, -1, -1)]:
+            if checkpoint.done():
+                raise RuntimeError("the checkpoint did not wait for the reader")
+        db.executescript("BEGIN; INSERT INTO t VALUES (1); PRAGMA audit.wal_checkpoint")
+        db.execute("INSERT INTO t VALUES (2)")
+        assert get_error_name(db, "COMMIT") is None

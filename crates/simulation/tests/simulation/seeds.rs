@@ -76,6 +76,14 @@ fn a_rolled_back_disk_is_not_taken_for_a_foreign_one() {
     assert!(report.failures.is_empty(), "{report}");
 }
 
+/// Known issue: the same wait, in a cluster whose map has changed.
+#[test]
+#[should_panic(expected = "WaitingForOperator([NodeId(0)])")]
+fn a_damaged_disk_is_not_taken_for_a_foreign_one() {
+    let report = run_seeds(594_113..594_114, RunOptions::default(), |_| ());
+    assert!(report.failures.is_empty(), "{report}");
+}
+
 /// Known issue: a node with an intact disk discards a synced log as abandoned.
 #[test]
 #[should_panic(expected = "synced state lost: node 2")]
