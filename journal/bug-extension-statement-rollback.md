@@ -75,3 +75,6 @@ The tester of the `extension10` report (find 8) showed one more on 3.40.1, but n
 **Open,** from the scripts of the model tester of the `extension12` report; no fix was tried. Two are regressions of the statement journal that the extension keeps before 3.55: its file ignores `temp_store = MEMORY`, so a limit on
 file sizes ends a C program with `SIGXFSZ`; and with a missing `SQLITE_TMPDIR` it stays in memory (814 MiB instead of 17). They stay, because the undo would bring back the losses above. The third is older: a busy checkpoint of an attached file
 fails the commit. The expected failures are `test_statement_journal_in_memory_exceeds_no_file_limit`, `test_statement_journal_skips_a_missing_directory` and `test_busy_checkpoint_suspends_nothing`.
+
+That tester also showed a loss, which the exemption of checkpoints has reopened: `sqlite3_wal_checkpoint_v2` on an attached file hides a suspended write, whose reset then drops the words of a later FTS3 insert.
+`f4ccd7a` loses them too. It is open, no fix was tried, and `test_checkpoint_beside_a_suspended_write_drops_no_words` is expected to fail.

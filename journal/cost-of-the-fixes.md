@@ -27,3 +27,17 @@ The same command and method, with `89545fb`. Every run again held the rate, refu
 | Host RSS, MiB | 1,452, 1,417, 1,416 | 1,506, 1,531, 1,491 |
 
 The median p99 is 7.8 times that of `f4ccd7a`. The cause is still not isolated.
+
+## With `ac8e85a`
+
+The same command and method, and again no commit was refused or failed, and every database verified.
+
+| | `f4ccd7a` | `ac8e85a` |
+|---|---|---|
+| Ticket p50, ms | 32.7, 32.8, 32.6 | 34.7, 33.6, 35.6 |
+| Ticket p99, ms | 70, 53, 42 | 101, 57, 107 |
+| Local commit p99, ms | 7.2, 7.0, 7.1 | 58, 14, 37 |
+| Host CPU per commit, us | 22.0, 21.7, 22.1 | 23.2, 22.9, 23.2 |
+| Host RSS, MiB | 1,402, 1,452, 1,437 | 1,535, 1,524, 1,551 |
+
+No change aimed at the tail, so its fall since `89545fb` may be the variation between machines.

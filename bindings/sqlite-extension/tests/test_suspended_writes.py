@@ -445,3 +445,33 @@ def test_busy_checkpoint_suspends_nothing(cluster: Cluster, name: str) -> None:
         db.executescript("BEGIN; INSERT INTO t VALUES (1); PRAGMA audit.wal_checkpoint")
         db.execute("INSERT INTO t VALUES (2)")
         assert get_error_name(db, "COMMIT") is None
+
+
+@pytest.mark.xfail(
+    CAN_SUSPEND,
+    reason="the checkpoint hides the suspended write, whose reset undoes the later one",
+    raises=AssertionError,
+    strict=True,
+)
+@pytest.mark.skipif(not CAN_SUSPEND, reason="SQLite 3.55 suspends no write")
+def test_checkpoint_beside_a_suspended_write_drops_no_words(cluster: Cluster, name: str) -> None:
+    other, catalog = connect(cluster.build_uri(name)), connect("catalog.db")
+    other.execute("CREATE VIRTUAL TABLE words USING fts3 (v)")
+    catalog.execute("CREATE TABLE item AS SELECT 9 AS v")
+    db, insert = RawConnection(cluster.build_uri(name)), "INSERT INTO words VALUES ('a')"
+    script = (
+        "CREATE TEMP TABLE t (id UNIQUE); ATTACH 'catalog.db' AS catalog;"
+        "ATTACH 'audit.db' AS audit; PRAGMA audit.journal_mode = WAL;"
+        f"CREATE TABLE audit.entry (v); BEGIN; {insert}"
+    )
+    assert db.execute(script) == 0
+    catalog.execute("BEGIN EXCLUSIVE")
+    statement = db.start_statement("INSERT INTO t SELECT v FROM item", sqlite3.SQLITE_BUSY)
+    truncate_mode = 3
+    assert db.api.sqlite3_wal_checkpoint_v2(db.handle, b"audit", truncate_mode, None, None) == 0
+    assert db.execute(insert) == 0
+    db.api.sqlite3_reset(statement)
+    is_committed = db.execute("COMMIT") == 0
+    wait_for_durability(other)
+    rows = cluster.recover_rows(name, "SELECT count(*) FROM words WHERE v MATCH 'a'")
+    assert rows == ["2" if is_committed else "0"]
