@@ -19,5 +19,5 @@ It now leaves a page with reserved space alone: `header_of_a_page_with_reserved_
 The file interprets other fields of the header too, so such a commit is now refused: with reserved space, bytes 72 to 91 must be zero, as the format requires. The test is `commit_with_an_encrypted_header_is_refused`, and the tester's script passes.
 
 **A variant in the import.** The model tester of the `operator10` report (find 3) showed that the switch from WAL mode broke the checksum of a `cksumvfs` file's first page. Such a file is refused, with the pragma that converts it:
-`import_refuses_to_change_the_mode_of_a_file_with_page_checksums`. Refusing all reserved space would refuse the files of other builds of SQLite, which have no checksum. The script ends at the refusal.
+`import_refuses_to_change_the_mode_of_a_file_with_page_checksums`. Refusing all reserved space would refuse the files of other builds of SQLite, which have no checksum. The script ends at the refusal. A copy that follows its advice passes, and fails on `f4ccd7a`.
 The model tester of the `storage10` report (find 1) showed that the reserved bytes can begin in the WAL, so the check reads the recovered file: `import_refuses_page_checksums_that_begin_in_the_wal`.

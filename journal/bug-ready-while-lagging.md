@@ -15,3 +15,6 @@ entry of `copied_shards` that `f4ccd7a` ignores. `/readyz` thus speaks of the co
 
 **A regression.** The model tester of the `operator10` report (find 2) showed that a replaced node with a hung disk kept that report for ever, and that `wait-ready` then ignored its timeout. Only members count now,
 and the timeout is extended by at most 16 s: `only_a_member_delays_readiness_by_a_comparison`.
+
+**A variant.** The model tester of the `operator13` report (find 1) showed that a replaced node that is cut from its peers made `status` blame the healthy members, and `wait-ready` fail. `f4ccd7a` did the same. The last fix had
+filtered one kind of report. Now the list of reports is built once, from the nodes of the map's shards: `reports_of_a_node_without_shards_are_ignored`. The script passes.

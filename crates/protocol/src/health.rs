@@ -43,10 +43,16 @@ impl ClusterHealth {
         statuses: &NodeStatuses,
         is_aware: impl Fn(NodeId, &NodeStatus, ShardId) -> bool,
     ) -> Self {
+        // A replaced node may be cut off or have an old map, and no shard depends on what it reports.
+        let shard_node_ids: BTreeSet<_> =
+            map.shards.iter().flat_map(|it| it.iter_nodes()).collect();
+        let reports: Vec<_> = (shard_node_ids.into_iter())
+            .filter_map(|id| Some((id, statuses.get(&id)?.as_ref().ok()?)))
+            .collect();
         let silent_for_hosts: BTreeSet<_> =
-            statuses.values().flatten().flat_map(|it| &it.nodes_silent_for_hosts).collect();
+            reports.iter().flat_map(|(_, status)| &status.nodes_silent_for_hosts).collect();
         let mut health = Self {
-            silent_nodes: describe_silent_nodes(statuses, &silent_for_hosts),
+            silent_nodes: describe_silent_nodes(statuses, &reports, &silent_for_hosts),
             ..Self::default()
         };
         for shard in map.iter_shards() {
@@ -94,10 +100,7 @@ impl ClusterHealth {
                     problem.or_else(|| find_pending_change(map, statuses, shard));
             }
         }
-        let comparing = statuses.iter().find(|(node, status)| {
-            status.as_ref().is_ok_and(NodeStatus::is_comparing)
-                && map.shards.iter().any(|config| config.members.contains(node))
-        });
+        let comparing = reports.iter().find(|(_, status)| status.is_comparing());
         if let (None, Some((node, _))) = (&health.not_ready_reason, comparing) {
             health.is_only_comparing = true;
             health.not_ready_reason =
@@ -110,6 +113,7 @@ impl ClusterHealth {
 /// A node with a stalled disk sends no request, so its own list of silent peers is ignored.
 fn describe_silent_nodes(
     statuses: &NodeStatuses,
+    reports: &[(NodeId, &NodeStatus)],
     silent_for_hosts: &BTreeSet<&NodeId>,
 ) -> BTreeMap<NodeId, String> {
     let mut reporters = BTreeMap::<NodeId, Vec<String>>::new();
@@ -120,11 +124,9 @@ fn describe_silent_nodes(
         let host = if is_complete { "a host" } else { "a host, or only after its catch-up" };
         reporters.insert(**id, vec![host.to_owned()]);
     }
-    for (id, status) in statuses {
-        for status in status.iter().filter(|status| !status.is_disk_stalled()) {
-            for (peer, _) in &status.silent_peers {
-                reporters.entry(*peer).or_default().push(format!("node {id}"));
-            }
+    for (id, status) in reports.iter().filter(|(_, status)| !status.is_disk_stalled()) {
+        for (peer, _) in &status.silent_peers {
+            reporters.entry(*peer).or_default().push(format!("node {id}"));
         }
     }
     reporters.retain(|id, _| statuses.get(id).is_some_and(Result::is_ok));

@@ -95,3 +95,24 @@ fn only_a_member_delays_readiness_by_a_comparison() {
         assert_eq!(health.not_ready_reason.is_none(), is_ready, "{health:?}");
     }
 }
+
+#[test]
+fn reports_of_a_node_without_shards_are_ignored() {
+    let build_node =
+        |id| NodeInfo { id: NodeId(id), address: format!("node-{id}:1"), zone: id.to_string() };
+    let map = ClusterMap::build((0..3).map(build_node).collect(), 1).unwrap();
+    let healthy = NodeStatus { map_version: 1, ..NodeStatus::default() };
+    let silent_peers = vec![(NodeId(0), Duration::from_secs(3))];
+    for report in [
+        NodeStatus { silent_peers, ..healthy.clone() },
+        NodeStatus { nodes_silent_for_hosts: vec![NodeId(0), NodeId(1)], ..healthy.clone() },
+    ] {
+        for (reporting_id, is_healthy) in [(2, false), (3, true)] {
+            let build_status =
+                |id| (NodeId(id), Ok(if id == reporting_id { &report } else { &healthy }.clone()));
+            let statuses = (0..4).map(build_status).collect();
+            let health = ClusterHealth::from_statuses(&map, &statuses, |_, _, _| true);
+            assert_eq!(health == ClusterHealth::default(), is_healthy, "{health:?}");
+        }
+    }
+}
