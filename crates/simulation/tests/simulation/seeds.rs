@@ -84,9 +84,8 @@ fn a_damaged_disk_is_not_taken_for_a_foreign_one() {
     assert!(report.failures.is_empty(), "{report}");
 }
 
-/// Known issue: a node with an intact disk discards a synced log as abandoned.
+/// A catalog drops a log before the WAL has the map that removes it.
 #[test]
-#[should_panic(expected = "synced state lost: node 2")]
 fn an_intact_node_discards_no_synced_log() {
     let report = run_seeds(471_956..471_957, RunOptions::default(), |_| ());
     assert!(report.failures.is_empty(), "{report}");

@@ -405,6 +405,7 @@ fn install_fold(fold: &Fold, result: FoldResult, replica: &mut Replica, inventor
     replica.release_patches(id, pages.copy_number, pages.unwritten.len());
     let entry = if replica.forget_log(id) {
         count_branch("checkpoint: deleted log forgotten");
+        inventory.raise_end_lsn(fold.end_lsn);
         None
     } else {
         Some(fold.build_entry(inventory.get_entry(id).map(Arc::as_ref), result).into())

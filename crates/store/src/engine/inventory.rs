@@ -43,7 +43,7 @@ pub(crate) struct Inventory {
     last_file_number: u64,
     live_bytes: u64,
     tail_bytes: u64,
-    /// The highest `end_lsn` of any entry so far.
+    /// The highest `end_lsn` of any entry or removal so far.
     end_lsn: u64,
 }
 
@@ -81,6 +81,12 @@ impl Inventory {
 
     pub fn get_end_lsn(&self) -> u64 {
         self.end_lsn
+    }
+
+    /// Records that the entries reflect changes below `end_lsn`, so that no commit precedes their
+    /// fsync. A removed entry has no `end_lsn` of its own.
+    pub fn raise_end_lsn(&mut self, end_lsn: u64) {
+        self.end_lsn = self.end_lsn.max(end_lsn);
     }
 
     /// Returns the size of the stored records that are not folded yet.
@@ -129,7 +135,7 @@ impl Inventory {
         let old = match &entry {
             Some(entry) => {
                 assert!(entry.is_well_formed(), "the entry of {id} is malformed: {entry:?}");
-                self.end_lsn = self.end_lsn.max(entry.end_lsn);
+                self.raise_end_lsn(entry.end_lsn);
                 self.entries.insert(id, entry.clone())
             }
             None => self.entries.remove(&id),
