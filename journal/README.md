@@ -74,6 +74,7 @@ the [manual](../README.md) describes the current product.
 ## Bugs
 
 - [A killed import leaves its scratch copy](bug-abandoned-import-copy.md)
+- [`accept-loss` failed although it had worked](bug-accept-loss-beside-owners.md)
 - [`accept-loss` failed beside a dead node without shards](bug-accept-loss-needs-unused-node.md)
 - [An `accept-loss` for two disks gave up the third](bug-acceptance-covers-survivor.md)
 - [`add-node` wrote wrong and incomplete configuration files](bug-add-node-files.md)
@@ -147,6 +148,7 @@ the [manual](../README.md) describes the current product.
 - [A backup at the root of a volume met `lost+found`](bug-lost-and-found.md)
 - [A barrier was `Lost` although some of its calls survived](bug-lost-barrier.md)
 - [A lost write of the cache disk becomes a durable lost update](bug-lost-cache-write.md)
+- [Errors in the manual](bug-manual-errors.md)
 - [A node's own merges made it refuse commits](bug-merges-refuse-commits.md)
 - [Missing mounts formed an empty shard, and restored disks stayed lost](bug-missing-mounts.md)
 - [In Node.js, a call that had committed to an attached file was `lost`](bug-node-attached-file-outcome.md)

@@ -32,6 +32,6 @@ real `Node`s, because a single one never votes and refuses nearly everything. Th
 | A length behind a valid checksum caused an allocation of 2.6 GB. | A WAL frame must fit its file, and an image's page count the largest database. |
 | An LSN or a file number of `u64::MAX` overflowed. | Counters above half of the range are damage. |
 | Found by review: a 16 MiB record was accepted, and could exceed a frame in a peer's copy. | A record has at most 4 MiB of patches. Hosts split at 64 KiB. |
-| Found by review: the limit on queued reads looked only at the first request of a batch. | It looks at all of them. This one has no test of its own. |
+| Found by review: the limit on queued reads looked only at the first request of a batch. | It looks at all of them. `a_node_takes_no_further_reads_while_thousands_wait_for_its_disk` tests it. |
 
 A host's credential is trusted with every database. It can make a node hold 256 MiB of unread replies for each connection.

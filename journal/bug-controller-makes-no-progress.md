@@ -11,7 +11,7 @@ report (find 1). The simulation had ended every fault before it checked for prog
 | An isolated leader kept its shards. | Without a majority it changed nothing, and kept leading. | After 10 s it hands over to a voter that reaches more nodes. | `leader_that_reaches_only_one_voter_…` |
 | A leader whose disk hung kept leading. | Raft's heartbeats continue while an entry waits to be applied. | A member sends nothing once a write of its state file has lasted 5 s. | `leader_whose_write_of_an_applied_map_hangs_…` |
 | `remove-node` waited for a node that was cut from its peers. | The node deletes its retired logs only after it hears from the new members. | The leader's view that every member is complete also suffices. | `node_that_keeps_retired_logs_…` |
-| A move was aborted after each large copy. | One copy is one WAL write, and a write of 5 s counts as a hung disk. | A learner that answers keeps its copy during a write of up to two minutes. | `learner_keeps_its_copy_during_a_long_write_…` |
+| A move was aborted after each large copy. | One copy is one WAL write, and a write of 5 s counts as a hung disk. | A learner that answers keeps its copy during a write of up to two minutes. | `learner_keeps_its_copy_during_a_write_of_under_two_minutes` |
 
 **Rejected.** Handing over to any reachable voter would circulate the leadership while no voter reaches a majority, so a voter counts only
 the nodes that it shares a shard with or that answer the leader. Transferring the leadership on a hung disk needs a working Raft core,

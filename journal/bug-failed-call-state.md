@@ -19,8 +19,7 @@ The stricter checker below found one more, at seed 8: after a temporary object h
 At seed 217 it found that the journal of `temp` stays open once it has spilled to a file, so an empty one now counts as no change.
 The model tester of the `clients6` report (finds 2 and 3) found the same for `ATTACH ''`, a `PRAGMA temp.user_version` that outlasted its failed script, and a failed transaction that kept an attachment under a detached name. Those are fixed.
 
-**Open.** A WAL is always open, and SQLite reports no dirty pages, so a write lock on an attached file in WAL mode counts as a change. Row counts would miss a schema change, and the needless stop is the safe error.
-`failed_script_that_changes_no_row_of_a_wal_file_does_not_stop` is expected to fail.
+A write lock on an attached file in WAL mode at first counted as a change. `failed_script_stops_only_if_it_has_changed_a_wal_file` shows that it no longer does.
 
 An attached file keeps a commit that precedes the script's failure, and [the call says so](bug-attached-file-commit.md).
 

@@ -18,4 +18,4 @@ would have committed a race's loser whose error a query builder wraps.
 function that nothing awaits and that catches a remote statement's error while the body goes on.
 [Later finds](bug-node-promise-graph.md) corrected these rules.
 
-**Tests.** The first three cases of `handled-errors.test.ts` fail on `f4ccd7a`. Both scripts pass.
+**Tests.** The cases of `handled-errors.test.ts` about a continued branch, a hand-written timeout and a statement that is not awaited fail on `f4ccd7a`. Both scripts pass.

@@ -15,7 +15,7 @@ A first version lost the position of a returned promise, because V8 calls no hoo
 **Cost.** Those doubts close a gate with 4001. So does an older bound job of a debouncer whose timer a rolled-back body has restarted.
 
 **Tests.** In `message-origins.test.ts`: `an older bound listener sends nothing for a body that was rolled back`, `a savepoint does not withdraw the message of an earlier branch`,
-`ROLLBACK TO withdraws the later message of a branch that it undoes` and `a body recovers from a failed script with ROLLBACK TO`. Each fails on `f091e6c`. The tester's scripts pass.
+`a gate closes at the later message of a branch that is undone` and `a body recovers from a failed script with ROLLBACK TO`. Each fails on `f091e6c`. The tester's scripts pass.
 
 The [next fix](bug-node-sql-savepoint-messages.md) replaced the positions of finds 2, 3 and 7, and [another](bug-node-woken-code.md) extended find 1 to newer listeners.
 

@@ -17,7 +17,10 @@ healthy. Two full disks had the same effect, since they could not take the third
   With only that, seed 386 ended in a livelock of eight opens, because the outdated counters had also thinned out the attempts. The backoff now grows from 0.25 s to 3 s.
 
 **Cost.** An open beside such a node takes 3 s. An export's open takes 1 s longer if two logs differ and the third node is down. An open that is replaced again
-and again waits up to 3 s between attempts. Rivals that open more often than every two round trips can still starve one.
+and again waits up to 3 s between attempts.
+
+**Still open.** Rivals that open more often than every two round trips can starve an open until its timeout. A lead of 5 s for its counter did not help: a rival learns the promise and exceeds it before the start record arrives.
+Only a promise that refuses rivals for some time would end that, and it would delay every takeover from a host that has died. The expected failure is `an_open_succeeds_beside_rivals_that_open_faster_than_its_round_trips`.
 
 **Not fixed.** Two full nodes that restart before any open has decided such a log wait for space to copy it, and refuse to open, list or delete that database.
 Letting them vote below their required rank was rejected: a review showed that a delete then returns `NotFound` for a database that exists, and that a

@@ -30,6 +30,8 @@ The recovery commands waited for ever for a copy that made no progress, and now 
 beside a node of the previous release, which reports the loss until the other lost member has recovered, and now allows 8 s for that; a longer copy needs a second command. It also waits up to 3 s for members that have only just started,
 which would miss the command. The first has the test `wait_for_availability_fails_if_no_copy_makes_progress`. Without the limit, that test's hung disk meets the timeout for unavailable shards, so it does not show the endless wait.
 
+The model tester of the `core3` report (find 3) showed that nothing called the check of one database, so `status NAME` failed for the intact ones of that shard: `status_fails_for_a_database_that_no_member_has_intact`.
+
 The model tester of the `core3` report (find 7) found that `declare-intact` skips a joining node whose move then completes. The command failed, and a second run succeeded. A joining node now
 keeps the declaration, which takes effect once it is a member. The test is `a_declaration_covers_a_joining_node_whose_move_then_completes`.
 

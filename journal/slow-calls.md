@@ -11,7 +11,7 @@ none of its metrics. `ticket_latency_seconds` also started at the local commit, 
 - **One timed record at a time for each node**, so the cost of `ack_latency_seconds` does not grow with the load.
 - **Another thread emits the events**, because a subscriber may block and the flusher thread must not. It first came from tokio's
   `spawn_blocking`, which panics if the kernel refuses a thread. When [1,000 hosts](scale.md#what-grows-with-the-hosts) exhausted the machine's process ids,
-  a slow call thus ended its flusher thread. The event is now dropped and counted as suppressed. No test reaches that branch.
+  a slow call thus ended its flusher thread. The event is now dropped and counted as suppressed. `host_that_can_start_no_thread_reconnects_trims_logs_and_closes` tests it.
 
 No alternative was built, and the CPU cost of the timing was not measured by itself.
 

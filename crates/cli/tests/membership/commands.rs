@@ -1,9 +1,11 @@
 //! `cluster add-node` and `cluster remove-node`.
 
 use pagegate_controller::planner::Health;
+use pagegate_protocol::admin::Fault;
 use pagegate_transport::{ClusterConfig, NodeConfig};
 use rustix::process::Signal;
 
+use super::support::UNTIL_CLEARED;
 use super::support::command::{Invocation, format_path};
 use super::*;
 
@@ -238,4 +240,29 @@ async fn accept_loss_needs_no_node_without_shards() {
     wait_for_status(&cluster, "the loss is reported", ClusterStatus::has_unaccepted_loss).await;
     cluster.build_command(&["cluster", "accept-loss"]).expect_success().await;
     assert_eq!(cluster.get_admin().get_cluster_status().await.unavailable_shards, 0);
+}
+
+/// Until its `durability_timeout`, the owner of the lost commits reports every member as silent.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn accept_loss_waits_for_the_owner_of_the_lost_commits_to_stop() {
+    let mut cluster = start_cluster_with_timeout(3, "10m").await;
+    let host =
+        cluster.connect_host_with(|it| it.durability_timeout = Duration::from_secs(50)).await;
+    let nodes = vec![NodeId(0), NodeId(1)];
+    let fault = Fault::Partition { hosts: true, nodes, duration: UNTIL_CLEARED };
+    cluster.inject_fault(Some(2), fault).await;
+    let mut ledger = Ledger::create(&host, "room").await;
+    ledger.commit_durably(3).await;
+    [0, 1].into_iter().for_each(|id| destroy_node(&mut cluster, NodeId(id)));
+    cluster.inject_fault(Some(2), Fault::Clear).await;
+    [0, 1].into_iter().for_each(|index| cluster.start_node(index).unwrap());
+    wait_for_status(&cluster, "the loss is reported", ClusterStatus::has_unaccepted_loss).await;
+    let ticket = ledger.commit_next().await.unwrap();
+    wait_for_status(&cluster, "the owner reports the members", |status| {
+        status.nodes[2].status.as_ref().is_some_and(|it| !it.nodes_silent_for_hosts.is_empty())
+    })
+    .await;
+    cluster.build_command(&["cluster", "accept-loss"]).expect_success().await;
+    assert_eq!(cluster.get_admin().get_cluster_status().await.unavailable_shards, 0);
+    assert!(ticket.await.is_err());
 }

@@ -164,3 +164,24 @@ fn an_open_that_backs_off_is_not_starved_by_a_series_of_rival_opens() {
         assert_ne!(simulation.get_session(open).state, SessionState::Opening, "seed {seed}");
     }
 }
+
+/// An expected failure: a rival opens every 15 ms, and each attempt takes about 45 ms.
+#[test]
+#[should_panic(expected = "the rivals starved the open")]
+fn an_open_succeeds_beside_rivals_that_open_faster_than_its_round_trips() {
+    let mut profile = Profile::default();
+    profile.client.open_timeout = Duration::from_secs(2);
+    let (mut simulation, _) = start_cluster_with(profile, 0);
+    set_host_links(&mut simulation, 1, &[A, B, C], LinkMode::Delay(Duration::from_millis(20)));
+    let open = simulation.start_open_with(1, 0, OpenMode::Existing, None, 1);
+    while simulation.get_session(open).state == SessionState::Opening {
+        let clock_ms = simulation.get_time().as_millis() as u64;
+        simulation.start_open_with(0, 0, OpenMode::Existing, None, clock_ms);
+        simulation.run_for(Duration::from_millis(15));
+    }
+    let state = &simulation.get_session(open).state;
+    assert!(
+        !matches!(state, SessionState::OpenFailed(_)),
+        "the rivals starved the open: {state:?}"
+    );
+}
