@@ -30,9 +30,13 @@ count as recent copies did, or as 32 MiB. The test is `full_copies_that_a_host_s
 showed that it also held back the copies of records, which stopped commits. A damaged log now asks for records instead, and for its pages only in every 32nd attempt or once they fit.
 The script's traffic fell from 2 GiB to 382 MiB in a minute. The test is `a_repair_that_does_not_fit_mostly_asks_for_records_until_space_returns`. An intact log has no smaller request, and still repeats its own.
 
-**A source that has ended (open).** Found by reading. A link is also down after 500 ms of silence, and up again with either its old connection or a new one, so a replica cannot tell a paused source from one
-that has lost the copy. After five interruptions it waits 32 s. A fix needs the transport to report the end of a connection; shortening the wait brings back the endless restarts.
-`a_copy_that_was_often_interrupted_leaves_a_source_that_has_ended` is the expected failure.
+**A source that has ended.** Found by reading. A link is also down after 500 ms of silence, and up again with either its old connection or a new one, so a replica could not tell a paused source from one
+that had lost the copy. After five interruptions it waited 32 s. The link now reports when it closes or replaces its connection, and the copies on that connection move at once. When both sources of a
+paced copy were killed and restarted five times, the wait grew to 21 s before, and stays at the pacing's 5.5 s now. The tests are `a_copy_that_was_often_interrupted_leaves_a_source_that_has_ended` and
+`a_link_reports_a_closed_or_replaced_connection_but_no_pause`. The simulator does not report such a close.
+
+**A source that has lost power (open)** closes nothing, and so looks like a paused one until it returns. Shortening the wait brings back the endless restarts; a fix would have to run a second copy beside the first.
+`a_copy_that_was_often_interrupted_leaves_a_source_that_has_lost_power` is the expected failure.
 
 **An aborted learner** kept its copy until all three members were complete, which the dead node that it was to replace never is. It now needs two.
 The test is `an_aborted_learner_deletes_its_copy_while_the_leaving_member_is_down`.
@@ -40,5 +44,7 @@ The test is `an_aborted_learner_deletes_its_copy_while_the_leaving_member_is_dow
 **Cost.** A catch-up of large databases starts with few copies for one round trip. If two sources fail in turn during one copy, commits that wait for it wait
 2 s longer. A node can hold two budgets of copies. The estimate is no bound: 64 large copies can follow a series of small ones.
 One small copy used to suffice; now each halves the estimate, from 32 MiB (`one_small_copy_does_not_admit_every_large_one`).
+The rest is open, with the expected failure `a_series_of_small_copies_does_not_admit_every_large_one`: no message gives the size of a partial copy before its last part, so a bound needs a change of the wire format,
+or counts each copy of a few records as its whole file, which leaves two in progress for databases of 64 MiB.
 
 **Tests.** `crates/replication/tests/copies.rs` drives a replica against slow and pausing sources, and `store/src/server/transfers.rs` tests the source's side. The four other scripts pass.

@@ -11,3 +11,17 @@
 **Cost.** Above 5,000 shards on a node, a lost request waits longer: 3.3 s at most.
 
 **Test.** `a_restart_with_many_shards_repeats_its_requests_at_a_bounded_rate`.
+
+## The first start, and the status
+
+**Found by** the model tester of the `operator9` report, as observations: a first start was several times slower than on `f4ccd7a`, and `/metrics` took 13 s while every shard was lost.
+
+**Causes.** The founding marker adds a round of probes for each shard. A node passed its lock on after each message of a peer, which took 40% of its CPU time, and each tick held that lock
+to visit every shard. On a busy machine the requests were then repeated faster than they were answered. The health of each shard scanned the statuses' lists of shards.
+
+**Fix.** One lock serves a peer's messages for 1/512 of the shards, and ticks are at least 3 us apart for each shard of the node. The lists are searched by bisection.
+
+**Cost.** Nothing changes below 1,024 shards. Above 16,666 shards on a node, its timers are coarser: 200 ms at most.
+
+**Tests.** `the_cost_of_the_health_is_not_quadratic_in_the_shard_count` takes 16 s of CPU time without the bisection. `nodes_with_thousands_of_shards_start_and_restore_an_empty_disk` runs the batches,
+but also passes without them. A bound on its context switches was tried and dropped, since their number depends on the machine's load.

@@ -181,7 +181,7 @@ pub struct NodeStatus {
     /// The version of the newest cluster map that is fsynced.
     pub map_version: u64,
     pub shard_count: u32,
-    /// The shards of which this node does not hold a complete, voting replica.
+    /// The shards of which this node does not hold a complete, voting replica, in ascending order.
     pub incomplete_shards: Vec<(ShardId, ShardCondition)>,
     /// The shards that this node is joining and has durably copied, each with the epoch that the
     /// controller may now end. An entry with [`Self::RECOVERING_EPOCH`] is of a recovering shard instead,
@@ -235,9 +235,15 @@ impl NodeStatus {
         self.copied_shards.contains(&Self::COMPARING_ENTRY)
     }
 
-    /// Returns whether the node votes on some databases of `shard` only once it has copied them.
-    pub fn is_recovering(&self, shard: ShardId) -> bool {
-        self.copied_shards.contains(&(shard, Self::RECOVERING_EPOCH))
+    /// Iterates over the shards in which the node votes on some databases only once it has copied them.
+    pub fn iter_recovering_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.copied_shards.iter().filter(|it| it.1 == Self::RECOVERING_EPOCH).map(|it| it.0)
+    }
+
+    /// Returns the entry of `shard` in `incomplete_shards`.
+    pub fn find_condition(&self, shard: ShardId) -> Option<&ShardCondition> {
+        let index = self.incomplete_shards.binary_search_by_key(&shard, |entry| entry.0).ok()?;
+        Some(&self.incomplete_shards[index].1)
     }
 
     /// Returns whether a WAL write has lasted so long that no commit can wait for it.

@@ -51,6 +51,9 @@ impl ClusterHealth {
             .collect();
         let silent_for_hosts: BTreeSet<_> =
             reports.iter().flat_map(|(_, status)| &status.nodes_silent_for_hosts).collect();
+        let recovering_replicas: BTreeSet<_> = (reports.iter())
+            .flat_map(|(node, status)| status.iter_recovering_shards().map(|id| (*node, id)))
+            .collect();
         let mut health = Self {
             silent_nodes: describe_silent_nodes(statuses, &reports, &silent_for_hosts),
             ..Self::default()
@@ -68,13 +71,13 @@ impl ClusterHealth {
                 !status.is_refusing_writes
                     && !status.is_disk_stalled()
                     && !silent_for_hosts.contains(*node)
-                    && find_condition(status, shard).is_none_or(ShardCondition::is_voting)
+                    && status.find_condition(shard).is_none_or(ShardCondition::is_voting)
             };
             let is_intact = |node: &&NodeId| {
                 let Ok(status) = get_status(**node) else { return false };
-                let condition = find_condition(status, shard);
+                let condition = status.find_condition(shard);
                 is_voting(node)
-                    && !status.is_recovering(shard)
+                    && !recovering_replicas.contains(&(**node, shard))
                     && !matches!(condition, Some(ShardCondition::NoIntactCopy(_)))
             };
             let has_quorum = |is_counted: &dyn Fn(&&NodeId) -> bool| {
@@ -135,15 +138,12 @@ fn describe_silent_nodes(
     reporters.into_iter().map(describe).collect()
 }
 
-fn find_condition(status: &NodeStatus, shard: ShardId) -> Option<&ShardCondition> {
-    status.incomplete_shards.iter().find(|entry| entry.0 == shard).map(|entry| &entry.1)
-}
-
 /// Returns why `node` does not hold a complete replica of `shard`.
 fn find_problem(node: NodeId, status: &NodeStatus, shard: ShardId) -> Option<String> {
     match status.find_disk_problem() {
         Some(problem) => Some(format!("node {node}: {problem}")),
-        None => find_condition(status, shard)
+        None => status
+            .find_condition(shard)
             .map(|condition| format!("node {node}, shard {shard}: {condition}")),
     }
 }

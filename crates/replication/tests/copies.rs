@@ -166,6 +166,16 @@ impl Receiver {
         }
     }
 
+    /// Completes the copy that `output.pulls[index]` requested with one page.
+    fn deliver_small_copy(&mut self, index: usize) {
+        let mut state = LogState::default();
+        (state.head, state.file_size) = (build_head(9), PAGE_SIZE as u64);
+        let snapshot = Some(Snapshot { state, ..Snapshot::default() });
+        self.output.pulls[index].splitter =
+            TransferSplitter::new(Transfer { snapshot, ..Transfer::default() });
+        self.deliver_page(index, true);
+    }
+
     /// Reports `log` as a peer's comparison does.
     fn compare_log(&mut self, log: LogSummary) {
         let request = Request::Compare { shard: SHARD, config_epoch: 1, token: 1, logs: vec![log] };
@@ -289,12 +299,7 @@ fn a_copy_outlasts_requests_that_this_node_is_slow_to_send() {
 fn one_small_copy_does_not_admit_every_large_one() {
     let logs: Vec<_> = (0..80).map(|number| build_summary(number, 64 * MIB)).collect();
     let mut receiver = Receiver::start(&logs, &logs);
-    let mut state = LogState::default();
-    (state.head, state.file_size) = (build_head(9), PAGE_SIZE as u64);
-    let snapshot = Some(Snapshot { state, ..Snapshot::default() });
-    receiver.output.pulls[0].splitter =
-        TransferSplitter::new(Transfer { snapshot, ..Transfer::default() });
-    receiver.deliver_page(0, true);
+    receiver.deliver_small_copy(0);
     assert_eq!(receiver.output.pulls.len(), 6);
 }
 
@@ -334,19 +339,93 @@ fn a_repair_that_does_not_fit_mostly_asks_for_records_until_space_returns() {
     assert_eq!(count_full_copies(&mut receiver, 40..41), 1);
 }
 
-/// A known bug: a link that is down may only be silent, so the copy waits for it.
-#[test]
-#[should_panic(expected = "the copy waits for a source that has ended")]
-fn a_copy_that_was_often_interrupted_leaves_a_source_that_has_ended() {
+/// Interrupts a copy six times, and returns the longest time until it was requested again.
+fn measure_longest_interruption(is_connection_closed: bool) -> Duration {
     let mut receiver = Receiver::start(&[build_summary(0, 300 * MIB)], &[]);
-    for index in 0..6 {
+    let interrupt_copy = |index: usize| {
         receiver.deliver_part(index);
         let (node, now) = (receiver.output.pulls[index].node, receiver.now);
         receiver.replica.handle_link(node, false, now, &mut receiver.output);
+        if is_connection_closed {
+            receiver.replica.handle_closed_connection(node, now, &mut receiver.output);
+        }
         receiver.run_until_pull(index + 1);
-        assert!(receiver.now - now < 30 * SECOND, "the copy waits for a source that has ended");
         receiver.replica.handle_link(node, true, receiver.now, &mut receiver.output);
+        receiver.now - now
+    };
+    (0..6).map(interrupt_copy).max().unwrap()
+}
+
+#[test]
+fn a_copy_that_was_often_interrupted_leaves_a_source_that_has_ended() {
+    assert_eq!(measure_longest_interruption(true), Duration::ZERO);
+}
+
+/// A known bug: a silent source may only be paused, so the copy waits for it.
+#[test]
+#[should_panic(expected = "the copy waits for a silent source")]
+fn a_copy_that_was_often_interrupted_leaves_a_source_that_has_lost_power() {
+    let duration = measure_longest_interruption(false);
+    assert!(duration < 30 * SECOND, "the copy waits for a silent source");
+}
+
+#[test]
+fn a_closed_connection_ends_no_copy_from_another_peer() {
+    let mut receiver = Receiver::start(&[build_summary(0, 300 * MIB)], &[]);
+    receiver.deliver_part(0);
+    receiver.run_for(SECOND, Some(receiver.output.pulls[0].node));
+    receiver.deliver_part(1);
+    let Receiver { replica, output, now } = &mut receiver;
+    let nodes = [output.pulls[0].node, output.pulls[1].node];
+    nodes.into_iter().for_each(|node| replica.handle_link(node, false, *now, output));
+    replica.handle_closed_connection(nodes[0], *now, output);
+    replica.handle_link(nodes[0], true, *now, output);
+    receiver.run_for(SECOND, Some(nodes[1]));
+    assert_eq!(receiver.output.pulls.len(), 2);
+}
+
+#[test]
+fn a_log_stays_incomplete_until_each_peer_has_answered_that_it_has_nothing() {
+    for stalled_peers in [&PEERS[..], &PEERS[..1], &PEERS[1..]] {
+        let mut receiver = Receiver::start(&[], &[build_summary(0, MIB)]);
+        receiver.compare_log(build_summary(0, MIB));
+        let deliver_nothing = |receiver: &mut Receiver, index: usize| {
+            let Receiver { replica, output, now } = receiver;
+            let Pull { node, token, .. } = output.pulls[index];
+            let reason = "it does not hold the database".to_owned();
+            replica.handle_reply(
+                node,
+                Reply::Unavailable { nonce: 0, token, reason },
+                *now,
+                output,
+            );
+        };
+        for index in 0..12 {
+            receiver.run_until_pull(index);
+            if !stalled_peers.contains(&receiver.output.pulls[index].node) {
+                deliver_nothing(&mut receiver, index);
+            }
+            assert_ne!(receiver.replica.list_incomplete_shards(), [], "after copy {index}");
+        }
+        let is_complete = (12..14).any(|index| {
+            receiver.run_until_pull(index);
+            deliver_nothing(&mut receiver, index);
+            receiver.replica.list_incomplete_shards().is_empty()
+        });
+        assert!(is_complete, "{stalled_peers:?}");
     }
+}
+
+/// A known bug: no request or first part gives the size of a partial copy.
+#[test]
+#[should_panic(expected = "copies of 64 MiB are in progress")]
+fn a_series_of_small_copies_does_not_admit_every_large_one() {
+    const SMALL_COUNT: usize = 4;
+    let logs: Vec<_> = (0..80).map(|number| build_summary(number, 64 * MIB)).collect();
+    let mut receiver = Receiver::start(&logs, &logs);
+    (0..SMALL_COUNT).for_each(|index| receiver.deliver_small_copy(index));
+    let count = receiver.output.pulls.len() - SMALL_COUNT;
+    assert!(count <= 8, "{count} copies of 64 MiB are in progress");
 }
 
 #[test]

@@ -227,6 +227,11 @@ impl Node {
         self.replica.handle_link(peer, is_up, now, &mut self.outbox);
     }
 
+    /// See [`Replica::handle_closed_connection`].
+    pub fn handle_closed_connection(&mut self, peer: NodeId, now: Duration) {
+        self.replica.handle_closed_connection(peer, now, &mut self.outbox);
+    }
+
     /// Drives timers; see `pagegate_replication::replica::TICK_INTERVAL`.
     pub fn tick(&mut self, free_disk_bytes: u64, now: Duration) {
         self.free_disk_bytes = free_disk_bytes;
@@ -358,7 +363,7 @@ impl Node {
             silent_peers: self.replica.list_silent_peers(),
             nodes_silent_for_hosts: self.replica.list_nodes_silent_for_hosts(),
             map_version: self.durable_map_version,
-            shard_count: self.replica.iter_shard_records().count() as u32,
+            shard_count: self.replica.count_shards(),
             incomplete_shards: self.list_incomplete_shards(),
             copied_shards,
             retired_shard_count: self.replica.count_retired_shards() as u32,

@@ -53,10 +53,22 @@ impl Link {
         queue_limit_bytes: usize,
         on_event: impl FnMut(LinkEvent) + Send + 'static,
     ) -> Self {
+        Self::spawn_with_close_handler(connector, node, queue_limit_bytes, on_event, || ())
+    }
+
+    /// As [`Self::spawn`]. It also calls `on_close` while the link is down, once no further reply to
+    /// an earlier send can arrive. [`LinkEvent::Down`] alone does not mean that.
+    pub fn spawn_with_close_handler(
+        connector: Connector,
+        node: NodeInfo,
+        queue_limit_bytes: usize,
+        on_event: impl FnMut(LinkEvent) + Send + 'static,
+        on_close: impl FnMut() + Send + 'static,
+    ) -> Self {
         let queue = SendQueue::new(queue_limit_bytes);
         let on_event = Mutex::new(Box::new(on_event) as _);
         let driver = Driver { connector, node, queue: queue.clone(), on_event };
-        let task = tokio::spawn(driver.maintain_connection());
+        let task = tokio::spawn(driver.maintain_connection(on_close));
         Self { queue, task }
     }
 
@@ -134,7 +146,7 @@ impl Driver {
         self.emit(LinkEvent::Down(Arc::new(error)));
     }
 
-    async fn maintain_connection(self) {
+    async fn maintain_connection(self, mut on_close: impl FnMut()) {
         let mut backoff = Backoff(MIN_BACKOFF);
         let mut silences = SilenceHistory::default();
         let mut connection = self.connect_with_retries(&mut backoff).await;
@@ -154,9 +166,13 @@ impl Driver {
                 }
             };
             connection = match result {
-                Ok(replacement) => replacement,
+                Ok(replacement) => {
+                    on_close();
+                    replacement
+                }
                 Err(error) => {
                     self.report_down(ConnectError::new(&self.node, error));
+                    on_close();
                     // A node that accepts and closes at once is retried like one that refuses.
                     if connected_at.elapsed() > MAX_BACKOFF {
                         backoff = Backoff(MIN_BACKOFF);

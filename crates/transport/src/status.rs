@@ -60,7 +60,7 @@ pub async fn request_confirmed_status(
     let mut second = extract_status(request_status().await?)?;
     if second.map_version == first.map_version {
         second.incomplete_shards.retain(|(shard, condition)| {
-            !is_catching_up(condition) || first.incomplete_shards.iter().any(|it| it.0 == *shard)
+            !is_catching_up(condition) || first.find_condition(*shard).is_some()
         });
     }
     Ok(second)

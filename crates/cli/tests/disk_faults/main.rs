@@ -2,6 +2,7 @@
 
 mod damage;
 mod full_disk;
+mod many_shards;
 mod missing_files;
 #[path = "../support/mod.rs"]
 mod support;

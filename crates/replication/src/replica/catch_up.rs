@@ -73,6 +73,9 @@ pub(super) struct CatchUp {
     pub is_queued: bool,
     pub next_pull: Duration,
     pub failure_count: u32,
+    /// The failures that must still follow before `target` may be dropped. A timeout does not show
+    /// that its peer lacks the records, so each peer must answer after it.
+    pub inconclusive_count: u32,
     /// The copies that were given up after their first part.
     pub interruption_count: u32,
     /// The copies that have left a silent peer before their first part, since one last arrived.

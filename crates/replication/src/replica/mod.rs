@@ -254,6 +254,10 @@ impl Replica {
         self.shards.get(&shard).is_some_and(|shard| shard.get_vote().is_some())
     }
 
+    pub fn count_shards(&self) -> u32 {
+        self.shards.len() as u32
+    }
+
     pub fn count_logs(&self) -> usize {
         self.databases.len()
     }

@@ -273,6 +273,22 @@ impl Replica {
         }
     }
 
+    /// Reports that the link to `node`, which is down, has closed its connection. The copies on that
+    /// connection cannot continue, so they move at once, however often they were interrupted.
+    pub fn handle_closed_connection(
+        &mut self,
+        node: NodeId,
+        now: Duration,
+        output: &mut impl ReplicaOutput,
+    ) {
+        for token in self.pulls.by_token.clone().into_keys() {
+            if let Some(pull) = self.find_pull(token).filter(|pull| pull.node == node) {
+                pull.has_parts = false;
+            }
+        }
+        self.tick_pulls(now, output);
+    }
+
     fn find_pull(&mut self, token: u64) -> Option<&mut Pull> {
         let database = self.databases.get_mut(self.pulls.by_token.get(&token)?)?;
         database.catch_up.as_mut()?.pull.as_mut()
@@ -316,6 +332,7 @@ impl Replica {
         } else {
             count_branch("catch-up: copy brought nothing");
             catch_up.failure_count += 1;
+            catch_up.inconclusive_count = catch_up.inconclusive_count.saturating_sub(1);
             catch_up.next_pull = now + RETRY_DELAY * (1 << catch_up.failure_count.min(6));
             catch_up.source = {
                 let later_peers = shard.iter_peers().skip_while(|peer| *peer != node).skip(1);
@@ -324,7 +341,7 @@ impl Replica {
             };
             if catch_up.failure_count >= MAX_TARGET_FAILURES {
                 // A copy that did not fit has shown that a peer has the records.
-                if catch_up.awaited_disk_bytes.is_none() {
+                if catch_up.awaited_disk_bytes.is_none() && catch_up.inconclusive_count == 0 {
                     catch_up.target = Rank::default();
                 }
                 self.pulls.clear_buffer(catch_up);
@@ -411,6 +428,8 @@ impl Replica {
                 self.pulls.queue.push_front(id);
             } else {
                 count_branch("catch-up: copy timed out");
+                let peer_count = self.shards[&self.map.get_shard(id)].iter_peers().count();
+                catch_up.inconclusive_count = 1 + peer_count as u32;
                 self.finish_pull(token, None, now, output);
             }
         } else if self.pulls.sources.take_ping(node, last_part.max(last_heard.unwrap_or(now)), now)

@@ -46,6 +46,10 @@ use crate::{
     recover_node,
 };
 
+/// A start exchanges about 20 messages for each shard, and passing the node's lock on takes longer than
+/// most of them. So one lock serves a peer's messages for this fraction of the shards, and of the logs.
+const PEER_BATCH_DIVISOR: u32 = 512;
+
 /// What the tasks and threads of a node share.
 struct Server {
     /// For the tasks that a method spawns.
@@ -62,6 +66,8 @@ struct Server {
     transfers: transfers::Transfers,
     replies: replies::ReplyQueues,
     peers: RwLock<HashMap<NodeId, Link>>,
+    /// The most announcements or replies of a peer that are handled under one lock of the node.
+    peer_batch_length: usize,
     disk: Arc<DirectoryDisk>,
     directory: Directory,
     path_check: PathCheck,
@@ -199,6 +205,7 @@ pub async fn run_node(
         transfers: transfers::Transfers::new(options.repair_bytes_per_s),
         replies: Default::default(),
         peers: RwLock::default(),
+        peer_batch_length: (config.shard_count / PEER_BATCH_DIVISOR).max(1) as usize,
         disk,
         directory,
         start_marker,

@@ -32,7 +32,10 @@ pub(super) async fn maintain_peer_links(server: Arc<Server>, own: NodeId, connec
             peers.filter_map(|node| map.resolve_node(node.id, &configured)).cloned().collect();
         for removed in linked.iter().filter(|node| !peers.contains(node)) {
             server.peers.write().remove(&removed.id);
-            server.update_node(|node, now| node.handle_link(removed.id, false, now));
+            server.update_node(|node, now| {
+                node.handle_link(removed.id, false, now);
+                node.handle_closed_connection(removed.id, now);
+            });
         }
         connect_peers(&server, peers.iter().filter(|node| !linked.contains(node)), &connector);
         linked = peers;
@@ -50,7 +53,9 @@ fn connect_peers<'a>(
     // The lock holds back the requests that follow a link's first event until the link is listed.
     let mut links = server.peers.write();
     for info in peers {
-        let (peer, server) = (info.id, server.clone());
+        let (peer, server, owner) = (info.id, server.clone(), server.clone());
+        let handle_close =
+            move || owner.update_node(|node, now| node.handle_closed_connection(peer, now));
         let handle_event = move |event| match event {
             LinkEvent::Up => server.update_node(|node, now| node.handle_link(peer, true, now)),
             LinkEvent::Down(error) => {
@@ -59,22 +64,35 @@ fn connect_peers<'a>(
             }
             LinkEvent::Frame(_) if server.faults.is_partitioned(Role::Node(peer)) => {}
             LinkEvent::Frame(frame) => {
-                for reply in codec::decode_all::<Reply>(&frame) {
+                let (mut replies, mut batch) =
+                    (codec::decode_all::<Reply>(&frame).peekable(), Vec::new());
+                while let Some(reply) = replies.next() {
                     match reply {
                         Ok(Reply::Admin { token, reply }) => {
                             server.monitor.status_requests.handle_reply(token, reply)
                         }
-                        Ok(reply) => {
-                            server.update_node(|node, now| node.handle_reply(peer, reply, now))
-                        }
+                        Ok(reply) => batch.push(reply),
                         Err(error) => tracing::warn!(%peer, %error, "a peer's reply was discarded"),
+                    }
+                    if batch.len() >= server.peer_batch_length
+                        || !batch.is_empty() && replies.peek().is_none()
+                    {
+                        server.update_node(|node, now| {
+                            batch.drain(..).for_each(|reply| node.handle_reply(peer, reply, now))
+                        });
                     }
                 }
             }
         };
         links.insert(
             peer,
-            Link::spawn(connector.clone(), info.clone(), PEER_QUEUE_BYTES, handle_event),
+            Link::spawn_with_close_handler(
+                connector.clone(),
+                info.clone(),
+                PEER_QUEUE_BYTES,
+                handle_event,
+                handle_close,
+            ),
         );
     }
 }

@@ -26,6 +26,15 @@ fn is_on_commit_path(role: Role, request: &Request) -> bool {
         && !request.is_bulk()
 }
 
+/// Returns whether `previous` and `request` are announcements of one process.
+fn is_same_announcer(previous: Option<&Request>, request: &Request) -> bool {
+    matches!(
+        (previous, request),
+        (Some(Request::Announce { token: previous, .. }), Request::Announce { token, .. })
+            if previous == token
+    )
+}
+
 pub(super) async fn read_requests(
     server: &Server,
     id: ConnectionId,
@@ -40,13 +49,18 @@ pub(super) async fn read_requests(
         let mut input = &frame[..];
         while !input.is_empty() {
             let decoded = decoder.decode_next(&frame, &mut input);
-            let mut is_commit = true;
+            let (mut is_commit, mut max_length) = (true, MAX_BATCH_LENGTH);
             match decoded.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))? {
                 Decoded::UnknownGeneration { nonce } => {
                     send_reply(Reply::Gap { nonce, head: Position::default() })
                 }
                 Decoded::Request(request) => {
                     is_commit = is_on_commit_path(role, &request);
+                    max_length = match request {
+                        _ if is_commit => MAX_BATCH_LENGTH,
+                        Request::Announce { .. } => server.peer_batch_length,
+                        _ => 0,
+                    };
                     if !is_commit && !std::mem::replace(&mut has_notified, true) {
                         bulk_request.notify_one();
                         tokio::task::yield_now().await;
@@ -61,7 +75,10 @@ pub(super) async fn read_requests(
                                 server.handle_controller_request(role, &payload).await.into();
                             send_reply(Reply::Controller { token, payload });
                         }
-                        request if !is_commit && server.is_foreign_start(role, &request).await => {}
+                        request
+                            if !is_commit
+                                && !is_same_announcer(batch.last(), &request)
+                                && server.is_foreign_start(role, &request).await => {}
                         request if request.is_permitted(role) => batch.push(request),
                         _ => {
                             tracing::warn!(
@@ -73,7 +90,7 @@ pub(super) async fn read_requests(
                     }
                 }
             }
-            if !is_commit || batch.len() >= MAX_BATCH_LENGTH || input.is_empty() {
+            if batch.len() >= max_length || input.is_empty() {
                 request_count += if is_commit { batch.len() } else { YIELD_INTERVAL / 8 };
                 submit_batch(server, id, queue, &mut batch, is_commit).await;
                 if request_count >= YIELD_INTERVAL {

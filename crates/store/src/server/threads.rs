@@ -12,6 +12,10 @@ use super::workers::{Pool, run_jobs};
 use super::{PanicGuard, Server};
 use crate::{CommitLoop, JobContext, StorageError};
 
+/// A tick visits every shard under the node's lock. With tens of thousands of them, a shorter interval
+/// would leave a busy node little time for messages.
+const TICK_INTERVAL_PER_SHARD: Duration = Duration::from_micros(3);
+
 fn spawn_thread(
     server: &Arc<Server>,
     name: &str,
@@ -64,17 +68,17 @@ fn run_ticks(server: &Server, reserve_bytes: u64) -> Result<(), StorageError> {
         server.path_check.verify_paths()?;
         let free_disk_bytes = server.directory.refill_reserve(reserve_bytes)?;
         server.replies.update_total();
-        let map_version = server.update_node(|node, now| {
+        let (map_version, shard_count) = server.update_node(|node, now| {
             node.set_drops_acks(server.faults.drops_acks());
             node.tick(free_disk_bytes, now);
             *server.urgency.lock() = node.get_urgency();
             if node.take_successor_report() {
                 server.faults.close_connections();
             }
-            node.get_durable_map_version()
+            (node.get_durable_map_version(), node.get_replica().count_shards())
         });
         server.start_marker.record_map_version(map_version);
-        thread::sleep(TICK_INTERVAL);
+        thread::sleep(TICK_INTERVAL.max(TICK_INTERVAL_PER_SHARD * shard_count));
     }
     Ok(())
 }

@@ -1,5 +1,8 @@
 //! Connections and files that stop responding without an error.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use pagegate_protocol::Role;
@@ -58,6 +61,46 @@ async fn a_paused_node_keeps_its_connection_and_gets_no_stale_queue() {
         stale_count += 1;
     }
     assert!(stale_count < sent_count, "only the kernel's buffers remain");
+}
+
+#[tokio::test]
+async fn a_link_reports_a_closed_or_replaced_connection_but_no_pause() {
+    let authority = TestAuthority::generate();
+    let server = authority.start_server(NODE_0).await;
+    let (sender, mut events) = unbounded_channel();
+    let close_count = Arc::new(AtomicUsize::new(0));
+    let counter = close_count.clone();
+    let link = Link::spawn_with_close_handler(
+        authority.load_connector(Role::Host),
+        server.node.clone(),
+        1024,
+        move |event| drop(sender.send(event)),
+        move || _ = counter.fetch_add(1, SeqCst),
+    );
+    let mut wait_for_state = async |is_up: bool| {
+        while matches!(receive_event(&mut events).await, LinkEvent::Up) != is_up {}
+        close_count.load(SeqCst)
+    };
+    // The link abandons its attempt at a replacement when a pause ends.
+    let accept_connection = async || loop {
+        if let Ok(connection) = server.accept_connection().await {
+            break connection;
+        }
+    };
+    let (_, _reader, mut writer) = accept_connection().await;
+    wait_for_state(true).await;
+    assert!(link.send(b"delayed"));
+    wait_for_state(false).await;
+    writer.write_frame(&[]).await.unwrap();
+    assert_eq!(wait_for_state(true).await, 0);
+
+    assert!(link.send(b"lost"));
+    let replacement = accept_connection().await;
+    assert_eq!(wait_for_state(true).await, 1);
+
+    drop(replacement);
+    let _next = accept_connection().await;
+    assert_eq!(wait_for_state(true).await, 2);
 }
 
 #[tokio::test]
