@@ -251,6 +251,10 @@ impl Replica {
     ) -> Result<(), Refusal> {
         let vote = self.find_vote(id)?;
         if vote.is_none() {
+            // An idle owner sends one `Sync` for each connection.
+            let shard = self.shards.get_mut(&self.map.get_shard(id)).expect("found above");
+            let highest = shard.deferred_owners.entry((id, connection)).or_default();
+            *highest = generation.max(*highest);
             return Ok(());
         }
         let database = Self::get_or_insert(&mut self.databases, id);
@@ -269,6 +273,21 @@ impl Replica {
             self.start_pulls(now, output);
         }
         Ok(())
+    }
+
+    /// Fences or registers each owner whose `Sync` arrived before shard `id` voted.
+    pub(super) fn register_deferred_owners(
+        &mut self,
+        id: ShardId,
+        output: &mut impl ReplicaOutput,
+    ) {
+        let shard = self.shards.get_mut(&id).expect("the caller found the shard");
+        for ((id, connection), generation) in std::mem::take(&mut shard.deferred_owners) {
+            let database = Self::get_or_insert(&mut self.databases, id);
+            if database.check_fence(connection, generation, output) {
+                database.set_owner(connection, generation);
+            }
+        }
     }
 
     fn prepare(

@@ -279,6 +279,7 @@ impl Replica {
         if !shard.is_recovered() {
             shard.phase = Phase::Recovering;
             self.set_required_ranks(id, &best_logs, is_first_merge, now, output);
+            self.register_deferred_owners(id, output);
         }
         self.set_final_ranks(id, &best_logs, now);
         self.finish_recovery(id, output);

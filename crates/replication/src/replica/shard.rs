@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    DatabaseId, Incarnations, JOINING_SLOT, NodeId, REPLICA_COUNT, Rank, Request, ShardConfig,
-    ShardId, ShardSummary,
+    DatabaseId, Generation, Incarnations, JOINING_SLOT, NodeId, REPLICA_COUNT, Rank, Request,
+    ShardConfig, ShardId, ShardSummary,
 };
 
 use super::foundings::PeerFoundings;
 use super::loss::LossState;
 use super::summary_pages::SummaryAssembler;
-use super::{Change, ReplicaOutput, ShardRecord};
+use super::{Change, ConnectionId, ReplicaOutput, ShardRecord};
 use crate::Votes;
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
@@ -58,6 +58,8 @@ pub(super) struct Shard {
     pub loss: LossState,
     pub peer_foundings: PeerFoundings,
     pub next_poll: Duration,
+    /// The highest generation of each connection that has sent a `Sync` while the shard did not vote.
+    pub deferred_owners: BTreeMap<(DatabaseId, ConnectionId), Generation>,
 }
 
 impl Shard {
@@ -76,6 +78,7 @@ impl Shard {
             loss: LossState::default(),
             peer_foundings: PeerFoundings::default(),
             next_poll: Duration::ZERO,
+            deferred_owners: BTreeMap::new(),
         }
     }
 
@@ -127,7 +130,8 @@ impl Shard {
         output: &mut impl ReplicaOutput,
     ) {
         self.write_record(record, output);
-        *self = Self { record, ..Self::new(self.id, self.node, record.config) };
+        let deferred_owners = std::mem::take(&mut self.deferred_owners);
+        *self = Self { record, deferred_owners, ..Self::new(self.id, self.node, record.config) };
         self.poll_peers(token, |_| true, output);
     }
 

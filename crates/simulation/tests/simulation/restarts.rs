@@ -303,3 +303,37 @@ fn a_declaration_holds_although_the_only_peer_has_missed_the_last_start() {
     assert_eq!(recover_sequence(&mut simulation, 1), 1);
     simulation.check_recovery();
 }
+
+/// Restarts all nodes, and lets them vote only after host 0 has reconnected.
+fn restart_before_reconnect(simulation: &mut Simulation) {
+    [A, B, C].into_iter().for_each(|node| simulation.stop_node(node, Termination::Crash));
+    set_host_links(simulation, 0, &[A, B, C], LinkMode::Deliver);
+    for node in [A, B, C] {
+        set_peer_links(simulation, node, LinkMode::Drop);
+        simulation.start_node(node);
+    }
+    simulation.run_for(Duration::from_secs(2));
+    simulation.end_faults();
+    simulation.wait_until_complete();
+}
+
+#[test]
+fn an_idle_owner_that_reconnects_before_the_shard_votes_is_told_of_its_fence() {
+    for is_fenced_before_restart in [false, true] {
+        let (mut simulation, session) = start_cluster();
+        simulation.run_for(Duration::from_secs(2));
+        if is_fenced_before_restart {
+            simulation.set_all_link_modes(Host(0), LinkMode::Drop);
+            let rival = simulation.open_database(1, 0);
+            simulation.close_session(rival);
+        }
+        assert!(!is_fenced(&simulation, session));
+        restart_before_reconnect(&mut simulation);
+        if !is_fenced_before_restart {
+            simulation.open_database(1, 0);
+        }
+        simulation.run_for(SETTLE_TIME);
+        assert!(is_fenced(&simulation, session), "the idle owner has not stopped");
+        simulation.check_recovery();
+    }
+}
