@@ -287,6 +287,35 @@ fn a_delete_frees_a_disk_that_has_no_inode_left() {
     simulation.check_recovery();
 }
 
+/// C leaves the shard, discards its log as a learner, and leaves again, all while its WAL is stalled.
+/// After a power loss it has the map in which it is a member.
+#[test]
+fn a_commit_removes_no_log_before_the_wal_has_synced_the_removal() {
+    let mut profile = Profile { spare_node_count: 1, ..Profile::default() };
+    // Any unused file then starts a commit, even during a checkpoint.
+    profile.storage.segment_bytes = 1;
+    let mut simulation = start_folded_cluster(profile);
+    simulation.begin_replacement(SHARD, C, D);
+    simulation.finish_epoch(D);
+    simulation.publish_map(&[A, B, C, D]);
+    // The next checkpoint then starts after all three maps.
+    wait_for_checkpoint(&mut simulation, C);
+    simulation.stall_wal(C, 2 * BACKGROUND_TIME);
+    simulation.finish_epoch(D);
+    simulation.publish_map(&[C]);
+    simulation.begin_replacement(SHARD, D, C);
+    simulation.publish_map(&[C]);
+    simulation.abort_replacement(SHARD);
+    simulation.publish_map(&[C]);
+    simulation.run_for(BACKGROUND_TIME);
+    assert!(simulation.get_log(C, 0).is_none(), "no checkpoint has captured the removal");
+    simulation.stop_node(C, Termination::PowerLoss);
+    simulation.start_node(C);
+    assert_eq!(simulation.get_status(C).unwrap().shard_count, 1);
+    assert_eq!(simulation.get_log(C, 0).unwrap().compute_state().commit_sequence, 1);
+    simulation.check_recovery();
+}
+
 /// After a power loss the WAL gives its unsynced LSNs to other changes, which a replay would skip
 /// if an entry claimed to include them.
 #[test]
