@@ -222,7 +222,9 @@ the [manual](../README.md) describes the current product.
 - [The shell failed at random if its input ended in a transaction](bug-shell-exit-in-transaction.md)
 - [The shell printed the rows of a failed transaction](bug-shell-failed-release.md)
 - [Compaction declared a database damaged after it shrank and grew](bug-shrink-and-regrow.md)
-- [In three simulated runs, a node misjudged its disk's history (open)](bug-simulated-false-histories.md)
+- [A reused incarnation number made a node misjudge its disk's history](bug-simulated-false-histories.md)
+- [A catalog dropped a log before the WAL had the map that removes it](bug-commit-removes-log-early.md)
+- [After a restart of the nodes, a move did not stop an idle owner](bug-idle-owner-not-registered.md)
 - [A node with a slow fsync never completed a copy](bug-slow-node-completes-no-copy.md)
 - [With the first name server down, no connection succeeded](bug-slow-resolver.md)
 - [Databases of just over 1 MiB were fetched again without end](bug-small-databases-refetched.md)

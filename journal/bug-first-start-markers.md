@@ -25,9 +25,8 @@ by the rule for any disk, or if its one intact peer has records and knows anothe
 - A member that voted alone reported a complete replica for up to 6 s. It now probes at once when a peer does, and reports the wait.
 - The others waited for ever for a founder that had lost state and had left its probe (seed 2172). Such a member is no longer the founder.
 
-**Open.** In 1 of 60,000 seeds of that test on the final code, an intact disk without records still reports lost state. It had restarted beside a rolled-back peer under a second declaration,
-and used one incarnation twice, so its other peer knew another process of it. That is also how a disk of a second founding looks, for which the report is needed. Narrowing the rule twice, to one intact peer
-and to one with records, removed the other such seeds. The expected failure is `a_disk_that_has_restarted_under_two_markers_reports_no_lost_state`.
+**One more seed.** In 1 of 60,000 seeds of that test, an intact disk without records still reported lost state. It had used one incarnation twice, so its peer knew
+another process of it. [Ordered nonces](bug-simulated-false-histories.md) fixed that.
 
 **Cost.** None beyond that of the other fix.
 

@@ -19,8 +19,15 @@ that announced itself, after which two foundings "knew a process in common" and 
 
 The marker of an accepted loss names no founding. A member that votes therefore no longer adopts the first such marker from a complete peer, only from one that has lost state, and counts that peer as foreign.
 
-**Not covered.** Until the second founding's node has heard from its peers, it answers hosts, so a listing or an export can show its databases for about a second.
-A map is adopted after 3 s without an answer, because the previous release gives none. An accepted loss in the second founding hides that founding: its marker looks like one that the earlier disk has missed.
+**Open.** Until the second founding's node has heard from its peers, it answers hosts, so a listing or an export can show its databases. Those replies have no marker, so a fix
+changes the wire format, and the previous release would still send none: `members_of_two_foundings_form_no_quorum_for_an_export`.
+An accepted loss in the second founding hides that founding, because its marker looks like one that the earlier disk has missed:
+`an_earlier_disk_waits_beside_a_second_founding_that_has_accepted_a_loss`. The marker is the Unix time and has no bits left for a founding. Waiting for the operator at every higher marker
+would stop each disk that an acceptance has given up.
+
+**A map was adopted after 3 s without an answer,** because the previous release sends no marker. That release does reply, so the 3 s now begin at a member's first reply:
+`an_earlier_disk_adopts_no_map_while_no_member_answers` fails without that. The node waits only if it has the addresses of two members, without which the shard is unavailable anyway.
+Otherwise only the new map can lead it to them, and it adopts that: `an_earlier_disk_refuses_a_map_whose_members_it_does_not_know` is expected to fail.
 
 **Found in the first version** by the model tester of the `core10` report.
 - Find 3: an earlier disk with the marker of an accepted loss adopted the map. A complete member of a later map with a first marker is now foreign to it. The script passes, and the test has that case.
@@ -29,13 +36,14 @@ A map is adopted after 3 s without an answer, because the previous release gives
 
 **Open** (`core10`, find 2). An earlier disk that refuses the map still stores it, in the controller's log, which has no founding. Once every node has its earlier disk, no node has the second marker,
 and the controller installs the map. The new members then report lost state, and an `accept-loss` lets the earlier disks delete their shards. Waiting for the members' markers without a timeout was tried, and the test
-still failed: the new members are unknown to the earlier map, or blank. A fix needs a founding in the controller's log. Removing the `controller` files of those disks restored all 8 databases in a copy of the tester's script.
+still failed: the new members are unknown to the earlier map, or blank. A fix needs a founding in the map, which every disk must have before its first move. A random base of the map's version would need no new format, but the rules for empty disks and the operator's tools rely on version 1, so it was not built. Removing the `controller` files of those disks restored all 8 databases in a copy of the tester's script.
 The expected failure is `earlier_disks_refuse_a_map_of_the_second_founding_from_their_controller`.
 
-**Open** (`core10`, find 5). `status` does not name a disk that refuses the map, and `accept-loss` ignores it. Reporting it as foreign was considered and not built: the status would then advise `accept-loss`, and one command would erase
-every such disk, because none knows of the others. The expected failure is `an_earlier_disk_that_refuses_the_map_reports_another_history`.
+**`status` did not name a disk that refuses the map** (`core10`, find 5, a regression). It now shows `a disk of another history`, with the remedy, as `WaitingForOperator` without nodes, which the previous release can decode.
+`accept-loss` still does not erase that disk: one command would erase every such disk, because none knows of the others. The tester's script expects that, and so still exits with 1. A copy that follows the status's advice passes.
+`an_earlier_disk_that_refuses_the_map_reports_another_history` was an expected failure.
 
-**Cost.** A node that returns after its replacement adopts the map one round trip later, or 3 s later if a member is down or of the previous release. After a peer's start, a member sends
+**Cost.** A node that returns after its replacement adopts the map one round trip later, or 3 s later if a member is down or of the previous release. While all three are down, it keeps its old map. After a peer's start, a member sends
 one more probe to each peer of each shard.
 
 **Wrong guesses.** A node first stored whether each peer was foreign, which became outdated when it took its own marker (seed 39460); it now stores the answers. A member first stopped at the first foreign answers. In 2 of 60,000 seeds with faults at the first start, those were delayed ones with a marker that

@@ -25,9 +25,10 @@ rule that lets a cluster start lets them start. A permit that the first start co
 
 Two histories that the previous release formed can have the same marker, and it stored no identity. If the old disk knows higher incarnations and all
 three start together, the disks equal those of one history with two members restored from a copy. The shard then names the two current members as lost,
-and an `accept-loss` mixes them. If it has had exactly one start more, and both peers have had more than it knows, it looks like an intact disk after a crash.
+and an `accept-loss` mixes them. A disk with exactly one start more looked like an intact one after a crash, until [nonces were ordered](bug-simulated-false-histories.md).
+They do not decide the first case, because those of the previous release are independent in one history too.
 A second review found that argument exact only if the two histories share no database name. For a shared name, the generations that created the two logs could prove two histories.
-A summary does not have them, and no copy is served before the markers are compared, so that needs a new wire format, and would leave the other case. It was not built.
+A summary does not have them, and no copy is served before the markers are compared, so that needs a new wire format, which the previous release would not send. It was not built.
 
 A marker of an accepted loss replaces the founding marker. So two such disks of the first founding, mounted together, make the third member of a second
 founding discard its logs.

@@ -1,13 +1,28 @@
-# In three simulated runs, a node misjudged its disk's history (open)
+# A reused incarnation number made a node misjudge its disk's history
 
-**Found by** the simulator, in seeds 0 to 599,999. None was repeated on real processes.
+**Found by** the simulator, in seeds 290425 and 594113, and in seed 246772 of its test of first starts. None was repeated on real processes.
+Seed 471956 of the same run had [another cause](bug-commit-removes-log-early.md).
 
-- **Seed 290425.** After two rollbacks of a disk, one node takes its disk for that of another history, and waits for the operator for ever. The other two members keep serving.
-- **Seed 594113** ends in the same wait.
-- **Seed 471956.** During a shard's move, a node with an intact disk discards a synced log as abandoned. The run ends at that check, so it does not show whether a durable commit is lost.
+**How it showed.** In the first two, a node took an old copy of its disk for that of another history, and waited for the operator while its peers served.
+In the third, an intact node without records reported lost state.
 
-**Cause.** Not traced, and no fix was tried. The runs pass through the rules for [histories](bug-second-founding.md).
+**Cause.** A start uses an incarnation number again if no peer has learned it. The disk and the peers can then have one number with two nonces.
+A rollback or a damaged WAL returned the disk to the earlier process, after both peers had restarted. Under the marker of an earlier release, that is
+exactly what a disk of [another founding](bug-second-founding.md) shows. In seed 246772 the disk had the later process, and looked like one that had taken another's place.
 
-Seeds 208130 and 339489 also failed in that range. They pass since the audit no longer counts a node as repaired after a failed commit.
+**Fix** (`replica/nonces.rs`). A process adds a random increment below 2^40 to the highest nonce on its disk. Two nonces thus tell whether their processes
+ran on one directory, and in which order. Peers treat a nonce as opaque, so no format changed.
+- If the peers know a later process, the disk is an old copy, and is erased beside two intact members like any other.
+- If they know an earlier one, the disk may be intact.
+- Otherwise it waits for the operator. That also closes a loss: a disk of another founding with exactly one start more than the current one was taken for an intact one.
 
-**Tests.** `a_rolled_back_disk_is_not_taken_for_a_foreign_one` and `an_intact_node_discards_no_synced_log` are expected to fail, as is `a_damaged_disk_is_not_taken_for_a_foreign_one`.
+**Rejected.** Erasing or trusting every disk with an equal number would do the same to a disk of another founding. Raising a reused number once the peers have it leaves
+the window of seed 594113.
+
+**Cost.** Two processes of one disk have the same nonce with a probability of 2^-40 instead of 2^-64, and independent nonces look ordered with one of 2^-20.
+Under the marker of an earlier release, two disks wait for `accept-loss`, because nothing tells them from a foreign one. Each has stored an incarnation that no peer learned, and both peers have restarted since:
+an intact disk whose last process was of `f4ccd7a`, and a copy of a directory that was emptied afterwards.
+
+**Tests,** in `histories.rs`, each of which fails without the fix: `a_copy_from_before_a_reused_incarnation_recovers_without_the_operator`,
+`an_intact_disk_whose_peers_know_its_previous_process_keeps_its_logs`, `a_disk_that_has_restarted_under_two_markers_reports_no_lost_state`, and with `durable write lost`,
+`a_disk_of_another_founding_with_the_incarnations_of_a_current_one_waits_for_the_operator`. The three seeds were expected failures, and are ordinary tests.

@@ -21,7 +21,8 @@ That release accepts a loss without a learner that is down, so the learner's aba
 **Tests.** `crates/replication/tests/previous_release.rs`, whose peers answer as that release does; its first test fails without the fix. The tester's script passes.
 The undo removed the markers [1, 2, 1] and [1, 2, 2] (the node's own first) from that test. With [1, 2, 2] the node now reports lost state, which is the cost above.
 
-**Still open,** found by the model tester of the `core11` report (find 1). An `accept-loss` of `f4ccd7a` can leave a shard with the markers [1, 1, 2]. If the member with 2 stops or hangs
-before the others adopt it, and all three then start on this release, both intact disks with 1 report lost state. The shard is unavailable until a second `accept-loss`, which lost no commit in the tester's runs.
-The undo reopened this: such a disk looks like the abandoned learner's, and the one fix that was tried lost a confirmed commit. The changelog's upgrade step now requires that all nodes run during its 10 s.
-`two_members_that_are_upgraded_with_the_lower_marker_keep_their_state` is expected to fail. It has the markers [1, 2, 1], with peers that are also starting.
+**The undo reopened a wait,** found by the model tester of the `core11` report (find 1). An `accept-loss` of `f4ccd7a` can leave a shard with the markers [1, 1, 2]. If the member with 2 stopped or hung
+before the others adopted it, and all three then started on this release, both intact disks with 1 reported lost state, and the shard needed a second `accept-loss`.
+A disk now takes the higher marker and keeps its logs if both peers know its last process, a second intact member lacks that marker too, and the shard is not moving. That release's
+acceptance needs every member, and only a learner can miss it, which the last condition excludes. `two_members_that_are_upgraded_with_the_lower_marker_keep_their_state` was an expected failure.
+`two_disks_that_such_an_acceptance_has_given_up_do_not_take_its_marker` guards the rule. A member that alone lacks the marker still copies the shard again.

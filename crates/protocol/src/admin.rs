@@ -132,6 +132,9 @@ impl ShardCondition {
     /// A learner's copy would leave too little disk space for the commits of the node's own shards.
     pub const LACKS_SPACE: Self = Self::NoIntactCopy(0);
 
+    /// The node's disk is of another history than the current map, which would delete its logs.
+    pub const REFUSES_MAP: Self = Self::WaitingForOperator(Vec::new());
+
     /// Returns whether the replica votes, on all but the databases that the condition counts.
     pub fn is_voting(&self) -> bool {
         match self {
@@ -150,6 +153,10 @@ impl fmt::Display for ShardCondition {
             Self::WaitingForPeers(nodes) => {
                 write!(formatter, "restarted, and waiting for {}", join(nodes))
             }
+            Self::WaitingForOperator(nodes) if nodes.is_empty() => formatter.write_str(
+                "it has a disk of another history, and refuses the cluster map; mount disks of one \
+                 history on all nodes, or restart this node on an empty directory",
+            ),
             Self::WaitingForOperator(nodes) if nodes.len() == 1 => write!(
                 formatter,
                 "{} has a disk of another history; mount disks of one history on all members, or run \

@@ -121,9 +121,8 @@ fn a_disk_with_a_lower_marker_has_lost_state_although_its_peers_know_its_last_pr
 }
 
 /// The member with the higher marker stopped before the others adopted it, and all three restart.
-/// Both members with the lower marker start as this one does, which leaves the shard no quorum.
+/// Both members with the lower marker start as this one does.
 #[test]
-#[should_panic(expected = "an intact disk reports lost state")]
 fn two_members_that_are_upgraded_with_the_lower_marker_keep_their_state() {
     let build_starting_peer =
         |marker| ShardSummary { is_recovered: false, ..build_summary(marker) };
@@ -132,6 +131,24 @@ fn two_members_that_are_upgraded_with_the_lower_marker_keep_their_state() {
     };
     assert!(!has_lost_state([1, 1]), "equal markers are a conflict");
     assert!(!has_lost_state([2, 1]), "an intact disk reports lost state");
+    for (own, markers) in [(1, [2, 1]), (0, [1, 2])] {
+        let (replica, output) = start_member(own, markers.map(build_starting_peer));
+        assert_eq!((get_record(&replica).loss_marker, output.announced_incarnation), (2, 3));
+        assert!(replica.iter_logs(None).all(|(_, log)| !log.is_empty()));
+    }
+}
+
+/// The member with the higher marker knows the processes of the disks that have replaced both.
+#[test]
+fn two_disks_that_such_an_acceptance_has_given_up_do_not_take_its_marker() {
+    let abandoned = ShardSummary { is_recovered: false, ..build_summary(0) };
+    for number in [2, 3] {
+        let mut survivor = ShardSummary { is_recovered: false, ..build_summary(1) };
+        survivor.incarnations.slots[..2].fill(number);
+        survivor.nonces[..2].copy_from_slice(&[1 << 60, 1 << 61]);
+        let record = get_record(&start_member(0, [abandoned.clone(), survivor]).0);
+        assert_eq!(record.loss_marker, 0, "incarnation {number}");
+    }
 }
 
 /// That release takes an incarnation on an empty disk before it learns the marker.

@@ -49,11 +49,12 @@ pub struct Node {
 
 impl Node {
     pub(crate) fn new(
-        replica: Replica,
+        mut replica: Replica,
         outbox: Outbox,
         engine: Engine,
         options: StorageOptions,
     ) -> Self {
+        replica.derive_process_nonce();
         Self {
             durable_map_version: replica.get_map().version,
             deferred_map: None,

@@ -22,7 +22,8 @@ use super::shard::Shard;
 use super::{Replica, ReplicaOutput};
 use crate::instrumentation::count_branch;
 
-/// How long a map waits for the members' markers. Those of an earlier release do not answer.
+/// How long a map waits for the members' markers once one of them replies. Those of an earlier
+/// release reply without a marker.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The probes after which an outvoted node stops voting. The first answer may be an outdated one,
@@ -99,6 +100,12 @@ impl Shard {
                     && answer.is_recovered
                     && !answer.has_lost_state
         })
+    }
+
+    /// Returns whether a map that removes this node has a member of another history.
+    pub fn is_refusing_map(&self) -> bool {
+        let state = &self.peer_foundings;
+        state.departure.is_some() && state.answers.keys().any(|it| self.is_foreign_successor(*it))
     }
 
     fn is_outvoted(&self) -> bool {
@@ -193,6 +200,17 @@ impl Replica {
             let (probe, state) = (shard.build_probe(self.start_token), &mut shard.peer_foundings);
             let (deadline, next_probe) =
                 state.departure.get_or_insert((now + DEPARTURE_TIMEOUT, now));
+            // Without two of its members the shard is unavailable, so the wait stops no more than
+            // they do. This node reaches the others only with `map`.
+            let has_address = |member: &NodeId| self.map.get_node(*member) == map.get_node(*member);
+            let has_replied = |member: NodeId| {
+                state.answers.contains_key(&member)
+                    || self.last_heard.get(&member).is_some_and(|it| now < *it + 2 * PROBE_INTERVAL)
+            };
+            if members.clone().filter(has_address).count() >= 2 && !members.clone().any(has_replied)
+            {
+                *deadline = now + DEPARTURE_TIMEOUT;
+            }
             let mut missing = members.clone().filter(|member| !state.answers.contains_key(member));
             if now >= *next_probe {
                 *next_probe = now + PROBE_INTERVAL;

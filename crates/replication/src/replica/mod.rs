@@ -12,6 +12,7 @@ mod joining;
 mod log;
 mod loss;
 mod membership;
+mod nonces;
 mod pages;
 mod probe;
 mod pulls;
@@ -106,7 +107,7 @@ impl Replica {
         }
     }
 
-    /// Returns the `start_nonce` of [`Self::new`].
+    /// Returns the `start_nonce` of [`Self::new`], or the result of [`Self::derive_process_nonce`].
     pub fn get_process_nonce(&self) -> u64 {
         self.start_token
     }
@@ -269,11 +270,17 @@ impl Replica {
     /// Lists the shards of which this node does not hold a complete, voting replica. The caller adds
     /// those of [`ReplicaOutput::report_repair`].
     pub fn list_incomplete_shards(&self) -> Vec<(ShardId, ShardCondition)> {
+        // The peers of every shard then have another map, so no restart can end.
+        let is_refusing_map = self.shards.values().any(Shard::is_refusing_map);
+        let find_wait = |shard: &Shard| {
+            shard
+                .get_wait()
+                .map(|it| if is_refusing_map { ShardCondition::REFUSES_MAP } else { it })
+        };
         let conditions = self.shards.iter().filter_map(|(id, shard)| {
             Some((
                 *id,
-                shard
-                    .get_wait()
+                find_wait(shard)
                     .or_else(|| shard.find_foreign_peers())
                     .or_else(|| self.find_awaited_peers(shard))
                     .or_else(|| self.find_catch_up_condition(*id))

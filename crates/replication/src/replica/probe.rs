@@ -29,6 +29,7 @@ use pagegate_protocol::{
 };
 
 use super::loss::Summaries;
+use super::nonces::is_later_process;
 use super::shard::{Phase, Shard};
 use super::{Replica, ReplicaOutput, ShardRecord};
 use crate::instrumentation::{Bug, count_branch, has_bug};
@@ -150,20 +151,34 @@ impl Answers<'_> {
         })
     }
 
-    /// Returns whether the prober has a marker of the previous release that its peers have yet to
-    /// adopt, which takes them up to 5 s after an acceptance.
-    fn is_own_marker_spreading(&self) -> bool {
+    /// Returns the highest marker if an acceptance of the previous release has raised it, and no other
+    /// disk of the prober has run since. The members of that release adopt it within 5 s.
+    fn find_spreading_marker(&self) -> Option<u32> {
         let slot = self.get_slot(self.own_id);
         let own = &self.summaries[&self.own_id];
+        let highest = self.summaries.values().map(|summary| summary.loss_marker).max()?;
         let knows_last_process = |(node, summary): (&NodeId, &ShardSummary)| {
             (*node == self.own_id || !summary.has_lost_state)
                 && summary.nonces[slot] == own.nonces[slot]
-                && summary.loss_marker <= own.loss_marker
-                && !are_foundings_different(own.loss_marker, summary.loss_marker)
+                && !are_foundings_different(highest, summary.loss_marker)
         };
-        own.nonces[slot] != 0
-            && !is_accepted_marker(own.loss_marker)
-            && self.summaries.iter().all(knows_last_process)
+        let is_spreading = own.nonces[slot] != 0
+            && !is_accepted_marker(highest)
+            && self.summaries.iter().all(knows_last_process);
+        is_spreading.then_some(highest)
+    }
+
+    fn is_own_marker_spreading(&self) -> bool {
+        self.find_spreading_marker() == Some(self.summaries[&self.own_id].loss_marker)
+    }
+
+    /// Returns the spreading marker if two intact members lack it, which would otherwise both report
+    /// lost state. That release's acceptance needs every member, but no learner.
+    fn find_missed_marker(&self) -> Option<u32> {
+        self.find_spreading_marker().filter(|marker| {
+            self.config.replacement.is_none()
+                && self.count(|it| it.loss_marker < *marker && !it.has_lost_state) == 2
+        })
     }
 
     /// Lists the foreign nodes, if there is a conflict.
@@ -244,6 +259,7 @@ impl Shard {
             peer.loss_marker == marker
                 && !peer.logs.is_empty()
                 && ![0, record.nonces[slot]].contains(&peer.nonces[slot])
+                && !is_later_process(record.nonces[slot], peer.nonces[slot])
         };
         // One peer alone may lack commits that the other disk holds.
         record.has_lost_state |=
@@ -371,16 +387,20 @@ impl Replica {
             let known = peers.values().map(|it| it.incarnations.slots[slot]).max();
             let has_intact_peers = !peers.keys().any(|it| answers.is_exceeded(*it));
             let has_voting_peers = peers.values().all(|it| it.is_recovered);
+            let own_nonce = shard.record.nonces[slot];
+            let mut known_nonces = peers.values().map(|it| it.nonces[slot]);
+            let is_old =
+                known > Some(own) || known_nonces.clone().any(|it| is_later_process(it, own_nonce));
             // An intact disk is unrelated too if it has format 1, or if both peers have restarted
-            // without learning of its last start.
-            let is_contested = known == Some(own) && peers.values().any(|it| it.nonces[slot] == 0);
-            let may_be_intact = shard.record.nonces[slot] == 0
-                || (known == Some(own - 1) || is_contested)
+            // without learning of its last start. They know an earlier process then, or none.
+            let may_be_intact = own_nonce == 0
+                || known.is_some_and(|known| (own - 1..=own).contains(&known))
+                    && known_nonces.any(|it| it == 0 || is_later_process(own_nonce, it))
                     && peers.keys().all(|peer| {
                         shard.record.incarnations.slots[answers.get_slot(*peer)]
                             < answers.get_own_incarnation(*peer)
                     });
-            if has_intact_peers && known > Some(own) && shard.record.nonces[slot] != 0 {
+            if has_intact_peers && is_old && own_nonce != 0 {
                 // Beside two intact members, an old copy is no better than an empty disk.
                 // A disk of format 1 has no nonces that could show its age, and is compared instead.
                 (foreign_nodes, may_erase) = (vec![own_id], true);
@@ -406,7 +426,7 @@ impl Replica {
             return self.handle_conflict(id, foreign_nodes, may_erase, output);
         }
 
-        let mut loss_marker = shard.record.loss_marker;
+        let mut loss_marker = answers.find_missed_marker().unwrap_or(shard.record.loss_marker);
         if answers.is_blank(own_id) {
             let mut markers = answers.summaries.values().map(|summary| summary.loss_marker);
             let is_founding = answers.count(|summary| summary.has_lost_state) < 2

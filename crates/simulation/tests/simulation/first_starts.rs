@@ -40,10 +40,9 @@ fn faults_at_the_first_start_stop_no_shard_and_make_no_intact_disk_lose_state() 
     assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
 }
 
-/// Known issue: after two declarations and a rollback, a disk without records has used one incarnation
-/// under each of two markers, and so looks like a disk that has taken the place of another.
+/// After two declarations and a rollback, a disk without records has used one incarnation under each
+/// of two markers.
 #[test]
-#[should_panic(expected = "unexplained damage")]
-fn a_disk_that_has_restarted_under_two_markers_reports_no_lost_state() {
+fn a_disk_that_has_reused_an_incarnation_reports_no_lost_state() {
     run_faults_at_first_start(246_772);
 }

@@ -6,9 +6,12 @@ use std::panic::catch_unwind;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{NodeId, Request};
+use pagegate_replication::Votes;
 use pagegate_replication::client::OpenMode;
+use pagegate_replication::export::ReplicaState;
 use pagegate_simulation::{
-    Endpoint, LinkMode, Profile, SessionState, SimulatedDisk, Simulation, Termination, Write,
+    Endpoint, Envelope, LinkMode, Profile, SessionState, SimulatedDisk, Simulation, Termination,
+    Write,
 };
 use rayon::prelude::*;
 
@@ -193,25 +196,67 @@ fn two_members_that_are_declared_intact_found_a_shard_without_the_third() {
     }
 }
 
-/// The founder stops once it has stored its marker, and returns while the only disk with the commit
-/// restarts. The seeds give either marker the higher value.
+fn restart_as_intact(simulation: &mut Simulation, node: usize) {
+    simulation.stop_node(node, Termination::Crash);
+    simulation.start_node(node);
+    simulation.update_node(node, |core, now| core.declare_intact(now));
+}
+
+/// Stops the founder once it has stored its marker, and lets the other members found the shard by a
+/// declaration. Returns the members, of which the founder is the first.
+fn draw_two_markers(seed: u64) -> (Simulation, [usize; 3]) {
+    let mut simulation = Simulation::new(Profile::default(), seed, false);
+    let members: [usize; 3] = simulation.get_members(0).try_into().unwrap();
+    while simulation.get_loss_marker(members[0], SHARD) == 0 {
+        simulation.run_for(SETTLE_TIME / 100);
+    }
+    simulation.set_all_link_modes(Endpoint::Node(members[0]), LinkMode::Drop);
+    simulation.run_for(SETTLE_TIME);
+    members.iter().for_each(|node| simulation.stop_node(*node, Termination::Crash));
+    members[1..].iter().for_each(|node| restart_as_intact(&mut simulation, *node));
+    (simulation, members)
+}
+
+/// A member without records takes the founder's marker with the incarnation number that it had, and
+/// then returns to its first marker beside the one member that has a record.
+#[test]
+fn a_disk_that_has_restarted_under_two_markers_reports_no_lost_state() {
+    let mut change_count = 0;
+    for seed in 0..8 {
+        let (mut simulation, [founder, holder, member]) = draw_two_markers(seed);
+        simulation.run_for(IDLE_TIME);
+        simulation.set_link_mode(Endpoint::Host(0), Endpoint::Node(member), LinkMode::Hold);
+        simulation.start_open(0, 0, OpenMode::ExistingOrCreate);
+        simulation.wait_until("one member has the start record", |simulation| {
+            let mut frames = simulation.take_held_frames(Endpoint::Host(0), Endpoint::Node(member));
+            for frame in &mut frames {
+                frame.retain_requests(|request| !matches!(request, Request::Append { .. }));
+            }
+            simulation.deliver_frames(frames);
+            simulation.get_log(holder, 0).is_some_and(|log| log.get_head().position.index > 0)
+        });
+        simulation.crash_host(0);
+        simulation.set_all_link_modes(Endpoint::Node(founder), LinkMode::Deliver);
+        for (reachable, absent) in [(founder, holder), (holder, founder)] {
+            simulation.stop_node(member, Termination::Crash);
+            simulation.run_for(SETTLE_TIME);
+            simulation.stop_node(absent, Termination::Crash);
+            simulation.start_node(reachable);
+            restart_as_intact(&mut simulation, member);
+            simulation.run_for(IDLE_TIME);
+            let markers = [member, reachable].map(|node| simulation.get_loss_marker(node, SHARD));
+            change_count += usize::from(reachable == founder && markers[0] == markers[1]);
+        }
+        simulation.check_recovery();
+    }
+    assert!(change_count > 0, "the member never had the founder's marker");
+}
+
+/// The founder returns while the only disk with the commit restarts. The seeds give either marker the higher value.
 #[test]
 fn an_unused_marker_does_not_prevail_over_one_with_records() {
     for seed in 0..6 {
-        let mut simulation = Simulation::new(Profile::default(), seed, false);
-        let [founder, survivor, lost] = simulation.get_members(0)[..] else { unreachable!() };
-        while simulation.get_loss_marker(founder, SHARD) == 0 {
-            simulation.run_for(SETTLE_TIME / 100);
-        }
-        simulation.set_all_link_modes(Endpoint::Node(founder), LinkMode::Drop);
-        simulation.run_for(SETTLE_TIME);
-        for node in [founder, survivor, lost] {
-            simulation.stop_node(node, Termination::Crash);
-        }
-        for node in [survivor, lost] {
-            simulation.start_node(node);
-            simulation.update_node(node, |core, now| core.declare_intact(now));
-        }
+        let (mut simulation, [_, survivor, lost]) = draw_two_markers(seed);
         let session = simulation.open_database(0, 0);
         let sequence = simulation.write_durably(session, Write::Small);
         simulation.stop_node(survivor, Termination::Crash);
@@ -283,6 +328,90 @@ fn an_old_disk_is_not_mixed_with_a_second_founding_of_the_previous_release() {
     (0..2).for_each(|restart_count| check_disk_without_marker(restart_count, true));
 }
 
+/// Restarts `node`, and stops it once it has stored an incarnation. Returns its announcements, which
+/// no peer has received.
+fn store_unannounced_incarnation(simulation: &mut Simulation, node: usize) -> Vec<Envelope> {
+    let peers = [A, B, C].into_iter().filter(|peer| *peer != node).map(Endpoint::Node);
+    let is_announcement = |request: Request| matches!(request, Request::Announce { incarnation, .. } if incarnation > 0);
+    simulation.stop_node(node, Termination::Crash);
+    simulation.start_node(node);
+    let (node_endpoint, mut announcements) = (Endpoint::Node(node), Vec::new());
+    peers.clone().for_each(|peer| simulation.set_link_mode(node_endpoint, peer, LinkMode::Hold));
+    simulation.wait_until("the node announces itself", |simulation| {
+        for peer in peers.clone() {
+            for frame in simulation.take_held_frames(node_endpoint, peer) {
+                if frame.has_requests() && frame.decode_requests().any(is_announcement) {
+                    announcements.push(frame);
+                } else {
+                    simulation.deliver_frames([frame]);
+                }
+            }
+        }
+        announcements.len() >= 2
+    });
+    simulation.stop_node(node, Termination::Crash);
+    peers.for_each(|peer| simulation.set_link_mode(node_endpoint, peer, LinkMode::Deliver));
+    announcements
+}
+
+/// The copy has the incarnation number that its peers know, and no process in common with them.
+#[test]
+fn a_copy_from_before_a_reused_incarnation_recovers_without_the_operator() {
+    for (seed, restarts_peers) in (0..4).zip([false, true].repeat(2)) {
+        let profile = Profile { has_wall_clock: false, ..Profile::default() };
+        let (mut simulation, session) = start_cluster_with(profile, seed);
+        store_unannounced_incarnation(&mut simulation, B);
+        let copy = simulation.get_disk(B).copy_synced_state();
+        restart_nodes(&mut simulation, &[B, A, C]);
+        let sequence = simulation.write_durably(session, Write::Small);
+        for node in [A, C].into_iter().filter(|_| restarts_peers) {
+            simulation.stop_node(node, Termination::Crash);
+        }
+        swap_disk(&mut simulation, B, Some(copy));
+        simulation.end_faults();
+        simulation.wait_until_complete();
+        assert_eq!(recover_sequence(&mut simulation, 2), sequence);
+        simulation.check_recovery();
+    }
+}
+
+/// The peers know the process before the disk's last one, under the same or a lower incarnation number.
+#[test]
+fn an_intact_disk_whose_peers_know_its_previous_process_keeps_its_logs() {
+    for is_number_reused in [true, false] {
+        let profile = Profile { has_wall_clock: false, ..Profile::default() };
+        let (mut simulation, _) = start_cluster_with(profile, 0);
+        let delayed_announcements = store_unannounced_incarnation(&mut simulation, B);
+        if is_number_reused {
+            store_unannounced_incarnation(&mut simulation, B);
+            simulation.deliver_frames(delayed_announcements);
+            simulation.run_for(SETTLE_TIME);
+        }
+        for node in [A, C] {
+            restart_as_intact(&mut simulation, node);
+            simulation.run_for(IDLE_TIME);
+        }
+        simulation.check_recovery();
+    }
+}
+
+/// With one restart, the disk has the incarnation numbers of a copy from before a reused one. With two,
+/// it has those of an intact disk whose last start no peer has learned.
+#[test]
+fn a_disk_of_another_founding_with_the_incarnations_of_a_current_one_waits_for_the_operator() {
+    for restart_count in [1, 2] {
+        let profile = Profile { has_wall_clock: false, ..Profile::default() };
+        let (mut simulation, _) = start_cluster_with(profile, 0);
+        restart_nodes(&mut simulation, &[A].repeat(restart_count));
+        commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
+        let [disk, ..] = found_again(&mut simulation);
+        restart_nodes(&mut simulation, &[A, B, C]);
+        commit_after_loss(&mut simulation, 2);
+        swap_disk(&mut simulation, A, Some(disk));
+        check_refusal(&mut simulation, A);
+    }
+}
+
 /// Known issue: the disks look like those of one history, of which two were restored from a copy.
 #[test]
 #[should_panic(expected = "a foreign disk has the condition")]
@@ -306,16 +435,85 @@ pub fn an_earlier_disk_keeps_a_shard_that_the_second_founding_has_moved() {
     }
 }
 
-/// Known issue: only the node's log has the reason.
-#[test]
-#[should_panic(expected = "a foreign disk has the condition")]
-fn an_earlier_disk_that_refuses_the_map_reports_another_history() {
+/// Returns a cluster whose second founding has replaced A, and the earlier disk of A.
+fn replace_member_of_second_founding() -> (Simulation, SimulatedDisk) {
     let (mut simulation, _) = start_cluster_with_spares();
     commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
     let [disk, ..] = found_again(&mut simulation);
     simulation.replace_member(SHARD, A, D);
+    (simulation, disk)
+}
+
+fn check_refusal_of_map(simulation: &mut Simulation) {
+    simulation.run_for(2 * IDLE_TIME);
+    let generation = simulation.get_log(A, 0).map(|log| log.get_head().generation);
+    let has_log = generation.is_some_and(|generation| generation.epoch == ABANDONED_EPOCH);
+    assert!(has_log, "the earlier disk has lost its log");
+    assert_eq!(find_condition(simulation, A), Some(ShardCondition::REFUSES_MAP));
+}
+
+/// Each such disk decides alone, so one acceptance must not erase them.
+#[test]
+fn an_earlier_disk_that_refuses_the_map_reports_another_history() {
+    let (mut simulation, disk) = replace_member_of_second_founding();
     swap_disk(&mut simulation, A, Some(disk));
-    check_refusal(&mut simulation, A);
+    check_refusal_of_map(&mut simulation);
+    simulation.accept_loss();
+    check_refusal_of_map(&mut simulation);
+    swap_disk(&mut simulation, A, None);
+    simulation.check_recovery();
+}
+
+#[test]
+fn an_earlier_disk_adopts_no_map_while_no_member_answers() {
+    for is_paused in [false, true] {
+        let (mut simulation, disk) = replace_member_of_second_founding();
+        for node in [B, C, D] {
+            match is_paused {
+                true => simulation.pause_process(Endpoint::Node(node), 2 * IDLE_TIME),
+                false => simulation.stop_node(node, Termination::Crash),
+            }
+        }
+        swap_disk(&mut simulation, A, Some(disk));
+        simulation.run_for(2 * IDLE_TIME);
+        simulation.end_faults();
+        check_refusal_of_map(&mut simulation);
+    }
+}
+
+/// Known issue: the earlier map has no address of a member, and the nodes that it lists have no marker
+/// of a shard that they have left.
+#[test]
+#[should_panic(expected = "the earlier disk has lost its log")]
+fn an_earlier_disk_refuses_a_map_whose_members_it_does_not_know() {
+    let profile = Profile { spare_node_count: 3, ..Profile::default() };
+    let (mut simulation, _) = start_cluster_with(profile, 0);
+    commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
+    let [disk, ..] = found_again(&mut simulation);
+    for (leaving, joining) in [(A, D), (B, E), (C, F)] {
+        simulation.replace_member(SHARD, leaving, joining);
+    }
+    swap_disk(&mut simulation, A, Some(disk));
+    check_refusal_of_map(&mut simulation);
+}
+
+/// A has missed its replacement in the only founding, and returns while all other nodes are down.
+#[test]
+fn a_replaced_member_adopts_the_map_once_one_member_answers() {
+    let (mut simulation, _) = start_cluster_with_spares();
+    simulation.stop_node(A, Termination::Crash);
+    simulation.replace_member(SHARD, A, D);
+    simulation.publish_map(&[B, C]);
+    simulation.run_for(SETTLE_TIME);
+    [B, C, D].into_iter().for_each(|node| simulation.stop_node(node, Termination::Crash));
+    simulation.start_node(A);
+    simulation.publish_map(&[A]);
+    simulation.run_for(IDLE_TIME);
+    simulation.start_node(B);
+    simulation.wait_until("A has the map", |simulation| {
+        simulation.get_status(A).unwrap().map_version == simulation.get_map().version
+    });
+    simulation.check_recovery();
 }
 
 /// Known issue: the controller's log names no founding, so an earlier disk that has run beside the
@@ -425,6 +623,43 @@ pub fn members_of_two_foundings_form_no_quorum_and_copy_no_log() {
         check_log_of_first_founding(&simulation, A);
         assert_eq!(simulation.get_log(C, 0).unwrap().compute_state().commit_sequence, 3);
     }
+}
+
+/// Known issue: the replies to a query or a listing name no founding. C is cut off from its peers.
+#[test]
+#[should_panic(expected = "replies of two foundings are a quorum")]
+fn members_of_two_foundings_form_no_quorum_for_an_export() {
+    let mut simulation = return_beside_running_member(0, false);
+    let mut votes = Votes::new(simulation.get_map().get_config(SHARD));
+    let host = Endpoint::Host(2);
+    simulation.set_link_mode(host, Endpoint::Node(C), LinkMode::Deliver);
+    for node in [A, B, C] {
+        simulation.set_link_mode(Endpoint::Node(node), host, LinkMode::Hold);
+    }
+    simulation.start_export(2, 0, None);
+    simulation.run_for(IDLE_TIME);
+    for node in [A, C] {
+        let frames = simulation.take_held_frames(Endpoint::Node(node), host);
+        let mut replies = frames.iter().flat_map(|frame| frame.decode_replies());
+        let slot = simulation.get_members(0).iter().position(|it| *it == node).unwrap();
+        if let Some((state, incarnations)) = replies.find_map(ReplicaState::from_reply) {
+            votes.insert(slot, state, incarnations);
+        }
+    }
+    assert!(votes.iter_quorums().next().is_none(), "replies of two foundings are a quorum");
+}
+
+/// Known issue: the marker of an accepted loss names no founding, so the disk looks like one that
+/// this acceptance has given up.
+#[test]
+#[should_panic(expected = "a foreign disk has the condition")]
+fn an_earlier_disk_waits_beside_a_second_founding_that_has_accepted_a_loss() {
+    let (mut simulation, _) = start_cluster();
+    commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
+    let [disk, ..] = found_again(&mut simulation);
+    abandon_disks(&mut simulation, &[B, C]);
+    swap_disk(&mut simulation, A, Some(disk));
+    check_refusal(&mut simulation, A);
 }
 
 /// Known issue: without a disk or a start marker, nothing differs from the first start.

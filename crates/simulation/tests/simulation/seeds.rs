@@ -68,20 +68,13 @@ fn faults_during_a_founding_do_not_make_an_intact_node_report_lost_state() {
     }
 }
 
-/// Known issue: after two rollbacks, a node takes its disk for a foreign one and waits for the operator.
+/// In each, a disk returns to a state from before a start that has reused its incarnation number.
 #[test]
-#[should_panic(expected = "WaitingForOperator([NodeId(1)])")]
-fn a_rolled_back_disk_is_not_taken_for_a_foreign_one() {
-    let report = run_seeds(290_425..290_426, RunOptions::default(), |_| ());
-    assert!(report.failures.is_empty(), "{report}");
-}
-
-/// Known issue: the same wait, in a cluster whose map has changed.
-#[test]
-#[should_panic(expected = "WaitingForOperator([NodeId(0)])")]
-fn a_damaged_disk_is_not_taken_for_a_foreign_one() {
-    let report = run_seeds(594_113..594_114, RunOptions::default(), |_| ());
-    assert!(report.failures.is_empty(), "{report}");
+fn an_old_copy_of_a_disk_is_not_taken_for_a_foreign_one() {
+    for seed in [290_425, 594_113] {
+        let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
+        assert!(report.failures.is_empty(), "{report}");
+    }
 }
 
 /// A catalog drops a log before the WAL has the map that removes it.
