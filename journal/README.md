@@ -66,6 +66,7 @@ the [manual](../README.md) describes the current product.
 - [The storage engine](storage-engine.md)
 - [Threads of the storage node](store-threads.md)
 - [Tail latency at peak load](tail-latency.md)
+- [Gaps in the tests](test-gaps.md)
 - [Transport: TLS framing, injected latency and TCP timeouts](transport.md)
 - [The WAL of format 2](wal.md)
 - [Bytes on the wire](wire-bytes.md)
