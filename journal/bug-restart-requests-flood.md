@@ -21,6 +21,16 @@ to visit every shard. On a busy machine the requests were then repeated faster t
 
 **Fix.** One lock serves a peer's messages for 1/512 of the shards, and ticks are at least 3 us apart for each shard of the node. The lists are searched by bisection.
 
+Release builds, three clusters of three nodes side by side, on 32 cores with a load average of about 100, two runs:
+
+| Code | Until `wait-ready` succeeds |
+|---|---|
+| `f4ccd7a` | 21 and 12 s |
+| Before the fix | Over 90 s, and 41 s |
+| After it | 31 and 14 s |
+
+With every shard lost, `/metrics` now takes 0.5 s.
+
 **Cost.** Nothing changes below 1,024 shards. Above 16,666 shards on a node, its timers are coarser: 200 ms at most.
 
 **Tests.** `the_cost_of_the_health_is_not_quadratic_in_the_shard_count` takes 16 s of CPU time without the bisection. `nodes_with_thousands_of_shards_start_and_restore_an_empty_disk` runs the batches,
