@@ -6,10 +6,10 @@
 
 **Cause.** The failed nested statement rolls the transaction back, and R*Tree runs its next one. That takes the write lock in autocommit mode with two running writes, which looked like a write behind one that had returned.
 
-**Fix**, from SQLite 3.55 on. If all running writes but one name the schema `main`, as a virtual table's do, and that one has returned no row, it is in its first step and reports the rollback.
+**Fix.** If all running writes but one name the schema `main`, as a virtual table's do, and that one has returned no row, it is in its first step and reports the rollback.
 
-**Still open** before 3.55, where the outer write looks like a suspended one. The fix first applied there too, unless a file was attached or a lock had returned `SQLITE_BUSY`. The model tester of the `extension10` report (find 5) lost a write to `main.t` behind a suspended statement, after a `DETACH` or a backup had hidden that evidence. That part was undone.
+**Failed attempt.** Before 3.55 no API tells the outer write from a suspended one. The fix first applied there unless a file was attached or a lock had returned `SQLITE_BUSY`. The model tester of the `extension10` report (find 5) lost a write to `main.t` behind a suspended statement, after a `DETACH` or a backup had hidden that evidence. That part was undone. The extension now [reads whether a statement is suspended](bug-extension-statement-rollback.md).
 
 **Cost.** None.
 
-**Tests.** `test_full_rtree_stops_nothing`, an expected failure before 3.55. Against a false ticket, `test_qualified_write_behind_a_detached_file_gets_no_early_ticket` and `test_write_behind_a_statement_that_was_not_reset`. The first tester's script passes on 3.55, where only [a failed outermost `RELEASE`](bug-extension-repeated-release.md) still stops the generation in 432 combinations of tables and faults. The second tester's passes on 3.40.1 and 3.53.2.
+**Tests.** `test_full_rtree_stops_nothing` and `test_cancelled_rtree_write_stops_nothing`. Against a false ticket, `test_qualified_write_behind_a_detached_file_gets_no_early_ticket` and `test_write_behind_a_statement_that_was_not_reset`. The first tester's script passes on 3.55, where only [a failed outermost `RELEASE`](bug-extension-repeated-release.md) still stops the generation in 432 combinations of tables and faults. The second tester's passes on 3.40.1 and 3.53.2.

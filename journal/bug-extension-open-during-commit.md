@@ -12,6 +12,8 @@
 
 **Tests.** `test_connection_opens_while_another_holds_the_lock` on the bundled SQLite, `test_open_during_a_commit_gets_the_page_size` and `test_database_with_a_malformed_schema_opens_for_repair`.
 
-**Failed attempt.** Without any `SELECT` in the open, a new connection of 3.55 could not compile `SELECT pagegate_reopen(?)` after a stop. The open still tries one, and ignores `SQLITE_BUSY`.
+**Failed attempts.** Without any `SELECT` in the open, a new connection of 3.55 could not compile `SELECT pagegate_reopen(?)` after a stop, because SQLite needs the schema for it until it has read a schema's row. The open then tried one `SELECT` and ignored `SQLITE_BUSY`. The model tester of the `extension10` report (find 10) showed that a connection which met the lock still could not make the call.
 
-**Still open.** The model tester of the `extension10` report (find 10) showed the rest of that: from SQLite 3.49 on, a connection whose `SELECT` met the lock cannot compile that call until it has read the schema (the expected failure `test_connection_that_opened_under_a_lock_can_reopen`). No fix was built. The open's empty schema does not help, because SQLite fixes the encoding only at a schema's first row. A `:memory:` connection can make the call.
+**Second fix.** The page that SQLite reads during the open has a placeholder row if the real schema has any (`initial_page.rs`), and the open discards that schema. It no longer takes a lock or parses the real one. `test_connection_that_opened_under_a_lock_can_reopen` covers the three encodings and empty schemas.
+
+**Still open.** An empty schema gets no row, since that would fix the encoding before `PRAGMA encoding`, and the open keeps it. The model tester of the `clients13` report (find 6) showed that it stays until a statement checks its version, which `PRAGMA index_list` and `sqlite3_blob_open` do not (the expected failure `test_connection_that_opened_before_the_first_table_finds_its_index`). `f4ccd7a` does the same. Discarding it was tried, and [breaks `pagegate_reopen`](bug-extension-schema-before-setup.md) on such a connection.

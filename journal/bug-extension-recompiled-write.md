@@ -8,7 +8,7 @@
 
 **Fix.** The statement that took the lock is still in its first step if it has been compiled once more, and has counted only the two instructions of the schema check. As for another statement, only `SQLITE_BUSY` from an attached file, before SQLite 3.55, can suspend a write under the lock. Otherwise a running write without a row is in its first step, and reports its own failure. Counting the pragma only beside a running write [lost a write](bug-extension-journal-mode-cursor.md), so it is declined instead.
 
-**Cost.** None. With an attached file before 3.55, a nested write under the lock of another statement's failed compilation looks like one behind a suspended statement, and its failure still stops the generation. The test of the fix shows no stop on 3.40, so neither version in CI can hold an expected failure for that.
+**Cost.** None. With an attached file before 3.55, a nested write under the lock of another statement's failed compilation first looked like one behind a suspended statement, and its failure stopped the generation. The extension now [reads whether a statement is suspended](bug-extension-statement-rollback.md). SQLite 3.40 does not keep that lock, so this case of the test needs a version such as 3.53.
 
 **Tests.** `test_reported_failure_of_a_nested_write_under_a_kept_lock_stops_nothing`, and `test_refused_journal_mode_under_a_kept_lock_stops_nothing`. Against false tickets, `test_returned_row_of_a_recompiled_nested_write_hides_no_rollback`, `test_write_behind_a_recompiled_and_suspended_statement` and `test_journal_mode_behind_a_suspended_statement_hides_no_rollback`.
 

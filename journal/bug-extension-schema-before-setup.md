@@ -8,6 +8,6 @@
 
 **Fix.** The open discards that schema. SQLite still remembers the encoding, which is all that a later `SELECT` without a table needs. An empty schema stays, because SQLite fixes the encoding only at a schema's first row: discarding it too failed `test_reopen_keeps_an_epoch_that_the_uri_did_not_state`.
 
-**Cost.** From 3.49 on, each connection parses the schema once more. A program that relied on the unchecked schema gets the error of a local file.
+**Cost.** A program that relied on the unchecked schema gets the error of a local file.
 
 **Test.** `test_schema_is_checked_after_the_setup`, which failed on 3.53.2 and 3.55. The tester's script passes on both.

@@ -44,20 +44,36 @@ The wrong guess was that every rollback reads a journal. FTS keeps words in memo
 | 2 | A checkpoint and a commit release a WAL's write lock too, and correct transactions were refused. | Neither counts. `test_released_wal_lock_suspends_nothing` |
 | 3, a loss | Every rollback beside an open cursor was trusted, so that a loop could catch a constraint error. | It is trusted only for pages that were journaled beside the same run of that cursor. A reused address can still pass, after the undetected overlap below. `test_failure_beside_a_later_cursor_hides_no_rollback` |
 
+**Fourth round.** The model testers of the `extension10` (find 8) and `extension12` (find 1) reports lost the words of an FTS3 insert, beside an unobserved file and after `sqlite3_wal_checkpoint_v2`. A busy checkpoint also failed a correct commit (`extension12`, find 4). All three had one cause: a suspension was inferred from locks and from the number of running statements, because no API reports it.
+
+The extension now reads it. A statement's private `rc` is `SQLITE_BUSY` exactly while it is suspended, and `iStatement` tells whether it has a journal (`private_fields.rs`). The invariant is that `total_changes` does not move between two calls of the file if a write with a journal was suspended at either. A lock is only an occasion to look, so an unforeseen one cannot end a suspension. The rules for checkpoints, uncertain resumptions and three statements are gone. The affected versions are a closed set. Their sources have the same layout in 3.40.1, 3.46.1 and 3.53.2, and the load checks it on a `:memory:` database.
+
+An unobserved file can still suspend a write between two calls. If that write has a savepoint in `main`, the next change makes a call. Otherwise it writes `temp`, so a transaction that has written a virtual table beside such a file does not commit if it has written `temp` too.
+
+The tests are `test_checkpoint_beside_a_suspended_write_drops_no_words`, `test_busy_checkpoint_suspends_nothing` and `test_reset_beside_an_unobserved_file_drops_no_words`. The seeded load below got FTS3, checkpoints and failed compilations, and found a false ticket in 37 of 2,927 short seeds before this fix. A first version checked the unobserved file only for the time since the last call, which a checkpoint's lock reset; the load found that in 1 of 3,036.
+
+| Regression | Found by the model tester of | Fix and test |
+|---|---|---|
+| The statement journal went to a file in spite of `temp_store = MEMORY`, and `RLIMIT_FSIZE` ended the process. | `extension12`, find 3 | The file follows the pragmas `temp_store` and `journal_mode`, and the build's default (`journal_storage.rs`). It does not see a pragma that names another schema. `test_statement_journal_in_memory_exceeds_no_file_limit` |
+| With a missing or full `SQLITE_TMPDIR` it took 814 MiB of memory. | `extension12`, find 2 | The VFS opens the file, so the directory and `SQLITE_FULL` are SQLite's own. The return to memory is gone, and `test_statement_journal_stays_in_memory_without_space` is a case of the test above. `test_statement_journal_skips_a_missing_directory`, `test_statement_journal_without_space_fails_one_statement` |
+| Each journaled page walked all prepared statements: 45 times slower with 5,000 of them. | `clients13`, find 3 | The connection's private counts show that no other write is running. The load finds their offset by their values. No test asserts a speed; the tester's script passes. |
+
 **Cost**, before 3.55.
 
 - A write other than the retry after such an `SQLITE_BUSY` is refused if its pages are already in the journal, or if it goes to a virtual table, although nothing was lost (the expected failure in `test_transaction_continues_after_a_reset`). The documentation of `sqlite3_step` asks for a rollback there.
 - Nested `RETURNING` loops lose nothing, but are refused if a partial rollback follows: the order in which cursors close is not visible. The refusal after `BEGIN` does not depend on whether a statement failed.
 - A `ROLLBACK TO` beside an open cursor fails the commit, and so does one whose first undone change was made beside a cursor.
-- The statement journal ignores `temp_store`, and `journal_mode` is declined under any write lock.
-- Each journaled page walks the connection's statements. A one-row transaction in Python, on a loaded machine, took 11 to 14 µs of its thread against 9 to 12 with 5 cached statements, and 18 to 22 against 12 to 16 with 120 (three alternating runs, dev profile).
+- `journal_mode` is declined under any write lock.
+- A correct transaction that writes a virtual and a temporary table beside an unobserved file is refused (the expected failure `test_virtual_and_temporary_tables_commit_beside_an_unobserved_file`).
+- The extension depends on private fields, and does not load into a build with another layout.
+- A journaled page walks the connection's statements if another write is running beside an open cursor or blob handle.
 - `SQLITE_SERIALIZE_NOCOPY` returns null for an observed `memdb` database, which SQLite recognizes by its methods.
 
 **Tests.** `tests/test_suspended_writes.py`, `test_failed_statement_after_a_later_begin_hides_no_rollback` and `test_failed_statement_after_two_returning_cursors_hides_no_rollback`. A seeded load, which is not in the repository, checks one transaction of cursors, busy writes, virtual tables and savepoints against a model. It found a false ticket in 341 of 5,350 seeds before this fix, and in none of about 6,000 on each of 3.40.1, 3.46.1 and 3.53.2 after it. The `extension5` report's fuzzer found none in over 2,500 seeds on each. The script of `clients4` did not expect a refused commit. A copy that accepts one still shows the bug on `f4ccd7a`, and passes. So do those of `clients6` (find 1), `storage6` (find 2) and `extension5` (finds 2 to 4).
 
-**Still open.** If the second cursor and the write that leaves the savepoint both change no page of `main`, neither makes a call. Nor does a `ROLLBACK TO` that restores none. The leftover savepoint then causes the same calls as a `SAVEPOINT` statement, which makes none either, so no rule in a VFS can refuse this program and accept every correct `ROLLBACK TO`. The expected failure is the last case of the test with two cursors.
+**Still open.** If the second cursor and the write that leaves the savepoint both change no page of `main`, neither makes a call. Nor does a `ROLLBACK TO` that restores none. The leftover savepoint then causes the same calls as a `SAVEPOINT` statement, which makes none either, so no rule in a VFS can refuse this program and accept every correct `ROLLBACK TO`. The expected failures are the last case of the test with two cursors, and `test_empty_rollback_beside_one_cursor_hides_no_rollback`.
 
-The tester of the `extension10` report (find 8) showed one more on 3.40.1, but not on 3.45.3 or 3.54.1. Beside an unobserved file, a suspended write to a temporary table is followed by an FTS3 insert into a page that is already journaled. The insert makes no call, and the reset drops its words from memory (the expected failure `test_reset_beside_an_unobserved_file_drops_no_words`). Refusing every commit with a shared cache of another VFS would end that script. It was not done, because a file that is attached inside the transaction and detached before its commit makes no call either.
+A file with `vfs=` that is attached inside the transaction, suspends a write to `temp`, and is detached after an FTS3 insert and the reset, can cause no call at all. The words are then lost on 3.40.1 and 3.53.2 (the last case of `test_reset_beside_an_unobserved_file_drops_no_words`). Only two rules could cover that, and each refuses ordinary programs: no commit of a virtual and a temporary table together, or no `ATTACH` after a virtual table's write, through `SQLITE_LIMIT_ATTACHED`.
 
 **Rejected**, from SQLite's source.
 
@@ -71,10 +87,3 @@ The tester of the `extension10` report (find 8) showed one more on 3.40.1, but n
 | A virtual table with `xRollbackTo` | It joins a transaction only through a statement of its own, which the application's authorizer, trace and `changes()` would see. That statement would run inside a call of the pager, where an interrupt rolls the transaction back. |
 
 **No bug of pagegate.** On a local file too, SQLite 3.53 crashes at the next step of a suspended statement whose file was detached. The fuzzer omits that. An `ATTACH` that gets `SQLITE_BUSY` beside an open FTS4 write leaves the same malformed index on both.
-
-**Open,** from the scripts of the model tester of the `extension12` report; no fix was tried. Two are regressions of the statement journal that the extension keeps before 3.55: its file ignores `temp_store = MEMORY`, so a limit on
-file sizes ends a C program with `SIGXFSZ`; and with a missing `SQLITE_TMPDIR` it stays in memory (814 MiB instead of 17). They stay, because the undo would bring back the losses above. The third is older: a busy checkpoint of an attached file
-fails the commit. The expected failures are `test_statement_journal_in_memory_exceeds_no_file_limit`, `test_statement_journal_skips_a_missing_directory` and `test_busy_checkpoint_suspends_nothing`.
-
-That tester also showed a loss, which the exemption of checkpoints has reopened: `sqlite3_wal_checkpoint_v2` on an attached file hides a suspended write, whose reset then drops the words of a later FTS3 insert.
-`f4ccd7a` loses them too. It is open, no fix was tried, and `test_checkpoint_beside_a_suspended_write_drops_no_words` is expected to fail.

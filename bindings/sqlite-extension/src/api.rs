@@ -115,10 +115,12 @@ macro_rules! declare_routines {
 }
 
 declare_routines! {
+    16: fn close(connection: *mut sqlite3) -> c_int;
     22: fn column_count(statement: *mut sqlite3_stmt) -> c_int;
     48: fn data_count(statement: *mut sqlite3_stmt) -> c_int;
     55: fn exec(connection: *mut sqlite3, sql: *const c_char, callback: *const c_void,
         context: *const c_void, message: *const c_void) -> c_int;
+    57: fn finalize(statement: *mut sqlite3_stmt) -> c_int;
     60: fn get_autocommit(connection: *mut sqlite3) -> c_int;
     64: fn interrupt(connection: *mut sqlite3);
     67: fn libversion_number() -> c_int;
@@ -126,13 +128,18 @@ declare_routines! {
     82: fn result_int(context: *mut sqlite3_context, value: c_int);
     85: fn result_text(context: *mut sqlite3_context, text: *const c_char, length: c_int,
         destructor: ffi::sqlite3_destructor_type);
+    94: fn step(statement: *mut sqlite3_stmt) -> c_int;
     101: fn user_data(context: *mut sqlite3_context) -> *mut c_void;
     103: fn value_bytes(value: *mut sqlite3_value) -> c_int;
     107: fn value_int64(value: *mut sqlite3_value) -> i64;
     109: fn value_text(value: *mut sqlite3_value) -> *const u8;
     113: fn value_type(value: *mut sqlite3_value) -> c_int;
+    116: fn prepare_v2(connection: *mut sqlite3, sql: *const c_char, length: c_int,
+        statement: *mut *mut sqlite3_stmt, tail: *const c_void) -> c_int;
     127: fn file_control(connection: *mut sqlite3, schema: *const c_char, operation: c_int,
         argument: *mut c_void) -> c_int;
+    135: fn open_v2(path: *const c_char, connection: *mut *mut sqlite3, flags: c_int,
+        vfs: *const c_char) -> c_int;
     141: fn vfs_find(name: *const c_char) -> *mut sqlite3_vfs;
     142: fn vfs_register(vfs: *mut sqlite3_vfs, is_default: c_int) -> c_int;
     146: fn result_error_code(context: *mut sqlite3_context, code: c_int);
@@ -143,8 +150,6 @@ declare_routines! {
     162: fn create_function_v2(connection: *mut sqlite3, name: *const c_char, argument_count: c_int,
         flags: c_int, user_data: *mut c_void, function: ScalarFunction, step: *const c_void,
         finalizer: *const c_void, destructor: *const c_void) -> c_int;
-    165: fn db_status(connection: *mut sqlite3, counter: c_int, current: *mut c_int,
-        maximum: *mut c_int, resets: c_int) -> c_int;
     170: fn stmt_status(statement: *mut sqlite3_stmt, counter: c_int, resets: c_int) -> c_int;
     180: fn db_filename(connection: *mut sqlite3, schema: *const c_char) -> *const c_char;
     184: fn stmt_busy(statement: *mut sqlite3_stmt) -> c_int;

@@ -3,7 +3,7 @@
 //!
 //! Such a file belongs to another VFS, so it gets a copy of its methods in which a few are replaced.
 //! A file that is opened through the `pagegate` VFS gets that copy at once. One whose URI names
-//! another VFS gets it at the next access of the main database at which no write can be suspended.
+//! another VFS gets it at the next access of the main database.
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_int, c_void};
@@ -15,14 +15,13 @@ use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_io_methods};
 
 use crate::api;
 use crate::file::ConnectionFile;
-use crate::overlap::{can_suspend_statements, count_rowless_writes};
+use crate::overlap::can_suspend_statements;
 use crate::transaction::{is_lockable, iter_attached_schemas};
 
 /// The address of a connection, or null once it has been closed.
 pub type ConnectionHandle = Arc<AtomicPtr<sqlite3>>;
 
 const WAL_WRITE_LOCK_OFFSET: c_int = 0;
-const WAL_CHECKPOINT_LOCK_OFFSET: c_int = 1;
 
 /// Identifies the methods of an observed file.
 static LOCK_FILE: unsafe extern "C" fn(*mut sqlite3_file, c_int) -> c_int = lock_file;
@@ -57,12 +56,11 @@ pub unsafe fn observe_file(file: *mut sqlite3_file, handle: Option<&ConnectionHa
     }
 }
 
-/// Observes the attached files, and returns whether one of them remains unobserved. A file could
-/// already have suspended any write without a row but the `own_write_count` that make this call.
+/// Observes the attached files, and returns whether one of them was unobserved before this call.
 ///
 /// # Safety
 /// `handle` has an open connection, and this thread holds it.
-pub unsafe fn observe_attached_files(handle: &ConnectionHandle, own_write_count: usize) -> bool {
+pub unsafe fn observe_attached_files(handle: &ConnectionHandle) -> bool {
     let (connection, mut has_unobserved_file) = (handle.load(SeqCst), false);
     // SAFETY: the caller's contract. The operation stores a file, and a parameter is a C string or
     // null.
@@ -81,13 +79,11 @@ pub unsafe fn observe_attached_files(handle: &ConnectionHandle, own_write_count:
             if methods.xLock.is_some_and(|it| std::ptr::fn_addr_eq(it, LOCK_FILE)) {
                 let observer = get_observed(file).handle.as_ref();
                 has_unobserved_file |= observer.is_some_and(|it| !Arc::ptr_eq(it, handle));
-            } else if is_shared(schema)
-                || is_shared(c"main".as_ptr())
-                || count_rowless_writes(connection) > own_write_count
-            {
-                has_unobserved_file = true;
             } else {
-                observe_file(file, Some(handle));
+                has_unobserved_file = true;
+                if !is_shared(schema) && !is_shared(c"main".as_ptr()) {
+                    observe_file(file, Some(handle));
+                }
             }
         }
     }
@@ -138,8 +134,7 @@ unsafe extern "C" fn lock_wal(
     unsafe {
         let lock = (*get_observed(file).original).xShmLock;
         let code = lock.map_or(ffi::SQLITE_MISUSE, |lock| lock(file, offset, count, flags));
-        // A checkpoint releases its own lock last, which withdraws the report of its write lock.
-        if flags & ffi::SQLITE_SHM_LOCK != 0 || offset == WAL_CHECKPOINT_LOCK_OFFSET {
+        if flags & ffi::SQLITE_SHM_LOCK != 0 {
             report_lock(file, code);
         } else if offset == WAL_WRITE_LOCK_OFFSET {
             // SQLite gets that lock and releases it before it returns `SQLITE_BUSY_SNAPSHOT`.

@@ -12,12 +12,14 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use pagegate::Error;
 use pagegate::binding::{MainFile, SharedFile, SqliteHeader, decline_mode, finish_read};
-use pagegate::rusqlite::ffi::{self, SQLITE_OK, sqlite3, sqlite3_file};
+use pagegate::rusqlite::ffi::{self, SQLITE_OK, sqlite3, sqlite3_file, sqlite3_vfs};
 
 use crate::attached_file::{ConnectionHandle, observe_attached_files};
 use crate::error::SqlError;
 use crate::functions::register_functions;
 use crate::generation::SharedGeneration;
+use crate::initial_page::{HEADERS_SIZE, InitialPage};
+use crate::journal_storage::JournalStorage;
 use crate::overlap::{Overlap, can_suspend_statements, find_statement_journal};
 use crate::process::run_blocking;
 use crate::registry::{self, ClusterId};
@@ -42,9 +44,6 @@ const MIN_PAGE_SIZE: u64 = 512;
 /// The oldest version known to fail `sqlite3_serialize` if a read fails.
 const CHECKED_SERIALIZE_VERSION_NUMBER: c_int = 3_055_000;
 
-/// The first byte of a b-tree page of a table. With only zeros after it, the page has no rows.
-const TABLE_LEAF_TYPE: u8 = 13;
-
 /// The argument of `SQLITE_FCNTL_BUSYHANDLER`. The function waits, and returns 0 to give up.
 #[derive(Clone, Copy)]
 #[repr(C)]
@@ -62,10 +61,9 @@ pub struct ConnectionFile {
     /// The argument of `SQLITE_FCNTL_PDB`. It is set before the file is bound.
     connection: *const *mut sqlite3,
     busy_handler: Option<BusyHandler>,
-    /// From the binding until the open returns, SQLite sees a file with only the database's header and
-    /// an empty schema. As on a local file, the open thus takes no lock. The first real lock
-    /// invalidates SQLite's cache.
-    initial_header: Option<[u8; SqliteHeader::SIZE]>,
+    /// What SQLite reads from the binding until the open returns. The first real lock invalidates
+    /// SQLite's cache.
+    initial_page: Option<InitialPage>,
 }
 
 // SAFETY: the pointers belong to the connection, and are used only by the thread that holds it.
@@ -84,6 +82,7 @@ pub struct Binding {
     overlap: Overlap,
     /// Whether the transaction's journals report to the file. A change of the mode closes one.
     has_observed_journals: bool,
+    journal_storage: JournalStorage,
     handle: ConnectionHandle,
     /// Set when a failure made SQLite roll back a transaction that the application may believe to
     /// be open, or when SQLite may ignore it. The connection then fails for good.
@@ -99,7 +98,7 @@ pub struct Binding {
 
 impl ConnectionFile {
     pub fn new(target: Result<Target, SqlError>) -> Self {
-        Self { target, binding: None, connection: null(), busy_handler: None, initial_header: None }
+        Self { target, binding: None, connection: null(), busy_handler: None, initial_page: None }
     }
 
     /// Returns the file of the main database of `connection`, if it is remote.
@@ -115,18 +114,20 @@ impl ConnectionFile {
         }
     }
 
-    /// Connects the file to the process's generation of its database.
-    pub fn bind(&mut self) -> Result<(), SqlError> {
+    /// Connects the file to the process's generation of its database. Returns whether the schema has
+    /// rows.
+    pub fn bind(&mut self) -> Result<bool, SqlError> {
         process::check_not_forked()?;
         let target = self.target.as_ref().map_err(SqlError::clone)?;
         let convert = |error| SqlError::from_error(&error, &target.name, ffi::SQLITE_CANTOPEN);
         let (cluster_id, generation) =
             run_blocking(|| registry::open_generation(target)).map_err(convert)?;
         let mut file = generation.database.open_file();
-        let header = run_blocking(|| file.read_header()).map_err(convert)?;
+        let mut headers = [0; HEADERS_SIZE];
+        run_blocking(|| file.read(0, &mut headers)).map_err(convert)?;
         // SAFETY: the pointer is set, and `drop` removes the connection before SQLite frees it.
         let is_locked = unsafe { generation.add_connection(*self.connection) };
-        self.initial_header = Some(header);
+        let has_schema_rows = self.initial_page.insert(InitialPage::new(&headers)).has_schema_rows;
         self.binding = Some(Binding {
             cluster_id,
             file,
@@ -136,6 +137,7 @@ impl ConnectionFile {
             is_deferred_commit: false,
             overlap: Overlap::default(),
             has_observed_journals: false,
+            journal_storage: JournalStorage::default(),
             // SAFETY: the pointer is set.
             handle: Arc::new(unsafe { *self.connection }.into()),
             failure: None,
@@ -143,11 +145,11 @@ impl ConnectionFile {
             serialized_bytes: None,
             last_sequence: None,
         });
-        Ok(())
+        Ok(has_schema_rows)
     }
 
     pub fn finish_open(&mut self) {
-        self.initial_header = None;
+        self.initial_page = None;
     }
 
     pub fn get_binding(&self) -> Option<&Binding> {
@@ -286,9 +288,7 @@ impl Binding {
     fn record_access(&mut self, connection: *mut sqlite3) {
         if self.write_transaction.is_some() {
             // SAFETY: SQLite calls the file on the thread that holds the connection.
-            unsafe {
-                self.overlap.record_access(observe_attached_files(&self.handle, 0), connection)
-            }
+            unsafe { self.overlap.record_access(observe_attached_files(&self.handle), connection) }
         }
     }
 
@@ -334,9 +334,14 @@ impl Binding {
         if level == ffi::SQLITE_LOCK_RESERVED && self.write_transaction.is_none() {
             // SAFETY: SQLite calls the file on the thread that holds the connection.
             let (has_unobserved_file, transaction, is_exclusive) = unsafe {
-                self.overlap.begin_transaction(connection);
+                // The second call finds only the files that cannot be observed.
+                let has_unobserved_file =
+                    observe_attached_files(&self.handle) && observe_attached_files(&self.handle);
+                if can_suspend_statements() {
+                    self.overlap.begin_transaction(connection);
+                }
                 (
-                    observe_attached_files(&self.handle, 1),
+                    has_unobserved_file,
                     WriteTransaction::begin(connection),
                     needs_exclusive_lock(connection),
                 )
@@ -436,10 +441,11 @@ impl Binding {
         // SAFETY: SQLite calls the file on the thread that holds the connection.
         let is_undone = |it: &WriteTransaction| unsafe { it.may_have_undone_result(connection) };
         // SAFETY: as above.
-        if !unsafe { self.overlap.can_commit(connection) } {
+        if !unsafe { self.overlap.can_commit(observe_attached_files(&self.handle), connection) } {
             Err(Error::Unsupported(
                 "before SQLite 3.55, a transaction that continued after a write got SQLITE_BUSY \
-                 from an attached file, or that was partly rolled back after overlapping writes",
+                 from an attached file, that was partly rolled back after overlapping writes, or \
+                 that wrote a virtual table and a temporary table beside a file attached with vfs=",
             ))
         } else if self.write_transaction.as_ref().is_some_and(is_undone) {
             Err(Error::Unsupported(
@@ -514,8 +520,7 @@ impl MainFile for ConnectionFile {
         if self.binding.is_none() && (offset, buffer.len()) == (0, 100) {
             return finish_read(buffer, 0);
         }
-        if let Some(header) = &self.initial_header {
-            let page = [header.as_slice(), &[TABLE_LEAF_TYPE]].concat();
+        if let Some(page) = self.initial_page.as_ref().map(InitialPage::build_bytes) {
             let bytes = page.get(offset as usize..).unwrap_or_default();
             let length = bytes.len().min(buffer.len());
             buffer[..length].copy_from_slice(&bytes[..length]);
@@ -560,8 +565,8 @@ impl MainFile for ConnectionFile {
     }
 
     fn get_size(&mut self) -> u64 {
-        if let Some(header) = &self.initial_header {
-            return SqliteHeader(header).get_database_size();
+        if let Some(page) = &self.initial_page {
+            return SqliteHeader(&page.header).get_database_size();
         }
         // `immutable=1` skips the lock, and an attached URI must not appear to be empty. With this
         // size SQLite reads the first page, which fails.
@@ -569,7 +574,7 @@ impl MainFile for ConnectionFile {
     }
 
     fn lock(&mut self, level: c_int) -> c_int {
-        if self.initial_header.is_some() {
+        if self.initial_page.is_some() {
             return SQLITE_OK;
         }
         let busy_handler = self.busy_handler;
@@ -635,6 +640,7 @@ impl MainFile for ConnectionFile {
             (b"mmap_size", Some(value)) if !matches!(value.first(), Some(b'1'..=b'9')) => {
                 value.iter_mut().zip(b"1\0").for_each(|(byte, replacement)| *byte = *replacement);
             }
+            (_, Some(value)) => binding.journal_storage.record_pragma(name, value),
             _ => {}
         }
         SQLITE_OK
@@ -662,18 +668,23 @@ impl MainFile for ConnectionFile {
         }
     }
 
+    fn find_spill_vfs(&self) -> Option<NonNull<sqlite3_vfs>> {
+        let binding = self.binding.as_ref()?;
+        NonNull::new(crate::VFS.load(SeqCst)).filter(|_| !binding.journal_storage.is_in_memory())
+    }
+
     fn record_page_change(&mut self, position: (usize, i64)) {
         if let Some(binding) = self.binding.as_mut().filter(|_| can_suspend_statements()) {
             // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
             unsafe {
-                let has_unobserved_file = observe_attached_files(&binding.handle, 1);
+                let has_unobserved_file = observe_attached_files(&binding.handle);
                 binding.overlap.record_page_change(position, has_unobserved_file, *self.connection);
             }
         }
     }
 
     fn record_page_rollback(&mut self, position: (usize, i64)) {
-        if let Some(binding) = &mut self.binding {
+        if let Some(binding) = self.binding.as_mut().filter(|_| can_suspend_statements()) {
             // SAFETY: the pointer of a bound file is valid, and this thread holds the connection.
             unsafe { binding.overlap.record_page_rollback(position, *self.connection) };
         }

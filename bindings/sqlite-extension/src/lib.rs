@@ -11,8 +11,11 @@ mod error;
 mod file;
 mod functions;
 mod generation;
+mod initial_page;
+mod journal_storage;
 mod misplaced_uri;
 mod overlap;
+mod private_fields;
 mod process;
 mod registry;
 mod target;
@@ -49,6 +52,7 @@ pub unsafe extern "C" fn sqlite3_extension_init(
     unsafe {
         let result = catch_panic(|| {
             api::install_routines(routines)?;
+            private_fields::check_private_layout()?;
             register_vfs()?;
             SqlError::check_code(api::auto_extension(initialize_connection), "register a hook")?;
             functions::register_functions(connection)
@@ -108,31 +112,22 @@ unsafe fn bind_main_database(connection: *mut sqlite3) -> Result<(), SqlError> {
     // SAFETY: the caller's contract. The file is not used across another call of SQLite.
     unsafe {
         if let Some(file) = ConnectionFile::find_main_file(connection) {
-            file.bind()?;
+            let has_schema_rows = file.bind()?;
             SqlError::check_code(define_weak_like::<LoadingSqlite>(connection), "define LIKE")?;
-            let empty_schema_bytes = get_schema_bytes(connection);
             // The first statement overrides a default of the build. The second reads the page size,
             // which the unbound file could not supply. If it fails, so does the first query. The
-            // third discards the empty schema, which a recent SQLite has read for a SELECT. The
-            // fourth enables `ConnectionFile::check_page_access`.
+            // third discards the placeholder schema, which a recent SQLite has read for a SELECT.
+            // The fourth enables `ConnectionFile::check_page_access`.
             for sql in [
                 c"PRAGMA main.locking_mode = NORMAL",
                 c"PRAGMA main.schema_version",
-                c"PRAGMA writable_schema = RESET",
+                if has_schema_rows { c"PRAGMA writable_schema = RESET" } else { c"" },
                 c"PRAGMA main.mmap_size = 1",
             ] {
                 api::exec(connection, sql.as_ptr(), null(), null(), null());
             }
-            ConnectionFile::find_main_file(connection).expect("it is still open").finish_open();
-            // Until a recent SQLite has read a row of the schema, every SELECT needs the schema, and
-            // so would a call of `pagegate_reopen`.
-            api::exec(connection, c"SELECT 1".as_ptr(), null(), null(), null());
-            // SQLite checks a schema's functions only as it parses it, and the application has not
-            // set up the connection yet. Either statement clears an error, such as SQLITE_BUSY.
-            let is_empty = get_schema_bytes(connection) <= empty_schema_bytes;
-            let sql = if is_empty { c"" } else { c"PRAGMA writable_schema = RESET" };
-            api::exec(connection, sql.as_ptr(), null(), null(), null());
             let file = ConnectionFile::find_main_file(connection).expect("it is still open");
+            file.finish_open();
             return file.get_binding().expect("it is bound").check_usable();
         }
         let mut vfs: *mut sqlite3_vfs = null_mut();
@@ -145,17 +140,6 @@ unsafe fn bind_main_database(connection: *mut sqlite3) -> Result<(), SqlError> {
         }
         misplaced_uri::check_local_path(connection)
     }
-}
-
-/// Returns the memory of the schema that `connection` has parsed, without reading the database.
-///
-/// # Safety
-/// `connection` is open, and this thread holds it.
-unsafe fn get_schema_bytes(connection: *mut sqlite3) -> c_int {
-    let (mut bytes, mut maximum, counter) = (0, 0, ffi::SQLITE_DBSTATUS_SCHEMA_USED);
-    // SAFETY: the caller's contract.
-    unsafe { api::db_status(connection, counter, &raw mut bytes, &raw mut maximum, 0) };
-    bytes
 }
 
 /// Returns the result code of an entry point, and stores the message of an error.

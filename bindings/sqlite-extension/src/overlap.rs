@@ -13,7 +13,8 @@
 //! commit either if such a write is the oldest that a rollback undoes, once the cursor has ended.
 //!
 //! A virtual table can keep a write in memory, where a reset undoes it without a journal. So a
-//! transaction also does not commit if rows have changed while a write may have been suspended.
+//! transaction also does not commit if rows have changed between two calls of the file, and a write
+//! was suspended at either. Each call reads that from the statements, and infers nothing from locks.
 //!
 //! Each function requires that the connection is open and that this thread holds it.
 
@@ -24,9 +25,9 @@ use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_vfs};
 use rustc_hash::FxHashMap;
 
 use crate::api;
+use crate::private_fields::{get_savepoint_depth, get_statement_counts, is_suspended};
 use crate::transaction::{
-    find_journal, has_running_keyword, has_several_running_statements, iter_returning_writes,
-    iter_running_statements, iter_running_writes,
+    find_journal, has_returning_clause, has_running_keyword, iter_running_writes,
 };
 
 /// The oldest version known to end a statement at `SQLITE_BUSY` from a lock, and not to suspend it.
@@ -58,11 +59,19 @@ pub unsafe fn find_statement_journal(connection: *mut sqlite3) -> Option<NonNull
 }
 
 /// The state of a connection's write transaction.
-#[derive(Default, PartialEq)]
+#[derive(Default)]
 pub struct Overlap {
-    suspension: Option<Suspension>,
-    /// Whether that write only appears to have resumed. SQLite also locks a file to read its schema.
-    is_resumption_uncertain: bool,
+    /// Whether a write with a statement journal was suspended at the last call, or was about to be.
+    is_suspended: bool,
+    /// `sqlite3_total_changes64` at the last call.
+    total_change_count: i64,
+    /// The autocommit mode and the writes at an `SQLITE_BUSY` after which another write or a `BEGIN`
+    /// can leave a savepoint behind. They stay the same only if the busy handler repeats the lock.
+    busy_state: Option<(bool, Vec<Write>)>,
+    /// Whether a statement inside another, as of a virtual table, has changed a page.
+    has_nested_write: bool,
+    /// Whether an attached file can have returned `SQLITE_BUSY` without a report since then.
+    has_unobserved_file: bool,
     /// The journaled pages by their positions, from the first one beside an open cursor on.
     records: FxHashMap<(usize, i64), Record>,
     record_count: u64,
@@ -77,91 +86,75 @@ pub struct Overlap {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Record {
     sequence: u64,
-    /// See [`find_open_cursor`].
+    /// The [`Write::run`] of an open cursor.
     cursor: Option<(usize, c_int)>,
 }
 
-/// The connection's state when a write got `SQLITE_BUSY`. It may still be suspended.
+/// A running write statement.
 #[derive(PartialEq)]
-struct Suspension {
-    total_change_count: i64,
-    rowless_statements: Vec<RowlessStatement>,
-    /// Whether another write or a `BEGIN` can leave the write's savepoint behind.
-    is_overlapped: bool,
-}
-
-/// A running statement that is not an open cursor or an open read-only blob handle: a writable one,
-/// a suspended statement, or one that is in a step.
-#[derive(PartialEq)]
-struct RowlessStatement {
+struct Write {
     /// The statement's address, and the number of times that it has started.
     run: (usize, c_int),
     /// SQLite updates this counter only when a step returns.
     step_count: c_int,
+    savepoint_depth: c_int,
+    is_suspended: bool,
+    is_returning: bool,
+    has_row: bool,
 }
 
-unsafe fn list_rowless_statements(connection: *mut sqlite3) -> Vec<RowlessStatement> {
+/// Returns the running writes, or none if there are at most `own_write_count`, which make this call.
+/// A connection can have many thousands of prepared statements.
+unsafe fn list_writes(connection: *mut sqlite3, own_write_count: c_int) -> Vec<Write> {
     // SAFETY: the module's contract.
     unsafe {
-        let get_step_count = |it| api::stmt_status(it, ffi::SQLITE_STMTSTATUS_VM_STEP, 0);
-        let is_read_blob = |it| api::sql(it).is_null() && api::stmt_readonly(it) != 0;
-        iter_running_statements(connection)
-            .filter(|&it| {
-                api::data_count(it) == 0 && (get_step_count(it) == 0 || !is_read_blob(it))
-            })
-            .map(|it| RowlessStatement {
+        let write_count = get_statement_counts(connection).writing;
+        iter_running_writes(connection)
+            .take(if write_count > own_write_count { write_count as usize } else { 0 })
+            .map(|it| Write {
                 run: (it.addr(), api::stmt_status(it, ffi::SQLITE_STMTSTATUS_RUN, 0)),
-                step_count: get_step_count(it),
+                step_count: api::stmt_status(it, ffi::SQLITE_STMTSTATUS_VM_STEP, 0),
+                savepoint_depth: get_savepoint_depth(it),
+                is_suspended: is_suspended(it),
+                is_returning: has_returning_clause(it),
+                has_row: api::data_count(it) > 0,
             })
             .collect()
     }
 }
 
-/// # Safety
-/// See the module's comment.
-pub unsafe fn count_rowless_writes(connection: *mut sqlite3) -> usize {
-    // SAFETY: the module's contract.
-    unsafe { iter_running_writes(connection).filter(|it| api::data_count(*it) == 0).count() }
-}
-
-/// Returns the address of a `RETURNING` write that has a row, and the number of times that it has started.
-unsafe fn find_open_cursor(connection: *mut sqlite3) -> Option<(usize, c_int)> {
-    // SAFETY: the module's contract.
-    unsafe {
-        iter_returning_writes(connection)
-            .find(|it| api::data_count(*it) > 0)
-            .map(|it| (it.addr(), api::stmt_status(it, ffi::SQLITE_STMTSTATUS_RUN, 0)))
-    }
+fn find_open_cursor(writes: &[Write]) -> Option<&Write> {
+    writes.iter().find(|it| it.is_returning && it.has_row)
 }
 
 impl Overlap {
-    /// Records that a write is suspended now, if it can have opened a statement journal.
-    unsafe fn begin_suspension(&mut self, connection: *mut sqlite3) {
+    /// Accounts for the time since the last call. Returns the running writes, or none if no write
+    /// can be suspended or an open cursor.
+    unsafe fn check_writes(
+        &mut self,
+        own_write_count: c_int,
+        connection: *mut sqlite3,
+    ) -> Vec<Write> {
         // SAFETY: the module's contract.
         unsafe {
-            let is_autocommit = api::get_autocommit(connection) != 0;
-            if let Some(suspension) = &mut self.suspension {
-                suspension.is_overlapped = true;
-            } else if count_rowless_writes(connection) > 0
-                && api::txn_state(connection, null()) == ffi::SQLITE_TXN_WRITE
-                && (!is_autocommit || has_several_running_statements(connection))
-            {
-                self.suspension = Some(Suspension {
-                    total_change_count: api::total_changes64(connection),
-                    rowless_statements: list_rowless_statements(connection),
-                    is_overlapped: is_autocommit || iter_running_writes(connection).count() > 1,
-                });
+            let counts = get_statement_counts(connection);
+            let writes = if self.is_suspended {
+                list_writes(connection, 0)
+            } else if counts.running > counts.stepping {
+                list_writes(connection, own_write_count)
+            } else {
+                Vec::new()
+            };
+            let is_suspended = writes.iter().any(|it| it.is_suspended && it.savepoint_depth > 0);
+            let total_change_count = api::total_changes64(connection);
+            self.is_undone |= (self.is_suspended || is_suspended)
+                && total_change_count != self.total_change_count;
+            (self.is_suspended, self.total_change_count) = (is_suspended, total_change_count);
+            if let Some((was_autocommit, earlier_writes)) = self.busy_state.take() {
+                let is_autocommit = api::get_autocommit(connection) != 0;
+                self.is_overlapped |= is_autocommit != was_autocommit || writes != earlier_writes;
             }
-        }
-    }
-
-    /// Accounts for the time since the suspension began.
-    unsafe fn check_suspension(&mut self, connection: *mut sqlite3) {
-        if let Some(suspension) = &self.suspension {
-            // SAFETY: the module's contract.
-            let total_change_count = unsafe { api::total_changes64(connection) };
-            self.is_undone |= total_change_count != suspension.total_change_count;
-            self.is_overlapped |= suspension.is_overlapped;
+            writes
         }
     }
 
@@ -177,45 +170,30 @@ impl Overlap {
     pub unsafe fn record_attached_lock(&mut self, code: c_int, connection: *mut sqlite3) {
         // SAFETY: the caller's contract.
         unsafe {
-            if let Some(suspension) = &mut self.suspension {
-                let statements = list_rowless_statements(connection);
-                // The busy handler repeats the lock inside the same step.
-                let is_retry = statements == suspension.rowless_statements;
-                suspension.is_overlapped &= !is_retry;
-                let is_earlier_run =
-                    |run| suspension.rowless_statements.iter().any(|earlier| earlier.run == run);
-                self.is_resumption_uncertain |=
-                    !is_retry && statements.iter().any(|it| is_earlier_run(it.run));
-                self.check_suspension(connection);
-                self.suspension.take_if(|_| is_retry || statements.len() == 1);
-            }
+            self.check_writes(0, connection);
             if code & 0xff == ffi::SQLITE_BUSY {
-                self.begin_suspension(connection);
+                let writes = list_writes(connection, 0);
+                let is_autocommit = api::get_autocommit(connection) != 0;
+                if writes.iter().any(|it| it.savepoint_depth > 0 && !it.has_row && !it.is_suspended)
+                {
+                    self.is_suspended = true;
+                    self.busy_state =
+                        (is_autocommit || writes.len() > 1).then_some((is_autocommit, writes));
+                }
             }
         }
     }
 
-    /// Records a read or a pragma. `has_unobserved_file` tells that an attached file can have
-    /// returned `SQLITE_BUSY` without a report, here and below.
+    /// Records a read or a pragma. `has_unobserved_file` tells that an attached file has not reported
+    /// its locks since the last call, here and below.
     ///
     /// # Safety
     /// See the module's comment.
     pub unsafe fn record_access(&mut self, has_unobserved_file: bool, connection: *mut sqlite3) {
-        let is_unobserved = has_unobserved_file || self.is_resumption_uncertain;
-        if self.suspension.is_none() && !is_unobserved {
-            return;
-        }
-        // SAFETY: the caller's contract.
-        unsafe {
-            self.check_suspension(connection);
-            match count_rowless_writes(connection) {
-                0 => (self.suspension, self.is_resumption_uncertain) = (None, false),
-                // A virtual table reads through a third statement. Two can be the table's own.
-                2.. if is_unobserved && list_rowless_statements(connection).len() > 2 => {
-                    self.begin_suspension(connection);
-                }
-                _ => {}
-            }
+        self.has_unobserved_file |= has_unobserved_file && self.has_nested_write;
+        if self.is_suspended || has_unobserved_file {
+            // SAFETY: the caller's contract.
+            unsafe { self.check_writes(0, connection) };
         }
     }
 
@@ -225,11 +203,13 @@ impl Overlap {
     /// See the module's comment.
     pub unsafe fn begin_transaction(&mut self, connection: *mut sqlite3) {
         // SAFETY: the caller's contract.
-        if *self != Self::default() && unsafe { iter_running_writes(connection).nth(1).is_none() } {
-            *self = Self::default();
-        }
-        (self.is_undone, self.restored_record) = (false, None);
-        self.records.clear();
+        let writes = unsafe { self.check_writes(1, connection) };
+        *self = Self {
+            is_suspended: self.is_suspended,
+            total_change_count: self.total_change_count,
+            is_overlapped: self.is_overlapped && writes.len() > 1,
+            ..Self::default()
+        };
     }
 
     /// Records that a page enters a journal. The first change of a page in a savepoint does that.
@@ -244,26 +224,20 @@ impl Overlap {
     ) {
         self.check_rollback();
         // SAFETY: the caller's contract.
-        unsafe {
-            self.check_suspension(connection);
-            let is_unobserved = has_unobserved_file || self.is_resumption_uncertain;
-            if self.suspension.is_some() || is_unobserved {
-                if iter_running_writes(connection).nth(1).is_some() {
-                    self.is_overlapped = true;
-                } else {
-                    (self.suspension, self.is_resumption_uncertain) = (None, false);
-                }
-                // A write to a virtual table and one of its own statements account for two.
-                if count_rowless_writes(connection) > 2 {
-                    self.begin_suspension(connection);
-                }
-            }
-            let cursor = find_open_cursor(connection);
-            self.is_overlapped |= iter_returning_writes(connection).nth(1).is_some();
-            if cursor.is_some() || !self.records.is_empty() {
-                self.record_count += 1;
-                self.records.insert(position, Record { sequence: self.record_count, cursor });
-            }
+        let (writes, counts) =
+            unsafe { (self.check_writes(1, connection), get_statement_counts(connection)) };
+        self.has_nested_write |= counts.stepping > 1;
+        self.has_unobserved_file |= has_unobserved_file && self.has_nested_write;
+        let cursor = find_open_cursor(&writes);
+        // A write that has resumed ends before a cursor that began while it was suspended.
+        let is_below = |depth| writes.iter().any(|it| (1..depth).contains(&it.savepoint_depth));
+        self.is_overlapped |= self.is_suspended
+            || writes.iter().filter(|it| it.is_returning).count() > 1
+            || cursor.is_some_and(|it| is_below(it.savepoint_depth));
+        if cursor.is_some() || !self.records.is_empty() {
+            self.record_count += 1;
+            let record = Record { sequence: self.record_count, cursor: cursor.map(|it| it.run) };
+            self.records.insert(position, record);
         }
     }
 
@@ -278,8 +252,7 @@ impl Overlap {
     ) {
         // SAFETY: the caller's contract.
         unsafe {
-            self.check_suspension(connection);
-            let cursor = find_open_cursor(connection);
+            let cursor = find_open_cursor(&self.check_writes(0, connection)).map(|it| it.run);
             // After `ROLLBACK TO`, a cursor releases a savepoint with the wrong index.
             self.is_overlapped |=
                 cursor.is_some() && has_running_keyword(connection, &["ROLLBACK"]);
@@ -295,9 +268,19 @@ impl Overlap {
 
     /// # Safety
     /// See the module's comment.
-    pub unsafe fn can_commit(&mut self, connection: *mut sqlite3) -> bool {
+    pub unsafe fn can_commit(
+        &mut self,
+        has_unobserved_file: bool,
+        connection: *mut sqlite3,
+    ) -> bool {
         // SAFETY: the caller's contract.
-        unsafe { self.check_suspension(connection) };
+        unsafe {
+            self.record_access(has_unobserved_file, connection);
+            // Beside a suspended write without a savepoint in `main`, a virtual table can change a
+            // journaled page without a call. That write is to `temp`: no other file commits with `main`.
+            self.is_undone |= self.has_unobserved_file
+                && api::txn_state(connection, c"temp".as_ptr()) == ffi::SQLITE_TXN_WRITE;
+        }
         self.check_rollback();
         !self.is_undone
     }

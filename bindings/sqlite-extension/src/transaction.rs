@@ -24,6 +24,7 @@ use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_stmt};
 
 use crate::api;
 use crate::overlap::can_suspend_statements;
+use crate::private_fields::is_suspended;
 
 /// The index of the first attached schema, after `main` and `temp`.
 const FIRST_ATTACHED_INDEX: c_int = 2;
@@ -40,7 +41,6 @@ pub struct WriteTransaction {
     total_change_count: i64,
     committer: Committer,
     is_provisional: bool,
-    could_suspend_write: bool,
     /// Whether a `PRAGMA journal_mode` may run, after which a page can change unobserved. One that is
     /// compiled later is declined.
     can_close_journal: bool,
@@ -79,7 +79,7 @@ unsafe fn iter_statements(connection: *mut sqlite3) -> impl Iterator<Item = *mut
 }
 
 /// Iterates over the statements that have started, and have neither finished nor been reset.
-pub unsafe fn iter_running_statements(
+unsafe fn iter_running_statements(
     connection: *mut sqlite3,
 ) -> impl Iterator<Item = *mut sqlite3_stmt> {
     // SAFETY: the module's contract.
@@ -95,15 +95,11 @@ pub unsafe fn iter_running_writes(
     }
 }
 
-/// Iterates over the running writes that have a `RETURNING` clause.
-pub unsafe fn iter_returning_writes(
-    connection: *mut sqlite3,
-) -> impl Iterator<Item = *mut sqlite3_stmt> {
+/// Returns whether the write `statement` has a `RETURNING` clause.
+pub unsafe fn has_returning_clause(statement: *mut sqlite3_stmt) -> bool {
     // SAFETY: the module's contract.
     unsafe {
-        iter_running_writes(connection).filter(|it| {
-            api::column_count(*it) > 0 && !starts_with_keyword(get_text(*it), "PRAGMA")
-        })
+        api::column_count(statement) > 0 && !starts_with_keyword(get_text(statement), "PRAGMA")
     }
 }
 
@@ -242,12 +238,6 @@ unsafe fn iter_write_states(connection: *mut sqlite3) -> impl Iterator<Item = St
     unsafe { iter_running_writes(connection).map(|statement| StatementState::read(statement)) }
 }
 
-/// Returns whether a write that holds the lock of `main` can get `SQLITE_BUSY` and keep running.
-unsafe fn can_suspend_write(connection: *mut sqlite3) -> bool {
-    // SAFETY: the module's contract.
-    can_suspend_statements() && unsafe { has_attached_file(connection) }
-}
-
 /// Returns whether an autocommit write may return rows with its statement journal open. Before SQLite
 /// 3.55 a `BEGIN` then forgets that journal, and the next statement that fails rolls it back.
 unsafe fn has_statement_journal_with_rows(connection: *mut sqlite3) -> bool {
@@ -255,7 +245,7 @@ unsafe fn has_statement_journal_with_rows(connection: *mut sqlite3) -> bool {
     unsafe {
         can_suspend_statements()
             && api::get_autocommit(connection) != 0
-            && iter_returning_writes(connection).next().is_some()
+            && iter_running_writes(connection).any(|it| has_returning_clause(it))
             && has_several_running_statements(connection)
     }
 }
@@ -349,15 +339,12 @@ impl WriteTransaction {
                 committer,
                 is_provisional,
                 has_statement_journal: has_statement_journal_with_rows(connection),
-                could_suspend_write: is_provisional && can_suspend_write(connection),
                 can_close_journal: is_provisional
                     && iter_pending_pragmas(connection).any(|it| contains_word(it, "journal_mode")),
             };
-            // After a nested write has failed and rolled back, R*Tree runs the next one. The outer
-            // write looks like a suspended one.
+            // After a nested write has failed and rolled back, R*Tree runs the next one.
             let is_outer = |it: &*mut sqlite3_stmt| !has_main_qualifier(get_text(*it));
             if matches!(committer, Committer::Unknown)
-                && !can_suspend_statements()
                 && iter_running_writes(connection).filter(is_outer).count() == 1
                 && let Some(state) = transaction.find_outer_write(connection)
             {
@@ -421,7 +408,7 @@ impl WriteTransaction {
     /// Returns the write that runs the others, if it is in its first step.
     ///
     /// The counters show that for the statement that took the lock and was compiled again. Any other
-    /// running write is in that step if it has returned no row, unless `SQLITE_BUSY` can suspend it.
+    /// running write is in that step if it has returned no row, unless `SQLITE_BUSY` has suspended it.
     /// Choosing a nested write is safe: it ends first, and a rollback then counts as hidden.
     unsafe fn find_outer_write(&self, connection: *mut sqlite3) -> Option<StatementState> {
         // SAFETY: the module's contract.
@@ -436,7 +423,7 @@ impl WriteTransaction {
                     return Some(recompiled_state);
                 }
             }
-            if self.could_suspend_write || can_suspend_write(connection) {
+            if iter_running_writes(connection).any(|it| is_suspended(it)) {
                 return None;
             }
             let has_taken_lock = |statement: *mut sqlite3_stmt| match self.committer {

@@ -1,5 +1,6 @@
 """Autocommit writes that return a result before they commit, and whose errors drivers ignore."""
 
+import itertools
 import sqlite3
 import time
 from collections.abc import Callable
@@ -329,12 +330,6 @@ def test_reported_failure_beside_a_cursor_and_an_attached_file_stops_nothing(
     wait_for_durability(other)
 
 
-@pytest.mark.xfail(
-    sqlite3.sqlite_version_info < (3, 55),
-    reason="the outer write looks like a suspended one",
-    raises=AssertionError,
-    strict=True,
-)
 @pytest.mark.parametrize("begin", ["", "BEGIN", "SAVEPOINT s"])
 def test_full_rtree_stops_nothing(cluster: Cluster, name: str, begin: str) -> None:
     db = open_virtual_tables(cluster, name)
@@ -350,6 +345,26 @@ def test_full_rtree_stops_nothing(cluster: Cluster, name: str, begin: str) -> No
     assert cluster.recover_rows(name, "SELECT count(*) FROM box") == [str(row_id)]
 
 
+@pytest.mark.parametrize("begin", ["", "BEGIN"])
+def test_cancelled_rtree_write_stops_nothing(cluster: Cluster, name: str, begin: str) -> None:
+    db = open_virtual_tables(cluster, name)
+    db.execute("INSERT INTO box VALUES (0, 0, 0)")
+    # Each round cancels one instruction later, until the write succeeds.
+    for instruction_count in itertools.count():
+        db.execute(begin)
+        results = itertools.chain([0] * instruction_count, [1], itertools.repeat(0))
+        db.set_progress_handler(results.__next__, 1)
+        error_name = get_error_name(db, "INSERT OR REPLACE INTO box VALUES (0, 1, 1)")
+        db.set_progress_handler(None, 1)
+        if error_name is None:
+            break
+        db.rollback()
+        assert get_error_name(db, TICKET) is None
+    db.commit()
+    wait_for_durability(db)
+    assert cluster.recover_rows(name, "SELECT id, x0 = 1 FROM box") == ["0|1"]
+
+
 def open_virtual_tables(cluster: Cluster, name: str) -> sqlite3.Connection:
     db = open_database(cluster, name)
     db.executescript(
@@ -361,7 +376,13 @@ def open_virtual_tables(cluster: Cluster, name: str) -> sqlite3.Connection:
 
 
 @pytest.mark.parametrize(
-    "lock_cause", ["recompilation", "recompilation with an attached file", "failed compilation"]
+    "lock_cause",
+    [
+        "recompilation",
+        "recompilation with an attached file",
+        "failed compilation",
+        "failed compilation with an attached file",
+    ],
 )
 @pytest.mark.parametrize(
     "sql",
@@ -383,7 +404,7 @@ def test_reported_failure_of_a_nested_write_under_a_kept_lock_stops_nothing(
     db.execute("DELETE FROM audit")
     db.execute("DROP TABLE audit")
     cursor = db.execute("SELECT * FROM t")
-    if lock_cause == "failed compilation":
+    if "failed compilation" in lock_cause:
         assert get_error_name(db, "DELETE FROM audit") == "SQLITE_ERROR"
     with pytest.raises(sqlite3.IntegrityError):
         db.execute(sql, [5, 3])
@@ -629,6 +650,30 @@ def test_savepoint_that_one_cursor_leaves_hides_no_rollback(
         db.execute("ROLLBACK TO a")
     db.execute("INSERT INTO t (id) VALUES (7), (8)")
     cursor.close()
+    roll_back_partly(db, rollback)
+    is_committed = get_error_name(db, "COMMIT") is None
+    wait_for_durability(db)
+    rows = cluster.recover_rows(name, "SELECT count(*) FROM t WHERE id = 7")
+    assert rows == [str(int(is_committed))]
+
+
+@pytest.mark.xfail(
+    sqlite3.sqlite_version_info < (3, 55),
+    reason="statements that change no page make no call of the VFS",
+    raises=AssertionError,
+    strict=True,
+)
+@pytest.mark.parametrize("rollback", ["statement", "savepoint"])
+def test_empty_rollback_beside_one_cursor_hides_no_rollback(
+    cluster: Cluster, name: str, rollback: str
+) -> None:
+    db = open_database(cluster, name)
+    db.executescript("CREATE TEMP TABLE scratch (v UNIQUE); BEGIN; SAVEPOINT a; SAVEPOINT b")
+    cursor = db.execute(INSERT_TEMPORARY_ROWS)
+    db.execute("ROLLBACK TO a")
+    db.execute(UPDATE_NO_ROW)
+    cursor.close()
+    db.execute("INSERT INTO t (id) VALUES (7)")
     roll_back_partly(db, rollback)
     is_committed = get_error_name(db, "COMMIT") is None
     wait_for_durability(db)

@@ -327,32 +327,58 @@ def test_large_statement_journal_is_not_kept_in_memory(cluster: Cluster, name: s
     assert cluster.recover_rows(name, "SELECT DISTINCT v FROM t") == ["2"]
 
 
-@pytest.mark.xfail(
-    sqlite3.sqlite_version_info >= (3, 49),
-    reason="every SELECT needs the schema, which the open could not read",
-    raises=AssertionError,
-    strict=True,
+@pytest.mark.parametrize("encoding", ["UTF-8", "UTF-16le", "UTF-16be"])
+@pytest.mark.parametrize(
+    "script",
+    [
+        "BEGIN EXCLUSIVE; CREATE TABLE t (v)",
+        "CREATE TABLE t (v); BEGIN EXCLUSIVE",
+        "CREATE TABLE t (v); DROP TABLE t; BEGIN EXCLUSIVE; CREATE TABLE t (v)",
+    ],
 )
-def test_connection_that_opened_under_a_lock_can_reopen(cluster: Cluster, name: str) -> None:
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_connection_that_opened_under_a_lock_can_reopen(
+    cluster: Cluster, name: str, encoding: str, script: str, is_stopped: bool
+) -> None:
     db = connect(cluster.build_uri(name))
-    db.executescript("CREATE TABLE t (v); BEGIN EXCLUSIVE")
+    db.executescript(f"PRAGMA encoding = '{encoding}'; {script}; INSERT INTO t VALUES ('é')")
     other = connect(cluster.build_uri(name))
     db.execute("COMMIT")
     wait_for_durability(db)
-    cluster.recover_rows(name, "SELECT 1")
-    wait_until(lambda: get_error_name(db, "SELECT pagegate_ticket()") is not None)
+    if is_stopped:
+        cluster.recover_rows(name, "SELECT 1")
+        wait_until(lambda: get_error_name(db, "SELECT pagegate_ticket()") is not None)
+    else:
+        assert get_error_name(other, "SELECT * FROM v") == "SQLITE_ERROR"
+        assert other.execute("SELECT v, name FROM t, sqlite_schema").fetchall() == [("é", "t")]
     assert get_error_name(other, "SELECT pagegate_reopen(?)", name) is None
 
 
+@pytest.mark.xfail(
+    sqlite3.sqlite_version_info >= (3, 49),
+    reason="the open keeps an empty schema, and this pragma does not check its version",
+    raises=AssertionError,
+    strict=True,
+)
+def test_connection_that_opened_before_the_first_table_finds_its_index(
+    cluster: Cluster, name: str
+) -> None:
+    db, other = connect(cluster.build_uri(name)), connect(cluster.build_uri(name))
+    db.execute("CREATE TABLE t (v UNIQUE)")
+    assert len(other.execute("PRAGMA index_list(t)").fetchall()) == 1
+
+
 FILE_LIMIT_PROGRAM = """
-import resource, sqlite3, sys
+import resource, signal, sqlite3, sys
+signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 local = sqlite3.connect(":memory:")
 local.enable_load_extension(True)
 local.load_extension(sys.argv[1])
 db = sqlite3.connect(sys.argv[2], uri=True)
-resource.setrlimit(resource.RLIMIT_FSIZE, (6 << 20, 6 << 20))
-db.executescript('''
-    PRAGMA temp_store = MEMORY; CREATE TABLE t (v, body); BEGIN;
+resource.setrlimit(resource.RLIMIT_FSIZE, (2 << 20, 2 << 20))
+db.executescript(f'''
+    {sys.argv[3]}; CREATE TABLE t (v, body); BEGIN;
     WITH RECURSIVE series (v) AS (VALUES (1) UNION ALL SELECT v + 1 FROM series WHERE v < 2000)
     INSERT INTO t SELECT v, zeroblob(3000) FROM series;
     SAVEPOINT s; UPDATE t SET v = 0; ROLLBACK TO s''')
@@ -360,15 +386,62 @@ print(db.execute("SELECT sum(v = rowid) FROM t").fetchall())
 """
 
 
-def test_statement_journal_stays_in_memory_without_space(cluster: Cluster, name: str) -> None:
+@pytest.mark.parametrize(
+    ("pragmas", "is_in_memory"),
+    [
+        ("PRAGMA temp_store = MEMORY", True),
+        ("PRAGMA main.temp_store = 2", True),
+        ("PRAGMA journal_mode = MEM; PRAGMA journal_mode = WAL", True),
+        ("PRAGMA temp_store = MEMORY; PRAGMA temp_store = DEFAULT", False),
+        ("PRAGMA journal_mode = MEMORY; PRAGMA journal_mode = DELETE", False),
+    ],
+)
+def test_statement_journal_in_memory_exceeds_no_file_limit(
+    cluster: Cluster, name: str, pragmas: str, is_in_memory: bool
+) -> None:
     uri = cluster.build_uri(name, local_file_limit_mib=0)
-    arguments = [sys.executable, "-c", FILE_LIMIT_PROGRAM, cluster.library, uri]
-    assert cluster.run_program(arguments).stdout == "[(2000,)]\n"
+    arguments = [sys.executable, "-c", FILE_LIMIT_PROGRAM, cluster.library, uri, pragmas]
+    result = cluster.run_program(arguments, check=False)
+    expected = (0, "[(2000,)]\n") if is_in_memory else (-signal.SIGXFSZ, "")
+    assert (result.returncode, result.stdout) == expected
+
+
+FULL_DIRECTORY_PROGRAM = """
+import os, sys
+os.environ["SQLITE_TMPDIR"] = sys.argv[3]
+import sqlite3
+local = sqlite3.connect(":memory:")
+local.enable_load_extension(True)
+local.load_extension(sys.argv[1])
+db = sqlite3.connect(sys.argv[2], uri=True, isolation_level=None)
+db.executescript('''
+    CREATE TABLE t (v NOT NULL, body); BEGIN;
+    WITH RECURSIVE series (v) AS (VALUES (1) UNION ALL SELECT v + 1 FROM series WHERE v < 2000)
+    INSERT INTO t SELECT 1, zeroblob(3000) FROM series;
+    UPDATE t SET v = v + 1''')
+# Each later write to the journal's file gets ENOSPC.
+[path] = [it for it in os.scandir("/proc/self/fd") if sys.argv[3] in os.path.realpath(it)]
+os.dup2(os.open("/dev/full", os.O_RDWR), int(path.name))
+try:
+    db.execute("UPDATE t SET v = v + 1")
+except sqlite3.Error as error:
+    print(error.sqlite_errorname)
+db.execute("COMMIT")
+db.execute("SELECT pagegate_wait(pagegate_ticket())").fetchall()
+"""
+
+
+def test_statement_journal_without_space_fails_one_statement(cluster: Cluster, name: str) -> None:
+    uri = cluster.build_uri(name)
+    arguments = [sys.executable, "-c", FULL_DIRECTORY_PROGRAM, cluster.library, uri, str(Path.cwd())]
+    assert cluster.run_program(arguments).stdout == "SQLITE_FULL\n"
+    assert cluster.recover_rows(name, "SELECT v, count(*) FROM t GROUP BY v") == ["2|2000"]
 
 
 MEMORY_PROGRAM = """
-import os, re, sqlite3, sys
+import os, re, sys
 os.environ["SQLITE_TMPDIR"] = "missing"
+import sqlite3
 local = sqlite3.connect(":memory:")
 local.enable_load_extension(True)
 local.load_extension(sys.argv[1])
@@ -388,33 +461,8 @@ for index in range(1, 2001):
     db.execute("UPDATE tile SET level = 2 WHERE id = ?", (index,))
 print((get_peak_kib() - initial_kib) // 1024)
 """
-HAS_OWN_STATEMENT_JOURNAL = sqlite3.sqlite_version_info < (3, 55)
 
 
-@pytest.mark.xfail(
-    HAS_OWN_STATEMENT_JOURNAL,
-    reason="the journal stays in memory, where SQLite tries the next directory",
-    raises=AssertionError,
-    strict=True,
-)
 def test_statement_journal_skips_a_missing_directory(cluster: Cluster, name: str) -> None:
     arguments = [sys.executable, "-c", MEMORY_PROGRAM, cluster.library, cluster.build_uri(name)]
     assert int(cluster.run_program(arguments).stdout) < 100
-
-
-@pytest.mark.xfail(
-    HAS_OWN_STATEMENT_JOURNAL,
-    reason="the journal spills to a file in spite of temp_store",
-    raises=AssertionError,
-    strict=True,
-)
-def test_statement_journal_in_memory_exceeds_no_file_limit(cluster: Cluster, name: str) -> None:
-    program = (
-        "import resource, signal; signal.signal(signal.SIGXFSZ, signal.SIG_DFL)\n"
-        f"resource.setrlimit(resource.RLIMIT_CORE, (0, 0)){FILE_LIMIT_PROGRAM}"
-    )
-    uri = cluster.build_uri(name, local_file_limit_mib=0)
-    arguments = [sys.executable, "-c", program, cluster.library, uri]
-    result = cluster.run_program(arguments, check=False)
-    assert result.returncode != -signal.SIGXFSZ
-    result.check_returncode()

@@ -16,6 +16,7 @@ CREATE VIRTUAL TABLE words USING fts5 (v, content = '', columnsize = 0);
 ATTACH = "ATTACH 'file:catalog.db?mode=ro' AS catalog; SELECT * FROM item"
 ATTACH_WITH_VFS = ATTACH.replace("mode=ro", "mode=ro&vfs=unix")
 COPY_ITEMS = "INSERT INTO t SELECT v FROM item"
+FLUSH_WORDS = "SAVEPOINT s; RELEASE s"
 INSERT_ROW = "INSERT INTO t VALUES (5)"
 COUNT_ROWS = "SELECT count(*) FROM t WHERE id = 5"
 WAIT = "SELECT pagegate_wait(pagegate_ticket())"
@@ -140,26 +141,68 @@ def test_lock_beside_a_suspended_write_hides_no_rollback(
     assert cluster.recover_rows(name, COUNT_ROWS) == [str(int(is_committed))]
 
 
-@pytest.mark.xfail(
-    sqlite3.sqlite_version_info < (3, 41),
-    reason="FTS3 changes a journaled page, and makes no call of the VFS",
-    raises=AssertionError,
-    strict=True,
+@pytest.mark.parametrize(
+    ("attachment", "flush"),
+    [
+        ("shared cache", ""),
+        ("shared cache", FLUSH_WORDS),
+        ("after the first write", ""),
+        ("after the first write", FLUSH_WORDS),
+        ("after the first write, and detached", ""),
+        pytest.param(
+            "after the first write, and detached",
+            FLUSH_WORDS,
+            marks=pytest.mark.xfail(
+                CAN_SUSPEND,
+                reason="no statement from the ATTACH to the DETACH makes a call of the VFS",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
 )
-def test_reset_beside_an_unobserved_file_drops_no_words(cluster: Cluster, name: str) -> None:
+def test_reset_beside_an_unobserved_file_drops_no_words(
+    cluster: Cluster, name: str, attachment: str, flush: str
+) -> None:
     insert = "INSERT INTO old_words VALUES ('a')"
-    script = (
-        "CREATE VIRTUAL TABLE old_words USING fts3 (v); CREATE TEMP TABLE t (id UNIQUE);"
-        f"{ATTACH_WITH_VFS.replace('vfs=', 'cache=shared&vfs=')}; BEGIN; {insert}"
-    )
+    script = "CREATE VIRTUAL TABLE old_words USING fts3 (v); CREATE TEMP TABLE t (id UNIQUE);"
+    if attachment == "shared cache":
+        attach = ATTACH_WITH_VFS.replace("vfs=", "cache=shared&vfs=")
+        script += f"{attach}; BEGIN; {insert}; {flush}"
+    else:
+        script += f"BEGIN; {insert}; {flush}; {ATTACH_WITH_VFS.split(';')[0]}"
     db, other, _catalog = open_databases(cluster, name, script)
     statement = db.start_statement(COPY_ITEMS, sqlite3.SQLITE_BUSY)
     assert db.execute(insert) == 0
     db.api.sqlite3_reset(statement)
-    is_committed = db.execute("COMMIT") == 0
+    is_committed = db.execute("DETACH catalog;" * ("detached" in attachment) + "COMMIT") == 0
     wait_for_durability(other)
     rows = cluster.recover_rows(name, "SELECT count(*) FROM old_words WHERE v MATCH 'a'")
     assert rows == ["2" if is_committed else "0"]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "INSERT INTO t VALUES (1); INSERT INTO scratch VALUES (1)",
+        "INSERT INTO words (rowid, v) VALUES (1, 'a')",
+        pytest.param(
+            "INSERT INTO words (rowid, v) VALUES (1, 'a'); INSERT INTO scratch VALUES (1)",
+            marks=pytest.mark.xfail(
+                CAN_SUSPEND,
+                reason="the write to the temporary table can have been suspended without a call",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_virtual_and_temporary_tables_commit_beside_an_unobserved_file(
+    cluster: Cluster, name: str, sql: str
+) -> None:
+    attach = ATTACH_WITH_VFS.replace("vfs=", "cache=shared&vfs=")
+    db, _other, _catalog = open_databases(cluster, name, f"CREATE TEMP TABLE scratch (v); {attach}")
+    assert db.execute(f"BEGIN; {sql}; COMMIT") == 0
 
 
 def test_reset_after_a_stale_snapshot_hides_no_rollback(cluster: Cluster, name: str) -> None:
@@ -416,12 +459,6 @@ def test_reset_hides_no_rollback_of_a_write_that_spills(cluster: Cluster, name: 
         assert cluster.recover_rows(name, "SELECT count(*) FROM u") == ["1"]
 
 
-@pytest.mark.xfail(
-    CAN_SUSPEND,
-    reason="the checkpoint's failed lock looks like that of a suspended write",
-    raises=AssertionError,
-    strict=True,
-)
 def test_busy_checkpoint_suspends_nothing(cluster: Cluster, name: str) -> None:
     db = connect(cluster.build_uri(name))
     db.executescript(
@@ -447,14 +484,10 @@ def test_busy_checkpoint_suspends_nothing(cluster: Cluster, name: str) -> None:
         assert get_error_name(db, "COMMIT") is None
 
 
-@pytest.mark.xfail(
-    CAN_SUSPEND,
-    reason="the checkpoint hides the suspended write, whose reset undoes the later one",
-    raises=AssertionError,
-    strict=True,
-)
-@pytest.mark.skipif(not CAN_SUSPEND, reason="SQLite 3.55 suspends no write")
-def test_checkpoint_beside_a_suspended_write_drops_no_words(cluster: Cluster, name: str) -> None:
+@pytest.mark.parametrize("mode", [0, 3], ids=["PASSIVE", "TRUNCATE"])
+def test_checkpoint_beside_a_suspended_write_drops_no_words(
+    cluster: Cluster, name: str, mode: int
+) -> None:
     other, catalog = connect(cluster.build_uri(name)), connect("catalog.db")
     other.execute("CREATE VIRTUAL TABLE words USING fts3 (v)")
     catalog.execute("CREATE TABLE item AS SELECT 9 AS v")
@@ -467,8 +500,7 @@ def test_checkpoint_beside_a_suspended_write_drops_no_words(cluster: Cluster, na
     assert db.execute(script) == 0
     catalog.execute("BEGIN EXCLUSIVE")
     statement = db.start_statement("INSERT INTO t SELECT v FROM item", sqlite3.SQLITE_BUSY)
-    truncate_mode = 3
-    assert db.api.sqlite3_wal_checkpoint_v2(db.handle, b"audit", truncate_mode, None, None) == 0
+    assert db.api.sqlite3_wal_checkpoint_v2(db.handle, b"audit", mode, None, None) == 0
     assert db.execute(insert) == 0
     db.api.sqlite3_reset(statement)
     is_committed = db.execute("COMMIT") == 0

@@ -5,14 +5,12 @@
 
 use std::cell::{Cell, OnceCell};
 use std::ffi::{CStr, c_char, c_int, c_void};
-use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::ptr::NonNull;
 
-use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file};
+use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_vfs};
 
+use crate::spill_file::SpillFile;
 use crate::staging::SECTOR_SIZE;
 
 /// A thread keeps the buffer of a journal of up to this size for its next one.
@@ -63,9 +61,13 @@ pub trait MainFile: Send {
         None
     }
     /// Follows a RESERVED lock. Returns this file's rollback journal and its statement journal, if
-    /// they are to call the next three methods.
+    /// they are to call the next four methods.
     fn find_observed_journals(&self) -> [Option<NonNull<sqlite3_file>>; 2] {
         [None; 2]
+    }
+    /// Returns the VFS in which a large statement journal continues, unless it stays in memory.
+    fn find_spill_vfs(&self) -> Option<NonNull<sqlite3_vfs>> {
+        None
     }
     /// Runs before SQLite writes a page to a journal, in order to change it. The position is the
     /// journal's address and the page's offset in it.
@@ -101,7 +103,7 @@ pub fn finish_read(buffer: &mut [u8], length: usize) -> c_int {
 pub(super) struct MemoryFile(
     Vec<u8>,
     Option<NonNull<sqlite3_file>>,
-    Option<OnceCell<Option<File>>>,
+    Option<OnceCell<Option<SpillFile>>>,
 );
 
 impl MemoryFile {
@@ -109,25 +111,16 @@ impl MemoryFile {
         Self(SPARE_JOURNAL.try_with(Cell::take).unwrap_or_default(), None, None)
     }
 
-    /// Returns the file that has the bytes at `offset`, unless no directory is writable. SQLite reads
-    /// a statement journal in the units in which it has written it, and never asks for its size.
-    fn find_spill_file(&self, offset: usize) -> Option<&File> {
+    /// Returns the file that has the bytes at `offset`, unless they are in memory. SQLite reads a
+    /// statement journal in the units in which it has written it, and never asks for its size.
+    fn find_spill_file(&self, offset: usize) -> Option<&SpillFile> {
         let file = self.2.as_ref().filter(|_| offset >= SPILL_OFFSET)?;
-        let get_directory =
-            || std::env::var_os("SQLITE_TMPDIR").map_or_else(std::env::temp_dir, Into::into);
-        file.get_or_init(|| tempfile::tempfile_in(get_directory()).ok()).as_ref()
-    }
-
-    /// Moves the spilled bytes into memory, where the journal then stays.
-    fn unspill(&mut self) -> io::Result<()> {
-        if let Some(mut file) = self.find_spill_file(SPILL_OFFSET) {
-            let mut bytes = Vec::new();
-            file.seek(SeekFrom::Start(self.0.len() as u64))?;
-            file.read_to_end(&mut bytes)?;
-            self.0.append(&mut bytes);
-        }
-        self.2 = None;
-        Ok(())
+        // SAFETY: as in `notify_observer`. The observer's VFS stays valid.
+        let open = || match unsafe { get_contents(self.1?.as_ptr()) } {
+            Contents::Database(database) => unsafe { SpillFile::open(database.find_spill_vfs()?) },
+            Contents::Memory(_) => None,
+        };
+        file.get_or_init(open).as_ref()
     }
 
     fn write(&mut self, offset: usize, bytes: &[u8]) {
@@ -263,8 +256,7 @@ unsafe extern "C" fn read_bytes(
                 SQLITE_OK
             });
             if let Some(spill_file) = memory.find_spill_file(offset as usize) {
-                let result = spill_file.read_exact_at(buffer, offset as u64);
-                return result.map_or(ffi::SQLITE_IOERR_READ, |()| SQLITE_OK);
+                return spill_file.read(offset - SPILL_OFFSET as i64, buffer);
             }
             let source = memory.0.get(offset as usize..).unwrap_or_default();
             let length = source.len().min(buffer.len());
@@ -312,19 +304,14 @@ unsafe extern "C" fn write_bytes(
                 database.record_page_change((file.addr(), offset));
                 SQLITE_OK
             });
+            if code != SQLITE_OK {
+                return code;
+            }
             if let Some(spill_file) = memory.find_spill_file(offset as usize) {
-                if spill_file.write_all_at(bytes, offset as u64).is_ok() {
-                    return code;
-                }
-                // The application may have chosen `temp_store = MEMORY` for lack of space.
-                if memory.unspill().is_err() {
-                    return ffi::SQLITE_IOERR_WRITE;
-                }
+                return spill_file.write(offset - SPILL_OFFSET as i64, bytes);
             }
-            if code == SQLITE_OK {
-                memory.write(offset as usize, bytes);
-            }
-            code
+            memory.write(offset as usize, bytes);
+            SQLITE_OK
         }
     }
 }

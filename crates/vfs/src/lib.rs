@@ -19,6 +19,7 @@ mod read_ahead;
 #[cfg(test)]
 mod read_ahead_tests;
 mod registration;
+mod spill_file;
 mod staging;
 #[cfg(test)]
 mod staging_tests;
