@@ -17,6 +17,10 @@ of the `clients2` report found (find 3). While the pragma is on, such a schema s
 A write that followed the pragma in the same call still corrupted the index (the model tester of the `clients9` report, find 2b). A call that has compiled a write while it had the pragma on now parses the schema again before its commit,
 and fails if that is malformed. Parsing at the pragma itself was rejected: it would refuse a call that only reads with it on. Test: `call_that_changes_case_sensitive_like_corrupts_no_index`.
 
+The model tester of the `extension10` report noted that `writable_schema` bypassed that check, because the parse then ignores errors. In a later call it also skipped the index, so that even a write after `OFF` missed it. Stock SQLite 3.40.1
+corrupts the index under `ON` with or without `writable_schema`, but not under `OFF`, where it does not parse again. On a connection that has run the pragma, each call that writes a table while `writable_schema` is or was on now gets the check, without that option.
+Other defects of the schema do not fail it. The cost is one parse for such a call, and a refusal under `OFF` until `writable_schema` is off. Test: `writable_schema_corrupts_no_index_with_like`.
+
 Such a `like` that a closure defines is [refused](bug-hidden-like-override.md).
 
 **Alternative.** Running the setup first would still fail for the common setup that sets a pragma before it defines its functions.

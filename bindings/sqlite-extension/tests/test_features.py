@@ -280,11 +280,50 @@ def test_like_with_one_argument_is_an_error_in_a_condition(cluster: Cluster, nam
         db.execute("SELECT * FROM t WHERE like('a%')")
 
 
-@pytest.mark.xfail(reason="the planner makes no call", raises=AssertionError, strict=True)
-def test_like_with_four_arguments_is_an_error_in_a_condition(cluster: Cluster, name: str) -> None:
+@pytest.mark.parametrize(
+    "argument_count",
+    [
+        *[0, 1, 4, 5, 16],
+        pytest.param(
+            17,
+            marks=pytest.mark.xfail(
+                reason="only a call checks this count", raises=AssertionError, strict=True
+            ),
+        ),
+    ],
+)
+@pytest.mark.parametrize("encoding", ["UTF-8", "UTF-16be"])
+@pytest.mark.parametrize("sql", ["SELECT * FROM t WHERE {}", "CREATE TABLE u (v CHECK ({}))"])
+def test_like_with_a_wrong_argument_count_does_not_compile(
+    cluster: Cluster, name: str, argument_count: int, encoding: str, sql: str
+) -> None:
     db = connect(cluster.build_uri(name))
-    db.executescript("CREATE TABLE t (v TEXT COLLATE NOCASE UNIQUE)")
-    assert get_error_name(db, "SELECT * FROM t WHERE like('a%', v, '!', 1)") == "SQLITE_ERROR"
+    db.executescript(f"PRAGMA encoding = '{encoding}'; CREATE TABLE t (v TEXT COLLATE NOCASE UNIQUE)")
+    arguments = ", ".join(["'a%'", "v", *["'!'"] * argument_count][:argument_count])
+    assert get_error_name(db, sql.format(f"like({arguments})")) == "SQLITE_ERROR"
+
+
+@pytest.mark.xfail(
+    reason="SQLite expires statements only if a definition is replaced",
+    raises=AssertionError,
+    strict=True,
+)
+def test_like_of_the_application_applies_to_a_cached_statement(cluster: Cluster, name: str) -> None:
+    db, sql = connect(cluster.build_uri(name)), "SELECT 'a' LIKE 'A'"
+    query_value(db, sql)
+    db.create_function("like", 2, lambda *_: 7)
+    assert query_value(db, sql) == 7
+
+
+@pytest.mark.xfail(
+    reason="the extension's definition for that count is the better match",
+    raises=AssertionError,
+    strict=True,
+)
+def test_like_of_the_application_takes_any_argument_count(cluster: Cluster, name: str) -> None:
+    db = connect(cluster.build_uri(name))
+    db.create_function("like", -1, lambda *_: 7)
+    assert get_error_name(db, "SELECT like(1)") is None
 
 
 SMALL_VFS_PROGRAM = """

@@ -85,6 +85,9 @@ const PROBE_SQL: &CStr =
 
 const ANY_ARGUMENT_COUNT: c_int = -1;
 
+/// Each count needs a definition, and all up to SQLite's limit would take 5 ms for each connection.
+const MAX_REJECTED_ARGUMENT_COUNT: c_int = 16;
+
 /// `SQLITE_FUNC_LIKE`, with which the planner turns a prefix into an index range.
 const INDEX_RANGE_FLAG: c_int = 0x4;
 
@@ -106,14 +109,42 @@ const DEFINITION_INDEX: usize = 1;
 /// As for [`define_like`].
 pub unsafe fn define_weak_like<L: SqliteLibrary>(connection: *mut sqlite3) -> c_int {
     let exec = L::get_like_routines().exec;
-    // The planner reads two arguments of a function with `INDEX_RANGE_FLAG`, without a check. A call
-    // with one therefore has a definition of its own, without the flag.
     // SAFETY: the caller's contract.
     unsafe {
-        create_like::<L>(connection, &[ANY_ARGUMENT_COUNT, 1], || {
-            exec(connection, c"SELECT like()".as_ptr(), None, null_mut(), null_mut())
+        create_like::<L>(connection, &[ANY_ARGUMENT_COUNT], || {
+            match exec(connection, c"SELECT like()".as_ptr(), None, null_mut(), null_mut()) {
+                ffi::SQLITE_OK => reject_argument_counts::<L>(connection),
+                code => code,
+            }
         })
     }
+}
+
+/// Makes SQLite reject a wrong number of arguments as it compiles a call. It would otherwise store a
+/// schema that every other connection finds malformed, and the planner would read two arguments of a
+/// call with fewer. A deleted definition does that, because it stays the best match.
+unsafe fn reject_argument_counts<L: SqliteLibrary>(connection: *mut sqlite3) -> c_int {
+    let (create, name) = (L::get_like_routines().create_function_v2, c"like".as_ptr());
+    let functions = [Some(run_like::<L, false> as Function), None];
+    (0..=MAX_REJECTED_ARGUMENT_COUNT)
+        .filter(|count| !matches!(count, 2 | 3))
+        .flat_map(|count| functions.map(|function| (count, function)))
+        // SAFETY: the contract of `define_weak_like`.
+        .map(|(count, function)| unsafe {
+            create(
+                connection,
+                name,
+                count,
+                ffi::SQLITE_UTF8,
+                null_mut(),
+                function,
+                None,
+                None,
+                None,
+            )
+        })
+        .find(|&code| code != ffi::SQLITE_OK)
+        .unwrap_or(ffi::SQLITE_OK)
 }
 
 /// Replaces the definitions of `like` for 2 and 3 arguments, and returns a result code.
@@ -191,6 +222,10 @@ unsafe extern "C" fn select_function<L: SqliteLibrary>(
     values: *mut *mut c_char,
     _names: *mut *mut c_char,
 ) -> c_int {
+    // With `empty_result_callbacks`, SQLite calls this for an empty result too.
+    if values.is_null() {
+        return ffi::SQLITE_OK;
+    }
     // SAFETY: the row has one value, which is not NULL.
     unsafe {
         let matches_blobs = CStr::from_ptr(*values) == c"1";

@@ -168,6 +168,60 @@ async fn index_with_like_is_maintained_only_with_the_default_like() {
     assert_eq!(query_value::<String>(&mut db, "PRAGMA integrity_check").await, "ok");
 }
 
+/// With `writable_schema`, SQLite skips an index that it cannot parse, and a write then misses it.
+#[tokio::test(flavor = "multi_thread")]
+async fn writable_schema_corrupts_no_index_with_like() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let schema = "CREATE TABLE player (name); CREATE TABLE item (name);
+        CREATE INDEX bot ON player (name) WHERE name LIKE 'bot%'";
+    let repair = "UNLOCK; DELETE FROM sqlite_schema WHERE name = 'broken'";
+    let break_schema = "UNLOCK; UPDATE sqlite_schema SET sql = 'CREATE TABLE' WHERE name = 'item'";
+    // Each bar ends a call.
+    let cases = [
+        ("UNLOCK; ON; WRITE".to_owned(), false),
+        ("ON; WRITE; UNLOCK".to_owned(), false),
+        ("UNLOCK | ON | WRITE".to_owned(), false),
+        ("UNLOCK | OFF | WRITE".to_owned(), false),
+        ("UNLOCK; ON | PRAGMA writable_schema = 0; WRITE".to_owned(), false),
+        ("ON | UNLOCK; WRITE".to_owned(), false),
+        ("UNLOCK | WRITE".to_owned(), true),
+        ("DROP INDEX bot | UNLOCK; ON | WRITE".to_owned(), true),
+        (format!("ON | {repair}"), true),
+        (format!("DROP INDEX bot; ON | {break_schema} | WRITE"), true),
+    ];
+    for (index, (script, is_applied)) in cases.into_iter().enumerate() {
+        let mut db = host.open_or_create(&index.to_string()).await.unwrap();
+        run_durably(&mut db, schema).await;
+        let sql = script
+            .replace("ON", "PRAGMA case_sensitive_like = 1")
+            .replace("OFF", "PRAGMA case_sensitive_like = 0")
+            .replace("UNLOCK", "PRAGMA writable_schema = 1")
+            .replace("WRITE", "INSERT INTO player VALUES ('BOT')");
+        let mut result = Ok(());
+        for call in sql.split('|') {
+            result.unwrap();
+            result = submit_sql(&db, call).durable().await.map(drop);
+        }
+        assert_eq!(result.is_ok(), is_applied, "{script}: {result:?}");
+        assert!(result.err().is_none_or(|it| it.to_string().contains("non-deterministic")));
+    }
+}
+
+/// With this pragma, `sqlite3_exec` calls its callback without a row for an empty result.
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_result_callbacks_crash_no_query_of_the_library() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let mut db = host.open_or_create("room").await.unwrap();
+    run_durably(&mut db, "PRAGMA empty_result_callbacks = ON; PRAGMA optimize").await;
+    let schema = "CREATE TABLE player (name); CREATE INDEX bot ON player (name LIKE 'bot%')";
+    run_durably(&mut db, schema).await;
+    run_durably(&mut db, "PRAGMA case_sensitive_like = ON").await;
+    run_durably(&mut db, "PRAGMA case_sensitive_like = OFF").await;
+    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM player").await, 0);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn call_that_changes_case_sensitive_like_corrupts_no_index() {
     const INDEX: &str = "CREATE INDEX bot ON player (name) WHERE name LIKE 'bot%'";

@@ -137,6 +137,7 @@ fn check_pragma(
                         change it at the start of a call, or in the connection's setup");
         }
         state.has_like_of_pragma.set(true);
+        state.has_run_like_pragma.set(true);
         state.has_changed_like.set(!is_setup && !is_one_of(value, &BOOLEAN_SPELLINGS[0]));
     }
     if is_one_of(name, &["hard_heap_limit", "soft_heap_limit"])
@@ -178,7 +179,14 @@ fn check_action(
     }
     // The pragma expires the cached statements.
     let writes = [ffi::SQLITE_INSERT, ffi::SQLITE_UPDATE, ffi::SQLITE_DELETE, ffi::SQLITE_REINDEX];
-    if state.has_changed_like.get() && writes.contains(&action) && schema != Some(b"temp") {
+    let is_write = writes.contains(&action) && schema != Some(b"temp");
+    if state.has_run_like_pragma.get()
+        && state.is_option_enabled(ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA)
+    {
+        state.had_writable_schema.set(true);
+    }
+    let may_miss_index = state.had_writable_schema.get() && first != Some(b"sqlite_master");
+    if is_write && (state.has_changed_like.get() || may_miss_index) {
         state.has_write_with_changed_like.set(true);
     }
     if [ffi::SQLITE_ATTACH, ffi::SQLITE_DETACH].contains(&action) {

@@ -80,8 +80,9 @@ unsafe extern "C" fn compile_query(
 ) -> c_int {
     let mut statement = null_mut();
     // SAFETY: `mark_tables_as_queried` passed the connection, and each row has one C string or null.
+    // With `empty_result_callbacks`, an empty result has no row.
     unsafe {
-        if !(*values).is_null() {
+        if !values.is_null() && !(*values).is_null() {
             ffi::sqlite3_prepare_v2(handle.cast(), *values, -1, &mut statement, null_mut());
         }
         ffi::sqlite3_finalize(statement);

@@ -437,15 +437,29 @@ impl SqlConnection {
         })
     }
 
-    /// SQLite refuses an index with `LIKE` under `case_sensitive_like` only when it parses the schema.
+    /// SQLite refuses an index with `LIKE` under `case_sensitive_like` only when it parses the schema
+    /// without `writable_schema`.
     fn check_schema_after_like_change(&self) -> rusqlite::Result<()> {
         if !self.state.has_write_with_changed_like.get() {
             return Ok(());
         }
         let phase = self.state.phase.replace(Phase::Library);
-        let parse =
-            |()| self.get_connection().prepare("SELECT 1 FROM main.sqlite_schema").map(drop);
-        let result = self.reset_schema().and_then(parse);
+        let (connection, option) =
+            (self.get_connection(), DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA);
+        let is_writable = self.state.is_option_enabled(option as _);
+        let parse = |()| connection.prepare("SELECT 1 FROM main.sqlite_schema").map(drop);
+        let result = connection
+            .set_db_config(option, false)
+            .and_then(|_| self.reset_schema())
+            .and_then(parse);
+        // That option is for a schema that is malformed in another way.
+        let is_accepted = |error: &rusqlite::Error| {
+            self.state.had_writable_schema.get()
+                && is_corruption(error)
+                && !error.to_string().contains("non-deterministic")
+        };
+        let result = if result.as_ref().is_err_and(is_accepted) { Ok(()) } else { result };
+        let result = connection.set_db_config(option, is_writable).and(result);
         self.state.record_schema_change(SchemaState::Modified);
         self.state.phase.set(phase);
         result
@@ -626,6 +640,7 @@ impl SqlConnection {
         state.has_discarded_rows.set(false);
         state.has_dropped_view.set(false);
         state.has_changed_like.set(false);
+        state.had_writable_schema.set(false);
         state.has_write_with_changed_like.set(false);
     }
 

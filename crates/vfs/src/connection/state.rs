@@ -97,7 +97,11 @@ pub(super) struct ConnectionState {
     pub has_like_of_pragma: Cell<bool>,
     /// This call has turned `case_sensitive_like` on, and not off again.
     pub has_changed_like: Cell<bool>,
-    /// This call has compiled a write meanwhile.
+    /// The connection has run `case_sensitive_like`.
+    pub has_run_like_pragma: Cell<bool>,
+    /// This call has had `writable_schema` on, so SQLite may have skipped an index with that `like`.
+    pub had_writable_schema: Cell<bool>,
+    /// This call has compiled a write that may miss an index with `like`, for either reason.
     pub has_write_with_changed_like: Cell<bool>,
     /// The math functions that the library has registered.
     pub math_functions: RefCell<Vec<MathSignature>>,
