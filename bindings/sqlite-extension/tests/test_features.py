@@ -298,7 +298,9 @@ def test_like_with_a_wrong_argument_count_does_not_compile(
     cluster: Cluster, name: str, argument_count: int, encoding: str, sql: str
 ) -> None:
     db = connect(cluster.build_uri(name))
-    db.executescript(f"PRAGMA encoding = '{encoding}'; CREATE TABLE t (v TEXT COLLATE NOCASE UNIQUE)")
+    db.executescript(
+        f"PRAGMA encoding = '{encoding}'; CREATE TABLE t (v TEXT COLLATE NOCASE UNIQUE)"
+    )
     arguments = ", ".join(["'a%'", "v", *["'!'"] * argument_count][:argument_count])
     assert get_error_name(db, sql.format(f"like({arguments})")) == "SQLITE_ERROR"
 
@@ -472,7 +474,14 @@ db.execute("SELECT pagegate_wait(pagegate_ticket())").fetchall()
 
 def test_statement_journal_without_space_fails_one_statement(cluster: Cluster, name: str) -> None:
     uri = cluster.build_uri(name)
-    arguments = [sys.executable, "-c", FULL_DIRECTORY_PROGRAM, cluster.library, uri, str(Path.cwd())]
+    arguments = [
+        sys.executable,
+        "-c",
+        FULL_DIRECTORY_PROGRAM,
+        cluster.library,
+        uri,
+        str(Path.cwd()),
+    ]
     assert cluster.run_program(arguments).stdout == "SQLITE_FULL\n"
     assert cluster.recover_rows(name, "SELECT v, count(*) FROM t GROUP BY v") == ["2|2000"]
 

@@ -116,9 +116,9 @@ impl MemoryFile {
     fn find_spill_file(&self, offset: usize) -> Option<&SpillFile> {
         let file = self.2.as_ref().filter(|_| offset >= SPILL_OFFSET)?;
         // SAFETY: as in `notify_observer`. The observer's VFS stays valid.
-        let open = || match unsafe { get_contents(self.1?.as_ptr()) } {
-            Contents::Database(database) => unsafe { SpillFile::open(database.find_spill_vfs()?) },
-            Contents::Memory(_) => None,
+        let open = || unsafe {
+            let Contents::Database(database) = get_contents(self.1?.as_ptr()) else { return None };
+            SpillFile::open(database.find_spill_vfs()?)
         };
         file.get_or_init(open).as_ref()
     }
