@@ -29,11 +29,10 @@ export CARGO_TARGET_DIR="$output_directory/target" LIBSQLITE3_SYS_USE_PKG_CONFIG
 echo "SQLite $(pkg-config --modversion sqlite3)"
 run_tests() { cargo test --package pagegate-cli --no-fail-fast --test host_api "$@"; }
 # Sharing with statistics needs SQLite 3.46, and FTS5's secure-delete 3.42. The other tests that are
-# skipped do not depend on SQLite's version. The expected failure for UTF-16 needs a SQLite without
-# math functions, as in the last run.
+# skipped do not depend on SQLite's version.
 run_tests --test sqlite_cases -- --skip changed_statistics_stay --skip secure_delete_upgrades \
     --skip cache_disk:: --skip lifecycle:: --skip prefetches:: --skip transfers:: \
-    --skip thousand_clean_reopens --skip utf16_math_function
+    --skip thousand_clean_reopens
 
 cc -shared -fPIC -o "$output_directory/libsqlite3.so.0" "$(dirname "$manifest_path")/sqlite3/sqlite3.c" \
     -lm -DSQLITE_DEBUG -DSQLITE_ENABLE_COLUMN_METADATA -DSQLITE_ENABLE_FTS5 -DSQLITE_ENABLE_RTREE

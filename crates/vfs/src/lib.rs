@@ -8,6 +8,7 @@ mod change_counter;
 mod commit;
 mod connection;
 mod file;
+mod function_definition;
 mod header;
 mod io_methods;
 mod like;
@@ -32,7 +33,7 @@ pub use connection::{
 pub use file::{DatabaseFile, Failure, MissPolicy};
 pub use header::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};
 pub use io_methods::{MainFile, decline_mode, finish_read};
-pub use like::{LikeRoutines, SqliteLibrary, define_like, define_weak_like};
+pub use like::{LikeRoutines, SqliteLibrary, define_weak_like};
 pub use locks::LockTable;
 pub use read_ahead::fetch_with_read_ahead;
 pub use registration::{Router, UNSUPPORTED_CODE, build_vfs};

@@ -15,6 +15,8 @@ use std::ptr::null_mut;
 
 use rusqlite::ffi::{self, sqlite3, sqlite3_context, sqlite3_value};
 
+use crate::function_definition::{LibraryDefinition, UserData};
+
 type RowCallback =
     unsafe extern "C" fn(*mut c_void, c_int, *mut *mut c_char, *mut *mut c_char) -> c_int;
 type Function = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
@@ -106,12 +108,13 @@ const DEFINITION_INDEX: usize = 1;
 /// definition overrides it, but does not make SQLite compile the prepared statements again.
 ///
 /// # Safety
-/// As for [`define_like`].
+/// `connection` is an open connection of `L`, which this thread holds. No statement is running.
 pub unsafe fn define_weak_like<L: SqliteLibrary>(connection: *mut sqlite3) -> c_int {
     let exec = L::get_like_routines().exec;
     // SAFETY: the caller's contract.
     unsafe {
-        create_like::<L>(connection, &[ANY_ARGUMENT_COUNT], || {
+        let get_user_data = |_| (WILDCARDS.as_ptr().cast_mut().cast(), None);
+        create_like::<L>(connection, &[ANY_ARGUMENT_COUNT], get_user_data, || {
             match exec(connection, c"SELECT like()".as_ptr(), None, null_mut(), null_mut()) {
                 ffi::SQLITE_OK => reject_argument_counts::<L>(connection),
                 code => code,
@@ -147,16 +150,25 @@ unsafe fn reject_argument_counts<L: SqliteLibrary>(connection: *mut sqlite3) -> 
         .unwrap_or(ffi::SQLITE_OK)
 }
 
-/// Replaces the definitions of `like` for 2 and 3 arguments, and returns a result code.
+/// Replaces the definitions of `like` for 2 and 3 arguments, adds the new ones to `definitions`, and
+/// returns a result code.
 ///
 /// # Safety
-/// `connection` is an open connection of `L`, which this thread holds. No statement is running.
-pub unsafe fn define_like<L: SqliteLibrary>(connection: *mut sqlite3) -> c_int {
+/// As for [`define_weak_like`].
+pub(crate) unsafe fn define_like<L: SqliteLibrary>(
+    connection: *mut sqlite3,
+    definitions: &mut Vec<LibraryDefinition>,
+) -> c_int {
+    let create_user_data = |argument_count| {
+        let (definition, user_data) = LibraryDefinition::new(c"like", argument_count, WILDCARDS);
+        definitions.push(definition);
+        user_data
+    };
     let exec = L::get_like_routines().exec;
     let callback = Some(enable_index_ranges::<L> as RowCallback);
     // SAFETY: the caller's contract. The callback gets the context that it expects.
     unsafe {
-        create_like::<L>(connection, &[2, 3], || {
+        create_like::<L>(connection, &[2, 3], create_user_data, || {
             exec(connection, c"SELECT 1".as_ptr(), callback, connection.cast(), null_mut())
         })
     }
@@ -166,14 +178,15 @@ pub unsafe fn define_like<L: SqliteLibrary>(connection: *mut sqlite3) -> c_int {
 unsafe fn create_like<L: SqliteLibrary>(
     connection: *mut sqlite3,
     argument_counts: &[c_int],
+    mut get_user_data: impl FnMut(c_int) -> UserData,
     set_flags: impl FnOnce() -> c_int,
 ) -> c_int {
     let (api, mut function) = (L::get_like_routines(), None::<Function>);
     let (callback, context) = (select_function::<L> as RowCallback, &raw mut function);
     let flags = ffi::SQLITE_UTF8 | ffi::SQLITE_DETERMINISTIC | ffi::SQLITE_INNOCUOUS;
-    let (name, data) = (c"like".as_ptr(), WILDCARDS.as_ptr().cast_mut().cast());
+    let name = c"like".as_ptr();
     // SAFETY: the contract of `define_like`. The callback gets the context that it expects, and the
-    // user data is static.
+    // user data holds `WILDCARDS`.
     unsafe {
         let code =
             (api.exec)(connection, PROBE_SQL.as_ptr(), Some(callback), context.cast(), null_mut());
@@ -183,7 +196,10 @@ unsafe fn create_like<L: SqliteLibrary>(
         let create = api.create_function_v2;
         argument_counts
             .iter()
-            .map(|&count| create(connection, name, count, flags, data, function, None, None, None))
+            .map(|&count| {
+                let (data, destroy) = get_user_data(count);
+                create(connection, name, count, flags, data, function, None, None, destroy)
+            })
             .find(|&code| code != ffi::SQLITE_OK)
             .unwrap_or_else(set_flags)
     }

@@ -15,7 +15,8 @@ fn generate_value(pattern: &'static str) -> impl Strategy<Value = Value> {
 
 #[test]
 fn own_like_equals_the_built_in_one() {
-    compare_with_built_in_like(define_like::<LinkedSqlite>);
+    // SAFETY: the comparison passes an open, idle connection.
+    compare_with_built_in_like(|it| unsafe { define_like::<LinkedSqlite>(it, &mut Vec::new()) });
 }
 
 #[test]

@@ -190,17 +190,52 @@ async fn math_function_of_the_application_is_used_or_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the closure's UTF-16 function is ignored")]
-async fn utf16_math_function_of_a_closure_is_used_or_refused() {
+async fn utf16_function_of_a_closure_is_used_or_refused() {
     let cluster = TestCluster::start().await;
-    let db = create_database(&cluster.connect_host().await, "room").await;
-    let call = db.transaction(|tx| {
-        tx.create_scalar_function("mod", 2, FunctionFlags::SQLITE_UTF16, |_| Ok(3.0))?;
-        tx.query_row("SELECT mod(9, 5)", [], |row| row.get::<_, f64>(0))
-    });
-    match call.durable().await.map_err(Error::from) {
-        Err(Error::Unsupported(_)) => {}
-        result => assert_eq!(result.unwrap(), 3.0, "the closure's UTF-16 function is ignored"),
+    let host = cluster.connect_host().await;
+    let (utf8, little_endian) = (FunctionFlags::SQLITE_UTF8, FunctionFlags::SQLITE_UTF16LE);
+    let (big_endian, any) = (FunctionFlags::SQLITE_UTF16BE, utf8 | FunctionFlags::SQLITE_UTF16);
+    // A SQLite with math functions gets none from the library, and prefers every definition.
+    let is_built_in =
+        |sql: &str| Connection::open_in_memory().unwrap().prepare(sql).map(drop).is_ok();
+    let cases: [(_, &[_], _); 9] = [
+        ("UTF-8", &[(2, little_endian)], false),
+        ("UTF-8", &[(2, big_endian)], false),
+        ("UTF-8", &[(2, little_endian), (2, big_endian)], false),
+        ("UTF-8", &[(-1, big_endian)], false),
+        ("UTF-8", &[(2, any)], true),
+        ("UTF-8", &[(2, little_endian), (2, utf8)], true),
+        ("UTF-16le", &[(2, little_endian)], true),
+        ("UTF-16le", &[(2, big_endian)], true),
+        ("UTF-16le", &[(-1, little_endian)], false),
+    ];
+    for (index, (encoding, definitions, is_used)) in cases.into_iter().enumerate() {
+        for (name, default) in [("mod", 0.0), ("percentile", 9.0), ("like", 0.0)] {
+            let (query, definitions) = (format!("SELECT {name}(9, 3)"), definitions.to_vec());
+            let is_used = is_used || name != "like" && is_built_in(&query);
+            let mut db = host.open_or_create(&format!("{name}/{index}")).await.unwrap();
+            run_durably(&mut db, &format!("PRAGMA encoding = '{encoding}'; {SCHEMA}")).await;
+            let (committed, first_query) = (db.committed(), query.clone());
+            let call = db.transaction(move |tx| {
+                for &(argument_count, flags) in &definitions {
+                    tx.create_scalar_function(name, argument_count, flags, |_| Ok(7.0))?;
+                }
+                tx.execute("INSERT INTO counter VALUES (100)", [])?;
+                tx.query_row(&first_query, [], |row| row.get::<_, f64>(0))
+            });
+            match call.durable().await.map_err(Error::from) {
+                Ok(7.0) if is_used => {}
+                Err(Error::Unsupported(_)) if !is_used => {}
+                result => panic!("{name}, case {index}: {result:?}"),
+            }
+            assert_eq!(db.committed(), committed + u64::from(is_used));
+            // A refused definition fails no later call.
+            let call = db.execute(move |tx| {
+                Connection::query_row(tx, &query, [], |row| row.get::<_, f64>(0))
+            });
+            let expected = if is_used { 7.0 } else { default };
+            assert_eq!(call.durable().await.unwrap(), expected, "{name}, case {index}");
+        }
     }
 }
 
@@ -268,6 +303,19 @@ async fn setup_that_fails_or_writes_fails_the_open() {
     }
     let db = open(|it| it.pragma_update(None, "journal_mode", "WAL")).await.unwrap();
     assert_eq!(db.committed(), 0);
+}
+
+/// A known issue: a setup may read the database, so it runs only once the generation has started.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the failed open has fenced the owner")]
+async fn open_that_its_setup_fails_fences_nobody() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let db = create_database(&host, "room").await;
+    let setup = ConnectionSetup::new(|it| it.execute_batch("CREATE TABLE item (id)"));
+    let result = host.open_with("room", OpenOptions::new().connection_setup(&setup)).await;
+    assert!(matches!(result, Err(Error::Config(_))), "{result:?}");
+    db.confirm_ownership().await.expect("the failed open has fenced the owner");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,6 @@
 //! Refuses a closure's `like` function that SQLite would never call, because the library's
-//! definitions for two and three arguments in UTF-8 are a better match. It also refuses a math function
-//! for any number of arguments.
+//! definitions for two and three arguments in UTF-8 are a better match. It also refuses such a math
+//! function.
 //!
 //! A weaker definition would hide none, but SQLite would then keep using it in cached statements
 //! after the closure has defined the usual override for two arguments.
@@ -17,17 +17,6 @@ use super::state::ConnectionState;
 /// An argument count and an encoding.
 type Signature = (c_int, c_int);
 
-/// Those with an exact argument count are hidden only in a UTF-8 database.
-const HIDDEN_SIGNATURES: [Signature; 7] = [
-    (-1, SQLITE_UTF8),
-    (-1, SQLITE_UTF16LE),
-    (-1, SQLITE_UTF16BE),
-    (2, SQLITE_UTF16LE),
-    (2, SQLITE_UTF16BE),
-    (3, SQLITE_UTF16LE),
-    (3, SQLITE_UTF16BE),
-];
-
 struct Search {
     handle: *mut ffi::sqlite3,
     /// The candidates, and then those that are defined.
@@ -39,9 +28,17 @@ pub(super) fn remove_hidden_overrides(
     connection: &Connection,
     state: &ConnectionState,
 ) -> Result<(), Error> {
-    let likes = HIDDEN_SIGNATURES.into_iter().filter(|_| state.has_default_like.get());
-    let mut signatures: Vec<_> = likes.map(|signature| (c"like", signature)).collect();
-    signatures.extend(state.math_functions.borrow().iter().map(|it| (it.0, (-1, SQLITE_UTF8))));
+    let mut signatures = Vec::new();
+    for definitions in [&state.like_functions, &state.math_functions] {
+        // What the application's own replacement hides is hidden on stock SQLite too.
+        for definition in definitions.borrow().iter().filter(|it| !it.is_replaced()) {
+            let (name, count) = (definition.name, definition.argument_count);
+            signatures.push((name, (-1, SQLITE_UTF8)));
+            for encoding in [SQLITE_UTF16LE, SQLITE_UTF16BE] {
+                signatures.extend([(name, (-1, encoding)), (name, (count, encoding))]);
+            }
+        }
+    }
     // SAFETY: the connection is open, and the callback gets the context that it expects.
     let Search { handle, mut signatures } = unsafe {
         let mut search = Search { handle: connection.handle(), signatures };
@@ -58,17 +55,14 @@ pub(super) fn remove_hidden_overrides(
         let encoding = connection.pragma_query_value(None, "encoding", |row| row.get(0));
         encoding.is_ok_and(|it: String| it != "UTF-8")
     };
-    // `SQLITE_ANY` defines both byte orders, and has replaced the library's definition too.
-    let found = signatures.clone();
-    let is_any = |count| {
-        [SQLITE_UTF16LE, SQLITE_UTF16BE].iter().all(|&it| found.contains(&(c"like", (count, it))))
-    };
-    signatures.retain(|&(_, (count, _))| count < 0 || !(is_any(count) || is_utf16()));
+    // An exact argument count is hidden only in a UTF-8 database.
+    signatures.retain(|&(_, (count, _))| count < 0 || !is_utf16());
     for &(name, signature) in &signatures {
         // SAFETY: the connection is open.
         unsafe { delete_function(handle, name, signature) };
     }
-    let feature = "a like or math function for any number of arguments, or like for UTF-16, outside of the setup,";
+    let feature =
+        "a like or math function for any number of arguments or for UTF-16, outside of the setup,";
     if signatures.is_empty() { Ok(()) } else { Err(Error::Unsupported(feature)) }
 }
 

@@ -103,31 +103,35 @@ impl SqlConnection {
         generation: &Arc<LocalGeneration>,
         miss_policy: MissPolicy,
         setup: Option<&ConnectionSetup>,
-        math_functions: Vec<MathSignature>,
+        mut math_functions: Vec<MathSignature>,
     ) -> Result<Box<Self>, Failure> {
         let state = Rc::new(ConnectionState::default());
-        state.math_functions.replace(math_functions);
         state.file.borrow_mut().bind(generation.clone(), miss_policy);
-        let result = Self::open_file(state.clone(), generation.get_config().sqlite_cache_kib);
+        let cache_kib = generation.get_config().sqlite_cache_kib;
+        let result = Self::open_file(state.clone(), cache_kib, &mut math_functions);
         let connection = state.failure.take().map_or_else(|| Ok(result?), Err)?;
         if let Some(setup) = setup {
             connection.run_setup(setup)?;
             connection.record_initial_attachments();
             // Even a deleted function hides the setup's, so only a new connection can lack it.
-            let mut functions = state.math_functions.borrow().clone();
+            let mut functions = math_functions;
             remove_overridden_functions(connection.get_connection(), &mut functions, true)?;
             if functions.len() < state.math_functions.borrow().len() {
                 drop(connection);
                 return Self::open_with_functions(generation, miss_policy, Some(setup), functions);
             }
         }
-        let result = connection.define_default_like(setup.is_some());
+        let result = connection.define_default_like();
         connection.check_failure()?;
         result?;
         Ok(connection)
     }
 
-    fn open_file(state: Rc<ConnectionState>, cache_kib: usize) -> rusqlite::Result<Box<Self>> {
+    fn open_file(
+        state: Rc<ConnectionState>,
+        cache_kib: usize,
+        math_functions: &mut Vec<MathSignature>,
+    ) -> rusqlite::Result<Box<Self>> {
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE
             | OpenFlags::SQLITE_OPEN_CREATE
             | OpenFlags::SQLITE_OPEN_NO_MUTEX
@@ -149,8 +153,8 @@ impl SqlConnection {
         }
         state.is_private.set(!RowCounts::can_restore());
         // An automatic extension may have defined some.
-        remove_overridden_functions(&connection, &mut state.math_functions.borrow_mut(), false)?;
-        register_math_functions(&connection, &state.math_functions.borrow())?;
+        remove_overridden_functions(&connection, math_functions, false)?;
+        state.math_functions.replace(register_math_functions(&connection, math_functions)?);
         connection.set_prepared_statement_cache_capacity(OWN_STATEMENT_CACHE_CAPACITY);
         let sql = format!(
             "PRAGMA main.journal_mode = MEMORY; PRAGMA main.synchronous = OFF;
@@ -205,29 +209,30 @@ impl SqlConnection {
         Ok(())
     }
 
-    /// Defines `like`, unless the setup has. The library's definition would hide one that is for any
+    /// Defines `like`, unless the setup or an automatic extension has. The library's definition would hide one that is for any
     /// number of arguments, or for another encoding.
-    fn define_default_like(&self, has_setup: bool) -> rusqlite::Result<()> {
+    fn define_default_like(&self) -> rusqlite::Result<()> {
         let mut is_defined = false;
-        if has_setup {
-            self.get_connection().pragma_query(None, "function_list", |row| {
-                let (name, is_built_in) = (row.get_ref(0)?.as_bytes()?, row.get::<_, bool>(1)?);
-                is_defined |= !is_built_in && name.eq_ignore_ascii_case(b"like");
-                Ok(())
-            })?;
-        }
+        self.get_connection().pragma_query(None, "function_list", |row| {
+            let (name, is_built_in) = (row.get_ref(0)?.as_bytes()?, row.get::<_, bool>(1)?);
+            is_defined |= !is_built_in && name.eq_ignore_ascii_case(b"like");
+            Ok(())
+        })?;
         if is_defined {
             return Ok(());
         }
-        self.state.has_default_like.set(true);
         self.install_like()
     }
 
     /// Defines the deterministic `like`, unless it is case-sensitive. That needs a parsed schema.
     fn install_like(&self) -> rusqlite::Result<()> {
         run_with_any_schema(self.get_connection(), &self.state, || {
+            let mut definitions = Vec::new();
             // SAFETY: the connection is open, and no statement is running.
-            match unsafe { define_like::<LinkedSqlite>(self.state.handle.get()) } {
+            let code =
+                unsafe { define_like::<LinkedSqlite>(self.state.handle.get(), &mut definitions) };
+            self.state.like_functions.replace(definitions);
+            match code {
                 ffi::SQLITE_OK => Ok(()),
                 code => Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)),
             }

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use rusqlite::ffi;
 
-use super::math_functions::MathSignature;
 use super::schema_key::SchemaKey;
 use crate::commit::PendingCommit;
 use crate::file::{DatabaseFile, Failure};
+use crate::function_definition::LibraryDefinition;
 
 /// Who runs statements on the connection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -91,8 +91,8 @@ pub(super) struct ConnectionState {
     pub is_repeatable: Cell<bool>,
     /// The private connection keeps `changes()` from one call to the next.
     pub keeps_change_count: Cell<bool>,
-    /// The library has defined `like`, because the setup had not.
-    pub has_default_like: Cell<bool>,
+    /// The library's definitions of `like`. There are none if the application had defined it.
+    pub like_functions: RefCell<Vec<LibraryDefinition>>,
     /// `case_sensitive_like` has defined `like`, with which a schema that uses it is malformed.
     pub has_like_of_pragma: Cell<bool>,
     /// This call has turned `case_sensitive_like` on, and not off again.
@@ -104,7 +104,7 @@ pub(super) struct ConnectionState {
     /// This call has compiled a write that may miss an index with `like`, for either reason.
     pub has_write_with_changed_like: Cell<bool>,
     /// The math functions that the library has registered.
-    pub math_functions: RefCell<Vec<MathSignature>>,
+    pub math_functions: RefCell<Vec<LibraryDefinition>>,
     /// The application has had the raw connection, on which it may have replaced a hook.
     pub has_raw_access: Cell<bool>,
     /// SQLite has called the library's authorizer since this was last cleared.

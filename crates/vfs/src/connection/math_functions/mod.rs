@@ -14,6 +14,8 @@ use std::ffi::{CStr, c_int};
 use rusqlite::Connection;
 use rusqlite::ffi::{self, sqlite3_value};
 
+use crate::function_definition::LibraryDefinition;
+
 /// The flags of SQLite's own versions, with which a schema may use them in an index or a constraint.
 const FUNCTION_FLAGS: c_int = ffi::SQLITE_UTF8 | ffi::SQLITE_DETERMINISTIC | ffi::SQLITE_INNOCUOUS;
 
@@ -51,9 +53,10 @@ pub(super) fn remove_overridden_functions(
 pub(super) fn register_math_functions(
     connection: &Connection,
     signatures: &[MathSignature],
-) -> rusqlite::Result<()> {
-    scalar::register_functions(connection, signatures)?;
-    percentile::register_functions(connection, signatures)
+) -> rusqlite::Result<Vec<LibraryDefinition>> {
+    let mut definitions = scalar::register_functions(connection, signatures)?;
+    definitions.extend(percentile::register_functions(connection, signatures)?);
+    Ok(definitions)
 }
 
 fn check_code(code: c_int) -> rusqlite::Result<()> {

@@ -6,6 +6,7 @@ use rusqlite::Connection;
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
 use super::{FUNCTION_FLAGS, MathSignature, check_code, get_number};
+use crate::function_definition::LibraryDefinition;
 
 /// SQLite treats fractions that differ by at most this as equal.
 const FRACTION_TOLERANCE: f64 = 0.001;
@@ -66,26 +67,30 @@ pub(super) fn iter_signatures() -> impl Iterator<Item = MathSignature> {
 pub(super) fn register_functions(
     connection: &Connection,
     signatures: &[MathSignature],
-) -> rusqlite::Result<()> {
+) -> rusqlite::Result<Vec<LibraryDefinition>> {
+    let mut definitions = Vec::new();
     let functions = iter_signatures().zip(&FUNCTIONS).filter(|it| signatures.contains(&it.0));
     for ((name, argument_count), function) in functions {
-        // SAFETY: the connection is open, and the user data is static and never written.
+        let (definition, (user_data, destroy)) =
+            LibraryDefinition::new(name, argument_count, function);
+        definitions.push(definition);
+        // SAFETY: the connection is open, and the user data lives until SQLite destroys it.
         check_code(unsafe {
             ffi::sqlite3_create_window_function(
                 connection.handle(),
                 name.as_ptr(),
                 argument_count,
                 FUNCTION_FLAGS,
-                std::ptr::from_ref(function).cast_mut().cast(),
+                user_data,
                 Some(add_row),
                 Some(finish_group),
                 Some(return_percentile),
                 Some(remove_row),
-                None,
+                destroy,
             )
         })?;
     }
-    Ok(())
+    Ok(definitions)
 }
 
 /// Returns the function and the state of its group, or `None` if memory is exhausted.
@@ -102,7 +107,7 @@ unsafe fn get_state<'a>(
         if state.is_null() {
             ffi::sqlite3_result_error_nomem(context);
         }
-        Some((&*ffi::sqlite3_user_data(context).cast::<Function>(), state.as_mut()?))
+        Some((*ffi::sqlite3_user_data(context).cast::<&Function>(), state.as_mut()?))
     }
 }
 

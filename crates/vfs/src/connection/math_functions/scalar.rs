@@ -7,6 +7,7 @@ use rusqlite::Connection;
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
 use super::{FUNCTION_FLAGS, MathSignature, check_code, get_number};
+use crate::function_definition::LibraryDefinition;
 
 // Rust's versions of these are approximations that differ from the C library's, which SQLite calls.
 unsafe extern "C" {
@@ -78,25 +79,29 @@ pub(super) fn iter_signatures() -> impl Iterator<Item = MathSignature> {
 pub(super) fn register_functions(
     connection: &Connection,
     signatures: &[MathSignature],
-) -> rusqlite::Result<()> {
+) -> rusqlite::Result<Vec<LibraryDefinition>> {
+    let mut definitions = Vec::new();
     let functions = iter_signatures().zip(&FUNCTIONS).filter(|it| signatures.contains(&it.0));
     for ((name, argument_count), (_, function)) in functions {
-        // SAFETY: the connection is open, and the user data is static and never written.
+        let (definition, (user_data, destroy)) =
+            LibraryDefinition::new(name, argument_count, function);
+        definitions.push(definition);
+        // SAFETY: the connection is open, and the user data lives until SQLite destroys it.
         check_code(unsafe {
             ffi::sqlite3_create_function_v2(
                 connection.handle(),
                 name.as_ptr(),
                 argument_count,
                 FUNCTION_FLAGS,
-                std::ptr::from_ref(function).cast_mut().cast(),
+                user_data,
                 Some(run_function),
                 None,
                 None,
-                None,
+                destroy,
             )
         })?;
     }
-    Ok(())
+    Ok(definitions)
 }
 
 unsafe extern "C" fn run_function(
@@ -107,7 +112,7 @@ unsafe extern "C" fn run_function(
     // SAFETY: SQLite passes the user data and the argument count of `register_functions`.
     unsafe {
         let get_argument = |index| get_number(*arguments.add(index));
-        let result = match *ffi::sqlite3_user_data(context).cast::<Function>() {
+        let result = match **ffi::sqlite3_user_data(context).cast::<&Function>() {
             Function::Constant(value) => Some(value),
             Function::Rounding(_)
                 if ffi::sqlite3_value_numeric_type(*arguments) == ffi::SQLITE_INTEGER =>
