@@ -36,4 +36,4 @@ reports no lock of such a file. `failed_script_does_not_stop_for_an_uncommitted_
 
 **The testers' scripts** of `clients6` 2 and 3 (both variants of each), of the lead of `clients4`, of `clients2` 5 and of `node5` 2 pass, in one run each on a development build.
 
-The model tester of the `history11` report (find 3) showed one more needless stop, in 9 of 1,200 random scripts: a spill of `main` that is rolled back before the write that changes nothing. It is open, and has no test of its own.
+The model tester of the `history11` report (find 3) showed one more needless stop, in 9 of 1,200 random scripts: a spill of `main` that is rolled back before the write that changes nothing. It is open. It, `ATTACH` and `VACUUM INTO` have the expected failures `failed_script_does_not_stop_for_an_unchanged_wal_file_after_*`. After a plain `VACUUM`, the write is refused as one to two databases.

@@ -14,3 +14,5 @@ conversion keeps its entries. The test is `a_ticket_of_format_1_keeps_its_outcom
 - Failing the close would report an error for commits that are all durable, and keep no outcome longer: without the record, the log equals that of a crash with a lost ticket.
 
 The answer is `expired`, and never a wrong `survived` or `lost`. The expected failure is `a_ticket_keeps_its_outcome_across_closes_that_succeed_without_a_store`.
+
+**No fix keeps both the open's timeout and a prompt exit.** A close that returns in bounded time, from a process that then exits, leaves the log of a crash with a lost ticket, and that needs an entry. With a bounded history, enough of them expire an older ticket.

@@ -28,7 +28,7 @@ The test is `a_shard_is_unavailable_while_its_second_member_copies_a_database`.
 
 The recovery commands waited for ever for a copy that made no progress, and now fail after 10 minutes in which no member's condition changes. `accept-loss` failed at once
 beside a node of the previous release, which reports the loss until the other lost member has recovered, and now allows 8 s for that; a longer copy needs a second command. It also waits up to 3 s for members that have only just started,
-which would miss the command. The first has the test `wait_for_availability_fails_if_no_copy_makes_progress`. Without the limit, that test's hung disk meets the timeout for unavailable shards, so it does not show the endless wait.
+which would miss the command. The first has the test `wait_for_availability_fails_if_no_copy_makes_progress`. Without the limit, that test's hung disk meets the timeout for unavailable shards; `wait_for_availability_fails_if_a_voter_never_catches_up` shows the endless wait.
 
 The model tester of the `core3` report (find 3) showed that nothing called the check of one database, so `status NAME` failed for the intact ones of that shard: `status_fails_for_a_database_that_no_member_has_intact`.
 

@@ -478,6 +478,16 @@ test("expected failure: a ticket fails behind a helper whose error Promise.all d
   assertKnownIssue(await collectResults("helper", statements), ["DISCARDED_CALL"], ["ok"]);
 });
 
+test("expected failure: a gate closes behind a call whose error Promise.race discarded", async () => {
+  const statements = `
+    const gate = db.gate(socket);
+    await Promise.race([0, db.execute("SELECT missing")]);
+    gate.send("saved");
+    await recordResult(db.ticket());`;
+  const results = await collectResults("discarded-message", statements);
+  assertKnownIssue(results, [4001, "DISCARDED_CALL"], ["saved", "DISCARDED_CALL"]);
+});
+
 test("a required call stops the generation even if nothing receives its error", async () => {
   const statements = `
     db.on("stop", () => undefined).gate(socket);

@@ -473,9 +473,32 @@ async fn failed_script_does_not_stop_for_an_uncommitted_spill_to_a_wal_file() {
     check_scripts_beside_wal_file(&[(sql, false)]).await;
 }
 
+/// A known issue: that count covers only the current schemas.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the report of a commit to the file is wrong")]
+async fn failed_script_does_not_stop_for_an_unchanged_wal_file_after_attach() {
+    let sql = format!("ATTACH '' AS other; {NO_CHANGE}");
+    check_scripts_beside_wal_file(&[(&sql, false)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the report of a commit to the file is wrong")]
+async fn failed_script_does_not_stop_for_an_unchanged_wal_file_after_vacuum() {
+    let sql = format!("VACUUM INTO ':memory:'; {NO_CHANGE}");
+    check_scripts_beside_wal_file(&[(&sql, false)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the report of a commit to the file is wrong")]
+async fn failed_script_does_not_stop_for_an_unchanged_wal_file_after_a_rolled_back_spill() {
+    let sql = format!("BEGIN; INSERT INTO item VALUES (zeroblob(3000000)); ROLLBACK; {NO_CHANGE}");
+    check_scripts_beside_wal_file(&[(&sql, false)]).await;
+}
+
+const NO_CHANGE: &str = "DELETE FROM staged WHERE value = 0";
+
 /// Each case is a part of a script that fails, and whether it changes the attached file.
 async fn check_scripts_beside_wal_file(cases: &[(&str, bool)]) {
-    const NO_CHANGE: &str = "DELETE FROM staged WHERE value = 0";
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;
     for (index, &(sql, changes_file)) in cases.iter().enumerate() {

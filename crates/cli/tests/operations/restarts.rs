@@ -1,6 +1,7 @@
 use std::fs;
 use std::time::Duration;
 
+use pagegate_protocol::NodeId;
 use pagegate_protocol::admin::Fault;
 use rustix::process::Signal;
 
@@ -98,6 +99,32 @@ async fn wait_for_availability_fails_if_no_copy_makes_progress() {
     })
     .await;
     cluster.kill_node(2).unwrap();
+    let admin = cluster.get_admin();
+    let wait = admin.wait_until_available_with(Duration::from_secs(2));
+    let error = await_with_timeout("the wait's own timeout", wait).await.unwrap_err();
+    assert!(error.to_string().contains("have completed no copy"), "{error}");
+}
+
+/// No shard is unavailable here, so nothing but the timeout for copies ends the wait.
+#[tokio::test(flavor = "multi_thread")]
+async fn wait_for_availability_fails_if_a_voter_never_catches_up() {
+    let mut cluster = TestCluster::start().await;
+    for (hosts, table) in [(true, "item"), (false, "note")] {
+        let nodes = vec![NodeId(0), NodeId(2)];
+        cluster
+            .inject_fault(Some(1), Fault::Partition { hosts, nodes, duration: UNTIL_CLEARED })
+            .await;
+        let db = cluster.connect_host().await.open_or_create("room").await.unwrap();
+        let sql = format!("CREATE TABLE {table} (id)");
+        db.transaction(move |tx| tx.execute_batch(&sql)).durable().await.unwrap();
+    }
+    cluster.kill_node(2).unwrap();
+    wait_until("node 1 votes, and is catching up", async || {
+        let status = cluster.get_admin().get_cluster_status().await;
+        status.unavailable_shards == 0
+            && status.nodes[1].status.as_ref().is_some_and(|it| !it.incomplete_shards.is_empty())
+    })
+    .await;
     let admin = cluster.get_admin();
     let wait = admin.wait_until_available_with(Duration::from_secs(2));
     let error = await_with_timeout("the wait's own timeout", wait).await.unwrap_err();
