@@ -126,6 +126,7 @@ the [manual](../README.md) describes the current product.
 - [A statement rollback undid other statements' writes, and their ticket resolved](bug-extension-statement-rollback.md)
 - [A failed call left state in its connection](bug-failed-call-state.md)
 - [A failing write of the root left two catalogs each second](bug-failed-root-write.md)
+- [An open that its setup fails has taken effect (open)](bug-failed-setup-fences.md)
 - [Faults at the first start made an intact disk look foreign](bug-first-start-markers.md)
 - [Forked workers own one database at once](bug-forked-workers-share-nonces.md)
 - [The trading game let anybody act as a player, and refused ordinary names](bug-game-input.md)
@@ -182,7 +183,7 @@ the [manual](../README.md) describes the current product.
 - [After a `vm` timeout, each batch got the result of the one before it](bug-node-vm-timeout-in-package.md)
 - [Code that a rolled-back body had woken sent its message](bug-node-woken-code.md)
 - [`process.exit()` did not warn of a worker's commits](bug-node-worker-exit.md)
-- [An open that fails with `NotFound` can fence the creator (open)](bug-not-found-fences-creator.md)
+- [An open that failed with `NotFound` fenced the creator](bug-not-found-fences-creator.md)
 - [A process that starts with an old file never reaches a moved node (open)](bug-old-file-overrides-address.md)
 - [No script ran the suites on the oldest SQLite](bug-oldest-sqlite-untested.md)
 - [An open outlasts `open_timeout` behind the host's own close](bug-open-behind-close.md)
@@ -198,6 +199,7 @@ the [manual](../README.md) describes the current product.
 - [One node on a slow link delayed all prefetches](bug-prefetch-on-slow-node.md)
 - [An open discards its prefetched copy](bug-prefetched-copy-discarded.md)
 - [`repeatable_transaction` fetched a whole database, or blocked its thread](bug-private-connection-fetches-everything.md)
+- [Queries counted no quorum of an earlier configuration epoch](bug-query-ignores-earlier-epoch.md)
 - [A queued barrier succeeded over a failed write](bug-queued-barrier.md)
 - [`wait-ready` succeeded while a replica lacked closed databases](bug-ready-while-lagging.md)
 - [A rejected import is wrong, or fences the owner](bug-rejected-import.md)

@@ -1,4 +1,4 @@
-# An open that fails with `NotFound` can fence the creator (open)
+# An open that failed with `NotFound` fenced the creator
 
 **Found by** the model tester of the `operator10` report, find 4.
 
@@ -10,7 +10,27 @@
 The script passed. The model tester of the `history11` report showed two regressions: such an open stopped a concurrent import in 117 to 156 of 600 trials instead of 12 to 27, and a dead host's delayed
 `open_or_create` fenced an open that began up to 3 s later. The old bug stops a generation, and loses no durable commit.
 
-**Not built.** A query before each open, as for those with an epoch, adds a round trip to all of them. Waiting for the third replica delays each `NotFound` while a node is down, and then still has to guess. A replica that promises only once the create
-is durable would make hosts of the previous release report `NotFound` for a database that exists.
+**Fix.** An open or a delete that can fail with `NotFound` first sends a query, which fences nobody.
 
-**Test.** `an_open_that_finds_no_database_fences_no_creator` is expected to fail.
+| The quorum reports | The call |
+|---|---|
+| No database, logs of one generation, and no later promise | Fails with `NotFound`, and sends nothing else. A delete goes on if the log may end with the chunks of an import. |
+| The database, on each replica | Asks for unconditional promises. If the database has been deleted meanwhile, a creator is then either adopted or tries again. |
+| Anything else | Repeats the query, up to eight in all, and then does the same. |
+
+The repetition is for imports, which cannot try again once their start record is durable: going on at once is what stopped them in the undone fix. An import that stays undecided for eight round trips is still stopped. It cannot be told
+from an abandoned one, and `NotFound` must stay true. So is one that a delete meets before its first chunk.
+
+An open with an epoch that follows a prefetch still skips the query. It never fails with `NotFound`, but with `Unavailable`, whose outcome is unknown.
+
+| Script | Before | After |
+|---|---|---|
+| Creators fenced or failed beside `NotFound`, of 1,800 | 59 | 0 |
+| Imports stopped beside `NotFound`, of 600 | 18 | 0 in each of three variants |
+
+**Rejected.** Waiting for the third replica delays each `NotFound` while a node is down, and then still has to guess. A replica that promises only once the create is durable would make hosts of the previous release report `NotFound` for a database that exists.
+
+**Cost.** A plain open takes three round trips instead of two, and so does a handover without an epoch. A delete takes one more too. An open with `create` is unchanged. The first call behind an abandoned create or import takes up to seven more.
+The simulator and the model check drive the opener without the query, with conditional promises first.
+
+**Tests.** `call_that_finds_no_database_fences_no_creator` replaces the simulator's expected failure. The undone fix's regressions have `open_that_finds_no_database_lets_an_import_finish` and `open_starts_at_no_lower_counter_than_an_earlier_create`.

@@ -13,6 +13,9 @@ a prefetch found turns out to be absent, the outcome is unknown too.
 `delete_beside_a_create_stores_its_epoch`. That step deleted again if a rival had created the name anew, so one call could remove two databases and lose confirmed rows, as the model tester of the `core3`
 report (find 1) showed by pausing the deleting host. It is now an unknown outcome: `delete_leaves_a_database_that_a_rival_creates_after_it`.
 
-**Cost.** One more round trip for a delete with an epoch, and for an open with an epoch that neither may create nor follows a prefetch.
+**Cost.** One more round trip for a delete with an epoch, and for an open with an epoch that neither may create nor follows a prefetch. Calls without an epoch [now query too](bug-not-found-fences-creator.md).
+
+An open with a higher epoch whose database is deleted between its query and its promises fails with `Unavailable`, even without a fault. The checker of the `history11` report flagged one as a timeout; it took 0.5 s.
+The answer is right, since the epoch may have been stored, and a retry gets `NotFound`.
 
 **Test.** `rejected_open_neither_creates_the_database_nor_raises_its_epoch`. The tester's script passes.

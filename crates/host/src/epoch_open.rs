@@ -1,8 +1,9 @@
-//! Opens or deletes a database with a scheduler epoch, so that `NotFound` means that nothing changed.
+//! Opens or deletes a database, so that `NotFound` means that nothing changed.
 //!
-//! A replica that has just received a rival's create promises the epoch, even if the other two then
-//! report that the database is absent. So a query comes first, and a name that it finds absent is
-//! decided in the epoch that the name already has.
+//! A replica that has just received a rival's create promises a conditional open, and so fences that
+//! rival and stores the epoch, even if the other two then report that the database is absent. So a query
+//! comes first. If the absence is final, nothing else is sent. Otherwise the open is unconditional, and
+//! a name that the query finds absent is decided in the epoch that the name already has.
 //!
 //! Invariant: a call deletes at most once, because a second delete could remove a rival's database.
 
@@ -16,23 +17,39 @@ use crate::flusher_thread::{FlusherThread, Writer};
 use crate::query::{Existence, query_existence};
 use crate::store_client::StoreClient;
 
+/// The round trips for which a rival may finish a step. An open that then decides the name stops an import.
+const MAX_QUERY_COUNT: usize = 8;
+
 /// As [`FlusherThread::open`]. `deadline` is set if the call has already used part of its timeout.
 pub(crate) async fn open_in_epoch(
     store: &StoreClient,
     flusher: &Arc<FlusherThread>,
-    request: OpenRequest,
+    mut request: OpenRequest,
     mut deadline: Option<Instant>,
 ) -> Result<(Writer, Box<Opened>), Error> {
     let mut existence = None;
-    // A prefetch has found the database, which spares a handover the round trip.
-    if find_raised_epoch(&request).is_some() && request.copy.is_none() {
+    // A handover is spared the round trip, since `run_opens` never fails it with `NotFound`.
+    let is_handover = request.epoch.is_some() && request.copy.is_some();
+    if request.mode != OpenMode::ExistingOrCreate && !is_handover {
         let end_time = deadline.unwrap_or_else(|| Instant::now() + store.config.open_timeout);
-        let query = query_existence(store, flusher, &request.name);
-        existence = Some(apply_deadline(store, deadline, query).await?);
+        let query = || query_existence(store, flusher, &request.name);
+        let mut found = apply_deadline(store, flusher, deadline, query()).await?;
         deadline = Some(end_time);
+        for _ in 1..MAX_QUERY_COUNT {
+            if found.is_settled {
+                break;
+            }
+            found = apply_deadline(store, flusher, deadline, query()).await?;
+        }
+        let cancels_import = request.mode == OpenMode::Delete && found.may_have_chunks;
+        if found.is_settled && !found.may_exist && !cancels_import {
+            return Err(Error::NotFound(request.name));
+        }
+        (existence, request.is_unconditional) = (Some(found), true);
     }
-    let open =
-        |request| apply_deadline(store, deadline, flusher.open(request, store.create_account()));
+    let open = |request| {
+        apply_deadline(store, flusher, deadline, flusher.open(request, store.create_account()))
+    };
     run_opens(request, existence, open).await
 }
 
@@ -81,6 +98,7 @@ async fn run_opens<T, F: Future<Output = Result<T, Error>>>(
 /// Limits `future`, which has a whole `open_timeout` of its own, to what remains of the call's.
 pub(crate) async fn apply_deadline<T>(
     store: &StoreClient,
+    flusher: &FlusherThread,
     deadline: Option<Instant>,
     future: impl Future<Output = Result<T, Error>>,
 ) -> Result<T, Error> {
@@ -88,8 +106,8 @@ pub(crate) async fn apply_deadline<T>(
     let timeout = deadline.saturating_duration_since(Instant::now());
     store.runtime.apply_timeout(timeout, future).await.unwrap_or_else(|_| {
         let reason = "open_timeout has passed, including a wait for this host's close of the \
-                      database or for the query of its epoch";
-        Err(Error::Unavailable(reason.into()))
+                      database or for the query of its state";
+        Err(flusher.explain_timeout(reason.into()))
     })
 }
 
@@ -104,7 +122,13 @@ mod tests {
     fn delete_leaves_a_database_that_a_rival_creates_after_it() {
         let request = build_open_request("room".parse().unwrap(), OpenMode::Delete);
         let (generation, promised) = <(Generation, Generation)>::default();
-        let existence = Existence { may_exist: false, generation, promised };
+        let existence = Existence {
+            may_exist: false,
+            generation,
+            promised,
+            is_settled: false,
+            may_have_chunks: false,
+        };
         let mut delete_count = 0;
         let open = |request: OpenRequest| {
             delete_count += usize::from(request.mode == OpenMode::Delete);

@@ -142,7 +142,8 @@ impl Host {
                     drop(generation.start_close().await);
                     Ok(())
                 };
-                apply_deadline(&self.context.store, deadline, close).await?;
+                let store = &self.context.store;
+                apply_deadline(store, store.select_flusher(), deadline, close).await?;
             }
         }
         Ok(deadline)

@@ -1,10 +1,11 @@
 //! Requests to a shard's replicas that belong to no generation and fence no owner.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::{
-    DatabaseName, Generation, Incarnations, LogState, NodeId, Reply, Request, ShardId,
+    DatabaseName, Generation, Incarnations, LogState, NodeId, Reply, Request, ShardConfig, ShardId,
 };
 use pagegate_replication::Votes;
 use pagegate_replication::export::ReplicaState;
@@ -16,9 +17,36 @@ use crate::store_client::StoreClient;
 const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The replies in one configuration epoch.
+struct EpochVotes<T> {
+    config: ShardConfig,
+    nodes: Vec<NodeId>,
+    votes: Votes<T>,
+}
+
+impl<T> EpochVotes<T> {
+    fn new(config: ShardConfig) -> Self {
+        Self { config, nodes: config.iter_nodes().collect(), votes: Votes::new(&config) }
+    }
+
+    fn has_quorum(&self) -> bool {
+        self.votes.iter_quorums().next().is_some()
+    }
+
+    /// Iterates over the nodes to ask: those without a reply, or all if a quorum has not sufficed.
+    fn iter_pending_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let has_quorum = self.has_quorum();
+        let is_pending = move |slot| has_quorum || self.votes.get_current(slot).is_none();
+        self.nodes.iter().enumerate().filter(move |it| is_pending(it.0)).map(|it| *it.1)
+    }
+}
+
 /// Sends a request to the nodes of `shard` until `find_result` accepts their replies.
 /// `build_request` receives the configuration epoch and the token. `find_result` receives the
-/// replies and the node of each slot.
+/// replies of one epoch and the node of each slot.
+///
+/// Like a session, a query that is stalled also counts a quorum of an earlier epoch, since a node can
+/// give a map to a host and fail before its peers have it.
 pub(crate) async fn query_shard<T, R>(
     store: &StoreClient,
     flusher: &Arc<FlusherThread>,
@@ -34,14 +62,13 @@ pub(crate) async fn query_shard<T, R>(
         let mut resend_interval = MIN_RESEND_INTERVAL;
         'epoch: loop {
             let config = *maps.borrow().get_config(shard);
-            let mut votes = Votes::<T>::new(&config);
-            let nodes: Vec<_> = config.iter_nodes().collect();
+            // The first is that of the map.
+            let mut epochs = vec![EpochVotes::<T>::new(config)];
             loop {
-                let has_quorum = votes.iter_quorums().next().is_some();
-                for (slot, node) in nodes.iter().enumerate() {
-                    if has_quorum || votes.get_current(slot).is_none() {
-                        exchange.send(*node, build_request(config.epoch, exchange.token));
-                    }
+                let nodes: BTreeSet<_> =
+                    epochs.iter().flat_map(EpochVotes::iter_pending_nodes).collect();
+                for node in nodes {
+                    exchange.send(node, build_request(config.epoch, exchange.token));
                 }
                 loop {
                     let received = tokio::select! {
@@ -53,17 +80,25 @@ pub(crate) async fn query_shard<T, R>(
                     if let Reply::Unavailable { reason, .. } = &reply {
                         last_refusal = format!("; node {node}: {reason}");
                     }
-                    if let (Some(slot), Some((value, incarnations))) =
-                        (config.find_slot(node), parse_reply(reply))
-                    {
-                        votes.insert(slot, value, incarnations);
+                    let mut index = 0;
+                    if let Some((value, incarnations)) = parse_reply(reply) {
+                        let is_own =
+                            |it: &EpochVotes<T>| it.config.epoch == incarnations.config_epoch;
+                        index = epochs.iter().position(is_own).unwrap_or(0);
+                        if let Some(slot) = epochs[index].config.find_slot(node) {
+                            epochs[index].votes.insert(slot, value, incarnations);
+                        }
                     }
-                    if let Some(result) = find_result(&votes, &nodes) {
+                    if let Some(result) = find_result(&epochs[index].votes, &epochs[index].nodes) {
                         return Ok(result);
                     }
                 }
                 if resend_interval > MIN_RESEND_INTERVAL {
                     flusher.refresh_map();
+                    if epochs.len() == 1 && !epochs[0].has_quorum() {
+                        let earlier = store.cluster.list_earlier_configs(shard);
+                        epochs.extend(earlier.into_iter().map(EpochVotes::new));
+                    }
                 }
                 resend_interval = (resend_interval * 2).min(MAX_RESEND_INTERVAL);
             }
@@ -109,6 +144,26 @@ pub(crate) struct Existence {
     /// The generation of that state, and the highest that a replica has promised.
     pub generation: Generation,
     pub promised: Generation,
+    /// Whether it exists on each replica of the quorum, or its absence is final. Otherwise a create,
+    /// an import or a delete is in progress or was abandoned, or a replica is behind.
+    pub is_settled: bool,
+    /// Whether that state may end with the chunks of an import.
+    pub may_have_chunks: bool,
+}
+
+impl Existence {
+    fn from_quorum(states: [&ReplicaState; 3]) -> Option<Self> {
+        let latest = &states.iter().max_by_key(|state| state.log.head.get_rank())?.log;
+        let (may_exist, generation) = (latest.exists, latest.head.generation);
+        let promised = states.iter().map(|state| state.promised).max()?;
+        // A later generation may have adopted a log from before the delete.
+        let is_absence_final = states.iter().all(|state| state.log.head.generation == generation)
+            && (latest.head.position.index == 0 || promised <= generation);
+        let is_settled = states.iter().all(|state| state.log.exists == may_exist)
+            && (may_exist || is_absence_final);
+        let may_have_chunks = latest.has_unclosed_generation();
+        Some(Self { may_exist, generation, promised, is_settled, may_have_chunks })
+    }
 }
 
 pub(crate) async fn query_existence(
@@ -117,14 +172,7 @@ pub(crate) async fn query_existence(
     name: &DatabaseName,
 ) -> Result<Existence, Error> {
     query_database(store, flusher, name, |votes, _| {
-        let states = votes.iter_quorums().next()?.map(|(_, state)| state);
-        let latest = states.iter().max_by_key(|state| state.log.head.get_rank())?;
-        let promised = states.iter().map(|state| state.promised).max()?;
-        Some(Existence {
-            may_exist: latest.log.exists,
-            generation: latest.log.head.generation,
-            promised,
-        })
+        Existence::from_quorum(votes.iter_quorums().next()?.map(|(_, state)| state))
     })
     .await
 }

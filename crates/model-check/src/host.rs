@@ -186,6 +186,7 @@ impl Host {
                     counter_hint: plan.counter_hint,
                     cached_head_hash: None,
                     copy: None,
+                    is_unconditional: false,
                 };
                 client.open(id, request, now, output);
             }

@@ -66,6 +66,11 @@ impl LogState {
         self.lineage.as_ref().map_or(0, |lineage| lineage.loss_marker)
     }
 
+    /// Returns whether the head's generation may still write, or has ended without a close record.
+    pub fn has_unclosed_generation(&self) -> bool {
+        self.head.position.index > 0 && !self.lineage.as_ref().is_some_and(|it| it.is_closed)
+    }
+
     /// Advances the state by `record`, which applies on `self.head`.
     pub fn apply(&mut self, record: &Record) {
         match &record.kind {

@@ -83,6 +83,7 @@ fn open_sessions(output: &mut Output) -> Client {
             counter_hint: 1,
             cached_head_hash: None,
             copy: None,
+            is_unconditional: false,
         };
         client.open(get_session(index), request, Duration::ZERO, output);
         for (node, nonce) in std::mem::take(&mut output.prepared_nonces).into_iter().enumerate() {

@@ -135,6 +135,7 @@ impl Host {
                 counter_hint: 1,
                 cached_head_hash: has_cached_pages.then_some(build_record().hash),
                 copy: None,
+                is_unconditional: false,
             };
             host.client.open(get_session(index), request, Duration::ZERO, &mut host.network);
         }

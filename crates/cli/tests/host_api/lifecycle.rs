@@ -223,6 +223,57 @@ async fn rejected_open_neither_creates_the_database_nor_raises_its_epoch() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn call_that_finds_no_database_fences_no_creator() {
+    let cluster = TestCluster::start_with(|it| it.latency = "2ms..30ms".parse().unwrap()).await;
+    let hosts = [cluster.connect_host().await, cluster.connect_host().await];
+    let race_calls = async |index: u64| {
+        let name = format!("room-{index}");
+        let options = OpenOptions { create: true, epoch: index.is_multiple_of(3).then_some(1) };
+        let rival_call = async {
+            tokio::time::sleep(Duration::from_millis(index % 50)).await;
+            match index % 7 {
+                0 => hosts[1].delete(&name).await,
+                _ => hosts[1].open(&name).await.map(drop),
+            }
+        };
+        let (created, result) = tokio::join!(hosts[0].open_with(&name, options), rival_call);
+        if matches!(result, Err(Error::NotFound(_))) {
+            let result = submit_sql(&created.unwrap(), "CREATE TABLE item (id)").durable().await;
+            assert!(result.is_ok(), "{name}: {result:?}");
+        }
+    };
+    for first_index in (0..1500).step_by(50) {
+        futures_util::future::join_all((first_index..first_index + 50).map(&race_calls)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_that_finds_no_database_lets_an_import_finish() {
+    let cluster = TestCluster::start_with(|it| it.latency = "15ms..40ms".parse().unwrap()).await;
+    let hosts = [cluster.connect_host().await, cluster.connect_host().await];
+    let path = cluster.get_scratch_path("source.db");
+    rusqlite::Connection::open(&path).unwrap().execute_batch("CREATE TABLE item (id)").unwrap();
+    let is_import_stopped = async |index: u64| {
+        let name = format!("room-{index}");
+        hosts[1].open_or_create(&name).await.unwrap().close().await.unwrap();
+        hosts[1].delete(&name).await.unwrap();
+        let open = async {
+            tokio::time::sleep(Duration::from_millis(50 + index % 70)).await;
+            hosts[1].open(&name).await
+        };
+        let (imported, opened) = tokio::join!(hosts[0].import(&path, &name), open);
+        imported.is_err() && matches!(opened, Err(Error::NotFound(_)))
+    };
+    let mut stop_count = 0;
+    for first_index in (0..400).step_by(20) {
+        let trials = (first_index..first_index + 20).map(&is_import_stopped);
+        stop_count += futures_util::future::join_all(trials).await.iter().filter(|it| **it).count();
+    }
+    // An import that stalls for eight round trips cannot be told from an abandoned one.
+    assert!(stop_count <= 20, "{stop_count} of 400 imports were stopped");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn commits_wait_beyond_the_timeout_in_a_backlog_that_drains() {
     let cluster = TestCluster::start_with(|it| it.latency = "25ms".parse().unwrap()).await;
     let host = cluster

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod cache_disk;
+mod earlier_epochs;
 mod failed_calls;
 mod files;
 mod lifecycle;

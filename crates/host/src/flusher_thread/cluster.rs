@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use pagegate_protocol::{ClusterMap, NodeId, NodeInfo};
+use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, ShardConfig, ShardId};
+use pagegate_replication::client::EarlierConfigs;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -11,6 +12,7 @@ pub(crate) struct ClusterView {
     /// The nodes of the configuration file whose address no map has repeated.
     overrides: Mutex<Vec<NodeInfo>>,
     map: watch::Sender<Arc<ClusterMap>>,
+    earlier_configs: Mutex<EarlierConfigs>,
     /// The nodes whose latest connection, on any flusher thread, failed or ended.
     down_ids: watch::Sender<BTreeSet<NodeId>>,
 }
@@ -20,12 +22,21 @@ impl ClusterView {
         Self {
             overrides: Mutex::new(seed_map.nodes.clone()),
             map: watch::Sender::new(Arc::new(seed_map)),
+            earlier_configs: Mutex::default(),
             down_ids: watch::Sender::default(),
         }
     }
 
     pub fn get_map(&self) -> Arc<ClusterMap> {
         self.map.borrow().clone()
+    }
+
+    pub fn get_earlier_configs(&self) -> EarlierConfigs {
+        self.earlier_configs.lock().clone()
+    }
+
+    pub fn list_earlier_configs(&self, shard: ShardId) -> Vec<ShardConfig> {
+        self.earlier_configs.lock().get_configs(shard).to_vec()
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Arc<ClusterMap>> {
@@ -41,6 +52,7 @@ impl ClusterView {
                 let version = map.version;
                 crate::defer_log(move || tracing::debug!(version, "adopted a cluster map"));
                 map.retain_overrides(&mut self.overrides.lock());
+                self.earlier_configs.lock().record_configs(current, map);
                 *current = map.clone();
             }
             is_adopted

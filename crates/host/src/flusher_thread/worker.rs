@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::links::{Links, NodeEvent};
 use super::output::{Output, PendingOpen};
-use super::{Batch, Command, FlusherConfig, FlusherThread};
+use super::{Batch, ClusterView, Command, FlusherConfig, FlusherThread};
 use crate::metrics::CommitSampler;
 
 /// The capacity that an inbox keeps after a burst.
@@ -47,6 +47,7 @@ pub(crate) fn spawn_flusher_thread(config: FlusherConfig) -> std::io::Result<Arc
 struct Worker {
     flusher: Arc<FlusherThread>,
     client: Client,
+    cluster: Arc<ClusterView>,
     /// The maps that any flusher thread has received.
     maps: watch::Receiver<Arc<ClusterMap>>,
     output: Output,
@@ -62,6 +63,7 @@ impl Worker {
         let (sender, events) = mpsc::unbounded_channel();
         let links = Links::new(config.clone(), sender);
         Self {
+            cluster: config.cluster.clone(),
             maps: config.cluster.subscribe(),
             client: Client::new(config.cluster.get_map(), config.client_options),
             output: Output::new(flusher.clone(), links, CommitSampler::new(config.metrics)),
@@ -163,6 +165,7 @@ impl Worker {
         if self.maps.has_changed().unwrap_or(false) {
             let map = self.maps.borrow_and_update().clone();
             self.client.install_map(map, now, &mut self.output);
+            self.client.set_earlier_configs(self.cluster.get_earlier_configs());
         }
         let probed_session = match batch.commands.choose(&mut rand::rng()) {
             Some(Command::Commit { session, .. } | Command::LargeCommit { session, .. }) => {

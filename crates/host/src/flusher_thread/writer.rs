@@ -45,7 +45,15 @@ fn generate_session_id() -> SessionId {
 pub(crate) fn build_open_request(name: DatabaseName, mode: OpenMode) -> OpenRequest {
     let wall_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     let counter_hint = wall_time.as_millis() as u64;
-    OpenRequest { name, mode, epoch: None, counter_hint, cached_head_hash: None, copy: None }
+    OpenRequest {
+        name,
+        mode,
+        epoch: None,
+        counter_hint,
+        cached_head_hash: None,
+        copy: None,
+        is_unconditional: false,
+    }
 }
 
 /// Ends a session when it is dropped.
@@ -139,6 +147,14 @@ mod tests {
     use std::io::{Read, Write};
 
     use super::*;
+
+    /// Otherwise the delayed create of a host that has died would fence the later open.
+    #[test]
+    fn open_starts_at_no_lower_counter_than_an_earlier_create() {
+        let get_hint = |mode| build_open_request("room".parse().unwrap(), mode).counter_hint;
+        let create_hint = get_hint(OpenMode::ExistingOrCreate);
+        assert!(get_hint(OpenMode::Existing) >= create_hint);
+    }
 
     #[test]
     fn forked_child_draws_other_session_ids_than_its_parent() {

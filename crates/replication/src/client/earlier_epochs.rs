@@ -17,27 +17,36 @@ use crate::instrumentation::{Bug, count_branch, has_bug};
 /// The configurations that are kept for each shard: those of one replacement.
 const KEPT_CONFIG_COUNT: usize = 3;
 
+/// The configurations that preceded those of a map, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct EarlierConfigs(BTreeMap<ShardId, Vec<ShardConfig>>);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct EarlierEpochs {
-    /// The configurations that preceded those of the map, oldest first.
-    configs: BTreeMap<ShardId, Vec<ShardConfig>>,
+    pub configs: EarlierConfigs,
     /// The recent votes in a known epoch other than their session's, with that epoch and their time.
     votes: BTreeMap<(SessionId, NodeId), (u32, Duration)>,
     /// The sessions that have changed their epoch here within `STALL_INTERVAL`.
     move_times: BTreeMap<SessionId, Duration>,
 }
 
-impl EarlierEpochs {
+impl EarlierConfigs {
     pub fn record_configs(&mut self, previous: &ClusterMap, next: &ClusterMap) {
         for (shard, config) in previous.iter_shards().zip(&previous.shards) {
             if config.epoch > 0 && config != next.get_config(shard) {
-                let configs = self.configs.entry(shard).or_default();
+                let configs = self.0.entry(shard).or_default();
                 configs.drain(..(configs.len() + 1).saturating_sub(KEPT_CONFIG_COUNT));
                 configs.push(*config);
             }
         }
     }
 
+    pub fn get_configs(&self, shard: ShardId) -> &[ShardConfig] {
+        self.0.get(&shard).map_or(&[], Vec::as_slice)
+    }
+}
+
+impl EarlierEpochs {
     pub fn remove_expired(&mut self, now: Duration) {
         self.votes.retain(|_, (_, time)| now < *time + STALL_INTERVAL);
         self.move_times.retain(|_, time| now < *time + STALL_INTERVAL);
@@ -52,9 +61,14 @@ impl EarlierEpochs {
 }
 
 impl Client {
+    /// Replaces the earlier configurations, for a client that may have skipped maps of its host.
+    pub fn set_earlier_configs(&mut self, configs: EarlierConfigs) {
+        self.earlier_epochs.configs = configs;
+    }
+
     fn find_config(&self, database: DatabaseId, epoch: u32) -> Option<ShardConfig> {
         let shard = self.map.get_shard(database);
-        let earlier = self.earlier_epochs.configs.get(&shard).into_iter().flatten();
+        let earlier = self.earlier_epochs.configs.get_configs(shard).iter();
         earlier.chain([self.map.get_config(shard)]).find(|config| config.epoch == epoch).copied()
     }
 

@@ -113,6 +113,9 @@ pub struct OpenRequest {
     /// A prefetched copy. If it has the adopted timeline, the open reads its changes instead of the
     /// hot pages.
     pub copy: Option<CopyVersion>,
+    /// Whether replicas without the database promise too. Otherwise an open or a delete can end with
+    /// `NotFound` on two replies, although the third replica's promise has fenced a creator.
+    pub is_unconditional: bool,
 }
 
 /// Why an open failed.

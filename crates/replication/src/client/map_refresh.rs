@@ -44,7 +44,7 @@ impl Client {
         }
         count_branch("client: map adopted");
         output.install_map(&map);
-        self.earlier_epochs.record_configs(&self.map, &map);
+        self.earlier_epochs.configs.record_configs(&self.map, &map);
         self.map = map.clone();
         self.map_refresh.next_request = Duration::ZERO;
         for id in self.sessions.keys().copied().collect::<Vec<_>>() {

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use pagegate_protocol::{Ack, ClusterMap, NodeId, Position, Reply, SessionId, cpu_cache};
 
+pub use self::earlier_epochs::EarlierConfigs;
 use self::earlier_epochs::EarlierEpochs;
 use self::flusher::{Flusher, Window};
 pub use self::interface::*;

@@ -119,7 +119,8 @@ impl Opener {
             route,
             generation,
             attempt: 0,
-            only_if_exists: matches!(request.mode, OpenMode::Existing | OpenMode::Delete),
+            only_if_exists: matches!(request.mode, OpenMode::Existing | OpenMode::Delete)
+                && !request.is_unconditional,
             first_delete: None,
             may_have_created: false,
             avoided: None,

@@ -183,7 +183,15 @@ impl Simulation {
         let name = self.names[database].clone();
         let prefetch = self.hosts[host].prefetches.remove(&database);
         let copy = prefetch.as_ref().map(Prefetch::get_version);
-        let request = OpenRequest { name, mode, epoch, counter_hint, cached_head_hash, copy };
+        let request = OpenRequest {
+            name,
+            mode,
+            epoch,
+            counter_hint,
+            cached_head_hash,
+            copy,
+            is_unconditional: false,
+        };
         self.write_trace(format_args!("host {host} opens database {database}: {id:?} {request:?}"));
         let durable = self.oracles[database].get_durable_head();
         let cached = cached_file.map(|(_, contents)| contents);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagegate_protocol::{HISTORY_LENGTH, Outcome};
 use pagegate_replication::client::{OpenError, OpenMode, StopReason};
 use pagegate_simulation::Endpoint::{Host, Node};
-use pagegate_simulation::{LinkMode, Profile, SessionState, Simulation, Write};
+use pagegate_simulation::{LinkMode, SessionState, Simulation, Write};
 
 use crate::support::*;
 
@@ -107,30 +107,4 @@ fn a_ticket_keeps_its_outcome_across_closes_that_succeed_without_a_store() {
     let state = simulation.get_log(A, 0).unwrap().compute_state();
     let outcome = state.get_outcome(state.get_timeline(), generation, 1);
     assert!(outcome == Outcome::Survived, "a successful close used a history entry: {outcome:?}");
-}
-
-/// Known issue: a replica that alone has the create promises an open that the others end.
-#[test]
-#[should_panic(expected = "an open that found no database fenced its creator")]
-fn an_open_that_finds_no_database_fences_no_creator() {
-    let profile = Profile { database_count: 2, ..Profile::default() };
-    let (mut simulation, _) = start_cluster_with(profile, 0);
-    set_host_links(&mut simulation, 1, &[A, B, C], LinkMode::Hold);
-    let creator = simulation.start_open(1, 1, OpenMode::ExistingOrCreate);
-    [A, B, C].into_iter().for_each(|node| release_frames(&mut simulation, Host(1), Node(node)));
-    set_host_links(&mut simulation, 1, &[C], LinkMode::Deliver);
-    simulation.wait_until("only C has the create", |simulation| {
-        simulation.get_log(C, 1).is_some_and(|log| log.compute_state().exists)
-    });
-
-    set_host_links(&mut simulation, 2, &[C], LinkMode::Hold);
-    let rival = simulation.start_open(2, 1, OpenMode::Existing);
-    simulation.wait_until("the rival has found no database", |simulation| {
-        simulation.get_session(rival).state == SessionState::OpenFailed(OpenError::NotFound)
-    });
-    set_host_links(&mut simulation, 1, &[A, B], LinkMode::Deliver);
-    [A, B].into_iter().for_each(|node| release_frames(&mut simulation, Host(1), Node(node)));
-    simulation.wait_for_session(creator);
-    release_frames(&mut simulation, Host(2), Node(C));
-    assert!(!is_fenced(&simulation, creator), "an open that found no database fenced its creator");
 }
