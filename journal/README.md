@@ -92,15 +92,19 @@ the [manual](../README.md) describes the current product.
 - [The chaos clients accepted more errors than the cases that justified them](bug-chaos-clients-accept-too-much.md)
 - [The chaos run destroyed the only node that a starting host knew](bug-chaos-obsolete-seeds.md)
 - [The chunks of a large commit exceed the bound on memory (open)](bug-chunks-in-memory.md)
+- [A catalog dropped a log before the WAL had the map that removes it](bug-commit-removes-log-early.md)
 - [One stall collapses a host that confirms its ownership](bug-confirmation-collapse.md)
 - [The controller never replaced or removed a node](bug-controller-makes-no-progress.md)
 - [Copies between nodes timed out and started again for ever](bug-copies-start-again.md)
+- [A node whose copies timed out reported complete replicas](bug-copy-timeouts-clear-lag.md)
 - [A damaged inode ended the node at every start](bug-damaged-inodes.md)
 - [The benchmark's deploy test lost its warm-up](bug-deploy-test-warmup.md)
 - [Checkpoints failed with a low limit of descriptors](bug-descriptor-limit.md)
 - [A drain omits a database that lost a commit](bug-drain-omits-loss.md)
 - [A node forgot a copy that did not fit, and reported itself complete](bug-dropped-copy-is-forgotten.md)
+- [`PRAGMA empty_result_callbacks` crashed the host](bug-empty-result-callbacks.md)
 - [An encrypted database was stored unreadable](bug-encrypted-header.md)
+- [`set-address` refuses addresses that the nodes have exchanged](bug-exchanged-addresses.md)
 - [An export damages, or is hidden from, a program that has its target open](bug-export-target-in-use.md)
 - [An export widens the access to a file with an ACL](bug-export-widens-access.md)
 - [A blob write beside a cursor was rolled back, and its ticket resolved](bug-extension-blob-under-kept-lock.md)
@@ -137,6 +141,7 @@ the [manual](../README.md) describes the current product.
 - [An application's math function was ignored](bug-hidden-math-override.md)
 - [A hung cache disk blocked calls and `drain`](bug-hung-cache-disk.md)
 - [An idle host missed `set-address`](bug-idle-host-misses-moves.md)
+- [After a restart of the nodes, a move did not stop an idle owner](bug-idle-owner-not-registered.md)
 - [SQLite ignored a failed page read](bug-ignored-page-miss.md)
 - [An import refuses intact backups, and accepts a corrupt one](bug-import-check.md)
 - [An import takes in uncommitted pages](bug-import-of-uncommitted-pages.md)
@@ -226,8 +231,6 @@ the [manual](../README.md) describes the current product.
 - [The shell printed the rows of a failed transaction](bug-shell-failed-release.md)
 - [Compaction declared a database damaged after it shrank and grew](bug-shrink-and-regrow.md)
 - [A reused incarnation number made a node misjudge its disk's history](bug-simulated-false-histories.md)
-- [A catalog dropped a log before the WAL had the map that removes it](bug-commit-removes-log-early.md)
-- [After a restart of the nodes, a move did not stop an idle owner](bug-idle-owner-not-registered.md)
 - [A node with a slow fsync never completed a copy](bug-slow-node-completes-no-copy.md)
 - [With the first name server down, no connection succeeded](bug-slow-resolver.md)
 - [Databases of just over 1 MiB were fetched again without end](bug-small-databases-refetched.md)

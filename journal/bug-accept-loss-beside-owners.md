@@ -1,6 +1,6 @@
 # `accept-loss` failed although it had worked
 
-**Found by** the model tester of the `operator9` report (an observation). With `durability_timeout = "40s"`, the command ended with "that is not enough", and every shard recovered.
+**Found by** the model tester of the `operator9` report (an observation), and with default settings by that of the `operator13` report (find 4). With `durability_timeout = "40s"`, the command ended with "that is not enough", and every shard recovered.
 
 **Cause.** The owner of a database whose creation was given up gets no acknowledgement, so it reports every member as silent until its timeout. `status` then counts the shards as unavailable, and the command allowed that for 30 s.
 

@@ -20,3 +20,7 @@ which going silent does not.
 **Failed attempt.** Keeping the learner's copy only until `failure_timeout` left the tester's script failing, whose timeout is 3 s.
 
 **Cost.** A learner whose disk really hangs blocks its moves for two minutes instead of 5 s. No commit waits for a learner.
+
+**A variant.** The model tester of the `core13` report (find 3) showed that a move never ended if only the staying member could not connect to the learner, so that 13 of 16 shards stayed on two replicas. The member's report
+now counts too. The suggested test of its duration was rejected, because that includes a learner's long write: the leader counts 10 s itself, while the learner's disk works.
+The test is `learner_that_a_staying_member_cannot_reach_gives_way_unless_it_is_writing`. The script passes, with a repair after 21 s.

@@ -9,3 +9,6 @@
 **Fix.** `layout-guard.ts` measures the buttons after every change of the page, and disables for one second each that has taken another's position. On a narrow screen the badges have their own line.
 
 **Test.** `a tap does not reach an offer that has just taken the position of another` in `mistakes.test.ts` fails on the game of `f4ccd7a`.
+
+**A variant.** The model tester of the `clients13` report (find 7) showed that a tab which outlasted a restart of the game kept its row for an id that the new game had used again. The ids of each database now begin at a
+random number, which also keeps a repeated request from buying another offer: `two new databases give their first offers different ids`.

@@ -10,3 +10,7 @@ its next commit stopped the generation.
 **Fix.** It also does so if an address has changed. The cost is one map for each connection.
 
 **Test.** `an_idle_host_follows_the_moves_of_every_node`.
+
+**A variant.** The model testers of the `operator13` report (find 2) and the `core13` report (find 2) showed the same for a host without an open database, also when all nodes were replaced. No node knows such a host, and it
+asked for the map every 30 s. It now asks every second, on the connection that it keeps: `host_without_a_database_follows_the_replacement_of_every_node`. The cost is one small request a second for each host. A host that
+reaches no node also tries another one each second.

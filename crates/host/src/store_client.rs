@@ -22,9 +22,12 @@ use crate::runtime::BackgroundRuntime;
 /// How long `Host::connect` waits for the first node to accept its credential and send its map.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The interval at which a host closes its unused connections and asks for the map, so that an idle
-/// one learns of new nodes before all those that it knows are gone.
+/// The interval at which a host closes its unused connections.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
+
+/// The interval at which a host asks for the map, so that an idle one learns of new nodes before all
+/// those that it knows are gone.
+const MAP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct StoreClient {
     pub config: HostConfig,
@@ -69,6 +72,7 @@ impl StoreClient {
             client.flushers.push(flusher);
         }
         client.runtime.handle.spawn(sweep_links_periodically(client.flushers.clone()));
+        client.runtime.handle.spawn(poll_map_periodically(client.flushers[0].clone()));
         client.runtime.handle.spawn(client.connector.clone().monitor_expiry());
         Ok(client)
     }
@@ -178,7 +182,14 @@ impl Drop for StoreClient {
 async fn sweep_links_periodically(flushers: Vec<Arc<FlusherThread>>) {
     loop {
         tokio::time::sleep(SWEEP_INTERVAL).await;
-        flushers.iter().enumerate().for_each(|(index, flusher)| flusher.sweep_links(index == 0));
+        flushers.iter().for_each(|flusher| flusher.sweep_links());
+    }
+}
+
+async fn poll_map_periodically(flusher: Arc<FlusherThread>) {
+    loop {
+        tokio::time::sleep(MAP_POLL_INTERVAL).await;
+        flusher.poll_map();
     }
 }
 

@@ -21,6 +21,9 @@ const SCHEMA = `
     player TEXT, item TEXT, count INTEGER CHECK (count >= 0), PRIMARY KEY (player, item));
   CREATE TABLE IF NOT EXISTS offer (
     id INTEGER PRIMARY KEY AUTOINCREMENT, seller TEXT, item TEXT, price INTEGER);
+  -- A page can outlast its game, so the offers of each database begin at a random id.
+  INSERT INTO sqlite_sequence SELECT 'offer', random() & 0xffffffffffff
+    WHERE NOT EXISTS (SELECT 1 FROM sqlite_sequence WHERE name = 'offer');
   CREATE TABLE IF NOT EXISTS trade (
     id INTEGER PRIMARY KEY, seller TEXT, buyer TEXT, item TEXT, price INTEGER);
   CREATE TABLE IF NOT EXISTS request (player TEXT, id TEXT, result TEXT, PRIMARY KEY (player, id));`;

@@ -2,13 +2,14 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { once } from "node:events";
+import { on, once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { WebSocket } from "ws";
+import type { ServerMessage } from "../src/protocol.js";
 import {
   joinRoom,
   killHost,
@@ -163,4 +164,21 @@ test("SIGKILL of the launcher ends its nodes, and SIGTERM ends it despite a paus
   launcher.kill();
   assert.deepEqual(await once(launcher, "exit"), [0, null]);
   rmSync(directory, { recursive: true });
+});
+
+test("two new databases give their first offers different ids", async () => {
+  const sellIron = async (room: string) => {
+    const socket = await connectSocket(room, "Ada");
+    await once(socket, "open");
+    socket.send(JSON.stringify({ id: "1", type: "sell", item: "iron", price: 4 }));
+    for await (const [data] of on(socket, "message")) {
+      const message = JSON.parse(String(data)) as ServerMessage;
+      const offer = message.type === "state" ? message.state.offers[0] : undefined;
+      if (!offer) continue;
+      socket.close();
+      return offer.id;
+    }
+    return assert.fail("the socket has closed");
+  };
+  assert.notEqual(await sellIron("earlier-game"), await sellIron("later-game"));
 });

@@ -164,9 +164,7 @@ impl ClusterStatus {
     pub fn count_complete_replicas(&self, shard: ShardId) -> usize {
         let members = self.shards[shard.0 as usize].into_iter();
         let statuses = members.filter_map(|id| self.get_node(id)?.status.as_ref());
-        statuses
-            .filter(|status| status.incomplete_shards.iter().all(|(id, _)| *id != shard))
-            .count()
+        statuses.filter(|status| status.find_condition(shard).is_none()).count()
     }
 
     /// Returns whether an unavailable shard waits for `accept-loss`.
@@ -174,7 +172,7 @@ impl ClusterStatus {
         let statuses = self.nodes.iter().flat_map(|node| &node.status);
         statuses.flat_map(|status| &status.incomplete_shards).any(|(shard, condition)| {
             matches!(condition, ShardCondition::WaitingForOperator(_))
-                && self.unavailable_shard_ids.contains(shard)
+                && self.unavailable_shard_ids.binary_search(shard).is_ok()
         })
     }
 

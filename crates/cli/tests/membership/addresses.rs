@@ -212,3 +212,34 @@ async fn set_address_changes_no_file_while_another_command_edits_them() {
     drop(lock);
     assert!(command.wait_for_exit().await.status.success() && has_address());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn host_without_a_database_follows_the_replacement_of_every_node() {
+    let mut cluster = start_cluster(3).await;
+    let host = cluster.connect_host().await;
+    for _ in 0..3 {
+        add_node_without_waiting(&mut cluster).await;
+    }
+    for id in 0..3 {
+        remove_node(&mut cluster, NodeId(id)).await;
+    }
+    Ledger::create(&host, "room").await.commit_durably(1).await;
+}
+
+/// An expected failure: the map can change only one address at a time, and lists none twice.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "node 1 already has address")]
+async fn set_address_accepts_addresses_that_the_nodes_have_exchanged() {
+    let mut cluster = start_cluster(3).await;
+    let [first, second] = [0, 1].map(|index| format!("\"{}\"", get_address(&cluster, index)));
+    (0..3).for_each(|index| cluster.kill_node(index).unwrap());
+    let paths = (0..3).map(|index| cluster.get_node_config_path(index));
+    for path in paths.chain([cluster.get_config_path()]) {
+        let text = std::fs::read_to_string(&path).unwrap();
+        let parts: Vec<_> = text.split(&first).map(|part| part.replace(&second, &first)).collect();
+        std::fs::write(path, parts.join(&second)).unwrap();
+    }
+    (0..3).for_each(|index| cluster.start_node(index).unwrap());
+    cluster.build_command(&["cluster", "wait-ready"]).expect_success().await;
+    build_set_address(&cluster, 0, &get_address(&cluster, 0)).expect_success().await;
+}

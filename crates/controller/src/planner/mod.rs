@@ -43,6 +43,8 @@ pub struct Observations {
     isolated_ids: BTreeSet<NodeId>,
     /// The nodes whose WAL write has lasted between `HUNG_DISK_TIMEOUT` and `COPY_WRITE_TIMEOUT`.
     writing_ids: BTreeSet<NodeId>,
+    /// How long each joining node has had a working disk while a staying member got no reply from it.
+    unheard_durations: BTreeMap<NodeId, Duration>,
     /// How long the leader has reached no majority.
     minority_duration: Duration,
 }
@@ -55,6 +57,7 @@ impl Observations {
             statuses: BTreeMap::new(),
             isolated_ids: BTreeSet::new(),
             writing_ids: BTreeSet::new(),
+            unheard_durations: BTreeMap::new(),
             minority_duration: Duration::ZERO,
         }
     }
@@ -76,6 +79,10 @@ impl Observations {
     }
 
     pub fn advance_time(&mut self, map: &ClusterMap, elapsed: Duration) {
+        // The member's own duration would include a long write of the joining node.
+        let add_elapsed =
+            |id| (id, elapsed + *self.unheard_durations.get(&id).unwrap_or(&Duration::ZERO));
+        self.unheard_durations = self.iter_unheard_ids(map).map(add_elapsed).collect();
         self.isolated_ids = self.find_isolated_ids(map);
         self.disk_space.advance_time(&self.statuses, elapsed);
         if self.is_majority_reachable(map) {
@@ -87,17 +94,32 @@ impl Observations {
         }
     }
 
-    /// Returns the nodes that most of their peers get no reply from, and the joining nodes that get
-    /// none from a staying member. The reports of hosts play no part: a host cannot move a shard.
+    /// Returns how long node `id` has had no reply from `peer`. A stalled disk sends no request.
+    fn find_silence(&self, id: NodeId, peer: NodeId) -> Option<Duration> {
+        let status = self.statuses.get(&id).filter(|status| !status.is_disk_stalled())?;
+        status.silent_peers.iter().find(|entry| entry.0 == peer).map(|entry| entry.1)
+    }
+
+    /// Lists the joining nodes with a working disk that a staying member gets no reply from.
+    fn iter_unheard_ids(&self, map: &ClusterMap) -> impl Iterator<Item = NodeId> {
+        map.shards.iter().filter_map(|config| {
+            let joining = config.replacement?.joining;
+            self.statuses.get(&joining).filter(|status| !status.is_disk_stalled())?;
+            let mut members = config.get_final_members().into_iter();
+            members.any(|id| self.find_silence(id, joining).is_some()).then_some(joining)
+        })
+    }
+
+    /// Returns the nodes that most of their peers get no reply from, and the joining nodes that are cut
+    /// from a staying member in either direction. The reports of hosts play no part: a host cannot move
+    /// a shard.
     fn find_isolated_ids(&self, map: &ClusterMap) -> BTreeSet<NodeId> {
         let mut isolated_ids = BTreeSet::new();
         if self.statuses.values().all(|status| status.silent_peers.is_empty()) {
             return isolated_ids;
         }
-        let find_silence = |id: NodeId, peer: NodeId| {
-            let status = self.statuses.get(&id).filter(|status| !status.is_disk_stalled())?;
-            status.silent_peers.iter().find(|entry| entry.0 == peer).map(|entry| entry.1)
-        };
+        let unheard = self.unheard_durations.iter().filter(|it| *it.1 >= JOIN_SILENCE_TIMEOUT);
+        isolated_ids.extend(unheard.map(|(id, _)| *id));
         let mut peers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
         for config in &map.shards {
             for id in config.members {
@@ -106,7 +128,7 @@ impl Observations {
             if let Some(Replacement { joining, .. }) = config.replacement {
                 let is_cut_from = |id: NodeId| {
                     self.statuses.contains_key(&id)
-                        && find_silence(joining, id) >= Some(JOIN_SILENCE_TIMEOUT)
+                        && self.find_silence(joining, id) >= Some(JOIN_SILENCE_TIMEOUT)
                 };
                 isolated_ids.extend(
                     config.get_final_members().into_iter().any(is_cut_from).then_some(joining),
@@ -114,7 +136,7 @@ impl Observations {
             }
         }
         let is_isolated = |(id, peers): &(NodeId, BTreeSet<NodeId>)| {
-            2 * peers.iter().filter(|peer| find_silence(**peer, *id).is_some()).count()
+            2 * peers.iter().filter(|peer| self.find_silence(**peer, *id).is_some()).count()
                 > peers.len()
         };
         isolated_ids.extend(peers.into_iter().filter(is_isolated).map(|(id, _)| id));
@@ -175,9 +197,9 @@ impl Observations {
     }
 
     fn has_complete_replica(&self, id: NodeId, shard: ShardId) -> bool {
-        self.get_status(id).filter(|_| self.is_reachable(id)).is_some_and(|status| {
-            status.map_version > 0 && status.incomplete_shards.iter().all(|entry| entry.0 != shard)
-        })
+        self.get_status(id)
+            .filter(|_| self.is_reachable(id))
+            .is_some_and(|status| status.map_version > 0 && status.find_condition(shard).is_none())
     }
 }
 

@@ -189,6 +189,35 @@ fn learner_that_cannot_reach_a_staying_member_gives_way_to_another() {
 }
 
 #[test]
+fn learner_that_a_staying_member_cannot_reach_gives_way_unless_it_is_writing() {
+    const SILENCE: (NodeId, Duration) = (NodeId(3), Duration::from_secs(60));
+    let cases: [(EditStatus, &[u32]); 2] = [
+        (|id, status| status.silent_peers.extend((id.0 == 0).then_some(SILENCE)), &[3, 4]),
+        (
+            |id, status| {
+                status.silent_peers.extend((id.0 == 0).then_some(SILENCE));
+                status.wal_wait = Duration::from_secs(if id.0 == 3 { 60 } else { 0 });
+            },
+            &[3],
+        ),
+    ];
+    for (edit_status, expected_ids) in cases {
+        let mut fleet = Fleet::new(3, 3, 1, 1);
+        fleet.copy_probability = 0.0;
+        fleet.map.add_node(build_node(3, 2)).unwrap();
+        fleet.map.set_draining(NodeId(2), true).unwrap();
+        fleet.run_seconds(1);
+        fleet.map.add_node(build_node(4, 2)).unwrap();
+        fleet.edit_status = edit_status;
+        // A report that remains from a long write does not count at once.
+        fleet.run_seconds(8);
+        assert_eq!(fleet.copies.len(), 1);
+        fleet.run_seconds(6);
+        assert_eq!(fleet.copies.iter().map(|it| it.joining.0).collect::<Vec<_>>(), expected_ids);
+    }
+}
+
+#[test]
 fn replacement_of_a_lost_node_gathers_its_scattered_shards() {
     let mut fleet = Fleet::new(30, 3, 600, 1);
     let initial_count = fleet.count_ranges();

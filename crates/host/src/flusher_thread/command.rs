@@ -66,9 +66,8 @@ pub(super) enum Command {
         sender: Option<mpsc::UnboundedSender<(NodeId, Reply)>>,
     },
     RefreshMap,
-    SweepLinks {
-        refreshes_map: bool,
-    },
+    PollMap,
+    SweepLinks,
     Shutdown,
 }
 

@@ -63,10 +63,14 @@ impl FlusherThread {
         self.submit(Command::RefreshMap);
     }
 
-    /// Closes the connections that are no longer used. With `refreshes_map`, also asks one node for
-    /// a newer map.
-    pub fn sweep_links(&self, refreshes_map: bool) {
-        self.submit(Command::SweepLinks { refreshes_map });
+    /// Asks one node for a newer map.
+    pub fn poll_map(&self) {
+        self.submit(Command::PollMap);
+    }
+
+    /// Closes the connections that are no longer used.
+    pub fn sweep_links(&self) {
+        self.submit(Command::SweepLinks);
     }
 
     /// Returns why a node refuses records now, if one does.

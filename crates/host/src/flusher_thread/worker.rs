@@ -236,10 +236,12 @@ impl Worker {
             }
             Command::Route { token, sender: None } => drop(self.routes.remove(&token)),
             Command::RefreshMap => client.refresh_map(now, output),
-            Command::SweepLinks { refreshes_map } => {
+            Command::SweepLinks => {
                 output.links.close_unused(&client.list_used_nodes());
                 *self.flusher.link_errors.lock() = output.links.list_errors();
-                if let Some(node) = output.links.select_map_source().filter(|_| refreshes_map) {
+            }
+            Command::PollMap => {
+                if let Some(node) = output.links.select_map_source() {
                     let known_version = client.get_map().version;
                     output.links.send(&[node], &Request::GetMap { known_version });
                 }
