@@ -10,7 +10,7 @@
 |---|---|---|
 | Suspension | A write gets `SQLITE_BUSY` from an attached file after it has opened its journal. Its reset undoes the writes in between. | Fixed |
 | `BEGIN` | An autocommit `RETURNING` write beside a cursor has a journal. `BEGIN` sets `nStatement` to 0 but leaves the pager's savepoint, so the next statement that fails rolls back to it. | Fixed |
-| Two cursors | Two `RETURNING` cursors end in the order in which they began. A write in between leaves a savepoint, with the same effect. `ROLLBACK TO` finds it too. | Fixed, unless no page changes |
+| Two cursors | Two `RETURNING` cursors end in the order in which they began. A write in between leaves a savepoint, with the same effect. `ROLLBACK TO` finds it too. | Fixed |
 
 **First fix.** The rollback could not be seen, but the first two triggers could, and such a transaction did not commit. The extension observes the locks of attached files (`attached_file.rs`). After a write's `SQLITE_BUSY`, the transaction commits only if that statement has ended or resumed before the counters of changed rows and page accesses moved. A `COMMIT` of rows that a write with a journal returned before the `BEGIN` is refused, which stops the generation.
 
@@ -71,9 +71,9 @@ The tests are `test_checkpoint_beside_a_suspended_write_drops_no_words`, `test_b
 
 **Tests.** `tests/test_suspended_writes.py`, `test_failed_statement_after_a_later_begin_hides_no_rollback` and `test_failed_statement_after_two_returning_cursors_hides_no_rollback`. A seeded load, which is not in the repository, checks one transaction of cursors, busy writes, virtual tables and savepoints against a model. It found a false ticket in 341 of 5,350 seeds before this fix, and in none of about 6,000 on each of 3.40.1, 3.46.1 and 3.53.2 after it. The `extension5` report's fuzzer found none in over 2,500 seeds on each. The script of `clients4` did not expect a refused commit. A copy that accepts one still shows the bug on `f4ccd7a`, and passes. So do those of `clients6` (find 1), `storage6` (find 2) and `extension5` (finds 2 to 4).
 
-**Still open.** If the second cursor and the write that leaves the savepoint both change no page of `main`, neither makes a call. Nor does a `ROLLBACK TO` that restores none. The leftover savepoint then causes the same calls as a `SAVEPOINT` statement, which makes none either, so no rule in a VFS can refuse this program and accept every correct `ROLLBACK TO`. The expected failures are the last case of the test with two cursors, and `test_empty_rollback_beside_one_cursor_hides_no_rollback`.
+**Overlaps that change no page.** If the second cursor and the write that leaves the savepoint both change no page of `main`, neither makes a call. Nor does a `ROLLBACK TO` that restores none. The leftover savepoint then causes the same calls as a `SAVEPOINT` statement, so no rule on calls alone could refuse this program and accept every correct one. But such a savepoint is harmless until a page changes, and the pager then has more savepoints than the connection. Each page change and each read now compares those private counts, whatever the cause, and a surplus counts as an overlap. The load finds the three fields by their values under 37 savepoints, which worked on ten versions from 3.40.1 to 3.54.1. The tests are the last case of the test with two cursors, and `test_empty_rollback_beside_one_cursor_hides_no_rollback`.
 
-A file with `vfs=` that is attached inside the transaction, suspends a write to `temp`, and is detached after an FTS3 insert and the reset, can cause no call at all. The words are then lost on 3.40.1 and 3.53.2 (the last case of `test_reset_beside_an_unobserved_file_drops_no_words`). Only two rules could cover that, and each refuses ordinary programs: no commit of a virtual and a temporary table together, or no `ATTACH` after a virtual table's write, through `SQLITE_LIMIT_ATTACHED`.
+**Still open.** A file with `vfs=` that is attached inside the transaction, suspends a write to `temp`, and is detached after an FTS3 insert and the reset, can cause no call at all. The words are then lost on 3.40.1 and 3.53.2 (the last case of `test_reset_beside_an_unobserved_file_drops_no_words`). Only two rules could cover that, and each refuses ordinary programs: no commit of a virtual and a temporary table together, or no `ATTACH` after a virtual table's write, through `SQLITE_LIMIT_ATTACHED`.
 
 **Rejected**, from SQLite's source.
 

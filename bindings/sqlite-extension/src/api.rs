@@ -157,6 +157,7 @@ declare_routines! {
     187: fn uri_boolean(path: *const c_char, key: *const c_char, default: c_int) -> c_int;
     189: fn uri_parameter(path: *const c_char, key: *const c_char) -> *const c_char;
     192: fn auto_extension(entry_point: EntryPoint) -> c_int;
+    198: fn msize(allocation: *mut c_void) -> u64;
     245: fn uri_key(path: *const c_char, index: c_int) -> *const c_char;
     252: fn txn_state(connection: *mut sqlite3, schema: *const c_char) -> c_int;
     254: fn total_changes64(connection: *mut sqlite3) -> i64;

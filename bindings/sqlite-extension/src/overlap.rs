@@ -8,9 +8,10 @@
 //! Invariant: a transaction does not commit if SQLite has restored a page from a journal after such
 //! an overlap. The file sees each page that enters or leaves its rollback or statement journal.
 //!
-//! A cursor that is alone can still be the second of two, if neither changed a page while both were
-//! open. The savepoint that it leaves then begins at a write beside it. So a transaction does not
-//! commit either if such a write is the oldest that a rollback undoes, once the cursor has ended.
+//! Writes can overlap while no page changes. The savepoint that they leave is harmless until one does,
+//! and the pager then has more savepoints than the connection, which counts as an overlap. A page can
+//! also change before the last cursor has ended. So a transaction does not commit either if a write
+//! beside a cursor is the oldest that a rollback undoes, once the cursor has ended.
 //!
 //! A virtual table can keep a write in memory, where a reset undoes it without a journal. So a
 //! transaction also does not commit if rows have changed between two calls of the file, and a write
@@ -25,7 +26,9 @@ use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_vfs};
 use rustc_hash::FxHashMap;
 
 use crate::api;
-use crate::private_fields::{get_savepoint_depth, get_statement_counts, is_suspended};
+use crate::private_fields::{
+    get_savepoint_depth, get_statement_counts, has_orphaned_savepoint, is_suspended,
+};
 use crate::transaction::{
     find_journal, has_returning_clause, has_running_keyword, iter_running_writes,
 };
@@ -191,9 +194,13 @@ impl Overlap {
     /// See the module's comment.
     pub unsafe fn record_access(&mut self, has_unobserved_file: bool, connection: *mut sqlite3) {
         self.has_unobserved_file |= has_unobserved_file && self.has_nested_write;
-        if self.is_suspended || has_unobserved_file {
-            // SAFETY: the caller's contract.
-            unsafe { self.check_writes(0, connection) };
+        // SAFETY: the caller's contract.
+        unsafe {
+            // A virtual table that reads now can write its pages when a statement reuses the savepoint.
+            self.is_overlapped |= can_suspend_statements() && has_orphaned_savepoint(connection);
+            if self.is_suspended || has_unobserved_file {
+                self.check_writes(0, connection);
+            }
         }
     }
 
@@ -224,8 +231,10 @@ impl Overlap {
     ) {
         self.check_rollback();
         // SAFETY: the caller's contract.
-        let (writes, counts) =
-            unsafe { (self.check_writes(1, connection), get_statement_counts(connection)) };
+        let (writes, counts) = unsafe {
+            self.is_overlapped |= has_orphaned_savepoint(connection);
+            (self.check_writes(1, connection), get_statement_counts(connection))
+        };
         self.has_nested_write |= counts.stepping > 1;
         self.has_unobserved_file |= has_unobserved_file && self.has_nested_write;
         let cursor = find_open_cursor(&writes);

@@ -1,24 +1,42 @@
-//! Private fields of statements and connections, before SQLite 3.55.
+//! Private fields of statements, connections and pagers, before SQLite 3.55.
 //!
-//! No API tells a statement that `SQLITE_BUSY` has suspended from one that is in a step, tells
-//! whether it has a statement journal, or counts the running ones in constant time. These versions
-//! share the layouts below, and the extension does not load into a build that has others.
+//! No API tells a statement that `SQLITE_BUSY` has suspended from one that is in a step, counts the
+//! savepoints, or counts the running statements in constant time. The load locates each field by its
+//! value in a known state, and fails in a build that has another layout.
 
+use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::ptr::{null, null_mut};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::OnceLock;
 
-use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_stmt};
+use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_stmt};
 
 use crate::api;
 use crate::error::SqlError;
 use crate::overlap::can_suspend_statements;
 
-/// A connection is larger than this, and has its [`StatementCounts`] before it.
-const MAX_COUNTS_OFFSET: usize = 320;
+/// A pager precedes its file in one allocation, and has its count of savepoints within this distance.
+const MAX_PAGER_DISTANCE: usize = 320;
 
-/// The offset of the [`StatementCounts`] in a connection, which differs between versions.
-static COUNTS_OFFSET: AtomicUsize = AtomicUsize::new(0);
+/// The savepoints of the known state. No other field has this value, or the next one.
+const PROBE_SAVEPOINT_COUNT: c_int = 37;
+
+static OFFSETS: OnceLock<Offsets> = OnceLock::new();
+
+/// The positions in bytes that differ between versions.
+#[derive(Clone, Copy)]
+struct Offsets {
+    /// Of the [`StatementCounts`] in a connection.
+    statement_counts: usize,
+    /// Of `nSavepoint` in a connection. `nStatement` follows it.
+    savepoint_counts: usize,
+    /// From a pager's `nSavepoint` to its file.
+    pager_distance: usize,
+}
+
+fn get_offsets() -> Offsets {
+    *OFFSETS.get().expect("the load has checked the layout")
+}
 
 /// A connection's fields from `nVdbeActive` to `nVdbeExec`.
 #[derive(Clone, Copy, PartialEq)]
@@ -33,8 +51,33 @@ pub struct StatementCounts {
 /// # Safety
 /// `connection` is open, and this thread holds it.
 pub unsafe fn get_statement_counts(connection: *mut sqlite3) -> StatementCounts {
-    // SAFETY: the caller's contract. The offset is aligned, and below `MAX_COUNTS_OFFSET`.
-    unsafe { *connection.byte_add(COUNTS_OFFSET.load(SeqCst)).cast() }
+    // SAFETY: the caller's contract. Every connection has the same layout.
+    unsafe { *connection.byte_add(get_offsets().statement_counts).cast() }
+}
+
+/// # Safety
+/// As for [`get_statement_counts`].
+unsafe fn get_main_file(connection: *mut sqlite3) -> *mut sqlite3_file {
+    let (mut file, operation) = (null_mut::<sqlite3_file>(), ffi::SQLITE_FCNTL_FILE_POINTER);
+    // SAFETY: the caller's contract. The operation stores a file.
+    unsafe { api::file_control(connection, null(), operation, (&raw mut file).cast()) };
+    file
+}
+
+/// Returns whether the pager of `main` has a savepoint that belongs to no `SAVEPOINT` and to no
+/// statement. The next of either takes it for its own.
+///
+/// # Safety
+/// As for [`get_statement_counts`].
+pub unsafe fn has_orphaned_savepoint(connection: *mut sqlite3) -> bool {
+    let offsets = get_offsets();
+    // SAFETY: the caller's contract. Every connection and every pager has the same layout.
+    unsafe {
+        let [named_count, statement_count]: [c_int; 2] =
+            *connection.byte_add(offsets.savepoint_counts).cast();
+        let pager_count: c_int = *get_main_file(connection).byte_sub(offsets.pager_distance).cast();
+        pager_count > named_count + statement_count
+    }
 }
 
 /// The start of SQLite's `Vdbe`.
@@ -78,42 +121,65 @@ pub unsafe fn get_savepoint_depth(statement: *mut sqlite3_stmt) -> c_int {
     unsafe { read_fields(statement) }.savepoint_depth
 }
 
+/// Returns the offsets, if `connection` and its write `statement` have the values of the known state.
+unsafe fn find_offsets(connection: *mut sqlite3, statement: *mut sqlite3_stmt) -> Option<Offsets> {
+    let statement_counts = StatementCounts { running: 3, reading: 2, writing: 1, stepping: 0 };
+    let depth = PROBE_SAVEPOINT_COUNT + 1;
+    // SAFETY: the caller owns both. A connection is one allocation, and each read is aligned.
+    unsafe {
+        let (fields, file) = (read_fields(statement), get_main_file(connection));
+        if (fields.result_code, fields.change_count, fields.savepoint_depth) != (0, 3, depth) {
+            return None;
+        }
+        let end =
+            (api::msize(connection.cast()) as usize).checked_sub(size_of::<StatementCounts>())?;
+        let iter_offsets = |end: usize| (0..=end).step_by(size_of::<c_int>());
+        Some(Offsets {
+            statement_counts: iter_offsets(end).find(|it| {
+                *connection.byte_add(*it).cast::<StatementCounts>() == statement_counts
+            })?,
+            savepoint_counts: iter_offsets(end).find(|it| {
+                *connection.byte_add(*it).cast::<[c_int; 2]>() == [PROBE_SAVEPOINT_COUNT, 1]
+            })?,
+            pager_distance: iter_offsets(MAX_PAGER_DISTANCE)
+                .find(|it| *file.byte_sub(*it).cast::<c_int>() == depth)?,
+        })
+    }
+}
+
 /// Checks the layouts once, with three open cursors on a `:memory:` database.
 pub fn check_private_layout() -> Result<(), SqlError> {
-    // An automatic extension of the application can load this one again during the open below.
-    static IS_CHECKED: AtomicBool = AtomicBool::new(false);
-    if !can_suspend_statements() || IS_CHECKED.swap(true, SeqCst) {
+    thread_local! {
+        /// An automatic extension of the application can load this one again during the open below.
+        static IS_CHECKING: Cell<bool> = const { Cell::new(false) };
+    }
+    if !can_suspend_statements() || OFFSETS.get().is_some() || IS_CHECKING.replace(true) {
         return Ok(());
     }
-    let setup = c"CREATE TABLE t (v UNIQUE); BEGIN; SAVEPOINT s";
     let queries =
         [c"INSERT INTO t VALUES (1), (2), (3) RETURNING v", c"SELECT v FROM t", c"SELECT 1"];
-    let expected_counts = StatementCounts { running: 3, reading: 2, writing: 1, stepping: 0 };
     // SAFETY: this thread owns the connection. After a failure SQLite accepts a null handle, and no
     // step of it returns a row.
     let is_match = unsafe {
         let mut connection = null_mut();
         api::open_v2(c":memory:".as_ptr(), &raw mut connection, ffi::SQLITE_OPEN_READWRITE, null());
-        api::exec(connection, setup.as_ptr(), null(), null(), null());
+        let savepoints = [c"SAVEPOINT s"; PROBE_SAVEPOINT_COUNT as usize];
+        for sql in [c"CREATE TABLE t (v UNIQUE); BEGIN"].into_iter().chain(savepoints) {
+            api::exec(connection, sql.as_ptr(), null(), null(), null());
+        }
         let mut statements = [null_mut(); 3];
         let has_rows = queries.iter().zip(&mut statements).all(|(sql, statement)| {
             api::prepare_v2(connection, sql.as_ptr(), -1, statement, null());
             api::step(*statement) == ffi::SQLITE_ROW
         });
-        let has_counts = |offset: &usize| {
-            *connection.byte_add(*offset).cast::<StatementCounts>() == expected_counts
-        };
-        let offset = has_rows
-            .then(|| read_fields(statements[0]))
-            .filter(|it| (it.result_code, it.change_count, it.savepoint_depth) == (0, 3, 2))
-            .and_then(|_| (0..MAX_COUNTS_OFFSET).step_by(size_of::<c_int>()).find(has_counts));
+        let offsets = has_rows.then(|| find_offsets(connection, statements[0])).flatten();
         for statement in statements {
             api::finalize(statement);
         }
         api::close(connection);
-        offset.inspect(|it| COUNTS_OFFSET.store(*it, SeqCst)).is_some()
+        offsets.map(|it| OFFSETS.get_or_init(|| it)).is_some()
     };
-    IS_CHECKED.store(is_match, SeqCst);
+    IS_CHECKING.set(false);
     let message = "this build of SQLite has an unknown private layout; use version 3.55 or later";
     if is_match { Ok(()) } else { Err(SqlError::new(ffi::SQLITE_ERROR, message)) }
 }

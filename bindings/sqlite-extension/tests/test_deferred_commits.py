@@ -561,16 +561,7 @@ UPDATE_NO_ROW = "UPDATE t SET id = id + 1 WHERE id > 99"
         (INSERT_MORE_ROWS, "INSERT INTO t (id) VALUES (7), (8)"),
         (INSERT_MORE_ROWS, UPDATE_NO_ROW),
         (INSERT_TEMPORARY_ROWS, "INSERT INTO t (id) VALUES (7), (8)"),
-        pytest.param(
-            INSERT_TEMPORARY_ROWS,
-            UPDATE_NO_ROW,
-            marks=pytest.mark.xfail(
-                sqlite3.sqlite_version_info < (3, 55),
-                reason="writes that change no page make no call of the VFS",
-                raises=AssertionError,
-                strict=True,
-            ),
-        ),
+        (INSERT_TEMPORARY_ROWS, UPDATE_NO_ROW),
     ],
 )
 def test_failed_statement_after_two_returning_cursors_hides_no_rollback(
@@ -657,12 +648,6 @@ def test_savepoint_that_one_cursor_leaves_hides_no_rollback(
     assert rows == [str(int(is_committed))]
 
 
-@pytest.mark.xfail(
-    sqlite3.sqlite_version_info < (3, 55),
-    reason="statements that change no page make no call of the VFS",
-    raises=AssertionError,
-    strict=True,
-)
 @pytest.mark.parametrize("rollback", ["statement", "savepoint"])
 def test_empty_rollback_beside_one_cursor_hides_no_rollback(
     cluster: Cluster, name: str, rollback: str
