@@ -50,7 +50,7 @@ The extension now reads it. A statement's private `rc` is `SQLITE_BUSY` exactly 
 
 An unobserved file can still suspend a write between two calls. If that write has a savepoint in `main`, the next change makes a call. Otherwise it writes `temp`, so a transaction that has written a virtual table beside such a file does not commit if it has written `temp` too.
 
-The tests are `test_checkpoint_beside_a_suspended_write_drops_no_words`, `test_busy_checkpoint_suspends_nothing` and `test_reset_beside_an_unobserved_file_drops_no_words`. The seeded load below got FTS3, checkpoints and failed compilations, and found a false ticket in 37 of 2,927 short seeds before this fix. A first version checked the unobserved file only for the time since the last call, which a checkpoint's lock reset; the load found that in 1 of 3,036.
+The tests are `test_checkpoint_beside_a_suspended_write_drops_no_words`, `test_busy_checkpoint_suspends_nothing` and `test_reset_beside_an_unobserved_file_drops_no_words`. The seeded load below got FTS3, checkpoints and failed compilations, and found a false ticket in 37 of 2,927 short seeds before this fix, and in none of over 3,300 on each of 3.40.1 and 3.53.2 after it. A first version checked the unobserved file only for the time since the last call, which a checkpoint's lock reset; the load found that in 1 of 3,036.
 
 | Regression | Found by the model tester of | Fix and test |
 |---|---|---|
@@ -71,7 +71,7 @@ The tests are `test_checkpoint_beside_a_suspended_write_drops_no_words`, `test_b
 
 **Tests.** `tests/test_suspended_writes.py`, `test_failed_statement_after_a_later_begin_hides_no_rollback` and `test_failed_statement_after_two_returning_cursors_hides_no_rollback`. A seeded load, which is not in the repository, checks one transaction of cursors, busy writes, virtual tables and savepoints against a model. It found a false ticket in 341 of 5,350 seeds before this fix, and in none of about 6,000 on each of 3.40.1, 3.46.1 and 3.53.2 after it. The `extension5` report's fuzzer found none in over 2,500 seeds on each. The script of `clients4` did not expect a refused commit. A copy that accepts one still shows the bug on `f4ccd7a`, and passes. So do those of `clients6` (find 1), `storage6` (find 2) and `extension5` (finds 2 to 4).
 
-**Overlaps that change no page.** If the second cursor and the write that leaves the savepoint both change no page of `main`, neither makes a call. Nor does a `ROLLBACK TO` that restores none. The leftover savepoint then causes the same calls as a `SAVEPOINT` statement, so no rule on calls alone could refuse this program and accept every correct one. But such a savepoint is harmless until a page changes, and the pager then has more savepoints than the connection. Each page change and each read now compares those private counts, whatever the cause, and a surplus counts as an overlap. The load finds the three fields by their values under 37 savepoints, which worked on ten versions from 3.40.1 to 3.54.1. The tests are the last case of the test with two cursors, and `test_empty_rollback_beside_one_cursor_hides_no_rollback`.
+**Overlaps that change no page.** If the second cursor and the write that leaves the savepoint both change no page of `main`, neither makes a call. Nor does a `ROLLBACK TO` that restores none. The leftover savepoint then causes the same calls as a `SAVEPOINT` statement, so no rule on calls alone could refuse this program and accept every correct one. But such a savepoint is harmless until a page changes, and the pager then has more savepoints than the connection. Each page change and each read now compares those private counts, whatever the cause, and a surplus counts as an overlap. The load finds the three fields by their values under 37 savepoints, which worked on ten versions from 3.40.1 to 3.54.1. Of 4,650 enumerated programs with cursors on a temporary table, 402 lost a write on 3.40.1 before. Now 402 are refused and none loses one, on 3.40.1 and 3.53.2. The tests are the last case of the test with two cursors, and `test_empty_rollback_beside_one_cursor_hides_no_rollback`.
 
 **Still open.** A file with `vfs=` that is attached inside the transaction, suspends a write to `temp`, and is detached after an FTS3 insert and the reset, can cause no call at all. The words are then lost on 3.40.1 and 3.53.2 (the last case of `test_reset_beside_an_unobserved_file_drops_no_words`). Only two rules could cover that, and each refuses ordinary programs: no commit of a virtual and a temporary table together, or no `ATTACH` after a virtual table's write, through `SQLITE_LIMIT_ATTACHED`.
 
