@@ -4,10 +4,11 @@
 
 **Cause.** The owner of a database whose creation was given up gets no acknowledgement, so it reports every member as silent until its timeout. `status` then counts the shards as unavailable, and the command allowed that for 30 s.
 
-**Fix.** The command keeps waiting, for up to 10 minutes, while a shard has two voting replicas on sound disks and only a host's report stands against it. Ignoring the reports was rejected: the command would succeed while no host reaches the nodes.
+**Fix.** A host reports no member for a session that all three have answered with a gap since their last acknowledgement: its records follow no log, which is no fault of a node. Counting every gap as an answer was rejected,
+because it would hide a member that never catches up. So was ignoring the reports in the command, which would then succeed while no host reaches the nodes.
 
-**Cost.** If hosts are really cut off, `accept-loss` and `declare-intact` fail after 10 minutes instead of 30 s.
+**Cost.** None measured. A host of `f4ccd7a` still sends the reports.
 
-**Test.** `accept_loss_waits_for_the_owner_of_the_lost_commits_to_stop`.
+**Test.** `accept_loss_succeeds_beside_the_owner_of_the_lost_commits`. Both testers' scripts pass, and `status` succeeds.
 
-**Failed attempt.** Requiring two complete replicas passed that test, and failed the script: the members of busy owners also report that they are catching up, on records that no node has.
+**Failed attempt.** The command at first waited up to 10 minutes for such owners to stop. That left `status` and the alerts wrong, and delayed the error for hosts that are really cut off, so it was undone.

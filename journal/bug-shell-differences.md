@@ -13,3 +13,4 @@
 **Tests.** `series_equal_those_of_a_current_sqlite3_shell`, `row_without_columns_prints_no_line`, `utf16_input_names_its_cause` and `transaction_on_two_attached_files_names_its_cause`.
 
 **Not changed.** The refusal of a transaction that locks two databases, and of pragmas that act on the whole process, are rules of the library. The manual now lists them. The script of find 16 expects the results of `sqlite3` there too, so it still exits with 1. A copy that accepts only the listed refusal, with its reason and no output, passes, and still shows the bug on `f4ccd7a`.
+The expected failure is `begin_immediate_succeeds_beside_a_writable_attached_file`.

@@ -120,3 +120,7 @@ Each deliberate bug below has a test in `tests/deliberate_bugs.rs`. The search i
 
 `PromiseOnlyOnOpen` is shown by a delete that a delayed start record of an older generation replaces. By reading, a batch is
 protected a second time: it declares its start record durable, and a replica never replaces a durable record.
+
+## The scenario that does not finish
+
+On `3559c78`, `rollback-to-old-epoch` was stopped after 40 minutes on four threads, at 339 million states, without a violation.

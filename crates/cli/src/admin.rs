@@ -194,21 +194,7 @@ impl AdminClient {
                     && !own
                         .any(|(_, condition)| matches!(condition, ShardCondition::NoIntactCopy(_)))
             };
-            // The owner of commits that were given up reports every member as silent, until its
-            // `durability_timeout`, which no node knows.
-            let is_only_reported = |shard: &ShardId| {
-                let members = status.shards[shard.0 as usize].into_iter();
-                let own = members.filter_map(|id| status.get_node(id)?.status.as_ref());
-                let is_voting = |it: &&NodeStatus| {
-                    let mut conditions = it.incomplete_shards.iter().filter(|(id, _)| id == shard);
-                    it.find_disk_problem().is_none()
-                        && conditions.all(|(_, it)| matches!(it, ShardCondition::CatchingUp(_)))
-                };
-                own.clone().any(|it| !it.nodes_silent_for_hosts.is_empty())
-                    && own.filter(is_voting).count() >= 2
-            };
-            if status.unavailable_shard_ids.iter().all(|it| is_copying(it) || is_only_reported(it))
-            {
+            if status.unavailable_shard_ids.iter().all(is_copying) {
                 unblocked_time = Instant::now();
             }
             if !status.has_unaccepted_loss() {
@@ -221,7 +207,6 @@ impl AdminClient {
             let count = status.unavailable_shards;
             ensure!(
                 unblocked_time.elapsed() < RECOVERY_TIMEOUT
-                    && (progress_time.elapsed() < copy_timeout || !pending_shards.is_empty())
                     && accepted_time.elapsed() < ACCEPTANCE_TIMEOUT,
                 "{count} shards are still unavailable; see `pagegate status`"
             );

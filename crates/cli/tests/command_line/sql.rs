@@ -217,3 +217,13 @@ async fn closed_standard_output_is_an_error_without_a_panic() {
     shell.write_input("SELECT hex(zeroblob(1000000));").await;
     shell.wait_for_exit().await.assert_failure("cannot write to standard output");
 }
+
+/// An expected failure: the statement takes the write lock of both databases.
+#[tokio::test]
+#[should_panic(expected = "a transaction that writes to two databases is not supported")]
+async fn begin_immediate_succeeds_beside_a_writable_attached_file() {
+    let cluster = TestCluster::start().await;
+    let path = cluster.get_scratch_path("other.db");
+    let input = format!("ATTACH {path:?} AS other; BEGIN IMMEDIATE; CREATE TABLE t (x); COMMIT;");
+    cluster.run_sql("room", &input).await;
+}

@@ -242,9 +242,9 @@ async fn accept_loss_needs_no_node_without_shards() {
     assert_eq!(cluster.get_admin().get_cluster_status().await.unavailable_shards, 0);
 }
 
-/// Until its `durability_timeout`, the owner of the lost commits reports every member as silent.
+/// The owner of the lost commits gets no acknowledgement until its `durability_timeout`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn accept_loss_waits_for_the_owner_of_the_lost_commits_to_stop() {
+async fn accept_loss_succeeds_beside_the_owner_of_the_lost_commits() {
     let mut cluster = start_cluster_with_timeout(3, "10m").await;
     let host =
         cluster.connect_host_with(|it| it.durability_timeout = Duration::from_secs(50)).await;

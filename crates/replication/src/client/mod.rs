@@ -311,6 +311,7 @@ impl Client {
                 self.window.reads.record_reply(node, nonce, None, now);
                 self.silent_nodes.record_answer(node);
             }
+            Reply::Gap { .. } => self.silent_nodes.record_gap(node),
             _ => {}
         }
         if let Reply::Ack { head, incarnations, .. } = reply {

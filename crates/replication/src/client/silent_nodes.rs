@@ -18,6 +18,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct SilentNodes {
     /// The nodes that owed an acknowledgement at the last check, and have sent none since.
     awaited: BTreeSet<NodeId>,
+    /// The nodes that have reported a gap since their last acknowledgement.
+    gap_senders: BTreeSet<NodeId>,
     last_check: Duration,
 }
 
@@ -26,6 +28,11 @@ impl SilentNodes {
     #[inline]
     pub fn record_answer(&mut self, node: NodeId) {
         self.awaited.remove(&node);
+        self.gap_senders.remove(&node);
+    }
+
+    pub fn record_gap(&mut self, node: NodeId) {
+        self.gap_senders.insert(node);
     }
 }
 
@@ -46,6 +53,10 @@ impl Client {
                 continue;
             };
             let members = &route.get_nodes()[..REPLICA_COUNT];
+            // Records that follow no member's log, as after an accepted loss, are no fault of a node.
+            if members.iter().all(|node| self.silent_nodes.gap_senders.contains(node)) {
+                continue;
+            }
             for (_, node) in members.iter().enumerate().filter(|(slot, _)| flusher.is_behind(*slot))
             {
                 owing.insert(*node);
@@ -54,7 +65,7 @@ impl Client {
                 }
             }
         }
-        self.silent_nodes = SilentNodes { awaited: owing, last_check: now };
+        (self.silent_nodes.awaited, self.silent_nodes.last_check) = (owing, now);
         if !silent.is_empty() {
             count_branch("client: silent nodes reported");
             let request = Request::ReportSilentNodes(Vec::from_iter(silent));
