@@ -40,7 +40,7 @@ The wrong guess was that every rollback reads a journal. FTS keeps words in memo
 
 | Find | Cause | Fix and test |
 |---|---|---|
-| 1 | A full `TMPDIR` was an I/O error, which rolls back the whole transaction, also with `temp_store = MEMORY` or `SQLITE_TMPDIR`. | The journal uses `SQLITE_TMPDIR`, and returns to memory if a write fails. `test_statement_journal_stays_in_memory_without_space` |
+| 1 | A full `TMPDIR` was an I/O error, which rolls back the whole transaction, also with `temp_store = MEMORY` or `SQLITE_TMPDIR`. | The journal uses `SQLITE_TMPDIR`, and returns to memory if a write fails. The fourth round replaced that. |
 | 2 | A checkpoint and a commit release a WAL's write lock too, and correct transactions were refused. | Neither counts. `test_released_wal_lock_suspends_nothing` |
 | 3, a loss | Every rollback beside an open cursor was trusted, so that a loop could catch a constraint error. | It is trusted only for pages that were journaled beside the same run of that cursor. A reused address can still pass, after the undetected overlap below. `test_failure_beside_a_later_cursor_hides_no_rollback` |
 
@@ -55,7 +55,7 @@ The tests are `test_checkpoint_beside_a_suspended_write_drops_no_words`, `test_b
 | Regression | Found by the model tester of | Fix and test |
 |---|---|---|
 | The statement journal went to a file in spite of `temp_store = MEMORY`, and `RLIMIT_FSIZE` ended the process. | `extension12`, find 3 | The file follows the pragmas `temp_store` and `journal_mode`, and the build's default (`journal_storage.rs`). It does not see a pragma that names another schema. `test_statement_journal_in_memory_exceeds_no_file_limit` |
-| With a missing or full `SQLITE_TMPDIR` it took 814 MiB of memory. | `extension12`, find 2 | The VFS opens the file, so the directory and `SQLITE_FULL` are SQLite's own. The return to memory is gone, and `test_statement_journal_stays_in_memory_without_space` is a case of the test above. `test_statement_journal_skips_a_missing_directory`, `test_statement_journal_without_space_fails_one_statement` |
+| With a missing or full `SQLITE_TMPDIR` it took 814 MiB of memory. | `extension12`, find 2 | The VFS opens the file, so the directory and `SQLITE_FULL` are SQLite's own. The return to memory is gone, and its test is a case of the one above. `test_statement_journal_skips_a_missing_directory`, `test_statement_journal_without_space_fails_one_statement` |
 | Each journaled page walked all prepared statements: 45 times slower with 5,000 of them. | `clients13`, find 3 | The connection's private counts show that no other write is running. The load finds their offset by their values. No test asserts a speed; the tester's script passes. |
 
 **Cost**, before 3.55.
