@@ -24,3 +24,5 @@ which going silent does not.
 **A variant.** The model tester of the `core13` report (find 3) showed that a move never ended if only the staying member could not connect to the learner, so that 13 of 16 shards stayed on two replicas. The member's report
 now counts too. The suggested test of its duration was rejected, because that includes a learner's long write: the leader counts 10 s itself, while the learner's disk works.
 The test is `learner_that_a_staying_member_cannot_reach_gives_way_unless_it_is_writing`. The script passes, with a repair after 21 s.
+The model tester of the `operator14` report (find 1) showed that this aborted a move for ever if the learner's full WAL waited over 10 s for its checkpoint, because it then defers every peer's request.
+The report now counts only if the other staying member gets replies, and none of the three waits for its disk. That test has both cases.

@@ -43,7 +43,7 @@ pub struct Observations {
     isolated_ids: BTreeSet<NodeId>,
     /// The nodes whose WAL write has lasted between `HUNG_DISK_TIMEOUT` and `COPY_WRITE_TIMEOUT`.
     writing_ids: BTreeSet<NodeId>,
-    /// How long each joining node has had a working disk while a staying member got no reply from it.
+    /// How long each joining node has been in [`Self::iter_unheard_ids`].
     unheard_durations: BTreeMap<NodeId, Duration>,
     /// How long the leader has reached no majority.
     minority_duration: Duration,
@@ -100,13 +100,20 @@ impl Observations {
         status.silent_peers.iter().find(|entry| entry.0 == peer).map(|entry| entry.1)
     }
 
-    /// Lists the joining nodes with a working disk that a staying member gets no reply from.
+    /// Lists the joining nodes that reply to one staying member and not to the other. A node that
+    /// waits for its disk defers the requests of both.
     fn iter_unheard_ids(&self, map: &ClusterMap) -> impl Iterator<Item = NodeId> {
         map.shards.iter().filter_map(|config| {
             let joining = config.replacement?.joining;
-            self.statuses.get(&joining).filter(|status| !status.is_disk_stalled())?;
-            let mut members = config.get_final_members().into_iter();
-            members.any(|id| self.find_silence(id, joining).is_some()).then_some(joining)
+            let is_working = |id: &NodeId| {
+                self.statuses
+                    .get(id)
+                    .is_some_and(|it| !it.is_disk_stalled() && !it.is_refusing_writes)
+            };
+            let members = config.get_final_members();
+            let silent_count =
+                members.iter().filter(|id| self.find_silence(**id, joining).is_some()).count();
+            (members.iter().all(is_working) && silent_count == 1).then_some(joining)
         })
     }
 

@@ -191,8 +191,16 @@ fn learner_that_cannot_reach_a_staying_member_gives_way_to_another() {
 #[test]
 fn learner_that_a_staying_member_cannot_reach_gives_way_unless_it_is_writing() {
     const SILENCE: (NodeId, Duration) = (NodeId(3), Duration::from_secs(60));
-    let cases: [(EditStatus, &[u32]); 2] = [
+    let cases: [(EditStatus, &[u32]); 4] = [
         (|id, status| status.silent_peers.extend((id.0 == 0).then_some(SILENCE)), &[3, 4]),
+        (|id, status| status.silent_peers.extend((id.0 < 2).then_some(SILENCE)), &[3]),
+        (
+            |id, status| {
+                status.silent_peers.extend((id.0 == 0).then_some(SILENCE));
+                status.is_refusing_writes = id.0 == 3;
+            },
+            &[3],
+        ),
         (
             |id, status| {
                 status.silent_peers.extend((id.0 == 0).then_some(SILENCE));
