@@ -4,8 +4,7 @@ import assert from "node:assert/strict";
 import { AsyncResource } from "node:async_hooks";
 import { execFile } from "node:child_process";
 import { EventEmitter, EventEmitterAsyncResource, on, once } from "node:events";
-import { createWriteStream } from "node:fs";
-import { devNull } from "node:os";
+import { Writable } from "node:stream";
 import { test } from "node:test";
 import { setImmediate as waitForImmediate } from "node:timers/promises";
 import { runInNewContext } from "node:vm";
@@ -465,17 +464,23 @@ test("code that awaits a cached promise of a rolled-back request keeps its gate"
 test("code that awaits its log line behind that of a rolled-back body keeps its gate", async () => {
   const [db, other] = [await createDatabase(), await createDatabase()];
   const { socket, gate } = createGate(other);
-  const logStream = createWriteStream(devNull);
-  await once(logStream, "open");
   const [logged, sent] = [createLatch(), createLatch()];
+  // As a file's stream does, it starts the buffered write from the callback of the body's.
+  const logStream: Writable = new Writable({
+    write(line: Buffer, _, callback) {
+      const timer = setInterval(() => {
+        if (String(line) === "purchase" && logStream.writableLength === line.length) return;
+        clearInterval(timer);
+        callback();
+      }, 1);
+    },
+  });
   const call = runBody(db, -1, () => (logStream.write("purchase"), logged.open(), sent.opened));
   await logged.opened;
-  assert(logStream.writableLength > 0, "the body's write has already ended");
   await new Promise((resolve) => logStream.write("chat", resolve));
   gate.send("pong");
   sent.open();
   await call;
-  logStream.end();
   await waitUntil(() => socket.messages.length > 0 || gate.isClosed);
   assert.deepEqual([socket.messages, socket.closeCode], [["pong"], undefined]);
 });
