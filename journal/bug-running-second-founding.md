@@ -29,6 +29,10 @@ would stop each disk that an acceptance has given up.
 `an_earlier_disk_adopts_no_map_while_no_member_answers` fails without that. The node waits only if it has the addresses of two members, without which the shard is unavailable anyway.
 Otherwise only the new map can lead it to them, and it adopts that: `an_earlier_disk_refuses_a_map_whose_members_it_does_not_know` is expected to fail.
 
+**A regression of that wait,** found by the model tester of the `core14` report (find 1). A node that accepts connections but can open none keeps its old map, and `remove-node` waited until every reachable node had the newest.
+The planner now needs it only from nodes that have a shard. It removes a node with an old map once it sees every shard complete itself.
+`node_without_shards_that_keeps_an_old_map_delays_no_removal` fails without that, and the script passes in both modes.
+
 **Found in the first version** by the model tester of the `core10` report.
 - Find 3: an earlier disk with the marker of an accepted loss adopted the map. A complete member of a later map with a first marker is now foreign to it. The script passes, and the test has that case.
 - Find 4, a regression: a node that was paused across its replacement and an accepted loss refused every map. A member's higher marker now proves nothing about a map. The script passes, and

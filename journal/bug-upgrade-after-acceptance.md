@@ -26,3 +26,7 @@ before the others adopted it, and all three then started on this release, both i
 A disk now takes the higher marker and keeps its logs if both peers know its last process, a second intact member lacks that marker too, and the shard is not moving. That release's
 acceptance needs every member, and only a learner can miss it, which the last condition excludes. `two_members_that_are_upgraded_with_the_lower_marker_keep_their_state` was an expected failure.
 `two_disks_that_such_an_acceptance_has_given_up_do_not_take_its_marker` guards the rule. A member that alone lacks the marker still copies the shard again.
+
+**A regression of that rule,** found by the model tester of the `core14` report (find 2). It checked only the prober's process. A backup of the survivor from before the acceptance, beside a disk that was given up,
+took the marker as intact, and the shard served without confirmed commits. All nodes must now know the last process of both disks.
+`a_copy_of_the_survivor_does_not_take_the_marker_beside_a_disk_that_was_given_up` fails without that, and the script passes.

@@ -151,6 +151,16 @@ fn two_disks_that_such_an_acceptance_has_given_up_do_not_take_its_marker() {
     }
 }
 
+/// The peers know the last process of this copy, but a later one of the second old disk.
+#[test]
+fn a_copy_of_the_survivor_does_not_take_the_marker_beside_a_disk_that_was_given_up() {
+    let abandoned = ShardSummary { is_recovered: false, ..build_summary(0) };
+    let mut current = build_summary(1);
+    (current.incarnations.slots[1], current.nonces[1]) = (3, 1 << 60);
+    let record = get_record(&start_member(0, [abandoned, current]).0);
+    assert_eq!((record.loss_marker, record.has_lost_state), (0, true));
+}
+
 /// That release takes an incarnation on an empty disk before it learns the marker.
 #[test]
 fn a_peer_that_was_rolled_back_on_an_empty_disk_is_not_foreign() {

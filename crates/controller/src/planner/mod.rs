@@ -329,7 +329,7 @@ fn must_abort(
 
 /// A member that has not adopted the last change would wait for `id` after a restart. The node
 /// itself keeps the logs of a shard that it left until all of the new members are complete. If it
-/// cannot reach them, the leader's view of every shard replaces its own.
+/// cannot reach them, it may keep an old map, and the leader's view of every shard replaces its own.
 fn is_removal_safe(map: &ClusterMap, observations: &Observations, id: NodeId) -> bool {
     let is_current = |id| {
         !observations.get_health(id).is_reachable()
@@ -341,9 +341,11 @@ fn is_removal_safe(map: &ClusterMap, observations: &Observations, id: NodeId) ->
                 && observations.has_complete_replica(member, shard)
         })
     };
-    !map.shards.iter().any(|config| config.contains(id))
-        && map.nodes.iter().all(|node| is_current(node.id))
-        && (observations.get_status(id).is_none_or(|status| status.retired_shard_count == 0)
+    let has_shard = |id| map.shards.iter().any(|config| config.contains(id));
+    !has_shard(id)
+        && map.nodes.iter().all(|node| is_current(node.id) || !has_shard(node.id))
+        && (is_current(id)
+            && observations.get_status(id).is_none_or(|status| status.retired_shard_count == 0)
             || map.iter_shards().all(is_complete))
 }
 

@@ -336,6 +336,32 @@ fn node_that_keeps_retired_logs_is_removed_once_every_member_is_complete() {
     assert!(fleet.map.get_node(NodeId(3)).is_none());
 }
 
+/// Node 3 cannot connect to the members of the shards that it has left, and so keeps its old map.
+#[test]
+fn node_without_shards_that_keeps_an_old_map_delays_no_removal() {
+    let mut fleet = Fleet::new(5, 5, 4, 1);
+    [3, 4].into_iter().for_each(|id| fleet.map.set_draining(NodeId(id), true).unwrap());
+    fleet.edit_status = |id, status| {
+        if id.0 == 3 {
+            status.map_version = 1;
+        }
+    };
+    let edit_stale_status = fleet.edit_status;
+    while fleet.get_load(NodeId(3)) + fleet.get_load(NodeId(4)) > 0 {
+        fleet.run_seconds(1);
+    }
+    fleet.edit_status = |id, status| match id.0 {
+        0 => status.incomplete_shards.push((ShardId(0), ShardCondition::SYNCING)),
+        3 => status.map_version = 1,
+        _ => {}
+    };
+    fleet.run_until_stable();
+    assert_eq!([3, 4].map(|id| fleet.map.get_node(NodeId(id)).is_some()), [true, false]);
+    fleet.edit_status = edit_stale_status;
+    fleet.run_until_stable();
+    assert!(fleet.map.get_node(NodeId(3)).is_none());
+}
+
 #[test]
 fn learner_keeps_its_copy_during_a_write_of_under_two_minutes() {
     let mut fleet = Fleet::new(3, 3, 1, 1);

@@ -200,8 +200,8 @@ impl Replica {
             let (probe, state) = (shard.build_probe(self.start_token), &mut shard.peer_foundings);
             let (deadline, next_probe) =
                 state.departure.get_or_insert((now + DEPARTURE_TIMEOUT, now));
-            // Without two of its members the shard is unavailable, so the wait stops no more than
-            // they do. This node reaches the others only with `map`.
+            // One member may be down for long, and this node reaches those without an address only
+            // with `map`.
             let has_address = |member: &NodeId| self.map.get_node(*member) == map.get_node(*member);
             let has_replied = |member: NodeId| {
                 state.answers.contains_key(&member)

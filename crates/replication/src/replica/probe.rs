@@ -151,20 +151,24 @@ impl Answers<'_> {
         })
     }
 
+    /// Returns whether every node knows the last process of the disk of `node`, and no later one.
+    fn is_last_process_known(&self, node: NodeId) -> bool {
+        let slot = self.get_slot(node);
+        let nonce = self.summaries[&node].nonces[slot];
+        nonce != 0 && self.summaries.values().all(|summary| summary.nonces[slot] == nonce)
+    }
+
     /// Returns the highest marker if an acceptance of the previous release has raised it, and no other
     /// disk of the prober has run since. The members of that release adopt it within 5 s.
     fn find_spreading_marker(&self) -> Option<u32> {
-        let slot = self.get_slot(self.own_id);
-        let own = &self.summaries[&self.own_id];
         let highest = self.summaries.values().map(|summary| summary.loss_marker).max()?;
-        let knows_last_process = |(node, summary): (&NodeId, &ShardSummary)| {
+        let is_of_acceptance = |(node, summary): (&NodeId, &ShardSummary)| {
             (*node == self.own_id || !summary.has_lost_state)
-                && summary.nonces[slot] == own.nonces[slot]
                 && !are_foundings_different(highest, summary.loss_marker)
         };
-        let is_spreading = own.nonces[slot] != 0
+        let is_spreading = self.is_last_process_known(self.own_id)
             && !is_accepted_marker(highest)
-            && self.summaries.iter().all(knows_last_process);
+            && self.summaries.iter().all(is_of_acceptance);
         is_spreading.then_some(highest)
     }
 
@@ -175,10 +179,13 @@ impl Answers<'_> {
     /// Returns the spreading marker if two intact members lack it, which would otherwise both report
     /// lost state. That release's acceptance needs every member, but no learner.
     fn find_missed_marker(&self) -> Option<u32> {
-        self.find_spreading_marker().filter(|marker| {
-            self.config.replacement.is_none()
-                && self.count(|it| it.loss_marker < *marker && !it.has_lost_state) == 2
-        })
+        let marker = self.find_spreading_marker().filter(|_| self.config.replacement.is_none())?;
+        let has_missed_marker = |(node, summary): &(&NodeId, &ShardSummary)| {
+            summary.loss_marker < marker
+                && !summary.has_lost_state
+                && self.is_last_process_known(**node)
+        };
+        (self.summaries.iter().filter(has_missed_marker).count() == 2).then_some(marker)
     }
 
     /// Lists the foreign nodes, if there is a conflict.
