@@ -400,9 +400,12 @@ impl Replica {
                 known > Some(own) || known_nonces.clone().any(|it| is_later_process(it, own_nonce));
             // An intact disk is unrelated too if it has format 1, or if both peers have restarted
             // without learning of its last start. They know an earlier process then, or none.
+            // Another nonce under the same number may be of a start on a restored copy.
+            let is_predecessor =
+                |nonce| known == Some(own - 1) && is_later_process(own_nonce, nonce);
             let may_be_intact = own_nonce == 0
                 || known.is_some_and(|known| (own - 1..=own).contains(&known))
-                    && known_nonces.any(|it| it == 0 || is_later_process(own_nonce, it))
+                    && known_nonces.any(|it| it == 0 || is_predecessor(it))
                     && peers.keys().all(|peer| {
                         shard.record.incarnations.slots[answers.get_slot(*peer)]
                             < answers.get_own_incarnation(*peer)
