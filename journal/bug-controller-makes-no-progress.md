@@ -21,8 +21,9 @@ which going silent does not.
 
 **Cost.** A learner whose disk really hangs blocks its moves for two minutes instead of 5 s. No commit waits for a learner.
 
-**A variant.** The model tester of the `core13` report (find 3) showed that a move never ended if only the staying member could not connect to the learner, so that 13 of 16 shards stayed on two replicas. The member's report
-now counts too. The suggested test of its duration was rejected, because that includes a learner's long write: the leader counts 10 s itself, while the learner's disk works.
-The test is `learner_that_a_staying_member_cannot_reach_gives_way_unless_it_is_writing`. The script passes, with a repair after 21 s.
-The model tester of the `operator14` report (find 1) showed that this aborted a move for ever if the learner's full WAL waited over 10 s for its checkpoint, because it then defers every peer's request.
-The report now counts only if the other staying member gets replies, and none of the three waits for its disk. That test has both cases.
+**A move ended with its last write.** The model tester of the `operator14` report (find 4) showed that a learner's silences age during a long write, so that the first poll after it aborted the move. They now count only
+10 s after its last stalled write: `silence_that_has_aged_during_a_write_of_the_learner_does_not_end_its_move`.
+
+**Still open.** The model tester of the `core13` report (find 3) showed that a move never ends if only a staying member cannot connect to the learner, so that 13 of 16 shards stayed on two replicas. Counting the member's report
+repaired them in 21 s, and was undone after two regressions (`operator14`, finds 1 and 2). It aborted every move to a learner whose full WAL deferred its peers: `learner_keeps_its_copy_while_its_full_wal_defers_the_members`. With that exempted, it still aborted the
+learner's moves of shards without that member, because the planner knows a node's health, and not a link's. The expected failure is `learner_that_a_staying_member_cannot_reach_gives_way_to_another`.

@@ -43,8 +43,9 @@ pub struct Observations {
     isolated_ids: BTreeSet<NodeId>,
     /// The nodes whose WAL write has lasted between `HUNG_DISK_TIMEOUT` and `COPY_WRITE_TIMEOUT`.
     writing_ids: BTreeSet<NodeId>,
-    /// How long each joining node has been in [`Self::iter_unheard_ids`].
-    unheard_durations: BTreeMap<NodeId, Duration>,
+    /// The time since each node's last stalled write, up to `JOIN_SILENCE_TIMEOUT`. The silences that
+    /// it reports have aged during that write, although it sent no request.
+    stall_ages: BTreeMap<NodeId, Duration>,
     /// How long the leader has reached no majority.
     minority_duration: Duration,
 }
@@ -57,7 +58,7 @@ impl Observations {
             statuses: BTreeMap::new(),
             isolated_ids: BTreeSet::new(),
             writing_ids: BTreeSet::new(),
-            unheard_durations: BTreeMap::new(),
+            stall_ages: BTreeMap::new(),
             minority_duration: Duration::ZERO,
         }
     }
@@ -69,6 +70,9 @@ impl Observations {
             true => self.writing_ids.insert(id),
             false => self.writing_ids.remove(&id),
         };
+        if status.as_ref().is_some_and(NodeStatus::is_disk_stalled) {
+            self.stall_ages.insert(id, Duration::ZERO);
+        }
         let status = status.filter(|_| wal_wait < HUNG_DISK_TIMEOUT);
         let has_working_disk = status.as_ref().is_some_and(|it| it.disk_error.is_none());
         self.detector.record_poll(id, has_working_disk && !self.isolated_ids.contains(&id));
@@ -79,11 +83,9 @@ impl Observations {
     }
 
     pub fn advance_time(&mut self, map: &ClusterMap, elapsed: Duration) {
-        // The member's own duration would include a long write of the joining node.
-        let add_elapsed =
-            |id| (id, elapsed + *self.unheard_durations.get(&id).unwrap_or(&Duration::ZERO));
-        self.unheard_durations = self.iter_unheard_ids(map).map(add_elapsed).collect();
         self.isolated_ids = self.find_isolated_ids(map);
+        self.stall_ages.values_mut().for_each(|age| *age += elapsed);
+        self.stall_ages.retain(|_, age| *age < JOIN_SILENCE_TIMEOUT);
         self.disk_space.advance_time(&self.statuses, elapsed);
         if self.is_majority_reachable(map) {
             self.minority_duration = Duration::ZERO;
@@ -94,39 +96,17 @@ impl Observations {
         }
     }
 
-    /// Returns how long node `id` has had no reply from `peer`. A stalled disk sends no request.
-    fn find_silence(&self, id: NodeId, peer: NodeId) -> Option<Duration> {
-        let status = self.statuses.get(&id).filter(|status| !status.is_disk_stalled())?;
-        status.silent_peers.iter().find(|entry| entry.0 == peer).map(|entry| entry.1)
-    }
-
-    /// Lists the joining nodes that reply to one staying member and not to the other. A node that
-    /// waits for its disk defers the requests of both.
-    fn iter_unheard_ids(&self, map: &ClusterMap) -> impl Iterator<Item = NodeId> {
-        map.shards.iter().filter_map(|config| {
-            let joining = config.replacement?.joining;
-            let is_working = |id: &NodeId| {
-                self.statuses
-                    .get(id)
-                    .is_some_and(|it| !it.is_disk_stalled() && !it.is_refusing_writes)
-            };
-            let members = config.get_final_members();
-            let silent_count =
-                members.iter().filter(|id| self.find_silence(**id, joining).is_some()).count();
-            (members.iter().all(is_working) && silent_count == 1).then_some(joining)
-        })
-    }
-
-    /// Returns the nodes that most of their peers get no reply from, and the joining nodes that are cut
-    /// from a staying member in either direction. The reports of hosts play no part: a host cannot move
-    /// a shard.
+    /// Returns the nodes that most of their peers get no reply from, and the joining nodes that get
+    /// none from a staying member. The reports of hosts play no part: a host cannot move a shard.
     fn find_isolated_ids(&self, map: &ClusterMap) -> BTreeSet<NodeId> {
         let mut isolated_ids = BTreeSet::new();
         if self.statuses.values().all(|status| status.silent_peers.is_empty()) {
             return isolated_ids;
         }
-        let unheard = self.unheard_durations.iter().filter(|it| *it.1 >= JOIN_SILENCE_TIMEOUT);
-        isolated_ids.extend(unheard.map(|(id, _)| *id));
+        let find_silence = |id: NodeId, peer: NodeId| {
+            let status = self.statuses.get(&id).filter(|status| !status.is_disk_stalled())?;
+            status.silent_peers.iter().find(|entry| entry.0 == peer).map(|entry| entry.1)
+        };
         let mut peers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
         for config in &map.shards {
             for id in config.members {
@@ -135,7 +115,8 @@ impl Observations {
             if let Some(Replacement { joining, .. }) = config.replacement {
                 let is_cut_from = |id: NodeId| {
                     self.statuses.contains_key(&id)
-                        && self.find_silence(joining, id) >= Some(JOIN_SILENCE_TIMEOUT)
+                        && !self.stall_ages.contains_key(&joining)
+                        && find_silence(joining, id) >= Some(JOIN_SILENCE_TIMEOUT)
                 };
                 isolated_ids.extend(
                     config.get_final_members().into_iter().any(is_cut_from).then_some(joining),
@@ -143,7 +124,7 @@ impl Observations {
             }
         }
         let is_isolated = |(id, peers): &(NodeId, BTreeSet<NodeId>)| {
-            2 * peers.iter().filter(|peer| self.find_silence(**peer, *id).is_some()).count()
+            2 * peers.iter().filter(|peer| find_silence(**peer, *id).is_some()).count()
                 > peers.len()
         };
         isolated_ids.extend(peers.into_iter().filter(is_isolated).map(|(id, _)| id));

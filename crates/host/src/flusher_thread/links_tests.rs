@@ -70,6 +70,21 @@ async fn an_idle_host_keeps_the_node_that_it_asks_for_the_map() {
     }
 }
 
+/// An expected failure, and the price of the rule that the previous test checks.
+#[tokio::test]
+#[should_panic(expected = "one node with an old map hides every newer map")]
+async fn idle_host_asks_another_node_than_the_one_that_it_keeps() {
+    let (mut links, _events, _listener) = create_links();
+    let mut sources = BTreeSet::new();
+    for _ in 0..20 {
+        let source = links.select_map_source().unwrap();
+        links.send(&[source], &Request::GetMap { known_version: 0 });
+        links.close_unused(&BTreeSet::new());
+        sources.insert(source);
+    }
+    assert!(sources.len() > 1, "one node with an old map hides every newer map");
+}
+
 #[tokio::test]
 async fn the_error_of_a_link_ends_when_it_is_up_again() -> io::Result<()> {
     let (mut links, mut events, listener) = create_links();
