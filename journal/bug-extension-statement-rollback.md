@@ -52,6 +52,8 @@ An unobserved file can still suspend a write between two calls. If that write ha
 
 The tests are `test_checkpoint_beside_a_suspended_write_drops_no_words`, `test_busy_checkpoint_suspends_nothing` and `test_reset_beside_an_unobserved_file_drops_no_words`. The seeded load below got FTS3, checkpoints and failed compilations, and found a false ticket in 37 of 2,927 short seeds before this fix, and in none of over 3,300 on each of 3.40.1 and 3.53.2 after it. A first version checked the unobserved file only for the time since the last call, which a checkpoint's lock reset; the load found that in 1 of 3,036.
 
+The model tester of the `extension14` report (find 8) lost the row of an open `INSERT ... RETURNING` into a contentless FTS5 table, because `total_changes` moves only when that cursor ends. The invariant now covers the open cursors' own counts too (`test_reset_beside_a_later_cursor_drops_no_words`).
+
 | Regression | Found by the model tester of | Fix and test |
 |---|---|---|
 | The statement journal went to a file in spite of `temp_store = MEMORY`, and `RLIMIT_FSIZE` ended the process. | `extension12`, find 3 | The file follows the pragmas `temp_store` and `journal_mode`, and the build's default (`journal_storage.rs`). It does not see a pragma that names another schema. `test_statement_journal_in_memory_exceeds_no_file_limit` |

@@ -19,7 +19,8 @@ and fails if that is malformed. Parsing at the pragma itself was rejected: it wo
 
 The model tester of the `extension10` report noted that `writable_schema` bypassed that check, because the parse then ignores errors. In a later call it also skipped the index, so that even a write after `OFF` missed it. Stock SQLite 3.40.1
 corrupts the index under `ON` with or without `writable_schema`, but not under `OFF`, where it does not parse again. On a connection that has run the pragma, each call that writes a table while `writable_schema` is or was on now gets the check, without that option.
-Other defects of the schema do not fail it. The cost is one parse for such a call, and a refusal under `OFF` until `writable_schema` is off. Test: `writable_schema_corrupts_no_index_with_like`.
+A first version accepted any other defect of the schema, behind which the index was never parsed, and took the option that `VACUUM` sets for the application's. The model tester of the `extension14` report found both (finds 6 and 5).
+The cost is one parse for such a call, and its refusal under `OFF`, or for any malformed schema, until `writable_schema` is off. Tests: `writable_schema_corrupts_no_index_with_like` and `vacuum_succeeds_after_case_sensitive_like_is_turned_off`.
 
 Such a `like` that a closure defines is [refused](bug-hidden-like-override.md).
 

@@ -19,6 +19,7 @@ use crate::error::SqlError;
 const MIN_VERSION_NUMBER: c_int = 3_040_000;
 const LIBVERSION_NUMBER_INDEX: usize = 67;
 const MPRINTF_INDEX: usize = 69;
+const COMPILEOPTION_USED_INDEX: usize = 161;
 const LOG_INDEX: usize = 167;
 
 /// A `const sqlite3_api_routines *`.
@@ -74,6 +75,16 @@ pub fn log_error(error: &SqlError) {
     unsafe {
         let log = get_routine::<Log>(ROUTINES.load(Ordering::Acquire), LOG_INDEX);
         log(error.code, c"%s".as_ptr(), error.format_message().as_ptr());
+    }
+}
+
+/// Returns whether SQLite reports the compile-time option `name`. A build may omit that function.
+pub fn has_compile_option(name: &CStr) -> bool {
+    type Query = Option<unsafe extern "C" fn(*const c_char) -> c_int>;
+    // SAFETY: no code runs before `install_routines`, and the name is a C string.
+    unsafe {
+        get_routine::<Query>(ROUTINES.load(Ordering::Acquire), COMPILEOPTION_USED_INDEX)
+            .is_some_and(|query| query(name.as_ptr()) != 0)
     }
 }
 
@@ -146,7 +157,6 @@ declare_routines! {
     149: fn context_db_handle(context: *mut sqlite3_context) -> *mut sqlite3;
     152: fn next_stmt(connection: *mut sqlite3, statement: *mut sqlite3_stmt) -> *mut sqlite3_stmt;
     153: fn sql(statement: *mut sqlite3_stmt) -> *const c_char;
-    161: fn compileoption_used(name: *const c_char) -> c_int;
     162: fn create_function_v2(connection: *mut sqlite3, name: *const c_char, argument_count: c_int,
         flags: c_int, user_data: *mut c_void, function: ScalarFunction, step: *const c_void,
         finalizer: *const c_void, destructor: *const c_void) -> c_int;

@@ -36,7 +36,7 @@ use crate::{api, process};
 const FCNTL_GET_FILE: c_int = i32::from_be_bytes(*b"pggt");
 
 /// The schema cookie in the database header.
-const SCHEMA_COOKIE_RANGE: Range<usize> = 40..44;
+pub const SCHEMA_COOKIE_RANGE: Range<usize> = 40..44;
 
 /// The smallest page size. Only the first page has bytes before this offset.
 const MIN_PAGE_SIZE: u64 = 512;
@@ -114,8 +114,8 @@ impl ConnectionFile {
         }
     }
 
-    /// Connects the file to the process's generation of its database. Returns whether the schema has
-    /// rows.
+    /// Connects the file to the process's generation of its database. Returns whether the open shows a
+    /// placeholder schema.
     pub fn bind(&mut self) -> Result<bool, SqlError> {
         process::check_not_forked()?;
         let target = self.target.as_ref().map_err(SqlError::clone)?;
@@ -127,7 +127,7 @@ impl ConnectionFile {
         run_blocking(|| file.read(0, &mut headers)).map_err(convert)?;
         // SAFETY: the pointer is set, and `drop` removes the connection before SQLite frees it.
         let is_locked = unsafe { generation.add_connection(*self.connection) };
-        let has_schema_rows = self.initial_page.insert(InitialPage::new(&headers)).has_schema_rows;
+        let has_placeholder = self.initial_page.insert(InitialPage::new(&headers)).has_placeholder;
         self.binding = Some(Binding {
             cluster_id,
             file,
@@ -145,7 +145,7 @@ impl ConnectionFile {
             serialized_bytes: None,
             last_sequence: None,
         });
-        Ok(has_schema_rows)
+        Ok(has_placeholder)
     }
 
     pub fn finish_open(&mut self) {
@@ -295,10 +295,9 @@ impl Binding {
     /// A change of the mode closes the journal that a transaction observes. A build with
     /// `SQLITE_DEBUG` asserts that the journal of the mode `MEMORY` is its own.
     fn must_keep_journal_mode(&self, mode: &[u8]) -> bool {
-        // SAFETY: the name is a C string.
-        let is_debug_build = unsafe { api::compileoption_used(c"DEBUG".as_ptr()) } != 0;
         self.must_observe_journal()
-            || is_debug_build && b"memory".starts_with(&mode.to_ascii_lowercase())
+            || api::has_compile_option(c"DEBUG")
+                && b"memory".starts_with(&mode.to_ascii_lowercase())
     }
 
     fn is_serializing(&self, connection: *mut sqlite3) -> bool {

@@ -2,9 +2,11 @@
 //!
 //! From version 3.49 on, every `SELECT` needs the schema until SQLite has read one of its rows, and
 //! so would a call of `pagegate_reopen` after a stop. The page therefore has a placeholder row if
-//! the real schema has any, and the open then discards the parsed schema.
+//! the database has an encoding, which SQLite then fixes, and the open then discards the parsed schema.
 
 use pagegate::binding::SqliteHeader;
+
+use crate::file::SCHEMA_COOKIE_RANGE;
 
 /// The first byte of a b-tree page of a table that has no child pages.
 const TABLE_LEAF_TYPE: u8 = 13;
@@ -17,7 +19,7 @@ const ENCODING_OFFSET: usize = 59;
 
 pub struct InitialPage {
     pub header: [u8; SqliteHeader::SIZE],
-    pub has_schema_rows: bool,
+    pub has_placeholder: bool,
 }
 
 impl InitialPage {
@@ -25,12 +27,12 @@ impl InitialPage {
     pub fn new(bytes: &[u8; HEADERS_SIZE]) -> Self {
         let (header, tree_header) = bytes.split_first_chunk().expect("it has both headers");
         let is_empty = matches!(tree_header, [0 | TABLE_LEAF_TYPE, _, _, 0, 0, ..]);
-        Self { header: *header, has_schema_rows: !is_empty }
+        Self { header: *header, has_placeholder: !is_empty || header[ENCODING_OFFSET] != 0 }
     }
 
     /// Returns the start of the page. The rest is zeros.
     pub fn build_bytes(&self) -> Vec<u8> {
-        if !self.has_schema_rows {
+        if !self.has_placeholder {
             return [self.header.as_slice(), &[TABLE_LEAF_TYPE]].concat();
         }
         let encode = |text: &str| match self.header[ENCODING_OFFSET] & 3 {
@@ -46,6 +48,9 @@ impl InitialPage {
         let cell_offset = HEADERS_SIZE as u8 + 2;
         let tree_header = [TABLE_LEAF_TYPE, 0, 0, 0, 1, 0, cell_offset, 0];
         let (cell_pointer, size_and_rowid) = ([0, cell_offset], [record.len() as u8, 1]);
-        [self.header.as_slice(), &tree_header, &cell_pointer, &size_and_rowid, &record].concat()
+        // A build without `PRAGMA writable_schema` keeps this schema until it finds another cookie.
+        let mut header = self.header;
+        header[SCHEMA_COOKIE_RANGE.start] ^= 0x40;
+        [header.as_slice(), &tree_header, &cell_pointer, &size_and_rowid, &record].concat()
     }
 }

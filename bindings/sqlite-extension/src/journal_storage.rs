@@ -3,9 +3,7 @@
 //! Before SQLite 3.55 the extension opens that journal itself. No API reports these settings
 //! without a statement, so the file follows the pragmas that SQLite compiles.
 
-use std::ffi::CStr;
-
-use crate::api;
+use crate::api::has_compile_option;
 
 #[derive(Default)]
 pub struct JournalStorage {
@@ -34,11 +32,10 @@ impl JournalStorage {
     }
 
     pub fn is_in_memory(&self) -> bool {
-        // SAFETY: the name is a C string.
-        let has_option = |name: &CStr| unsafe { api::compileoption_used(name.as_ptr()) } != 0;
-        let is_memory_store = self.is_memory_store.unwrap_or_else(|| has_option(c"TEMP_STORE=2"));
+        let is_memory_store =
+            self.is_memory_store.unwrap_or_else(|| has_compile_option(c"TEMP_STORE=2"));
         self.is_memory_mode
-            || has_option(c"TEMP_STORE=3")
-            || is_memory_store && !has_option(c"TEMP_STORE=0")
+            || has_compile_option(c"TEMP_STORE=3")
+            || is_memory_store && !has_compile_option(c"TEMP_STORE=0")
     }
 }

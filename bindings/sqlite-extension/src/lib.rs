@@ -112,7 +112,7 @@ unsafe fn bind_main_database(connection: *mut sqlite3) -> Result<(), SqlError> {
     // SAFETY: the caller's contract. The file is not used across another call of SQLite.
     unsafe {
         if let Some(file) = ConnectionFile::find_main_file(connection) {
-            let has_schema_rows = file.bind()?;
+            let has_placeholder = file.bind()?;
             SqlError::check_code(define_weak_like::<LoadingSqlite>(connection), "define LIKE")?;
             // The first statement overrides a default of the build. The second reads the page size,
             // which the unbound file could not supply. If it fails, so does the first query. The
@@ -121,7 +121,7 @@ unsafe fn bind_main_database(connection: *mut sqlite3) -> Result<(), SqlError> {
             for sql in [
                 c"PRAGMA main.locking_mode = NORMAL",
                 c"PRAGMA main.schema_version",
-                if has_schema_rows { c"PRAGMA writable_schema = RESET" } else { c"" },
+                if has_placeholder { c"PRAGMA writable_schema = RESET" } else { c"" },
                 c"PRAGMA main.mmap_size = 1",
             ] {
                 api::exec(connection, sql.as_ptr(), null(), null(), null());

@@ -27,7 +27,8 @@ use rustc_hash::FxHashMap;
 
 use crate::api;
 use crate::private_fields::{
-    get_savepoint_depth, get_statement_counts, has_orphaned_savepoint, is_suspended,
+    get_change_count, get_savepoint_depth, get_statement_counts, has_orphaned_savepoint,
+    is_suspended,
 };
 use crate::transaction::{
     find_journal, has_returning_clause, has_running_keyword, iter_running_writes,
@@ -66,8 +67,8 @@ pub unsafe fn find_statement_journal(connection: *mut sqlite3) -> Option<NonNull
 pub struct Overlap {
     /// Whether a write with a statement journal was suspended at the last call, or was about to be.
     is_suspended: bool,
-    /// `sqlite3_total_changes64` at the last call.
-    total_change_count: i64,
+    /// The rows that finished statements and open cursors had changed at the last call.
+    change_counts: (i64, i64),
     /// The autocommit mode and the writes at an `SQLITE_BUSY` after which another write or a `BEGIN`
     /// can leave a savepoint behind. They stay the same only if the busy handler repeats the lock.
     busy_state: Option<(bool, Vec<Write>)>,
@@ -100,6 +101,7 @@ struct Write {
     run: (usize, c_int),
     /// SQLite updates this counter only when a step returns.
     step_count: c_int,
+    change_count: i64,
     savepoint_depth: c_int,
     is_suspended: bool,
     is_returning: bool,
@@ -117,6 +119,7 @@ unsafe fn list_writes(connection: *mut sqlite3, own_write_count: c_int) -> Vec<W
             .map(|it| Write {
                 run: (it.addr(), api::stmt_status(it, ffi::SQLITE_STMTSTATUS_RUN, 0)),
                 step_count: api::stmt_status(it, ffi::SQLITE_STMTSTATUS_VM_STEP, 0),
+                change_count: get_change_count(it),
                 savepoint_depth: get_savepoint_depth(it),
                 is_suspended: is_suspended(it),
                 is_returning: has_returning_clause(it),
@@ -149,10 +152,11 @@ impl Overlap {
                 Vec::new()
             };
             let is_suspended = writes.iter().any(|it| it.is_suspended && it.savepoint_depth > 0);
-            let total_change_count = api::total_changes64(connection);
-            self.is_undone |= (self.is_suspended || is_suspended)
-                && total_change_count != self.total_change_count;
-            (self.is_suspended, self.total_change_count) = (is_suspended, total_change_count);
+            let cursor_changes = writes.iter().filter(|it| it.has_row).map(|it| it.change_count);
+            let change_counts = (api::total_changes64(connection), cursor_changes.sum());
+            self.is_undone |=
+                (self.is_suspended || is_suspended) && change_counts != self.change_counts;
+            (self.is_suspended, self.change_counts) = (is_suspended, change_counts);
             if let Some((was_autocommit, earlier_writes)) = self.busy_state.take() {
                 let is_autocommit = api::get_autocommit(connection) != 0;
                 self.is_overlapped |= is_autocommit != was_autocommit || writes != earlier_writes;
@@ -213,7 +217,7 @@ impl Overlap {
         let writes = unsafe { self.check_writes(1, connection) };
         *self = Self {
             is_suspended: self.is_suspended,
-            total_change_count: self.total_change_count,
+            change_counts: self.change_counts,
             is_overlapped: self.is_overlapped && writes.len() > 1,
             ..Self::default()
         };

@@ -111,6 +111,15 @@ pub unsafe fn is_suspended(statement: *mut sqlite3_stmt) -> bool {
         && unsafe { read_fields(statement) }.result_code & 0xff == ffi::SQLITE_BUSY
 }
 
+/// Returns the rows that `statement` has changed. They join `total_changes` only as it ends.
+///
+/// # Safety
+/// As for [`read_fields`].
+pub unsafe fn get_change_count(statement: *mut sqlite3_stmt) -> i64 {
+    // SAFETY: the caller's contract.
+    unsafe { read_fields(statement) }.change_count
+}
+
 /// Returns the depth of the savepoint to which a failure or a reset of `statement` rolls back, or 0
 /// if it has no statement journal.
 ///

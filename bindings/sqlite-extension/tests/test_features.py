@@ -409,6 +409,46 @@ def test_connection_that_opened_before_the_first_table_finds_its_index(
     assert len(other.execute("PRAGMA index_list(t)").fetchall()) == 1
 
 
+@pytest.mark.parametrize(("stored", "requested"), [("UTF-8", "UTF-16le"), ("UTF-16be", "UTF-8")])
+def test_encoding_stays_after_the_last_table_is_dropped(
+    cluster: Cluster, name: str, stored: str, requested: str
+) -> None:
+    script = "PRAGMA encoding = '{}'; CREATE TABLE t AS SELECT 'é' AS v"
+    connect(cluster.build_uri(name)).executescript(f"{script.format(stored)}; DROP TABLE t")
+    db = connect(cluster.build_uri(name))
+    db.executescript(script.format(requested))
+    wait_for_durability(db)
+    assert cluster.recover_rows(name, "SELECT * FROM t, pragma_encoding") == [f"é|{stored}"]
+
+
+OPEN16_PROGRAM = """
+import ctypes, sys
+api, handle, uri_option = ctypes.CDLL("libsqlite3.so.0"), ctypes.c_void_p(), 17
+api.sqlite3_config(uri_option, 1)
+import sqlite3
+local = sqlite3.connect(":memory:")
+local.enable_load_extension(True)
+local.load_extension(sys.argv[1])
+sqlite3.connect(sys.argv[2], uri=True).execute("CREATE TABLE t (v)")
+assert api.sqlite3_open16(f"{sys.argv[2]}\\0".encode("utf-16")[2:], ctypes.byref(handle)) == 0
+api.sqlite3_exec(handle, b"SELECT * FROM t", None, None, None)
+api.sqlite3_errmsg.restype = ctypes.c_char_p
+print(api.sqlite3_errmsg(handle).decode())
+"""
+
+
+@pytest.mark.xfail(
+    sqlite3.sqlite_version_info >= (3, 49),
+    reason="sqlite3_open16 changes the encoding after the open has fixed it",
+    raises=pytest.RaisesExc(AssertionError, match="same text encoding"),
+    strict=True,
+)
+def test_open16_reads_a_utf8_database(cluster: Cluster, name: str) -> None:
+    arguments = [sys.executable, "-c", OPEN16_PROGRAM, cluster.library, cluster.build_uri(name)]
+    message = cluster.run_program(arguments).stdout
+    assert message == "not an error\n", message
+
+
 FILE_LIMIT_PROGRAM = """
 import resource, signal, sqlite3, sys
 signal.signal(signal.SIGXFSZ, signal.SIG_DFL)

@@ -229,3 +229,17 @@ db.execute("INSERT INTO t VALUES (3)")
     arguments = [sys.executable, "-c", PYTHON_PROLOGUE + program, name]
     cluster.run_program(["env", f"LD_LIBRARY_PATH={directory}", *arguments])
     assert cluster.recover_rows(name, "SELECT count(*) FROM t") == ["3"]
+
+
+def test_build_options_of_sqlite_are_supported(cluster: Cluster, name: str) -> None:
+    options = ["OMIT_COMPILEOPTION_DIAGS", "OMIT_FLAG_PRAGMAS", "MAX_FUNCTION_ARG=8"]
+    program = """
+connect().executescript("CREATE TABLE t (v)")
+connect().executescript("PRAGMA journal_mode = MEMORY; INSERT INTO t VALUES (1)")
+"""
+    directory = Path("custom-sqlite").resolve()
+    script = PACKAGE_DIRECTORY / "build-bundled-sqlite.sh"
+    cluster.run_program([script, directory, *(f"-DSQLITE_{it}" for it in options)])
+    arguments = [sys.executable, "-c", PYTHON_PROLOGUE + program, name]
+    cluster.run_program(["env", f"LD_LIBRARY_PATH={directory}", *arguments])
+    assert cluster.recover_rows(name, "SELECT v FROM t") == ["1"]

@@ -205,6 +205,19 @@ def test_virtual_and_temporary_tables_commit_beside_an_unobserved_file(
     assert db.execute(f"BEGIN; {sql}; COMMIT") == 0
 
 
+def test_reset_beside_a_later_cursor_drops_no_words(cluster: Cluster, name: str) -> None:
+    db, other, _catalog = open_databases(cluster, name, f"{ATTACH}; BEGIN")
+    statement = db.start_statement(COPY_ITEMS, sqlite3.SQLITE_BUSY)
+    insert = "INSERT INTO words (rowid, v) VALUES (1, 'a') RETURNING 1"
+    cursor = db.start_statement(insert, sqlite3.SQLITE_ROW)
+    db.api.sqlite3_reset(statement)
+    assert db.execute("SELECT * FROM t") == 0
+    assert db.api.sqlite3_step(cursor) == sqlite3.SQLITE_DONE
+    is_committed = db.execute("COMMIT") == 0
+    wait_for_durability(other)
+    assert cluster.recover_rows(name, "SELECT count(*) FROM words('a')") == [str(int(is_committed))]
+
+
 def test_reset_after_a_stale_snapshot_hides_no_rollback(cluster: Cluster, name: str) -> None:
     other, audit = connect(cluster.build_uri(name)), connect("audit.db")
     other.executescript(f"{SCHEMA} CREATE TABLE u (id UNIQUE)")

@@ -129,7 +129,10 @@ pub unsafe fn define_weak_like<L: SqliteLibrary>(connection: *mut sqlite3) -> c_
 unsafe fn reject_argument_counts<L: SqliteLibrary>(connection: *mut sqlite3) -> c_int {
     let (create, name) = (L::get_like_routines().create_function_v2, c"like".as_ptr());
     let functions = [Some(run_like::<L, false> as Function), None];
-    (0..=MAX_REJECTED_ARGUMENT_COUNT)
+    // SAFETY: the contract of `define_weak_like`.
+    let limit =
+        unsafe { (L::get_like_routines().limit)(connection, ffi::SQLITE_LIMIT_FUNCTION_ARG, -1) };
+    (0..=MAX_REJECTED_ARGUMENT_COUNT.min(limit))
         .filter(|count| !matches!(count, 2 | 3))
         .flat_map(|count| functions.map(|function| (count, function)))
         // SAFETY: the contract of `define_weak_like`.

@@ -188,7 +188,8 @@ async fn writable_schema_corrupts_no_index_with_like() {
         ("UNLOCK | WRITE".to_owned(), true),
         ("DROP INDEX bot | UNLOCK; ON | WRITE".to_owned(), true),
         (format!("ON | {repair}"), true),
-        (format!("DROP INDEX bot; ON | {break_schema} | WRITE"), true),
+        (format!("{break_schema} | WRITE"), true),
+        (format!("{break_schema} | ON | WRITE"), false),
     ];
     for (index, (script, is_applied)) in cases.into_iter().enumerate() {
         let mut db = host.open_or_create(&index.to_string()).await.unwrap();
@@ -204,8 +205,20 @@ async fn writable_schema_corrupts_no_index_with_like() {
             result = submit_sql(&db, call).durable().await.map(drop);
         }
         assert_eq!(result.is_ok(), is_applied, "{script}: {result:?}");
-        assert!(result.err().is_none_or(|it| it.to_string().contains("non-deterministic")));
+        let cause = if script.contains("UPDATE") { "schema (item)" } else { "non-deterministic" };
+        assert!(result.err().is_none_or(|it| it.to_string().contains(cause)));
     }
+}
+
+/// `VACUUM` turns `writable_schema` on for its own statements.
+#[tokio::test(flavor = "multi_thread")]
+async fn vacuum_succeeds_after_case_sensitive_like_is_turned_off() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let mut db = host.open_or_create("room").await.unwrap();
+    run_durably(&mut db, "CREATE TABLE player (name); CREATE INDEX bot ON player (name LIKE 'b%')")
+        .await;
+    run_durably(&mut db, "PRAGMA case_sensitive_like = OFF; VACUUM").await;
 }
 
 /// With this pragma, `sqlite3_exec` calls its callback without a row for an empty result.

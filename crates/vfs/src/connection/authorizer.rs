@@ -182,6 +182,8 @@ fn check_action(
     let is_write = writes.contains(&action) && schema != Some(b"temp");
     if state.has_run_like_pragma.get()
         && state.is_option_enabled(ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA)
+        // That statement sets the option itself, and writes only its copy.
+        && !state.is_statement_running(b"VACUUM")
     {
         state.had_writable_schema.set(true);
     }

@@ -457,13 +457,6 @@ impl SqlConnection {
             .set_db_config(option, false)
             .and_then(|_| self.reset_schema())
             .and_then(parse);
-        // That option is for a schema that is malformed in another way.
-        let is_accepted = |error: &rusqlite::Error| {
-            self.state.had_writable_schema.get()
-                && is_corruption(error)
-                && !error.to_string().contains("non-deterministic")
-        };
-        let result = if result.as_ref().is_err_and(is_accepted) { Ok(()) } else { result };
         let result = connection.set_db_config(option, is_writable).and(result);
         self.state.record_schema_change(SchemaState::Modified);
         self.state.phase.set(phase);
