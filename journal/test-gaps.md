@@ -38,11 +38,11 @@ passed, 151 directed scenarios and the store's migration tests followed.
 | At a start: the store's root | `a_migration_that_ends_at_any_operation_gives_the_same_node` |
 | The system call `fdatasync` (real nodes) | `a_ticket_waits_for_the_fsync_of_the_wal` |
 | The system call `fsync` of the directory (real nodes) | `a_failed_fsync_of_the_directory_after_the_controllers_write_ends_the_node` |
-| The directory, after a new copy of the WAL's root | **None** |
-| At a start: the WAL's root | **None** |
-| At a start: the directory | **None** |
+| The directory, after a new copy of the WAL's root | `the_root_of_a_new_wal_survives_a_power_loss` |
+| At a start: the WAL's root | `a_root_of_the_wal_that_a_start_has_read_survives_a_power_loss` |
+| At a start: the directory | `a_renamed_file_that_a_start_has_found_survives_a_power_loss` |
 
-The last three are in the code, and still have no test. A later fsync of the same file or directory may hide them; that was not examined.
+No seed or scenario detected the last three. Their tests, in `crates/simulation/tests/start_fsyncs.rs`, compare what a call has read or written with the disk's synced state.
 
 Three unchanged nodes then ran on a FUSE file system that keeps, drops or tears each unsynced block and directory change at a power loss. All three lost power
 together, aimed at a write, fsync or removal of a checkpoint or compaction. Clients of the extension compared every reopen and export with the states that they had
