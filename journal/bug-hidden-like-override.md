@@ -23,3 +23,5 @@ also one that another database had left in a shared connection.
 **Found by** the model tester of the `clients13` report, find 4: a `DELETE ... NOT LIKE` removed a row that the extension's escape character would have kept.
 
 The library looked for the application's definition only after a setup. It now always does, for one more `PRAGMA function_list` on each new connection. The test is `like_of_an_automatic_extension_is_used_without_a_setup`.
+
+An automatic extension that runs `PRAGMA case_sensitive_like` now keeps that definition too, so a schema with `LIKE` in an index is malformed, as on stock SQLite.

@@ -13,5 +13,5 @@ an export and a listing failed with `Unavailable` while the partition lasted. Fo
 
 **Test.** `queries_count_a_quorum_of_an_earlier_epoch`.
 
-**Open.** A host that starts meanwhile and gets the new map has never seen the earlier epoch, so it cannot use that shard, as in release `f4ccd7a`. It would have to fetch an older map from the nodes that vote in an unknown epoch, and trust it.
+**Open.** A host that starts meanwhile and gets the new map has never seen the earlier epoch, so it cannot use that shard, as in release `f4ccd7a`. Nor can a running host that has skipped that map (the model tester of the `host14` report, find 4). It would have to fetch an older map from the nodes that vote in an unknown epoch, and trust it.
 That was not built. `new_host_counts_a_quorum_of_an_earlier_epoch` is expected to fail.

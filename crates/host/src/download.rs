@@ -92,7 +92,9 @@ pub(crate) async fn query_existing_state(
             Ok((SearchStep::Recover { abandoned }, _)) => {
                 let request = build_open_request(name.clone(), OpenMode::Recover { abandoned });
                 // The next query shows whether this open or a rival has decided the log.
-                drop(flusher.open(request, store.create_account()).await);
+                drop(
+                    flusher.open(request, store.config.open_timeout, store.create_account()).await,
+                );
             }
             Ok((SearchStep::Restart, _)) => {}
             Err(Error::Unavailable(_)) if search.is_waiting_for_open() => {}

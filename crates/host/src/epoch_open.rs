@@ -8,17 +8,18 @@
 //! Invariant: a call deletes at most once, because a second delete could remove a rival's database.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pagegate_replication::client::{OpenMode, OpenRequest, Opened};
 
 use crate::error::Error;
 use crate::flusher_thread::{FlusherThread, Writer};
-use crate::query::{Existence, query_existence};
+use crate::query::{Existence, query_existence, wait_until_settled};
 use crate::store_client::StoreClient;
 
-/// The round trips for which a rival may finish a step. An open that then decides the name stops an import.
-const MAX_QUERY_COUNT: usize = 8;
+/// How long a rival may take for a step, beyond eight round trips. An open that then decides the name
+/// stops an import.
+const MIN_RIVAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// As [`FlusherThread::open`]. `deadline` is set if the call has already used part of its timeout.
 pub(crate) async fn open_in_epoch(
@@ -31,15 +32,17 @@ pub(crate) async fn open_in_epoch(
     // A handover is spared the round trip, since `run_opens` never fails it with `NotFound`.
     let is_handover = request.epoch.is_some() && request.copy.is_some();
     if request.mode != OpenMode::ExistingOrCreate && !is_handover {
-        let end_time = deadline.unwrap_or_else(|| Instant::now() + store.config.open_timeout);
-        let query = || query_existence(store, flusher, &request.name);
-        let mut found = apply_deadline(store, flusher, deadline, query()).await?;
-        deadline = Some(end_time);
-        for _ in 1..MAX_QUERY_COUNT {
-            if found.is_settled {
-                break;
-            }
-            found = apply_deadline(store, flusher, deadline, query()).await?;
+        let start_time = Instant::now();
+        let query = query_existence(store, flusher, &request.name);
+        let mut found = apply_deadline(store, flusher, deadline, query).await?;
+        let end_time = *deadline.get_or_insert(start_time + store.config.open_timeout);
+        if !found.is_settled {
+            // The open needs two round trips, and only it decides a name whose rival has died.
+            let round_trip = start_time.elapsed();
+            let spare_time = end_time.saturating_duration_since(Instant::now() + 2 * round_trip);
+            let timeout = (MIN_RIVAL_TIMEOUT + 8 * round_trip).min(spare_time / 4);
+            let wait = wait_until_settled(store, flusher, &request.name, &mut found);
+            let _ = store.runtime.apply_timeout(timeout, wait).await;
         }
         let cancels_import = request.mode == OpenMode::Delete && found.may_have_chunks;
         if found.is_settled && !found.may_exist && !cancels_import {
@@ -48,7 +51,8 @@ pub(crate) async fn open_in_epoch(
         (existence, request.is_unconditional) = (Some(found), true);
     }
     let open = |request| {
-        apply_deadline(store, flusher, deadline, flusher.open(request, store.create_account()))
+        let timeout = deadline.map(|it| it.saturating_duration_since(Instant::now()));
+        flusher.open(request, timeout.unwrap_or(store.config.open_timeout), store.create_account())
     };
     run_opens(request, existence, open).await
 }

@@ -176,3 +176,18 @@ pub(crate) async fn query_existence(
     })
     .await
 }
+
+/// Stores each quorum's answer in `latest`, until that of any quorum is settled.
+pub(crate) async fn wait_until_settled(
+    store: &StoreClient,
+    flusher: &Arc<FlusherThread>,
+    name: &DatabaseName,
+    latest: &mut Existence,
+) -> Result<(), Error> {
+    query_database(store, flusher, name, |votes, _| {
+        let quorums = votes.iter_quorums().map(|quorum| quorum.map(|(_, state)| state));
+        *latest = quorums.filter_map(Existence::from_quorum).max_by_key(|it| it.is_settled)?;
+        latest.is_settled.then_some(())
+    })
+    .await
+}

@@ -117,7 +117,7 @@ async fn open_absent_database(
             counter_hint: promised.counter.saturating_add(1),
             ..build_open_request(name.clone(), OpenMode::Import)
         };
-        match flusher.open(request, store.create_account()).await {
+        match flusher.open(request, store.config.open_timeout, store.create_account()).await {
             Err(Error::Unavailable(_)) if Instant::now() < deadline => {}
             result => return result,
         }

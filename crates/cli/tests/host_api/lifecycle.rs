@@ -269,7 +269,7 @@ async fn open_that_finds_no_database_lets_an_import_finish() {
         let trials = (first_index..first_index + 20).map(&is_import_stopped);
         stop_count += futures_util::future::join_all(trials).await.iter().filter(|it| **it).count();
     }
-    // An import that stalls for eight round trips cannot be told from an abandoned one.
+    // An import that stalls cannot be told from an abandoned one.
     assert!(stop_count <= 20, "{stop_count} of 400 imports were stopped");
 }
 

@@ -1,5 +1,6 @@
 //! The host library's public interface, against real storage processes.
 
+mod absent_names;
 mod backlog;
 mod cache_disk;
 mod earlier_epochs;

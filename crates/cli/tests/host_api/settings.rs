@@ -240,6 +240,29 @@ async fn utf16_function_of_a_closure_is_used_or_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn hidden_utf16_math_function_fails_the_later_calls_that_need_it() {
+    let cluster = TestCluster::start().await;
+    let mut db = create_database(&cluster.connect_host().await, "room").await;
+    run_durably(&mut db, "CREATE TABLE point (x, cell AS (mod(x, 5)) STORED)").await;
+    let flags = FunctionFlags::SQLITE_UTF16 | FunctionFlags::SQLITE_DETERMINISTIC;
+    let call = db.transaction(move |tx| tx.create_scalar_function("mod", 2, flags, |_| Ok(3.0)));
+    call.durable().await.unwrap();
+    for _ in 0..2 {
+        let call = db.transaction(|tx| {
+            tx.query_row("INSERT INTO point VALUES (9) RETURNING cell", [], |row| {
+                row.get::<_, f64>(0)
+            })
+        });
+        match call.durable().await.map_err(Error::from) {
+            Err(Error::Unsupported(_)) => {
+                assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM point").await, 0);
+            }
+            result => assert_eq!(result.unwrap(), 3.0),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn pragma_in_a_statement_applies_to_its_database_only() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagegate_protocol::{FetchedPage, NodeId, Position, Reply, Request, SessionId};
 use pagegate_replication::client::{OpenRequest, Opened, ReadRequest};
@@ -18,6 +19,7 @@ pub(super) enum Command {
     Open {
         session: SessionId,
         request: Box<OpenRequest>,
+        timeout: Duration,
         account: Arc<Account>,
         responder: Responder<(Box<Opened>, Arc<Progress>)>,
     },

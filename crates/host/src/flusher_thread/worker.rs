@@ -206,10 +206,10 @@ impl Worker {
                 output.sample_commit(session, timing);
             }
             Command::SlowCall { session, timing } => output.add_slow_call(session, timing),
-            Command::Open { session, request, account, responder } => {
+            Command::Open { session, request, timeout, account, responder } => {
                 let name = request.name.clone();
                 output.opens.insert(session, PendingOpen { name, account, responder });
-                client.open(session, *request, now, output);
+                client.open_with_timeout(session, *request, timeout, now, output);
             }
             Command::Fetch { session, request, responder } => {
                 let Some(running) = output.sessions.get_mut(&session) else { return };

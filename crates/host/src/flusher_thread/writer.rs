@@ -1,7 +1,7 @@
 //! A generation's handle on its flusher thread: opens, commits, page reads and the close.
 
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use pagegate_protocol::{DatabaseName, FetchedPage, Position, SessionId};
 use pagegate_replication::client::{
@@ -23,13 +23,20 @@ impl FlusherThread {
     pub async fn open(
         self: &Arc<Self>,
         request: OpenRequest,
+        timeout: Duration,
         account: Arc<Account>,
     ) -> Result<(Writer, Box<Opened>), Error> {
         let session = generate_session_id();
         let guard = SessionGuard { flusher: self.clone(), session };
         let (responder, response) = oneshot::channel();
         let request = Box::new(request);
-        self.submit(Command::Open { session, request, account: account.clone(), responder });
+        self.submit(Command::Open {
+            session,
+            request,
+            timeout,
+            account: account.clone(),
+            responder,
+        });
         let (opened, progress) = response.await.map_err(|_| StopReason::FlusherFailed)??;
         Ok((Writer { guard, progress, account }, opened))
     }

@@ -127,8 +127,20 @@ impl Client {
         now: Duration,
         output: &mut impl ClientOutput,
     ) {
+        self.open_with_timeout(id, request, self.window.options.open_timeout, now, output);
+    }
+
+    /// As [`Self::open`], for a call that has used part of its `open_timeout`.
+    pub fn open_with_timeout(
+        &mut self,
+        id: SessionId,
+        request: OpenRequest,
+        timeout: Duration,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) {
         let route = Route::new(&self.map, request.name.to_id());
-        let opener = Opener::new(id, route, request, now, self.window.options.open_timeout);
+        let opener = Opener::new(id, route, request, now, timeout);
         self.sessions.get_or_insert_with(id, || Box::new(Session::new(id, route, opener)));
         self.update(id, output, |session, window, output| session.tick(window, now, output));
     }

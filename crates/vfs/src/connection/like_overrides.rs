@@ -23,18 +23,28 @@ struct Search {
     signatures: Vec<(&'static CStr, Signature)>,
 }
 
-/// Deletes the hidden definitions of `connection`, and fails if it had any. No statement is running.
+/// Fails if `connection` has hidden definitions, and deletes them after raw access. No statement is running.
 pub(super) fn remove_hidden_overrides(
     connection: &Connection,
     state: &ConnectionState,
+    had_raw_access: bool,
 ) -> Result<(), Error> {
+    state.may_have_utf16_math_function.update(|it| it || had_raw_access);
+    // Their 136 probes take 12 µs, so they wait until a hidden definition can have had an effect.
+    let checks_math =
+        state.has_run_math_function.take() && state.may_have_utf16_math_function.take();
+    if !had_raw_access && !checks_math {
+        return Ok(());
+    }
     let mut signatures = Vec::new();
-    for definitions in [&state.like_functions, &state.math_functions] {
+    for (definitions, checks_utf16) in
+        [(&state.like_functions, true), (&state.math_functions, checks_math)]
+    {
         // What the application's own replacement hides is hidden on stock SQLite too.
         for definition in definitions.borrow().iter().filter(|it| !it.is_replaced()) {
             let (name, count) = (definition.name, definition.argument_count);
             signatures.push((name, (-1, SQLITE_UTF8)));
-            for encoding in [SQLITE_UTF16LE, SQLITE_UTF16BE] {
+            for encoding in [SQLITE_UTF16LE, SQLITE_UTF16BE].into_iter().filter(|_| checks_utf16) {
                 signatures.extend([(name, (-1, encoding)), (name, (count, encoding))]);
             }
         }
@@ -57,7 +67,11 @@ pub(super) fn remove_hidden_overrides(
     };
     // An exact argument count is hidden only in a UTF-8 database.
     signatures.retain(|&(_, (count, _))| count < 0 || !is_utf16());
-    for &(name, signature) in &signatures {
+    if !had_raw_access && !signatures.is_empty() {
+        // A rerun of this call would not define the function again, so it stays and is refused again.
+        state.may_have_utf16_math_function.set(true);
+    }
+    for &(name, signature) in signatures.iter().filter(|_| had_raw_access) {
         // SAFETY: the connection is open.
         unsafe { delete_function(handle, name, signature) };
     }

@@ -154,7 +154,11 @@ impl SqlConnection {
         state.is_private.set(!RowCounts::can_restore());
         // An automatic extension may have defined some.
         remove_overridden_functions(&connection, math_functions, false)?;
-        state.math_functions.replace(register_math_functions(&connection, math_functions)?);
+        state.math_functions.replace(register_math_functions(
+            &connection,
+            math_functions,
+            &state.has_run_math_function,
+        )?);
         connection.set_prepared_statement_cache_capacity(OWN_STATEMENT_CACHE_CAPACITY);
         let sql = format!(
             "PRAGMA main.journal_mode = MEMORY; PRAGMA main.synchronous = OFF;
@@ -599,8 +603,7 @@ impl SqlConnection {
             self.reset_running_statements();
         }
         verify_file_commit(state);
-        if had_raw_access && let Err(error) = remove_hidden_overrides(self.get_connection(), state)
-        {
+        if let Err(error) = remove_hidden_overrides(self.get_connection(), state, had_raw_access) {
             state.record_failure(error);
         }
         if state.get_transaction_state(FIRST_ATTACHED_INDEX).is_some() {

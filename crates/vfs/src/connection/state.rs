@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, CString, c_int};
 use std::ptr::NonNull;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use rusqlite::ffi;
@@ -105,6 +106,10 @@ pub(super) struct ConnectionState {
     pub has_write_with_changed_like: Cell<bool>,
     /// The math functions that the library has registered.
     pub math_functions: RefCell<Vec<LibraryDefinition>>,
+    /// One of them has run in this call.
+    pub has_run_math_function: Rc<Cell<bool>>,
+    /// The application has had the raw connection since the last search for UTF-16 math functions.
+    pub may_have_utf16_math_function: Cell<bool>,
     /// The application has had the raw connection, on which it may have replaced a hook.
     pub has_raw_access: Cell<bool>,
     /// SQLite has called the library's authorizer since this was last cleared.

@@ -9,7 +9,9 @@ mod scalar;
 #[cfg(test)]
 mod tests;
 
+use std::cell::Cell;
 use std::ffi::{CStr, c_int};
+use std::rc::Rc;
 
 use rusqlite::Connection;
 use rusqlite::ffi::{self, sqlite3_value};
@@ -21,6 +23,20 @@ const FUNCTION_FLAGS: c_int = ffi::SQLITE_UTF8 | ffi::SQLITE_DETERMINISTIC | ffi
 
 /// A function's name and argument count.
 pub(super) type MathSignature = (&'static CStr, c_int);
+
+/// The user data of a definition: its function, and a flag of its connection that each call sets.
+type UserData<T> = (&'static T, Rc<Cell<bool>>);
+
+/// Returns the running function, and records that it has run.
+///
+/// # Safety
+/// The user data of `context` is a `UserData<T>`.
+unsafe fn begin_call<T>(context: *mut ffi::sqlite3_context) -> &'static T {
+    // SAFETY: the caller's contract.
+    let (function, has_run) = unsafe { &*ffi::sqlite3_user_data(context).cast::<UserData<T>>() };
+    has_run.set(true);
+    function
+}
 
 /// Lists the functions that the linked SQLite lacks.
 pub(super) fn list_missing_functions() -> Vec<MathSignature> {
@@ -53,9 +69,10 @@ pub(super) fn remove_overridden_functions(
 pub(super) fn register_math_functions(
     connection: &Connection,
     signatures: &[MathSignature],
+    has_run: &Rc<Cell<bool>>,
 ) -> rusqlite::Result<Vec<LibraryDefinition>> {
-    let mut definitions = scalar::register_functions(connection, signatures)?;
-    definitions.extend(percentile::register_functions(connection, signatures)?);
+    let mut definitions = scalar::register_functions(connection, signatures, has_run)?;
+    definitions.extend(percentile::register_functions(connection, signatures, has_run)?);
     Ok(definitions)
 }
 

@@ -1,11 +1,13 @@
 //! The aggregate and window functions `median`, `percentile`, `percentile_cont` and `percentile_disc`.
 
+use std::cell::Cell;
 use std::ffi::{CStr, c_int};
+use std::rc::Rc;
 
 use rusqlite::Connection;
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
-use super::{FUNCTION_FLAGS, MathSignature, check_code, get_number};
+use super::{FUNCTION_FLAGS, MathSignature, UserData, begin_call, check_code, get_number};
 use crate::function_definition::LibraryDefinition;
 
 /// SQLite treats fractions that differ by at most this as equal.
@@ -67,12 +69,14 @@ pub(super) fn iter_signatures() -> impl Iterator<Item = MathSignature> {
 pub(super) fn register_functions(
     connection: &Connection,
     signatures: &[MathSignature],
+    has_run: &Rc<Cell<bool>>,
 ) -> rusqlite::Result<Vec<LibraryDefinition>> {
     let mut definitions = Vec::new();
     let functions = iter_signatures().zip(&FUNCTIONS).filter(|it| signatures.contains(&it.0));
     for ((name, argument_count), function) in functions {
+        let value: UserData<Function> = (function, has_run.clone());
         let (definition, (user_data, destroy)) =
-            LibraryDefinition::new(name, argument_count, function);
+            LibraryDefinition::new(name, argument_count, value);
         definitions.push(definition);
         // SAFETY: the connection is open, and the user data lives until SQLite destroys it.
         check_code(unsafe {
@@ -107,7 +111,7 @@ unsafe fn get_state<'a>(
         if state.is_null() {
             ffi::sqlite3_result_error_nomem(context);
         }
-        Some((*ffi::sqlite3_user_data(context).cast::<&Function>(), state.as_mut()?))
+        Some((begin_call::<Function>(context), state.as_mut()?))
     }
 }
 

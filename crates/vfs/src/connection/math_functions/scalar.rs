@@ -1,12 +1,14 @@
 //! The scalar functions. An argument that is not a number, or outside the domain, gives NULL.
 
+use std::cell::Cell;
 use std::f64::consts::PI;
 use std::ffi::{CStr, c_int};
+use std::rc::Rc;
 
 use rusqlite::Connection;
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
-use super::{FUNCTION_FLAGS, MathSignature, check_code, get_number};
+use super::{FUNCTION_FLAGS, MathSignature, UserData, begin_call, check_code, get_number};
 use crate::function_definition::LibraryDefinition;
 
 // Rust's versions of these are approximations that differ from the C library's, which SQLite calls.
@@ -79,12 +81,14 @@ pub(super) fn iter_signatures() -> impl Iterator<Item = MathSignature> {
 pub(super) fn register_functions(
     connection: &Connection,
     signatures: &[MathSignature],
+    has_run: &Rc<Cell<bool>>,
 ) -> rusqlite::Result<Vec<LibraryDefinition>> {
     let mut definitions = Vec::new();
     let functions = iter_signatures().zip(&FUNCTIONS).filter(|it| signatures.contains(&it.0));
     for ((name, argument_count), (_, function)) in functions {
+        let value: UserData<Function> = (function, has_run.clone());
         let (definition, (user_data, destroy)) =
-            LibraryDefinition::new(name, argument_count, function);
+            LibraryDefinition::new(name, argument_count, value);
         definitions.push(definition);
         // SAFETY: the connection is open, and the user data lives until SQLite destroys it.
         check_code(unsafe {
@@ -112,7 +116,7 @@ unsafe extern "C" fn run_function(
     // SAFETY: SQLite passes the user data and the argument count of `register_functions`.
     unsafe {
         let get_argument = |index| get_number(*arguments.add(index));
-        let result = match **ffi::sqlite3_user_data(context).cast::<&Function>() {
+        let result = match *begin_call::<Function>(context) {
             Function::Constant(value) => Some(value),
             Function::Rounding(_)
                 if ffi::sqlite3_value_numeric_type(*arguments) == ffi::SQLITE_INTEGER =>

@@ -8,7 +8,7 @@ use super::{list_missing_functions, register_math_functions, remove_overridden_f
 #[test]
 fn untrusted_schema_can_use_the_functions() {
     let connection = Connection::open_in_memory().unwrap();
-    register_math_functions(&connection, &list_missing_functions()).unwrap();
+    register_math_functions(&connection, &list_missing_functions(), &Default::default()).unwrap();
     connection
         .execute_batch(
             "PRAGMA trusted_schema = OFF;
@@ -29,6 +29,6 @@ fn earlier_definition_is_kept() {
         (Connection::open_in_memory().unwrap(), list_missing_functions());
     connection.create_scalar_function("log", 1, FunctionFlags::SQLITE_UTF8, |_| Ok(7)).unwrap();
     remove_overridden_functions(&connection, &mut functions, false).unwrap();
-    register_math_functions(&connection, &functions).unwrap();
+    register_math_functions(&connection, &functions, &Default::default()).unwrap();
     assert_eq!(connection.query_row("SELECT log(10) + log(2, 8)", [], |row| row.get(0)), Ok(10.0));
 }
