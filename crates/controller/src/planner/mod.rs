@@ -43,8 +43,8 @@ pub struct Observations {
     isolated_ids: BTreeSet<NodeId>,
     /// The nodes whose WAL write has lasted between `HUNG_DISK_TIMEOUT` and `COPY_WRITE_TIMEOUT`.
     writing_ids: BTreeSet<NodeId>,
-    /// The time since each node's last stalled write, up to `JOIN_SILENCE_TIMEOUT`. The silences that
-    /// it reports have aged during that write, although it sent no request.
+    /// The time since each node's last write of `HUNG_DISK_TIMEOUT` or more, up to `JOIN_SILENCE_TIMEOUT`.
+    /// The silences that it reports have aged during that write, although it sent no request.
     stall_ages: BTreeMap<NodeId, Duration>,
     /// How long the leader has reached no majority.
     minority_duration: Duration,
@@ -70,7 +70,7 @@ impl Observations {
             true => self.writing_ids.insert(id),
             false => self.writing_ids.remove(&id),
         };
-        if status.as_ref().is_some_and(NodeStatus::is_disk_stalled) {
+        if wal_wait >= HUNG_DISK_TIMEOUT {
             self.stall_ages.insert(id, Duration::ZERO);
         }
         let status = status.filter(|_| wal_wait < HUNG_DISK_TIMEOUT);
