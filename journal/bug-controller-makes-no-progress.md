@@ -28,3 +28,6 @@ learner that was cut off for ever: `short_writes_of_a_learner_do_not_hide_that_i
 **Still open.** The model tester of the `core13` report (find 3) showed that a move never ends if only a staying member cannot connect to the learner, so that 13 of 16 shards stayed on two replicas. Counting the member's report
 repaired them in 21 s, and was undone after two regressions (`operator14`, finds 1 and 2). It aborted every move to a learner whose full WAL deferred its peers: `learner_keeps_its_copy_while_its_full_wal_defers_the_members`. With that exempted, it still aborted the
 learner's moves of shards without that member, because the planner knows a node's health, and not a link's. The expected failure is `learner_that_a_staying_member_cannot_reach_gives_way_to_another`.
+
+The model tester of the `core15` report (find 3) showed that a long write or a full WAL still aborts the moves of a learner that is a member of another shard, whose peers then report it as silent. `f4ccd7a` fails too. Exempting it for 10 s after
+a write of 5 s did not help: the script failed in 2 of 2 runs, as before. The expected failures are `member_keeps_its_copy_of_another_shard_at_the_end_of_a_long_write` and `member_keeps_its_copy_of_another_shard_while_its_wal_is_full`.

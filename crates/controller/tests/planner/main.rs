@@ -254,6 +254,53 @@ fn short_writes_of_a_learner_do_not_hide_that_it_is_cut_off() {
     assert_eq!(list_joining_ids(&fleet), [3, 4]);
 }
 
+/// Returns a fleet in which node 3 is a member of one shard, and the learner of another.
+fn start_move_to_member() -> Fleet {
+    let mut fleet = Fleet::new(3, 3, 2, 1);
+    fleet.copy_probability = 0.0;
+    fleet.map.add_node(build_node(3, 2)).unwrap();
+    let members = &mut fleet.map.shards[0].members;
+    *members.iter_mut().find(|id| id.0 == 2).unwrap() = NodeId(3);
+    fleet.map.set_draining(NodeId(2), true).unwrap();
+    fleet.run_seconds(1);
+    assert!(fleet.map.shards[1].replacement.is_some());
+    fleet
+}
+
+fn report_silent_learner(id: NodeId, status: &mut pagegate_protocol::admin::NodeStatus) {
+    status.silent_peers.extend((id.0 < 2).then_some((NodeId(3), Duration::from_secs(15))));
+}
+
+/// An expected failure: the first poll after the write still has its peers' reports.
+#[test]
+#[should_panic(expected = "the move was aborted")]
+fn member_keeps_its_copy_of_another_shard_at_the_end_of_a_long_write() {
+    let mut fleet = start_move_to_member();
+    let version = fleet.map.version;
+    fleet.edit_status = |id, status| {
+        report_silent_learner(id, status);
+        status.wal_wait = Duration::from_secs(15 * u64::from(id.0 == 3));
+    };
+    fleet.run_seconds(15);
+    assert_eq!(fleet.map.version, version);
+    fleet.edit_status = report_silent_learner;
+    fleet.run_seconds(3);
+    assert_eq!(fleet.map.version, version, "the move was aborted");
+}
+
+/// An expected failure: its peers report a node that defers their requests as silent.
+#[test]
+#[should_panic(expected = "the move was aborted")]
+fn member_keeps_its_copy_of_another_shard_while_its_wal_is_full() {
+    let mut fleet = start_move_to_member();
+    fleet.edit_status = |id, status| {
+        report_silent_learner(id, status);
+        status.is_refusing_writes = id.0 == 3;
+    };
+    fleet.run_seconds(10);
+    assert!(fleet.map.shards[1].replacement.is_some(), "the move was aborted");
+}
+
 #[test]
 fn replacement_of_a_lost_node_gathers_its_scattered_shards() {
     let mut fleet = Fleet::new(30, 3, 600, 1);
