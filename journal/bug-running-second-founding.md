@@ -32,6 +32,8 @@ Otherwise only the new map can lead it to them, and it adopts that: `an_earlier_
 **A regression of that wait,** found by the model tester of the `core14` report (find 1). A node that accepts connections but can open none keeps its old map, and `remove-node` waited until every reachable node had the newest.
 The planner now needs it only from nodes that have a shard. It removes a node with an old map once it sees every shard complete itself.
 `node_without_shards_that_keeps_an_old_map_delays_no_removal` fails without that, and the script passes in both modes.
+The model tester of the `core15` report (find 2) showed that such a node also became the target of moves, which never ended. A node that has kept one old map for 10 s is now no target and no new voter, and its moves are aborted:
+`target_that_keeps_an_old_map_gives_way` fails without that, and the script passes.
 
 **Found in the first version** by the model tester of the `core10` report.
 - Find 3: an earlier disk with the marker of an accepted loss adopted the map. A complete member of a later map with a first marker is now foreign to it. The script passes, and the test has that case.

@@ -46,6 +46,8 @@ pub struct Observations {
     /// The time since each node's last write of `HUNG_DISK_TIMEOUT` or more, up to `JOIN_SILENCE_TIMEOUT`.
     /// The silences that it reports have aged during that write, although it sent no request.
     stall_ages: BTreeMap<NodeId, Duration>,
+    /// The version of each node that takes writes and has an old map, and how long it has kept that.
+    old_maps: BTreeMap<NodeId, (u64, Duration)>,
     /// How long the leader has reached no majority.
     minority_duration: Duration,
 }
@@ -59,6 +61,7 @@ impl Observations {
             isolated_ids: BTreeSet::new(),
             writing_ids: BTreeSet::new(),
             stall_ages: BTreeMap::new(),
+            old_maps: BTreeMap::new(),
             minority_duration: Duration::ZERO,
         }
     }
@@ -86,6 +89,15 @@ impl Observations {
         self.isolated_ids = self.find_isolated_ids(map);
         self.stall_ages.values_mut().for_each(|age| *age += elapsed);
         self.stall_ages.retain(|_, age| *age < JOIN_SILENCE_TIMEOUT);
+        // A node with a full WAL defers maps until its checkpoint.
+        let statuses = self.statuses.iter();
+        let old_maps = statuses
+            .filter(|(_, status)| status.map_version < map.version && !status.is_refusing_writes)
+            .map(|(id, status)| {
+                let previous = self.old_maps.get(id).filter(|it| it.0 == status.map_version);
+                (*id, (status.map_version, previous.map_or(Duration::ZERO, |it| it.1 + elapsed)))
+            });
+        self.old_maps = old_maps.collect();
         self.disk_space.advance_time(&self.statuses, elapsed);
         if self.is_majority_reachable(map) {
             self.minority_duration = Duration::ZERO;
@@ -182,6 +194,11 @@ impl Observations {
     /// Returns whether the node answers both the leader and its peers.
     fn is_reachable(&self, id: NodeId) -> bool {
         self.statuses.contains_key(&id) && !self.isolated_ids.contains(&id)
+    }
+
+    /// Returns whether the node refuses or defers the maps, and so cannot learn of a move to it.
+    fn keeps_old_map(&self, id: NodeId) -> bool {
+        self.old_maps.get(&id).is_some_and(|(_, age)| *age >= JOIN_SILENCE_TIMEOUT)
     }
 
     fn has_complete_replica(&self, id: NodeId, shard: ShardId) -> bool {
@@ -305,6 +322,7 @@ fn must_abort(
     (!is_reachable(joining) || is_dead(joining)) && !is_writing_copy
         || !config.is_joint() && observations.disk_space.is_full(joining)
         || map.draining_nodes.contains(&joining)
+        || observations.keeps_old_map(joining)
         || config.members.into_iter().filter(|id| *id != leaving).any(is_blocked_by)
 }
 

@@ -45,6 +45,7 @@ impl<'a> Placement<'a> {
             observations.get_health(*id) == Health::Up
                 && observations.is_reachable(*id)
                 && !observations.disk_space.is_full(*id)
+                && !observations.keeps_old_map(*id)
                 && !map.draining_nodes.contains(id)
         };
         let mut usages: BTreeMap<_, _> = ids().map(|id| (id, Usage::default())).collect();

@@ -412,6 +412,43 @@ fn node_that_keeps_retired_logs_is_removed_once_every_member_is_complete() {
     assert!(fleet.map.get_node(NodeId(3)).is_none());
 }
 
+/// Node 3 never learns of its move, and so reports no silent member. Node 4 joins its zone later.
+#[test]
+fn target_that_keeps_an_old_map_gives_way() {
+    let mut fleet = Fleet::new(3, 3, 1, 1);
+    fleet.copy_probability = 0.0;
+    fleet.edit_status = |id, status| {
+        if id.0 == 3 {
+            status.map_version = 1;
+        }
+    };
+    fleet.map.add_node(build_node(3, 2)).unwrap();
+    fleet.map.set_draining(NodeId(2), true).unwrap();
+    fleet.run_seconds(5);
+    let find_target = |fleet: &Fleet| fleet.map.shards[0].replacement.map(|it| it.joining);
+    assert_eq!(find_target(&fleet), Some(NodeId(3)));
+    fleet.run_seconds(10);
+    assert_eq!(find_target(&fleet), None);
+    fleet.map.add_node(build_node(4, 2)).unwrap();
+    fleet.run_seconds(60);
+    assert_eq!(find_target(&fleet), Some(NodeId(4)));
+}
+
+#[test]
+fn node_that_keeps_an_old_map_becomes_no_voter() {
+    let mut fleet = Fleet::new(3, 3, 1, 1);
+    fleet.edit_status = |id, status| {
+        if id.0 == 3 {
+            status.map_version = 1;
+        }
+    };
+    (3..5).for_each(|id| fleet.map.add_node(build_node(id, 2)).unwrap());
+    fleet.run_seconds(15);
+    fleet.map.set_draining(NodeId(2), true).unwrap();
+    fleet.run_seconds(5);
+    assert_eq!(fleet.voters, [0, 1, 4].map(NodeId).into());
+}
+
 /// Node 3 cannot connect to the members of the shards that it has left, and so keeps its old map.
 #[test]
 fn node_without_shards_that_keeps_an_old_map_delays_no_removal() {
