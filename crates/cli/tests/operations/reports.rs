@@ -1,5 +1,7 @@
 //! `status`, `wait-ready`, the readiness pages and the metrics agree with hosts and peers.
 
+use std::time::Duration;
+
 use pagegate_protocol::NodeId;
 use pagegate_protocol::admin::Fault;
 
@@ -111,4 +113,20 @@ async fn cluster_is_ready_only_once_a_returned_node_has_the_databases_that_it_mi
         let status = admin.get_node_status(NodeId(2)).await.unwrap();
         assert_eq!(status.database_count, expected_count, "is_noticed: {is_noticed}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gaps_of_a_reconnect_do_not_hide_that_no_acknowledgement_arrives() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host_with(|it| it.durability_timeout = UNTIL_CLEARED).await;
+    let mut ledger = Ledger::create(&host, "room").await;
+    let duration = Duration::from_secs(2);
+    cluster.inject_fault(None, Fault::Partition { hosts: true, nodes: Vec::new(), duration }).await;
+    let _ticket = ledger.commit_next().await.unwrap();
+    cluster.inject_fault(None, Fault::DropAcks(UNTIL_CLEARED)).await;
+    tokio::time::sleep(4 * duration).await;
+    wait_until("the shards are unavailable", async || {
+        cluster.get_admin().get_cluster_status().await.unavailable_shards > 0
+    })
+    .await;
 }

@@ -18,7 +18,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct SilentNodes {
     /// The nodes that owed an acknowledgement at the last check, and have sent none since.
     awaited: BTreeSet<NodeId>,
-    /// The nodes that have reported a gap since their last acknowledgement.
+    /// The nodes that have reported a gap since the last check, and no acknowledgement after it.
     gap_senders: BTreeSet<NodeId>,
     last_check: Duration,
 }
@@ -65,7 +65,7 @@ impl Client {
                 }
             }
         }
-        (self.silent_nodes.awaited, self.silent_nodes.last_check) = (owing, now);
+        self.silent_nodes = SilentNodes { awaited: owing, last_check: now, ..Default::default() };
         if !silent.is_empty() {
             count_branch("client: silent nodes reported");
             let request = Request::ReportSilentNodes(Vec::from_iter(silent));
