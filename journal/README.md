@@ -108,6 +108,7 @@ the [manual](../README.md) describes the current product.
 - [An export damages, or is hidden from, a program that has its target open](bug-export-target-in-use.md)
 - [An export widens the access to a file with an ACL](bug-export-widens-access.md)
 - [A blob write beside a cursor was rolled back, and its ticket resolved](bug-extension-blob-under-kept-lock.md)
+- [Three build options of SQLite broke the extension](bug-extension-build-options.md)
 - [A `CHECK` constraint could fence any database](bug-extension-check-constraint.md)
 - [Concurrent opens timed out one after another](bug-extension-concurrent-opens.md)
 - [A debug build of SQLite aborted with `journal_mode = MEMORY`](bug-extension-debug-assertion.md)

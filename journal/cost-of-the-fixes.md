@@ -41,3 +41,17 @@ The same command and method, and again no commit was refused or failed, and ever
 | Host RSS, MiB | 1,402, 1,452, 1,437 | 1,535, 1,524, 1,551 |
 
 No change aimed at the tail, so its fall since `89545fb` may be the variation between machines.
+
+## With `f81583b`
+
+The same command and method. No commit was refused or failed, and every database verified. The machine was noisier: the two worse runs of `f4ccd7a` had the longest waits for a virtual CPU.
+
+| | `f4ccd7a` | `f81583b` |
+|---|---|---|
+| Ticket p50, ms | 36.5, 34.4, 35.9 | 38.6, 48.1, 35.7 |
+| Ticket p99, ms | 100, 46, 143 | 270, 456, 175 |
+| Local commit p99, ms | 11.0, 8.0, 10.3 | 127, 420, 132 |
+| Host CPU per commit, us | 23.7, 23.0, 23.4 | 23.2, 23.2, 23.2 |
+| Host RSS, MiB | 1,571, 1,435, 1,456 | 1,584, 1,512, 1,507 |
+
+The tail is longer at equal CPU time, so the guess that 1 us more for each commit explains it is not supported. The cause is not isolated.

@@ -43,9 +43,6 @@ pub struct Observations {
     isolated_ids: BTreeSet<NodeId>,
     /// The nodes whose WAL write has lasted between `HUNG_DISK_TIMEOUT` and `COPY_WRITE_TIMEOUT`.
     writing_ids: BTreeSet<NodeId>,
-    /// The time since each node's last write of `HUNG_DISK_TIMEOUT` or more, up to `JOIN_SILENCE_TIMEOUT`.
-    /// The silences that it reports have aged during that write, although it sent no request.
-    stall_ages: BTreeMap<NodeId, Duration>,
     /// The version of each node that takes writes and has an old map, and how long it has kept that.
     old_maps: BTreeMap<NodeId, (u64, Duration)>,
     /// How long the leader has reached no majority.
@@ -60,7 +57,6 @@ impl Observations {
             statuses: BTreeMap::new(),
             isolated_ids: BTreeSet::new(),
             writing_ids: BTreeSet::new(),
-            stall_ages: BTreeMap::new(),
             old_maps: BTreeMap::new(),
             minority_duration: Duration::ZERO,
         }
@@ -73,9 +69,6 @@ impl Observations {
             true => self.writing_ids.insert(id),
             false => self.writing_ids.remove(&id),
         };
-        if wal_wait >= HUNG_DISK_TIMEOUT {
-            self.stall_ages.insert(id, Duration::ZERO);
-        }
         let status = status.filter(|_| wal_wait < HUNG_DISK_TIMEOUT);
         let has_working_disk = status.as_ref().is_some_and(|it| it.disk_error.is_none());
         self.detector.record_poll(id, has_working_disk && !self.isolated_ids.contains(&id));
@@ -87,8 +80,6 @@ impl Observations {
 
     pub fn advance_time(&mut self, map: &ClusterMap, elapsed: Duration) {
         self.isolated_ids = self.find_isolated_ids(map);
-        self.stall_ages.values_mut().for_each(|age| *age += elapsed);
-        self.stall_ages.retain(|_, age| *age < JOIN_SILENCE_TIMEOUT);
         // A node with a full WAL defers maps until its checkpoint.
         let statuses = self.statuses.iter();
         let old_maps = statuses
@@ -127,7 +118,6 @@ impl Observations {
             if let Some(Replacement { joining, .. }) = config.replacement {
                 let is_cut_from = |id: NodeId| {
                     self.statuses.contains_key(&id)
-                        && !self.stall_ages.contains_key(&joining)
                         && find_silence(joining, id) >= Some(JOIN_SILENCE_TIMEOUT)
                 };
                 isolated_ids.extend(
