@@ -28,3 +28,6 @@ has a destructor, which tells the library that it was replaced, and such a funct
 of the library's math functions, which may be a later one than that of the definition: `hidden_utf16_math_function_fails_the_later_calls_that_need_it`. A raw call that runs such a function still pays them; the tester's script, which runs none, now measures 14 to 16 µs. Each definition of a connection takes two more allocations.
 
 **Test.** `utf16_function_of_a_closure_is_used_or_refused` replaces the expected failure, and has its case.
+
+**A regression of that deferral.** A later call with raw access deleted the definition, which no rerun repeats, so the calls after it stored the library's result (the model tester of the `host15` report, find 1). A definition that an earlier
+call may have made now stays, and each call that runs a math function is refused. The test of the deferral has that case.

@@ -247,11 +247,13 @@ async fn hidden_utf16_math_function_fails_the_later_calls_that_need_it() {
     let flags = FunctionFlags::SQLITE_UTF16 | FunctionFlags::SQLITE_DETERMINISTIC;
     let call = db.transaction(move |tx| tx.create_scalar_function("mod", 2, flags, |_| Ok(3.0)));
     call.durable().await.unwrap();
-    for _ in 0..2 {
-        let call = db.transaction(|tx| {
-            tx.query_row("INSERT INTO point VALUES (9) RETURNING cell", [], |row| {
-                row.get::<_, f64>(0)
-            })
+    for uses_raw_connection in [false, false, true, false] {
+        let call = db.transaction(move |tx| {
+            let sql = "INSERT INTO point VALUES (9) RETURNING cell";
+            match uses_raw_connection {
+                true => Connection::query_row(tx, sql, [], |row| row.get::<_, f64>(0)),
+                false => tx.query_row(sql, [], |row| row.get(0)),
+            }
         });
         match call.durable().await.map_err(Error::from) {
             Err(Error::Unsupported(_)) => {

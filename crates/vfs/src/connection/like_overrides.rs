@@ -23,12 +23,13 @@ struct Search {
     signatures: Vec<(&'static CStr, Signature)>,
 }
 
-/// Fails if `connection` has hidden definitions, and deletes them after raw access. No statement is running.
+/// Fails if `connection` has hidden definitions, and deletes those of this call. No statement is running.
 pub(super) fn remove_hidden_overrides(
     connection: &Connection,
     state: &ConnectionState,
     had_raw_access: bool,
 ) -> Result<(), Error> {
+    let may_have_earlier_function = state.may_have_utf16_math_function.get();
     state.may_have_utf16_math_function.update(|it| it || had_raw_access);
     // Their 136 probes take 12 µs, so they wait until a hidden definition can have had an effect.
     let checks_math =
@@ -67,13 +68,14 @@ pub(super) fn remove_hidden_overrides(
     };
     // An exact argument count is hidden only in a UTF-8 database.
     signatures.retain(|&(_, (count, _))| count < 0 || !is_utf16());
-    if !had_raw_access && !signatures.is_empty() {
-        // A rerun of this call would not define the function again, so it stays and is refused again.
-        state.may_have_utf16_math_function.set(true);
-    }
-    for &(name, signature) in signatures.iter().filter(|_| had_raw_access) {
-        // SAFETY: the connection is open.
-        unsafe { delete_function(handle, name, signature) };
+    for &(name, signature) in &signatures {
+        if may_have_earlier_function && name != c"like" && signature.1 != SQLITE_UTF8 {
+            // A rerun of this call may not define the function again, so it stays and is refused again.
+            state.may_have_utf16_math_function.set(true);
+        } else {
+            // SAFETY: the connection is open.
+            unsafe { delete_function(handle, name, signature) };
+        }
     }
     let feature =
         "a like or math function for any number of arguments or for UTF-16, outside of the setup,";
