@@ -20,4 +20,6 @@ The model tester of the `extension14` report (find 7) showed a loss, which `f4cc
 
 **Still open.** That tester also showed (find 1) that `sqlite3_open16` sets the encoding to UTF-16 after the open has fixed it, if no schema is loaded. Every statement on a UTF-8 database then fails (the expected failure `test_open16_reads_a_utf8_database`). The extension cannot tell that call from `sqlite3_open`, and gets no later one. Keeping the real schema, as `f4ccd7a` did, [corrupts indexes](bug-extension-schema-before-setup.md), and leaving the encoding open breaks `pagegate_reopen` for every driver.
 
+For the same reason, a new connection cannot read a backup of another encoding that it has restored, as the model testers of the `extension15` (find 4) and `history15` (find 2) reports showed. `f4ccd7a` fails too if the database has tables. Without tables this is a regression of the fix above, whose bug was a loss. The expected failure is `test_new_connection_reads_a_restored_backup_of_another_encoding`.
+
 The schema of a new database gets no row, since that would fix the encoding before `PRAGMA encoding`, and the open keeps it. The model tester of the `clients13` report (find 6) showed that it stays until a statement checks its version, which `PRAGMA index_list` and `sqlite3_blob_open` do not (the expected failure `test_connection_that_opened_before_the_first_table_finds_its_index`). `f4ccd7a` does the same. Discarding it was tried, and [breaks `pagegate_reopen`](bug-extension-schema-before-setup.md) on such a connection.

@@ -75,6 +75,8 @@ The model tester of the `extension14` report (find 8) lost the row of an open `I
 
 **Overlaps that change no page.** If the second cursor and the write that leaves the savepoint both change no page of `main`, neither makes a call. Nor does a `ROLLBACK TO` that restores none. The leftover savepoint then causes the same calls as a `SAVEPOINT` statement, so no rule on calls alone could refuse this program and accept every correct one. But such a savepoint is harmless until a page changes, and the pager then has more savepoints than the connection. Each page change and each read now compares those private counts, whatever the cause, and a surplus counts as an overlap. The load finds the three fields by their values under 37 savepoints, which worked on ten versions from 3.40.1 to 3.54.1. Of 4,650 enumerated programs with cursors on a temporary table, 402 lost a write on 3.40.1 before. Now 402 are refused and none loses one, on 3.40.1 and 3.53.2. The tests are the last case of the test with two cursors, and `test_empty_rollback_beside_one_cursor_hides_no_rollback`.
 
+The model tester of the `extension15` report broke that twice. A contentless FTS5 insert before the last cursor's end reads while the counts still agree, and writes only when the failing statement has counted itself (find 3, a loss). A virtual table's read beside another write now also checks that the writes' savepoints are the top of the stack (`test_savepoint_that_a_cursor_leaves_drops_no_words`, which failed on 3.53.2 and on neither version of CI). And with `SQLITE_ENABLE_API_ARMOR`, a closed connection returns no file, so a cursor that outlived it crashed the process (find 2). That now counts as a surplus (`test_write_cursor_outlives_its_connection_with_api_armor`).
+
 **Still open.** A file with `vfs=` that is attached inside the transaction, suspends a write to `temp`, and is detached after an FTS3 insert and the reset, can cause no call at all. The words are then lost on 3.40.1 and 3.53.2 (the last case of `test_reset_beside_an_unobserved_file_drops_no_words`). Only two rules could cover that, and each refuses ordinary programs: no commit of a virtual and a temporary table together, or no `ATTACH` after a virtual table's write, through `SQLITE_LIMIT_ATTACHED`.
 
 **Rejected**, from SQLite's source.

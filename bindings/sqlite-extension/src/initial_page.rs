@@ -27,7 +27,7 @@ impl InitialPage {
     pub fn new(bytes: &[u8; HEADERS_SIZE]) -> Self {
         let (header, tree_header) = bytes.split_first_chunk().expect("it has both headers");
         let is_empty = matches!(tree_header, [0 | TABLE_LEAF_TYPE, _, _, 0, 0, ..]);
-        Self { header: *header, has_placeholder: !is_empty || header[ENCODING_OFFSET] != 0 }
+        Self { header: *header, has_placeholder: !is_empty || SqliteHeader(header).has_encoding() }
     }
 
     /// Returns the start of the page. The rest is zeros.

@@ -27,8 +27,8 @@ use rustc_hash::FxHashMap;
 
 use crate::api;
 use crate::private_fields::{
-    get_change_count, get_savepoint_depth, get_statement_counts, has_orphaned_savepoint,
-    is_suspended,
+    get_change_count, get_savepoint_counts, get_savepoint_depth, get_statement_counts,
+    has_orphaned_savepoint, is_suspended,
 };
 use crate::transaction::{
     find_journal, has_returning_clause, has_running_keyword, iter_running_writes,
@@ -129,6 +129,22 @@ unsafe fn list_writes(connection: *mut sqlite3, own_write_count: c_int) -> Vec<W
     }
 }
 
+/// Returns whether a virtual table runs beside another write, while the writes' savepoints are not
+/// the top of the connection's stack, one each. One of them will then leave a savepoint behind.
+unsafe fn has_misplaced_savepoint(connection: *mut sqlite3) -> bool {
+    // SAFETY: the module's contract.
+    unsafe {
+        let [named_count, statement_count] = get_savepoint_counts(connection);
+        let counts = get_statement_counts(connection);
+        if statement_count == 0 || counts.stepping < 2 || counts.running == counts.stepping {
+            return false;
+        }
+        let writes = list_writes(connection, 1);
+        let is_missing = |depth| writes.iter().all(|it| it.savepoint_depth != named_count + depth);
+        !writes.is_empty() && (1..=statement_count).any(is_missing)
+    }
+}
+
 fn find_open_cursor(writes: &[Write]) -> Option<&Write> {
     writes.iter().find(|it| it.is_returning && it.has_row)
 }
@@ -201,7 +217,8 @@ impl Overlap {
         // SAFETY: the caller's contract.
         unsafe {
             // A virtual table that reads now can write its pages when a statement reuses the savepoint.
-            self.is_overlapped |= can_suspend_statements() && has_orphaned_savepoint(connection);
+            self.is_overlapped |= can_suspend_statements()
+                && (has_orphaned_savepoint(connection) || has_misplaced_savepoint(connection));
             if self.is_suspended || has_unobserved_file {
                 self.check_writes(0, connection);
             }

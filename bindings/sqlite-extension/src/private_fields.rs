@@ -55,6 +55,8 @@ pub unsafe fn get_statement_counts(connection: *mut sqlite3) -> StatementCounts 
     unsafe { *connection.byte_add(get_offsets().statement_counts).cast() }
 }
 
+/// Returns null after `sqlite3_close_v2` in a build with `SQLITE_ENABLE_API_ARMOR`.
+///
 /// # Safety
 /// As for [`get_statement_counts`].
 unsafe fn get_main_file(connection: *mut sqlite3) -> *mut sqlite3_file {
@@ -64,19 +66,26 @@ unsafe fn get_main_file(connection: *mut sqlite3) -> *mut sqlite3_file {
     file
 }
 
-/// Returns whether the pager of `main` has a savepoint that belongs to no `SAVEPOINT` and to no
+/// Returns the numbers of `SAVEPOINT`s and of statement journals.
+///
+/// # Safety
+/// As for [`get_statement_counts`].
+pub unsafe fn get_savepoint_counts(connection: *mut sqlite3) -> [c_int; 2] {
+    // SAFETY: the caller's contract. Every connection has the same layout.
+    unsafe { *connection.byte_add(get_offsets().savepoint_counts).cast() }
+}
+
+/// Returns whether the pager of `main` may have a savepoint that belongs to no `SAVEPOINT` and to no
 /// statement. The next of either takes it for its own.
 ///
 /// # Safety
 /// As for [`get_statement_counts`].
 pub unsafe fn has_orphaned_savepoint(connection: *mut sqlite3) -> bool {
-    let offsets = get_offsets();
-    // SAFETY: the caller's contract. Every connection and every pager has the same layout.
+    // SAFETY: the caller's contract. Every pager has the same layout.
     unsafe {
-        let [named_count, statement_count]: [c_int; 2] =
-            *connection.byte_add(offsets.savepoint_counts).cast();
-        let pager_count: c_int = *get_main_file(connection).byte_sub(offsets.pager_distance).cast();
-        pager_count > named_count + statement_count
+        let file = get_main_file(connection);
+        let depth: c_int = get_savepoint_counts(connection).iter().sum();
+        file.is_null() || *file.byte_sub(get_offsets().pager_distance).cast::<c_int>() > depth
     }
 }
 

@@ -666,6 +666,29 @@ def test_empty_rollback_beside_one_cursor_hides_no_rollback(
     assert rows == [str(int(is_committed))]
 
 
+@pytest.mark.parametrize("cause", ["two cursors", "rollback beside a cursor"])
+@pytest.mark.parametrize("values", ["(1, 'a')", "(1, 'a'), (2, 'b')"])
+def test_savepoint_that_a_cursor_leaves_drops_no_words(
+    cluster: Cluster, name: str, cause: str, values: str
+) -> None:
+    db = open_database(cluster, name)
+    db.executescript(
+        "CREATE VIRTUAL TABLE words USING fts5 (v, content = '', columnsize = 0);"
+        "CREATE TEMP TABLE scratch (v UNIQUE); BEGIN; SAVEPOINT a; SAVEPOINT b"
+    )
+    cursor = db.execute(INSERT_TEMPORARY_ROWS)
+    if cause == "two cursors":
+        cursor = db.execute("INSERT INTO scratch VALUES (3), (4) RETURNING v")
+    else:
+        db.execute("ROLLBACK TO a")
+    db.execute(f"INSERT INTO words (rowid, v) VALUES {values}")
+    cursor.close()
+    roll_back_partly(db, "statement")
+    is_committed = get_error_name(db, "COMMIT") is None
+    wait_for_durability(db)
+    assert cluster.recover_rows(name, "SELECT count(*) FROM words('a')") == [str(int(is_committed))]
+
+
 def test_failure_beside_a_later_cursor_hides_no_rollback(cluster: Cluster, name: str) -> None:
     db = open_database(cluster, name)
     db.executescript(

@@ -421,6 +421,23 @@ def test_encoding_stays_after_the_last_table_is_dropped(
     assert cluster.recover_rows(name, "SELECT * FROM t, pragma_encoding") == [f"é|{stored}"]
 
 
+@pytest.mark.xfail(
+    sqlite3.sqlite_version_info >= (3, 49),
+    reason="the open has fixed the encoding",
+    raises=pytest.RaisesExc(sqlite3.OperationalError, match="same text encoding"),
+    strict=True,
+)
+@pytest.mark.parametrize("drop", ["", "DROP TABLE old"])
+def test_new_connection_reads_a_restored_backup_of_another_encoding(
+    cluster: Cluster, name: str, drop: str
+) -> None:
+    connect(cluster.build_uri(name)).executescript(f"CREATE TABLE old (v); {drop}")
+    db, source = connect(cluster.build_uri(name)), connect(":memory:")
+    source.executescript("PRAGMA encoding = 'UTF-16'; CREATE TABLE t AS SELECT 'é'")
+    source.backup(db)
+    assert query_value(db, "SELECT * FROM t") == "é"
+
+
 OPEN16_PROGRAM = """
 import ctypes, sys
 api, handle, uri_option = ctypes.CDLL("libsqlite3.so.0"), ctypes.c_void_p(), 17

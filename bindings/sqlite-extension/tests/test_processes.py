@@ -243,3 +243,21 @@ connect().executescript("PRAGMA journal_mode = MEMORY; INSERT INTO t VALUES (1)"
     arguments = [sys.executable, "-c", PYTHON_PROLOGUE + program, name]
     cluster.run_program(["env", f"LD_LIBRARY_PATH={directory}", *arguments])
     assert cluster.recover_rows(name, "SELECT v FROM t") == ["1"]
+
+
+def test_write_cursor_outlives_its_connection_with_api_armor(cluster: Cluster, name: str) -> None:
+    program = """
+assert sqlite3.sqlite_version_info < (3, 55), "only these versions read the private fields"
+db = connect()
+db.execute("CREATE TABLE t (v)")
+cursor = db.execute("INSERT INTO t VALUES (1) RETURNING v")
+db.close()
+del cursor
+"""
+    source = PACKAGE_DIRECTORY / "node_modules/better-sqlite3/deps/sqlite3/sqlite3.c"
+    library = Path("libsqlite3.so.0").resolve()
+    options = ["-shared", "-fPIC", "-lm", "-DSQLITE_ENABLE_API_ARMOR"]
+    cluster.run_program(["cc", source, "-o", library, *options])
+    arguments = [sys.executable, "-c", PYTHON_PROLOGUE + program, name]
+    cluster.run_program(["env", f"LD_LIBRARY_PATH={library.parent}", *arguments])
+    assert cluster.recover_rows(name, "SELECT v FROM t") == ["1"]

@@ -54,6 +54,11 @@ impl SqliteHeader<'_> {
         u64::from(self.read_u32(28)) * self.get_page_size() as u64
     }
 
+    /// Returns whether the database has a text encoding, which its first table gives it for good.
+    pub fn has_encoding(self) -> bool {
+        self.read_u32(56) != 0
+    }
+
     /// Returns whether `auto_vacuum` is `FULL` or `INCREMENTAL`.
     pub fn has_auto_vacuum(self) -> bool {
         self.read_u32(52) != 0

@@ -210,6 +210,24 @@ async fn writable_schema_corrupts_no_index_with_like() {
     }
 }
 
+/// SQLite fixes a connection's encoding only at a row of the schema.
+#[tokio::test(flavor = "multi_thread")]
+async fn encoding_stays_after_the_last_table_is_dropped() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let script = |encoding| format!("PRAGMA encoding = '{encoding}'; CREATE TABLE t AS SELECT 'é'");
+    for (stored, requested) in [("UTF-8", "UTF-16le"), ("UTF-16be", "UTF-8")] {
+        for sql in [format!("{}; DROP TABLE t", script(stored)), script(requested)] {
+            let mut db = host.open_or_create(stored).await.unwrap();
+            run_durably(&mut db, &sql).await;
+            db.close().await.unwrap();
+        }
+        let mut db = host.open(stored).await.unwrap();
+        assert_eq!(query_value::<String>(&mut db, "SELECT * FROM t").await, "é");
+        assert_eq!(query_value::<String>(&mut db, "PRAGMA encoding").await, stored);
+    }
+}
+
 /// `VACUUM` turns `writable_schema` on for its own statements.
 #[tokio::test(flavor = "multi_thread")]
 async fn vacuum_succeeds_after_case_sensitive_like_is_turned_off() {

@@ -12,6 +12,7 @@ use super::flags::FLAGS;
 use super::hooks::verify_file_commit;
 use super::schema_key::STATISTICS_PREFIX;
 use super::state::{ConnectionState, Phase, SchemaState, SideEffect};
+use crate::header::SqliteHeader;
 
 /// Whether the library has turned off SQLite's memory statistics, on which the heap limits rely.
 pub(super) static ARE_HEAP_LIMITS_IGNORED: AtomicBool = AtomicBool::new(false);
@@ -303,6 +304,20 @@ fn check_action(
     }
 }
 
+/// Returns whether the action assigns `PRAGMA encoding` in a database that has one. With an empty schema
+/// loaded, SQLite would apply it without reading the header again, and write text in two encodings.
+fn replaces_encoding(
+    state: &ConnectionState,
+    action: c_int,
+    [name, value, _]: [Option<&[u8]>; 3],
+) -> bool {
+    let lacks_encoding = |header| !SqliteHeader(&header).has_encoding();
+    action == ffi::SQLITE_PRAGMA
+        && state.phase.get() != Phase::Setup
+        && name.zip(value).is_some_and(|(name, _)| is_one_of(name, &["encoding"]))
+        && !state.file.borrow_mut().read_header().is_ok_and(lacks_encoding)
+}
+
 unsafe extern "C" fn authorize_action(
     context: *mut c_void,
     action: c_int,
@@ -323,7 +338,11 @@ unsafe extern "C" fn authorize_action(
     match check_action(state, action, arguments) {
         Ok(leaves_state) => {
             state.is_private.set(state.is_private.get() || leaves_state);
-            ffi::SQLITE_OK
+            if replaces_encoding(state, action, arguments) {
+                ffi::SQLITE_IGNORE
+            } else {
+                ffi::SQLITE_OK
+            }
         }
         Err(reason) => {
             state.denial.set(Some(reason));
