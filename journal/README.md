@@ -103,6 +103,7 @@ the [manual](../README.md) describes the current product.
 - [A drain omits a database that lost a commit](bug-drain-omits-loss.md)
 - [A node forgot a copy that did not fit, and reported itself complete](bug-dropped-copy-is-forgotten.md)
 - [`PRAGMA empty_result_callbacks` crashed the host](bug-empty-result-callbacks.md)
+- [`PRAGMA encoding` corrupted a database whose tables were all dropped](bug-encoding-after-last-table.md)
 - [An encrypted database was stored unreadable](bug-encrypted-header.md)
 - [`set-address` refuses addresses that the nodes have exchanged](bug-exchanged-addresses.md)
 - [An export damages, or is hidden from, a program that has its target open](bug-export-target-in-use.md)
@@ -134,6 +135,7 @@ the [manual](../README.md) describes the current product.
 - [An open that its setup fails has taken effect (open)](bug-failed-setup-fences.md)
 - [Faults at the first start made an intact disk look foreign](bug-first-start-markers.md)
 - [Forked workers own one database at once](bug-forked-workers-share-nonces.md)
+- [The test of a full queue failed now and then](bug-full-queue-test.md)
 - [The trading game let anybody act as a player, and refused ordinary names](bug-game-input.md)
 - [The trading game hid a paused host and lost nodes, and its launcher did not stop](bug-game-processes.md)
 - [A tap in the trading game bought another offer](bug-game-wrong-offer.md)

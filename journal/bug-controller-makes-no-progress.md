@@ -23,7 +23,7 @@ which going silent does not.
 
 **Still open: a move ends with a long write.** The model tester of the `operator14` report (find 4) showed that a learner's silences age during a long write, so that the first poll after it aborts the move. Ignoring them for 10 s after a
 stalled write passed that script, and was undone. It kept a learner that was cut off for ever if its disk also stalled again and again (`core15` find 1, and with a higher limit `host15` find 2), and it helped only a node without other
-shards. `short_writes_of_a_learner_do_not_hide_that_it_is_cut_off` guards against the first. The expected failure is `silence_that_has_aged_during_a_write_of_the_learner_does_not_end_its_move`.
+shards. `short_writes_of_a_learner_do_not_hide_that_it_is_cut_off` guards against both. The expected failure is `silence_that_has_aged_during_a_write_of_the_learner_does_not_end_its_move`.
 
 **Still open.** The model tester of the `core13` report (find 3) showed that a move never ends if only a staying member cannot connect to the learner, so that 13 of 16 shards stayed on two replicas. Counting the member's report
 repaired them in 21 s, and was undone after two regressions (`operator14`, finds 1 and 2). It aborted every move to a learner whose full WAL deferred its peers: `learner_keeps_its_copy_while_its_full_wal_defers_the_members`. With that exempted, it still aborted the

@@ -283,9 +283,19 @@ test("a required call that fails, in any way, stops the generation before the ne
 
 test("a full queue refuses a call at once, and keeps the earlier ones", async () => {
   const db = await createDatabase(host, "queue");
-  const calls = [db.transaction((tx) => tx.run(INSERT, 1, 0))];
+  // The scheduler may defer the first body, which would then count as queued.
+  let [isStarted, isRefused] = [false, false];
+  const calls = [
+    db.transaction(async (tx) => {
+      isStarted = true;
+      await waitUntil(() => isRefused);
+      return tx.run(INSERT, 1, 0);
+    }),
+  ];
+  await waitUntil(() => isStarted);
   while (calls.length <= 2 ** 16) calls.push(db.transaction((tx) => tx.run("SELECT 1")));
   await assert.rejects(db.batch([[INSERT, [2, 0]]]), RetryableError);
+  isRefused = true;
   await Promise.all(calls);
   assert.deepEqual(await readLog(db), [1]);
 });

@@ -245,15 +245,20 @@ fn silence_that_has_aged_during_a_write_of_the_learner_does_not_end_its_move() {
 
 #[test]
 fn short_writes_of_a_learner_do_not_hide_that_it_is_cut_off() {
-    let mut fleet = start_move_beside_spare();
-    fleet.edit_status =
-        |id, status| status.wal_wait = Duration::from_secs(4 * u64::from(id.0 == 3));
-    fleet.run_seconds(1);
-    fleet.edit_status = |id, status| {
-        status.silent_peers.extend((id.0 == 3).then_some((NodeId(0), Duration::from_secs(15))));
-    };
-    fleet.run_seconds(3);
-    assert_eq!(list_joining_ids(&fleet), [3, 4]);
+    let writes: [EditStatus; 2] = [
+        |id, status| status.wal_wait = Duration::from_secs(4 * u64::from(id.0 == 3)),
+        |id, status| status.wal_wait = Duration::from_secs(7 * u64::from(id.0 == 3)),
+    ];
+    for write in writes {
+        let mut fleet = start_move_beside_spare();
+        fleet.edit_status = write;
+        fleet.run_seconds(1);
+        fleet.edit_status = |id, status| {
+            status.silent_peers.extend((id.0 == 3).then_some((NodeId(0), Duration::from_secs(15))));
+        };
+        fleet.run_seconds(3);
+        assert_eq!(list_joining_ids(&fleet), [3, 4]);
+    }
 }
 
 /// Returns a fleet in which node 3 is a member of one shard, and the learner of another.
