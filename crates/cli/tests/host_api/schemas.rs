@@ -190,6 +190,7 @@ async fn writable_schema_corrupts_no_index_with_like() {
         (format!("ON | {repair}"), true),
         (format!("{break_schema} | WRITE"), true),
         (format!("{break_schema} | ON | WRITE"), false),
+        (format!("DROP INDEX bot; ON | {break_schema} | WRITE"), false),
     ];
     for (index, (script, is_applied)) in cases.into_iter().enumerate() {
         let mut db = host.open_or_create(&index.to_string()).await.unwrap();
