@@ -189,3 +189,8 @@ stale flag that survives a restart, and proposed the present rule.
 
 A crash left `manifest-b.new`, and a read error was then injected into it. The audit took that file for a copy of the root, and waited for ever for the node to rewrite it. The node was right: it never
 reads a `.new` file, and truncates it before its next use. The audit now ignores such files, so it also checks that node again sooner.
+
+## Seed 309643: the audit ran out of polls
+
+Every node reported complete replicas, and the wait still timed out. Its polls grow to 13 s apart, each audited the nodes only up to the first that was busy, and two disks were replaced with five polls left. Each poll now audits
+every node. The timeout and the conditions are unchanged: `two_nodes_pass_their_audits_after_a_late_replacement`.

@@ -102,13 +102,15 @@ impl Simulation {
     }
 
     fn is_complete(&mut self) -> bool {
-        let mut nodes = 0..self.nodes.len();
+        let nodes = 0..self.nodes.len();
         let is_complete = |node| {
             self.get_status(node).is_some_and(|status| {
                 status.incomplete_shards.is_empty() && status.map_version == self.map.version
             })
         };
-        nodes.clone().all(is_complete) && nodes.all(|node| self.audit_repair(node))
+        // A late wait has few polls, so each audits every node.
+        nodes.clone().all(is_complete)
+            && nodes.filter(|node| !self.audit_repair(*node)).count() == 0
     }
 
     /// Waits until every shard is complete on every replica, and all damage is repaired.

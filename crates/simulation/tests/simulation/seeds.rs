@@ -115,3 +115,10 @@ fn a_release_build_has_no_deliberate_bug() {
     let output = run_binary(&["--bug", "SkipFence"]);
     assert!(String::from_utf8(output.stderr).unwrap().contains("--profile simulation"));
 }
+
+/// Two disks are replaced when only five polls of the wait remain.
+#[test]
+fn two_nodes_pass_their_audits_after_a_late_replacement() {
+    let report = run_seeds(309_643..309_644, RunOptions::default(), |_| ());
+    assert!(report.failures.is_empty(), "{report}");
+}
