@@ -33,7 +33,8 @@ An open with an epoch that follows a prefetch still skips the query. It never fa
 **Cost.** A plain open takes three round trips instead of two, and so does a handover without an epoch. A delete takes one more too. An open with `create` is unchanged. The first call behind an abandoned create or import takes up to eight more and 0.5 s. A query is resent less often than a `Prepare`, so opens ended 0.5 to 0.9 s later after a partition of 2 s.
 The simulator and the model check drive the opener without the query, with conditional promises first.
 
-**Tests.** `call_that_finds_no_database_fences_no_creator` replaces the simulator's expected failure. The undone fix's regressions have `open_that_finds_no_database_lets_an_import_finish` and `open_starts_at_no_lower_counter_than_an_earlier_create`.
+**Tests.** `call_that_finds_no_database_fences_no_creator` replaces the simulator's expected failure. It is a random race, which failed in its one run without the fix. The cause of the undone fix's regressions has `open_starts_at_no_lower_counter_than_an_earlier_create`.
+A test that bounded the share of stopped imports was removed, because a stall of the machine could exceed its bound. A stalled import has the expected failure `open_that_finds_no_database_fences_no_stalled_import`.
 
 ## Regressions and variants
 

@@ -102,3 +102,18 @@ async fn opens_beside_a_delete_let_the_next_import_finish() {
         join_all((first_index..first_index + 40).map(&race_calls)).await;
     }
 }
+
+/// A known issue: an import that stalls after its promises cannot be told from an abandoned one.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the open has fenced the stalled generation")]
+async fn open_that_finds_no_database_fences_no_stalled_import() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    host.open_or_create("room").await.unwrap().close().await.unwrap();
+    host.delete("room").await.unwrap();
+    let send_prepares =
+        async || join_all([0, 1, 2].map(|it| send_prepare(&cluster, "room", it))).await;
+    assert_eq!(send_prepares().await, [true; 3]);
+    assert!(matches!(host.open("room").await, Err(Error::NotFound(_))));
+    assert_eq!(send_prepares().await, [true; 3], "the open has fenced the stalled generation");
+}

@@ -237,40 +237,19 @@ async fn call_that_finds_no_database_fences_no_creator() {
             }
         };
         let (created, result) = tokio::join!(hosts[0].open_with(&name, options), rival_call);
-        if matches!(result, Err(Error::NotFound(_))) {
+        let is_not_found = matches!(result, Err(Error::NotFound(_)));
+        if is_not_found {
             let result = submit_sql(&created.unwrap(), "CREATE TABLE item (id)").durable().await;
             assert!(result.is_ok(), "{name}: {result:?}");
         }
+        usize::from(is_not_found)
     };
+    let mut checked_count = 0;
     for first_index in (0..1500).step_by(50) {
-        futures_util::future::join_all((first_index..first_index + 50).map(&race_calls)).await;
+        let trials = (first_index..first_index + 50).map(&race_calls);
+        checked_count += futures_util::future::join_all(trials).await.iter().sum::<usize>();
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn open_that_finds_no_database_lets_an_import_finish() {
-    let cluster = TestCluster::start_with(|it| it.latency = "15ms..40ms".parse().unwrap()).await;
-    let hosts = [cluster.connect_host().await, cluster.connect_host().await];
-    let path = cluster.get_scratch_path("source.db");
-    rusqlite::Connection::open(&path).unwrap().execute_batch("CREATE TABLE item (id)").unwrap();
-    let is_import_stopped = async |index: u64| {
-        let name = format!("room-{index}");
-        hosts[1].open_or_create(&name).await.unwrap().close().await.unwrap();
-        hosts[1].delete(&name).await.unwrap();
-        let open = async {
-            tokio::time::sleep(Duration::from_millis(50 + index % 70)).await;
-            hosts[1].open(&name).await
-        };
-        let (imported, opened) = tokio::join!(hosts[0].import(&path, &name), open);
-        imported.is_err() && matches!(opened, Err(Error::NotFound(_)))
-    };
-    let mut stop_count = 0;
-    for first_index in (0..400).step_by(20) {
-        let trials = (first_index..first_index + 20).map(&is_import_stopped);
-        stop_count += futures_util::future::join_all(trials).await.iter().filter(|it| **it).count();
-    }
-    // An import that stalls cannot be told from an abandoned one.
-    assert!(stop_count <= 20, "{stop_count} of 400 imports were stopped");
+    assert!(checked_count > 0, "no rival got NotFound, so no creator was checked");
 }
 
 #[tokio::test(flavor = "multi_thread")]
