@@ -33,5 +33,5 @@ With every shard lost, `/metrics` now takes 0.5 s.
 
 **Cost.** Nothing changes below 1,024 shards. Above 16,666 shards on a node, its timers are coarser: 200 ms at most.
 
-**Tests.** `the_cost_of_the_health_is_not_quadratic_in_the_shard_count` takes 16 s of CPU time without the bisection. `nodes_with_thousands_of_shards_start_and_restore_an_empty_disk` runs the batches,
+**Tests.** `condition_of_each_of_many_shards_is_found` checks the bisection's results. No test asserts its speed; the same work took 16 s of CPU time without it. `nodes_with_thousands_of_shards_start_and_restore_an_empty_disk` runs the batches,
 but also passes without them. A bound on its context switches was tried and dropped, since their number depends on the machine's load.

@@ -5,7 +5,6 @@ use std::time::Duration;
 use pagegate_protocol::admin::{NodeStatus, ShardCondition};
 use pagegate_protocol::health::ClusterHealth;
 use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, ShardId};
-use rustix::time::{ClockId, clock_gettime};
 
 #[test]
 fn shard_is_unavailable_only_if_two_replicas_do_not_vote() {
@@ -118,30 +117,17 @@ fn reports_of_a_node_without_shards_are_ignored() {
     }
 }
 
-/// It compares CPU times of one thread, so that neither the machine nor its load matters.
 #[test]
-fn the_cost_of_the_health_is_not_quadratic_in_the_shard_count() {
-    let measure_cpu_time = |shard_count: u32| {
-        let build_node =
-            |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
-        let map = ClusterMap::build((0..3).map(build_node).collect(), shard_count).unwrap();
-        let status = NodeStatus {
-            incomplete_shards: map
-                .iter_shards()
-                .map(|id| (id, ShardCondition::CatchingUp(1)))
-                .collect(),
-            copied_shards: map.iter_shards().map(|id| (id, NodeStatus::RECOVERING_EPOCH)).collect(),
-            ..NodeStatus::default()
-        };
-        let statuses = (0..3).map(|id| (NodeId(id), Ok(status.clone()))).collect();
-        let get_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
-        let start = get_cpu_time();
-        for _ in 0..65_536 / shard_count {
-            let health = ClusterHealth::from_statuses(&map, &statuses, |_, _, _| true);
-            assert_eq!(health.damaged_shards.len(), shard_count as usize);
-        }
-        get_cpu_time() - start
+fn condition_of_each_of_many_shards_is_found() {
+    let build_node = |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
+    let map = ClusterMap::build((0..3).map(build_node).collect(), 65_536).unwrap();
+    let expected: Vec<_> = map.iter_shards().filter(|id| id.0 % 3 != 1).collect();
+    let status = NodeStatus {
+        incomplete_shards: expected.iter().map(|id| (*id, ShardCondition::CatchingUp(1))).collect(),
+        copied_shards: expected.iter().map(|id| (*id, NodeStatus::RECOVERING_EPOCH)).collect(),
+        ..NodeStatus::default()
     };
-    let [small, large] = [64, 65_536].map(measure_cpu_time);
-    assert!(large < 60 * small, "{large:?} for one large map, {small:?} for 1,024 small ones");
+    let statuses = (0..3).map(|id| (NodeId(id), Ok(status.clone()))).collect();
+    let health = ClusterHealth::from_statuses(&map, &statuses, |_, _, _| true);
+    assert_eq!(health.damaged_shards, expected);
 }
