@@ -34,6 +34,9 @@ The planner now needs it only from nodes that have a shard. It removes a node wi
 `node_without_shards_that_keeps_an_old_map_delays_no_removal` fails without that, and the script passes in both modes.
 The model tester of the `core15` report (find 2) showed that such a node also became the target of moves, which never ended. A node that has kept one old map for 10 s is now no target and no new voter, and its moves are aborted:
 `target_that_keeps_an_old_map_gives_way` fails without that, and the script passes.
+The model tester of the `core16` report (find 1) showed that it also stays a member of its other shards, where the repair of a dead node parted the two live members, and commits stopped. No move now begins beside such a member:
+`shard_keeps_its_epoch_while_a_staying_member_keeps_an_old_map`. In the script no ticket fails any more, but it still exits with 1, because the dead node is not replaced: `dead_node_is_replaced_beside_a_member_that_keeps_an_old_map` is
+expected to fail. The wait was kept in spite of these three regressions, because the bug that it ends is a loss.
 
 **Found in the first version** by the model tester of the `core10` report.
 - Find 3: an earlier disk with the marker of an accepted loss adopted the map. A complete member of a later map with a first marker is now foreign to it. The script passes, and the test has that case.

@@ -205,8 +205,10 @@ impl<'a> Placement<'a> {
     }
 
     fn has_sources(&self, shard: ShardId, leaving: NodeId) -> bool {
-        self.iter_staying(shard, leaving)
-            .all(|id| self.observations.has_complete_replica(id, shard))
+        self.iter_staying(shard, leaving).all(|id| {
+            self.observations.has_complete_replica(id, shard)
+                && !self.observations.keeps_old_map(id)
+        })
     }
 
     /// Iterates over the nodes that can replace `leaving` and keep the zones of `shard` distinct.

@@ -441,6 +441,35 @@ fn target_that_keeps_an_old_map_gives_way() {
     assert_eq!(find_target(&fleet), Some(NodeId(4)));
 }
 
+/// Returns a fleet a minute after the death of node 2. Node 0 keeps an old map, and node 3 is a spare.
+fn lose_node_beside_old_map() -> Fleet {
+    let mut fleet = Fleet::new(3, 3, 1, 1);
+    fleet.edit_status = |id, status| {
+        if id.0 == 0 {
+            status.map_version = 1;
+        }
+    };
+    fleet.map.add_node(build_node(3, 2)).unwrap();
+    fleet.run_seconds(15);
+    fleet.down_ids.insert(NodeId(2));
+    fleet.run_seconds(60);
+    fleet
+}
+
+/// A new epoch would part the two members that still commit.
+#[test]
+fn shard_keeps_its_epoch_while_a_staying_member_keeps_an_old_map() {
+    assert_eq!(lose_node_beside_old_map().map.shards[0].epoch, 1);
+}
+
+/// An expected failure: a node that defers the map for one shard lacks it for all.
+#[test]
+#[should_panic(expected = "the dead node is not replaced")]
+fn dead_node_is_replaced_beside_a_member_that_keeps_an_old_map() {
+    let members = lose_node_beside_old_map().map.shards[0].members;
+    assert!(!members.contains(&NodeId(2)), "the dead node is not replaced");
+}
+
 #[test]
 fn node_that_keeps_an_old_map_becomes_no_voter() {
     let mut fleet = Fleet::new(3, 3, 1, 1);
