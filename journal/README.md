@@ -87,6 +87,7 @@ the [manual](../README.md) describes the current product.
 - [A stored blob passed for a WAL frame header](bug-blob-as-wal-header.md)
 - [A stalled log reader stopped tickets and the controller](bug-blocked-log.md)
 - [A full or slow cache disk cost intact local pages](bug-cache-disk-regressions.md)
+- [A cached statement ignores a redefined function (open)](bug-cached-statement-keeps-function.md)
 - [Cancelled calls keep cold rooms cold](bug-cancelled-fetch.md)
 - [A VACUUM let the chaos checker excuse a commit that was missing from a burst](bug-chaos-burst-after-vacuum.md)
 - [The chaos clients accepted more errors than the cases that justified them](bug-chaos-clients-accept-too-much.md)
@@ -97,6 +98,7 @@ the [manual](../README.md) describes the current product.
 - [The controller never replaced or removed a node](bug-controller-makes-no-progress.md)
 - [Copies between nodes timed out and started again for ever](bug-copies-start-again.md)
 - [A node whose copies timed out reported complete replicas](bug-copy-timeouts-clear-lag.md)
+- [A cursor that outlives its connection commits a row without its words (open)](bug-cursor-outlives-close.md)
 - [A damaged inode ended the node at every start](bug-damaged-inodes.md)
 - [The benchmark's deploy test lost its warm-up](bug-deploy-test-warmup.md)
 - [Checkpoints failed with a low limit of descriptors](bug-descriptor-limit.md)

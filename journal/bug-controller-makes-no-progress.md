@@ -31,3 +31,6 @@ learner's moves of shards without that member, because the planner knows a node'
 
 The model tester of the `core15` report (find 3) showed that a long write or a full WAL still aborts the moves of a learner that is a member of another shard, whose peers then report it as silent. `f4ccd7a` fails too. Exempting it for 10 s after
 a write of 5 s did not help: the script failed in 2 of 2 runs, as before. The expected failures are `member_keeps_its_copy_of_another_shard_at_the_end_of_a_long_write` and `member_keeps_its_copy_of_another_shard_while_its_wal_is_full`.
+
+The model tester of the `core16` report saw the same with copies of 2 MiB at 8 MiB/s. Its find 2 is a regression that stays: a learner whose disk defers a new map for 10 s counts as
+[keeping an old map](bug-running-second-founding.md), so its copy starts again, and took 80 s instead of 52. The expected failure is `learner_keeps_its_copy_while_its_disk_defers_a_map`.

@@ -435,3 +435,19 @@ async fn rerun_starts_without_the_flags_of_its_abandoned_run() {
         assert!(initial_values.len() > 1 && !initial_values.contains(&true), "{initial_values:?}");
     }
 }
+
+/// An expected failure: SQLite expires no statement for a function that shadows a built-in one.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the cached statement has used the previous function")]
+async fn query_row_uses_a_function_that_a_closure_has_defined_since_its_last_run() {
+    let cluster = TestCluster::start().await;
+    let db = create_database(&cluster.connect_host().await, "room").await;
+    let call = db.transaction(|tx| {
+        let query = || tx.query_row("SELECT max(1, 2)", [], |row| row.get::<_, i64>(0));
+        let previous = query()?;
+        tx.create_scalar_function("max", 2, FunctionFlags::SQLITE_UTF8, |_| Ok(7))?;
+        Ok::<_, rusqlite::Error>((previous, query()?))
+    });
+    let results = call.durable().await.unwrap();
+    assert_eq!(results, (2, 7), "the cached statement has used the previous function");
+}

@@ -470,6 +470,20 @@ fn dead_node_is_replaced_beside_a_member_that_keeps_an_old_map() {
     assert!(!members.contains(&NodeId(2)), "the dead node is not replaced");
 }
 
+/// An expected failure: a node also defers maps while its open WAL group is full.
+#[test]
+#[should_panic(expected = "the move was aborted")]
+fn learner_keeps_its_copy_while_its_disk_defers_a_map() {
+    let mut fleet = start_move_beside_spare();
+    fleet.edit_status = |id, status| {
+        if id.0 == 3 {
+            (status.map_version, status.wal_wait) = (4, Duration::from_secs(2));
+        }
+    };
+    fleet.run_seconds(15);
+    assert_eq!(list_joining_ids(&fleet), [3], "the move was aborted");
+}
+
 #[test]
 fn node_that_keeps_an_old_map_becomes_no_voter() {
     let mut fleet = Fleet::new(3, 3, 1, 1);
