@@ -5,3 +5,5 @@
 **Cause.** `sqlite3_close_v2` rolls back the virtual tables of a connection that still has a statement. Finalizing an autocommit `RETURNING` write then commits its other changes.
 
 **Not fixed,** and no fix was built. Refusing every commit of a closed connection would also refuse such a write without virtual tables, which works today. The expected failure is `test_returning_write_commits_its_words_with_its_row`.
+
+With `SQLITE_ENABLE_API_ARMOR`, such cursors can also commit one transaction to the database and to an attached WAL file (find 3), which is otherwise refused. CI has no such build, so that has no test.
