@@ -10,8 +10,9 @@
 | 45740f5 | Three seeds failed: one for a liveness bug, and two for the simulator's own audit. See below. |
 | 416a98a | No failure in 3,097 simulated hours, which took 481 s on 28 shared cores. |
 | e5c76ad | No failure in 3,090 simulated hours, which took 514 s on 22 shared cores. Every export now has to finish. |
+| 1c17b14 to f9b45ac | Four seeds failed in 5,344 simulated hours, and none lost a commit. Seeds from 400,000 on ran on the final replicas; the earlier ones had another rule for a host's report. See the last sections. |
 
-Three of these six runs found a new bug, so rarer ones may remain. The last run reached each fault and branch this often,
+Four of these seven runs found a new bug, so rarer ones may remain. The run of e5c76ad reached each fault and branch this often,
 and in this many seeds:
 
 ```text
@@ -194,3 +195,12 @@ reads a `.new` file, and truncates it before its next use. The audit now ignores
 
 Every node reported complete replicas, and the wait still timed out. Its polls grow to 13 s apart, each audited the nodes only up to the first that was busy, and two disks were replaced with five polls left. Each poll now audits
 every node. The timeout and the conditions are unchanged: `two_nodes_pass_their_audits_after_a_late_replacement`.
+
+## Seeds 638517, 891617 and 954153 (open)
+
+No fix was tried for these, and their tests are expected to fail.
+
+- **891617 and 954153.** A node waits for the operator as a disk of another history, and one or both peers wait for it. That resembles [a reused incarnation number](bug-simulated-false-histories.md) under an earlier release's marker; the cause was not traced.
+  The tests are `repeated_crashes_during_starts_need_no_operator` and `damaged_disk_beside_intact_members_needs_no_operator`.
+- **638517.** A node lost a file, left the shard, and passed the audit. A scrub of its old log then reported damage. The audit excuses late reports of damaged blocks, but not of lost files, so it may be the audit that is wrong:
+  `node_that_has_left_a_shard_reports_no_damage_of_its_old_log`.
