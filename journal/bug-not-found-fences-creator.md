@@ -34,7 +34,7 @@ An open with an epoch that follows a prefetch still skips the query. It never fa
 The simulator and the model check drive the opener without the query, with conditional promises first.
 
 **Tests.** `call_that_finds_no_database_fences_no_creator` replaces the simulator's expected failure. It is a random race, which failed in its one run without the fix. The cause of the undone fix's regressions has `open_starts_at_no_lower_counter_than_an_earlier_create`.
-A test that bounded the share of stopped imports was removed, because a stall of the machine could exceed its bound. A stalled import has the expected failure `open_that_finds_no_database_fences_no_stalled_import`.
+`open_that_finds_no_database_lets_an_import_finish` bounds the share of stopped imports. A stalled import has the expected failure `open_that_finds_no_database_fences_no_stalled_import`.
 
 ## Regressions and variants
 

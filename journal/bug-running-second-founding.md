@@ -37,6 +37,8 @@ The model tester of the `core15` report (find 2) showed that such a node also be
 The model tester of the `core16` report (find 1) showed that it also stays a member of its other shards, where the repair of a dead node parted the two live members, and commits stopped. No move now begins beside such a member:
 `shard_keeps_its_epoch_while_a_staying_member_keeps_an_old_map`. In the script no ticket fails any more, but it still exits with 1, because the dead node is not replaced: `dead_node_is_replaced_beside_a_member_that_keeps_an_old_map` is
 expected to fail. The wait was kept in spite of these three regressions, because the bug that it ends is a loss.
+The model tester of the `core17` report (find 1) showed that this guard is incomplete: its 10 s start again after a failed poll or with a new leader, and one plan in that time begins the move. `status` also does not name the old map (find 2).
+No further fix was built. `shard_keeps_its_epoch_after_a_failed_poll_of_a_member_with_an_old_map` is expected to fail.
 
 **Found in the first version** by the model tester of the `core10` report.
 - Find 3: an earlier disk with the marker of an accepted loss adopted the map. A complete member of a later map with a first marker is now foreign to it. The script passes, and the test has that case.

@@ -311,3 +311,29 @@ async fn delete_beside_a_create_stores_its_epoch() {
     }
     assert!(results.contains(&true));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_that_finds_no_database_lets_an_import_finish() {
+    let cluster = TestCluster::start_with(|it| it.latency = "15ms..40ms".parse().unwrap()).await;
+    let hosts = [cluster.connect_host().await, cluster.connect_host().await];
+    let path = cluster.get_scratch_path("source.db");
+    rusqlite::Connection::open(&path).unwrap().execute_batch("CREATE TABLE item (id)").unwrap();
+    let is_import_stopped = async |index: u64| {
+        let name = format!("room-{index}");
+        hosts[1].open_or_create(&name).await.unwrap().close().await.unwrap();
+        hosts[1].delete(&name).await.unwrap();
+        let open = async {
+            tokio::time::sleep(Duration::from_millis(50 + index % 70)).await;
+            hosts[1].open(&name).await
+        };
+        let (imported, opened) = tokio::join!(hosts[0].import(&path, &name), open);
+        imported.is_err() && matches!(opened, Err(Error::NotFound(_)))
+    };
+    let mut stop_count = 0;
+    for first_index in (0..400).step_by(20) {
+        let trials = (first_index..first_index + 20).map(&is_import_stopped);
+        stop_count += futures_util::future::join_all(trials).await.iter().filter(|it| **it).count();
+    }
+    // An import that stalls cannot be told from an abandoned one.
+    assert!(stop_count <= 20, "{stop_count} of 400 imports were stopped");
+}

@@ -462,6 +462,21 @@ fn shard_keeps_its_epoch_while_a_staying_member_keeps_an_old_map() {
     assert_eq!(lose_node_beside_old_map().map.shards[0].epoch, 1);
 }
 
+/// An expected failure: the age of an old map starts again after a failed poll.
+#[test]
+#[should_panic(expected = "a move has begun")]
+fn shard_keeps_its_epoch_after_a_failed_poll_of_a_member_with_an_old_map() {
+    let mut fleet = lose_node_beside_old_map();
+    fleet.map.set_draining(NodeId(2), true).unwrap();
+    fleet.run_seconds(5);
+    assert_eq!(fleet.map.shards[0].epoch, 1);
+    fleet.down_ids.insert(NodeId(0));
+    fleet.run_seconds(1);
+    fleet.down_ids.remove(&NodeId(0));
+    fleet.run_seconds(8);
+    assert_eq!(fleet.map.shards[0].epoch, 1, "a move has begun");
+}
+
 /// An expected failure: a node that defers the map for one shard lacks it for all.
 #[test]
 #[should_panic(expected = "the dead node is not replaced")]
