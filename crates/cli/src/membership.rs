@@ -1,5 +1,6 @@
 //! Changes of a running cluster's nodes, and of the files that describe them.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -154,7 +155,9 @@ pub async fn set_address(config_path: &Path, id: NodeId, address: &str) -> Resul
     let directory = ClusterDirectory::new(config_path.parent().unwrap_or(Path::new("")));
     let (map, mut kept_listen) = (admin.get_map(), None);
     let _lock = lock_config_files(config_path)?;
-    let paths = map.nodes.iter().map(|node| directory.get_node_config_path(node.id));
+    // The nodes that have answered may not have the map with a node that was just added.
+    let ids: BTreeSet<_> = map.nodes.iter().chain(&nodes).map(|node| node.id).collect();
+    let paths = ids.into_iter().map(|id| directory.get_node_config_path(id));
     for path in paths.filter(|path| path.exists()) {
         update_config(&path, |config: &mut NodeConfig| {
             if config.id == id {
