@@ -51,6 +51,23 @@ async function clickAfterChange(page: Page, text: string, isPresent: boolean): P
   );
 }
 
+test("two new databases give their first offers different ids", async () => {
+  const sellIron = async (room: string) => {
+    const socket = await connectSocket(room, "Ada");
+    await once(socket, "open");
+    socket.send(JSON.stringify({ id: "1", type: "sell", item: "iron", price: 4 }));
+    for await (const [data] of on(socket, "message")) {
+      const message = JSON.parse(String(data)) as ServerMessage;
+      const offer = message.type === "state" ? message.state.offers[0] : undefined;
+      if (!offer) continue;
+      socket.close();
+      return offer.id;
+    }
+    return assert.fail("the socket has closed");
+  };
+  assert.notEqual(await sellIron("earlier-game"), await sellIron("later-game"));
+});
+
 test("a tap does not reach an offer that has just taken the position of another", async () => {
   const [buyer, seller] = [await joinRoom("Ada", "taps", 520), await joinRoom("Grace", "taps")];
   for (const price of [4, 95]) await sellItem(seller, "iron", price);
@@ -164,21 +181,4 @@ test("SIGKILL of the launcher ends its nodes, and SIGTERM ends it despite a paus
   launcher.kill();
   assert.deepEqual(await once(launcher, "exit"), [0, null]);
   rmSync(directory, { recursive: true });
-});
-
-test("two new databases give their first offers different ids", async () => {
-  const sellIron = async (room: string) => {
-    const socket = await connectSocket(room, "Ada");
-    await once(socket, "open");
-    socket.send(JSON.stringify({ id: "1", type: "sell", item: "iron", price: 4 }));
-    for await (const [data] of on(socket, "message")) {
-      const message = JSON.parse(String(data)) as ServerMessage;
-      const offer = message.type === "state" ? message.state.offers[0] : undefined;
-      if (!offer) continue;
-      socket.close();
-      return offer.id;
-    }
-    return assert.fail("the socket has closed");
-  };
-  assert.notEqual(await sellIron("earlier-game"), await sellIron("later-game"));
 });
