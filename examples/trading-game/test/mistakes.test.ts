@@ -54,7 +54,7 @@ async function clickAfterChange(page: Page, text: string, isPresent: boolean): P
 test("two new databases give their first offers different ids", async () => {
   const sellIron = async (room: string) => {
     const socket = await connectSocket(room, "Ada");
-    await once(socket, "open");
+    await once(socket, "message");
     socket.send(JSON.stringify({ id: "1", type: "sell", item: "iron", price: 4 }));
     for await (const [data] of on(socket, "message")) {
       const message = JSON.parse(String(data)) as ServerMessage;
