@@ -1,5 +1,7 @@
 //! The wire protocol: one message of each variant, and its stored encoding. A change of an encoding
 //! in a released version needs a new `WireVersion`.
+//!
+//! `UPDATE_WIRE_EXAMPLE=1 cargo test -p pagegate-protocol --test wire_format` rewrites the stored file.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +12,8 @@ use pagegate_protocol::admin::{
 };
 use pagegate_protocol::*;
 
-/// The version, then one message on each line, in hexadecimal.
-const STORED_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wire-version-2.txt");
+/// The version, then one message on each line: its variant, and its bytes in hexadecimal.
+const STORED_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wire-version-3.txt");
 
 const GENERATION: Generation = Generation { epoch: 1, counter: 2, nonce: 3 };
 const POSITION: Position = Position { index: 4, hash: 5 };
@@ -225,25 +227,45 @@ fn build_replies() -> Vec<Reply> {
     ]
 }
 
+fn format_line(message: &impl std::fmt::Debug, bytes: &[u8]) -> String {
+    let variant: String =
+        format!("{message:?}").chars().take_while(char::is_ascii_alphabetic).collect();
+    let digits: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
+    format!("{variant} {digits}\n")
+}
+
+/// Returns the contents of the stored file. Each message must decode to itself.
 fn format_messages() -> String {
-    let (requests, mut short_append) = (build_requests(), Vec::new());
-    compact::encode_compact(&requests[0], &mut short_append);
-    let replies = build_replies();
-    let messages = requests.iter().map(codec::encode).chain(replies.iter().map(codec::encode));
-    let format_line = |message: Vec<u8>| {
-        message.iter().map(|byte| format!("{byte:02x}")).collect::<String>() + "\n"
-    };
-    let lines: String = messages.chain([short_append]).map(format_line).collect();
-    format!("{}\n{lines}", WireVersion::CURRENT)
+    let version = WireVersion::CURRENT;
+    let mut text = format!("{version}\n");
+    for request in build_requests() {
+        let mut bytes = Vec::new();
+        version.encode_request(&request, &mut bytes);
+        assert_eq!(version.decode_request(&mut &bytes[..]).as_ref(), Ok(&request));
+        text += &format_line(&request, &bytes);
+    }
+    for reply in build_replies() {
+        let mut bytes = Vec::new();
+        version.encode_reply(&reply, &mut bytes);
+        assert_eq!(version.decode_reply(&mut &bytes[..]).as_ref(), Ok(&reply));
+        text += &format_line(&reply, &bytes);
+    }
+    let (append, mut short_form) = (&build_requests()[0], Vec::new());
+    compact::encode_compact(append, &mut short_form);
+    text + &format_line(append, &short_form)
 }
 
 #[test]
 fn every_message_has_its_stored_encoding() {
-    let (found, expected) = (format_messages(), std::fs::read_to_string(STORED_PATH).unwrap());
-    assert_eq!(found.lines().count(), expected.lines().count());
-    for (line_number, (found, expected)) in (1..).zip(found.lines().zip(expected.lines())) {
-        assert_eq!(found, expected, "the encoding on line {line_number} has changed");
+    let found = format_messages();
+    if std::env::var_os("UPDATE_WIRE_EXAMPLE").is_some() {
+        std::fs::write(STORED_PATH, &found).unwrap();
     }
+    let expected = std::fs::read_to_string(STORED_PATH).unwrap();
+    for (found, expected) in found.lines().zip(expected.lines()) {
+        assert_eq!(found, expected, "the encoding has changed; UPDATE_WIRE_EXAMPLE=1 stores it");
+    }
+    assert_eq!(found.lines().count(), expected.lines().count());
 }
 
 #[test]
@@ -251,10 +273,4 @@ fn the_stored_patch_has_its_documented_effect() {
     let mut page: Page = std::array::from_fn(|offset| offset as u8);
     patch::iter_patches(&PATCHES).for_each(|patch| patch.apply(&mut page));
     assert_eq!(page[..9], [0, 1, 4, 5, 6, 5, 6, 9, 8]);
-}
-
-#[test]
-#[ignore = "it replaces the stored messages"]
-fn regenerate_stored_messages() {
-    std::fs::write(STORED_PATH, format_messages()).unwrap();
 }

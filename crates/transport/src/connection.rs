@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use pagegate_protocol::{NodeId, NodeInfo, Role, WireVersion};
+use pagegate_protocol::{ClusterId, NodeId, NodeInfo, Role, WireVersion};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use rustls::{AlertDescription, ClientConfig, ServerConfig};
@@ -17,6 +17,7 @@ use crate::congestion::CongestionSampler;
 use crate::credentials::{Credential, CredentialError, format_dns_name, parse_role};
 use crate::dial::connect_tcp;
 use crate::frame_rate::FrameRate;
+use crate::greeting::{ClusterIdCell, ClusterMismatch, Greetings};
 use crate::handshake_rate::HandshakeRate;
 use crate::path_probe::PathProbes;
 use crate::reload::ReloadingConfig;
@@ -54,13 +55,15 @@ enum ConnectCause {
     #[error("it {}", describe_protocol_mismatch())]
     ProtocolMismatch,
     #[error("{0}")]
+    OtherCluster(ClusterMismatch),
+    #[error("{0}")]
     Io(io::Error),
 }
 
 fn describe_protocol_mismatch() -> String {
     format!(
-        "does not support protocol {}; run one release on both sides (pagegate/1, the protocol of \
-         release 0.1.0, works with no other)",
+        "does not support protocol {}; to upgrade from an earlier protocol, stop the cluster, start \
+         the new release, and run `pagegate cluster upgrade`",
         WireVersion::CURRENT
     )
 }
@@ -88,12 +91,12 @@ impl ConnectError {
                 rustls::Error::AlertReceived(Alert::NoApplicationProtocol | Alert::ProtocolVersion)
                 | rustls::Error::NoApplicationProtocol,
             ) => ConnectCause::ProtocolMismatch,
-            _ => ConnectCause::Io(error),
+            _ => error.downcast().map_or_else(ConnectCause::Io, ConnectCause::OtherCluster),
         };
         Self { node: node.id, address: node.address.clone(), cause }
     }
 
-    /// Returns whether a retry cannot succeed: the credential, CA or protocol version is wrong.
+    /// Returns whether a retry cannot succeed: the credential, CA, cluster or protocol is wrong.
     pub fn is_permanent(&self) -> bool {
         !matches!(self.cause, ConnectCause::Io(_))
     }
@@ -104,13 +107,13 @@ pub struct Connection {
     reader: FrameReader,
     writer: FrameWriter,
     pub(crate) peer_address: SocketAddr,
+    version: WireVersion,
 }
 
 impl Connection {
     fn new(mut stream: TlsStream<Socket>, peer_address: SocketAddr) -> io::Result<Self> {
-        if stream.get_ref().1.alpn_protocol().and_then(WireVersion::find_supported).is_none() {
-            return Err(io::Error::other(rustls::Error::NoApplicationProtocol));
-        }
+        let version = stream.get_ref().1.alpn_protocol().and_then(WireVersion::find_supported);
+        let version = version.ok_or(io::Error::other(rustls::Error::NoApplicationProtocol))?;
         let limit = Some(TLS_SEND_BUFFER_BYTES);
         match &mut stream {
             TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(limit),
@@ -124,7 +127,18 @@ impl Connection {
             reader,
             writer: FrameWriter::new(write_half, activity, is_accepted),
             peer_address,
+            version,
         })
+    }
+
+    /// Returns the version through which this connection's messages are encoded and decoded.
+    pub fn get_version(&self) -> WireVersion {
+        self.version
+    }
+
+    /// Returns the cluster id that the peer had at the handshake.
+    pub fn get_peer_cluster_id(&self) -> Option<ClusterId> {
+        self.reader.greetings.as_ref().and_then(|greetings| greetings.peer_id)
     }
 
     /// Returns the two directions. The socket closes when both are dropped.
@@ -139,12 +153,26 @@ pub struct Connector {
     config: Arc<ReloadingConfig<ClientConfig>>,
     resolver: Arc<Resolver>,
     pub(crate) path_probes: Arc<PathProbes>,
+    cluster_id: ClusterIdCell,
+    /// A host or an operator without a cluster id keeps the first that a node states. A node does not.
+    adopts_cluster_id: bool,
 }
 
 impl Connector {
     pub fn new(credential: &Credential) -> Result<Self, CredentialError> {
         let config = Arc::new(ReloadingConfig::new(credential, build_client_config)?);
-        Ok(Self { config, resolver: Arc::default(), path_probes: Arc::default() })
+        let adopts_cluster_id = !matches!(parse_role(&credential.certificate), Some(Role::Node(_)));
+        let (resolver, path_probes, cluster_id) = Default::default();
+        Ok(Self { config, resolver, path_probes, cluster_id, adopts_cluster_id })
+    }
+
+    /// Connects only to nodes of the cluster in `cluster_id`, and to nodes without a cluster.
+    pub fn with_cluster_id(self, cluster_id: ClusterIdCell) -> Self {
+        Self { cluster_id, ..self }
+    }
+
+    pub fn get_cluster_id_cell(&self) -> &ClusterIdCell {
+        &self.cluster_id
     }
 
     /// Returns when the certificate for new connections expires. It waits at most 1 s for the file.
@@ -177,8 +205,14 @@ impl Connector {
             let connector = TlsConnector::from(self.config.load_config().await);
             let mut connection =
                 Connection::new(connector.connect(server_name, socket).await?.into(), address)?;
-            // A TLS 1.3 client finishes its handshake before the server verifies its certificate.
-            connection.reader.expect_frame().await?;
+            let mut greetings = Greetings::new(self.cluster_id.clone());
+            // A TLS 1.3 client finishes its handshake before the server verifies its certificate. If
+            // the server refuses that, its alert explains the failure better than the write's error.
+            let written = connection.writer.write_frame(&greetings.encode_local_greeting()).await;
+            let greeting = connection.reader.expect_frame().await?;
+            written?;
+            greetings.receive_greeting(&greeting, self.adopts_cluster_id)?;
+            connection.reader.greetings = Some(greetings);
             Ok(connection)
         };
         run_handshake(handshake).await.map_err(describe)
@@ -193,13 +227,19 @@ pub struct Acceptor {
     last_mismatch: Arc<Mutex<Option<Instant>>>,
     frame_rate: Arc<FrameRate>,
     handshake_rate: Arc<HandshakeRate>,
+    cluster_id: ClusterIdCell,
 }
 
 impl Acceptor {
     pub fn new(credential: &Credential) -> Result<Self, CredentialError> {
         let config = Arc::new(ReloadingConfig::new(credential, build_server_config)?);
-        let (last_mismatch, frame_rate, handshake_rate) = Default::default();
-        Ok(Self { config, last_mismatch, frame_rate, handshake_rate })
+        let (last_mismatch, frame_rate, handshake_rate, cluster_id) = Default::default();
+        Ok(Self { config, last_mismatch, frame_rate, handshake_rate, cluster_id })
+    }
+
+    /// Accepts only clients of the cluster in `cluster_id`, and clients without a cluster.
+    pub fn with_cluster_id(self, cluster_id: ClusterIdCell) -> Self {
+        Self { cluster_id, ..self }
     }
 
     /// Replaces the total frame rate above which hosts are asked to send less often.
@@ -244,7 +284,11 @@ impl Acceptor {
             connection.reader.frame_rate = Some(self.frame_rate.clone());
             connection.writer.advertised_rate =
                 (role == Role::Host).then(|| (self.frame_rate.clone(), Duration::ZERO));
-            connection.writer.write_frame(&[]).await?;
+            let mut greetings = Greetings::new(self.cluster_id.clone());
+            // A client of another cluster gets this greeting too, so that its error names both ids.
+            connection.writer.write_frame(&greetings.encode_local_greeting()).await?;
+            greetings.receive_greeting(&connection.reader.expect_frame().await?, false)?;
+            connection.reader.greetings = Some(greetings);
             Ok((role, connection))
         })
         .await

@@ -14,6 +14,7 @@ use tokio_rustls::TlsStream;
 
 use crate::activity::Activity;
 use crate::frame_rate::{FrameRate, MAX_INTERVAL};
+use crate::greeting::Greetings;
 use crate::latency::{DelayQueue, LatencyControl};
 use crate::socket::Socket;
 
@@ -100,6 +101,8 @@ pub struct FrameReader {
     pub(crate) activity: Arc<Activity>,
     /// Present on an accepted connection.
     pub(crate) frame_rate: Option<Arc<FrameRate>>,
+    /// Present after the handshake.
+    pub(crate) greetings: Option<Greetings>,
 }
 
 impl FrameReader {
@@ -108,6 +111,7 @@ impl FrameReader {
             decoder: FrameDecoder { input, buffer: BytesMut::new() },
             delay_queue: None,
             frame_rate: None,
+            greetings: None,
             activity,
         }
     }
@@ -130,6 +134,7 @@ impl FrameReader {
         .await;
         self.activity.set_reading(false);
         self.frame_rate.iter().for_each(|rate| rate.record_frame(Instant::now()));
+        self.greetings.iter().try_for_each(Greetings::check_current)?;
         result
     }
 

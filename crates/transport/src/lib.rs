@@ -1,8 +1,9 @@
 //! Connections between hosts, storage nodes and operators.
 //!
 //! Every connection is TLS 1.3 with a certificate on both sides, and carries frames: a `u32`
-//! little-endian length followed by concatenated messages. The server's first frame is empty, and
-//! tells the client that its certificate was accepted. Its later empty frames are heartbeats.
+//! little-endian length followed by concatenated messages. The first frame of each side states its
+//! cluster. The server's also tells the client that its certificate was accepted. Its empty frames are
+//! heartbeats.
 
 mod activity;
 pub mod config;
@@ -13,6 +14,7 @@ mod dial;
 pub mod expiry;
 mod frame;
 mod frame_rate;
+mod greeting;
 mod handshake_rate;
 mod latency;
 mod link;
@@ -32,6 +34,7 @@ mod tls;
 pub use config::{ClusterConfig, ConfigError, NodeConfig};
 pub use connection::{Acceptor, ConnectError, Connection, Connector};
 pub use frame::{FrameReader, FrameWriter, MAX_FRAME_BYTES};
+pub use greeting::ClusterIdCell;
 pub use latency::LatencyControl;
 pub use link::{Link, LinkEvent};
 pub use listen::bind_listener;

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 
 use bytes::{Buf, Bytes};
 use pagegate_protocol::admin::{AdminReply, AdminRequest};
-use pagegate_protocol::{NodeInfo, Reply, Request, codec};
+use pagegate_protocol::{ClusterId, NodeInfo, Reply, Request, WireVersion};
 
 use crate::{ConnectError, Connector, FrameReader, FrameWriter};
 
@@ -12,6 +12,8 @@ use crate::{ConnectError, Connector, FrameReader, FrameWriter};
 pub struct RpcClient {
     reader: FrameReader,
     writer: FrameWriter,
+    version: WireVersion,
+    peer_cluster_id: Option<ClusterId>,
     /// The undecoded remainder of the current frame.
     frame: Bytes,
     last_admin_token: u64,
@@ -19,12 +21,29 @@ pub struct RpcClient {
 
 impl RpcClient {
     pub async fn connect(connector: &Connector, node: &NodeInfo) -> Result<Self, ConnectError> {
-        let (reader, writer) = connector.connect(node).await?.into_split();
-        Ok(Self { reader, writer, frame: Bytes::new(), last_admin_token: 0 })
+        let connection = connector.connect(node).await?;
+        let (version, peer_cluster_id) =
+            (connection.get_version(), connection.get_peer_cluster_id());
+        let (reader, writer) = connection.into_split();
+        Ok(Self {
+            reader,
+            writer,
+            version,
+            peer_cluster_id,
+            frame: Bytes::new(),
+            last_admin_token: 0,
+        })
+    }
+
+    /// Returns the cluster id that the node had at the handshake.
+    pub fn get_peer_cluster_id(&self) -> Option<ClusterId> {
+        self.peer_cluster_id
     }
 
     pub async fn send(&mut self, request: &Request) -> io::Result<()> {
-        self.writer.write_frame(&codec::encode(request)).await
+        let mut frame = Vec::new();
+        self.version.encode_request(request, &mut frame);
+        self.writer.write_frame(&frame).await
     }
 
     /// Returns the next reply. A closed connection is an error. Cancel-safe.
@@ -33,7 +52,9 @@ impl RpcClient {
             self.frame = self.reader.expect_frame().await?;
         }
         let mut remainder = &self.frame[..];
-        let reply = codec::decode_next(&mut remainder)
+        let reply = self
+            .version
+            .decode_reply(&mut remainder)
             .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
         self.frame.advance(self.frame.len() - remainder.len());
         Ok(reply)

@@ -16,7 +16,7 @@ use crate::support::tls::{build_provider, connect_tls};
 use crate::support::{TestCluster, await_with_timeout};
 use crate::{MANIFEST_NAMES, NODE_COUNT, VERSION_OFFSET, edit_file, read_files, restore_cluster};
 
-const NEWER_PROTOCOL: &[u8] = b"pagegate/3.1";
+const NEWER_PROTOCOL: &[u8] = b"pagegate/4";
 
 fn build_store_command(cluster: &TestCluster) -> Invocation {
     Invocation::new(&["store", "--config", format_path(&cluster.get_node_config_path(0))])
@@ -64,7 +64,7 @@ async fn a_newer_configuration_is_refused_by_a_node_and_by_a_host() {
 #[tokio::test]
 async fn a_node_refuses_other_protocols_and_selects_its_own_from_an_offer() {
     let cluster = TestCluster::start().await;
-    for protocol in [NEWER_PROTOCOL, b"pagegate/1"] {
+    for protocol in [NEWER_PROTOCOL, b"pagegate/2.5", b"pagegate/1"] {
         let error = connect_tls(&cluster, &[protocol]).await.unwrap_err();
         let expected = rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol);
         assert_eq!(error.downcast::<rustls::Error>().unwrap(), expected);
@@ -86,7 +86,7 @@ async fn a_host_reports_nodes_of_another_protocol() {
         let builder = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
         let key = PrivateKeyDer::from_pem_file(&path).unwrap();
         let mut config = builder.with_single_cert(certificates, key).unwrap();
-        config.alpn_protocols = vec![NEWER_PROTOCOL.to_vec(), b"pagegate/1".to_vec()];
+        config.alpn_protocols = vec![NEWER_PROTOCOL.to_vec(), b"pagegate/2.5".to_vec()];
         let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
         let listener = TcpListener::bind(&node.address).await.unwrap();
         tokio::spawn(async move {
@@ -95,7 +95,8 @@ async fn a_host_reports_nodes_of_another_protocol() {
             }
         });
     }
-    let list =
-        cluster.build_command(&["list"]).expect_failure("does not support protocol pagegate/2.");
+    let message = "does not support protocol pagegate/3; to upgrade from an earlier protocol, stop the \
+                   cluster, start the new release, and run `pagegate cluster upgrade`";
+    let list = cluster.build_command(&["list"]).expect_failure(message);
     await_with_timeout("the command to fail", list).await;
 }

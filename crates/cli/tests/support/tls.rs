@@ -7,7 +7,7 @@ use pagegate_transport::ClusterConfig;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 
@@ -37,6 +37,9 @@ pub async fn connect_tls(
     let socket = TcpStream::connect(&nodes[0].address).await?;
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
     let mut stream = connector.connect("node-0.pagegate".try_into().unwrap(), socket).await?;
-    assert_eq!(stream.read_u32().await?, 0, "the greeting is an empty frame");
+    let greeting_bytes = stream.read_u32_le().await?;
+    stream.read_exact(&mut vec![0; greeting_bytes as usize]).await?;
+    // The greeting of a host without a cluster id.
+    stream.write_all(&[1, 0, 0, 0, 0]).await?;
     Ok(stream)
 }

@@ -1,8 +1,8 @@
 use std::os::unix::fs::PermissionsExt;
 
-use pagegate_protocol::Role;
-use pagegate_transport::Connector;
+use pagegate_protocol::{ClusterId, Role};
 use pagegate_transport::credentials::{Authority, Credential};
+use pagegate_transport::{ClusterIdCell, Connector};
 
 use crate::support::{NODE_0, NODE_1, TestAuthority, TestServer};
 
@@ -78,5 +78,48 @@ fn key_files_are_private_and_never_overwritten() {
         let contents = std::fs::read(&path).unwrap();
         assert!(Authority::generate().unwrap().write_credential(Role::Admin, &path).is_err());
         assert_eq!(std::fs::read(&path).unwrap(), contents);
+    }
+}
+
+const CLUSTER_A: ClusterId = ClusterId([0xaa; 16]);
+const CLUSTER_B: ClusterId = ClusterId([0xbb; 16]);
+
+async fn start_cluster_server(authority: &TestAuthority, cell: ClusterIdCell) -> TestServer {
+    let server = authority.start_server(NODE_0).await;
+    TestServer { acceptor: server.acceptor.with_cluster_id(cell), ..server }
+}
+
+#[tokio::test]
+async fn a_host_keeps_the_first_cluster_id_and_a_node_keeps_none() {
+    let authority = TestAuthority::generate();
+    let first = start_cluster_server(&authority, ClusterIdCell::new(Some(CLUSTER_A))).await;
+    let second = start_cluster_server(&authority, ClusterIdCell::new(Some(CLUSTER_B))).await;
+    let (host, node) = (authority.load_connector(Role::Host), authority.load_connector(NODE_1));
+    for (connector, expected_id) in [(&host, Some(CLUSTER_A)), (&node, None)] {
+        let (client, accepted) =
+            tokio::join!(connector.connect(&first.node), first.accept_connection());
+        assert_eq!(client.unwrap().get_peer_cluster_id(), Some(CLUSTER_A));
+        assert!(accepted.is_ok());
+        assert_eq!(connector.get_cluster_id_cell().get(), expected_id);
+    }
+    let message =
+        format!("belongs to cluster {CLUSTER_B}, and this process to cluster {CLUSTER_A}");
+    assert_permanent_failure(&host, &second, &message).await;
+}
+
+#[tokio::test]
+async fn a_node_that_receives_its_cluster_id_keeps_only_the_connections_of_that_cluster() {
+    let authority = TestAuthority::generate();
+    for (client_id, is_kept) in [(Some(CLUSTER_A), true), (Some(CLUSTER_B), false), (None, false)] {
+        let cell = ClusterIdCell::default();
+        let server = start_cluster_server(&authority, cell.clone()).await;
+        let connector =
+            authority.load_connector(Role::Host).with_cluster_id(ClusterIdCell::new(client_id));
+        let (client, accepted) =
+            tokio::join!(connector.connect(&server.node), server.accept_connection());
+        let (mut writer, mut reader) = (client.unwrap().into_split().1, accepted.unwrap().1);
+        cell.set(CLUSTER_A).unwrap();
+        writer.write_frame(b"request").await.unwrap();
+        assert_eq!(reader.read_frame().await.is_ok(), is_kept, "{client_id:?}");
     }
 }
