@@ -17,9 +17,9 @@ use std::time::Duration;
 use pagegate_replication::instrumentation::{Bug, has_bug};
 use parking_lot::Mutex;
 
-use crate::outbox::Group;
 use crate::wal::WalWriter;
 use crate::{DataFile, Destination, Node, StorageError, StorageOptions};
+use pagegate_engine::Group;
 
 /// The least time between the starts of two group commits is this for each entry of the first, up
 /// to [`MAX_GROUP_INTERVAL`]. A commit costs a write and a flush, so a busy node's WAL takes 1,000

@@ -5,32 +5,20 @@
 //! seeded scheduler.
 #![deny(unsafe_code)]
 
-mod catalog;
 mod commit_loop;
-mod disk;
-mod engine;
 mod error;
-mod format1;
 mod node;
-mod options;
-mod outbox;
-mod pages;
 mod recovery;
-mod root;
 mod server;
 mod throttle;
-pub mod wal;
 
 pub use commit_loop::{CommitLoop, PathCheck};
-pub use disk::{
-    BLOCK_BYTES, CacheMode, DataFile, Directory, DirectoryDisk, Disk, DiskFile, Files, FreeSpace,
-    MemoryDisk,
-};
-pub use engine::{Completion, Job, JobClass, JobContext, TransferInfo};
-pub use error::{NodeError, StorageError};
+pub use error::NodeError;
 pub use node::{Node, Urgency};
-pub use options::StorageOptions;
-pub use outbox::Destination;
+pub use pagegate_engine::{
+    BLOCK_BYTES, CacheMode, Completion, DataFile, Destination, Directory, DirectoryDisk, Disk,
+    DiskFile, Files, FreeSpace, Identity, Job, JobClass, JobContext, MemoryDisk, OpenError,
+    StorageError, StorageOptions, TransferInfo, wal,
+};
 pub use recovery::recover_node;
-pub use root::Identity;
 pub use server::run_node;

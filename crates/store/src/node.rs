@@ -14,9 +14,10 @@ use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
 use pagegate_replication::replica::{ConnectionId, Replica, ReplicaOutput};
 
 pub use self::admission::Urgency;
-use crate::engine::Engine;
-use crate::outbox::{Group, Outbox};
+use crate::throttle::Throttle;
 use crate::{Completion, Job, StorageOptions};
+use pagegate_engine::Engine;
+use pagegate_engine::{Group, Outbox};
 
 const DISK_LOW: &str = "its disk is nearly full; delete databases or add space";
 /// A node that has refused no record for this long, and has space for any, reports no full disk.
@@ -30,6 +31,7 @@ pub struct Node {
     outbox: Outbox,
     engine: Engine,
     options: StorageOptions,
+    throttle: Throttle,
     durable_map_version: u64,
     deferred_map: Option<Arc<ClusterMap>>,
     /// As measured for the last tick.
@@ -62,6 +64,7 @@ impl Node {
             outbox,
             engine,
             options,
+            throttle: Throttle::default(),
             free_disk_bytes: u64::MAX,
             unclaimed_disk_bytes: u64::MAX,
             unwritten_frame_bytes: 0,

@@ -13,7 +13,7 @@ use pagegate_protocol::{NodeId, Request, Role, ShardId};
 use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{ConnectionId, Log, Replica, build_founding_marker};
 use pagegate_store::{
-    CommitLoop, Directory, Identity, JobContext, Node, NodeError, StorageError, recover_node,
+    CommitLoop, Directory, Identity, JobContext, Node, OpenError, StorageError, recover_node,
 };
 
 use self::audit::LogMarks;
@@ -152,7 +152,7 @@ impl Simulation {
         &mut self,
         node: usize,
         directory: &Directory,
-    ) -> Result<(Node, CommitLoop), NodeError> {
+    ) -> Result<(Node, CommitLoop), OpenError> {
         let identity = Identity {
             cluster_id: "simulation".to_owned(),
             node: NodeId(node as u32),
@@ -189,7 +189,7 @@ impl Simulation {
         }
         let (core, commit_loop) = match result {
             Ok(recovered) => recovered,
-            Err(NodeError::Storage(StorageError::Retryable(_) | StorageError::Fatal(_))) => {
+            Err(OpenError::Storage(StorageError::Retryable(_) | StorageError::Fatal(_))) => {
                 count_branch("process: recovery failed");
                 return self.restart_node_later(node, Termination::Crash);
             }

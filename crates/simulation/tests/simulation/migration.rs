@@ -11,7 +11,7 @@ use pagegate_protocol::{ClusterMap, DatabaseId, NodeId, NodeInfo, Reply, Request
 use pagegate_replication::replica::{ConnectionId, Log, ShardRecord};
 use pagegate_simulation::{SimulatedDisk, Termination};
 use pagegate_store::{
-    Directory, Identity, JobContext, Node, NodeError, StorageOptions, recover_node,
+    Directory, Identity, JobContext, Node, OpenError, StorageOptions, recover_node,
 };
 
 /// Everything that a node has recovered.
@@ -34,7 +34,7 @@ fn create_disk(seed: u64) -> SimulatedDisk {
     disk
 }
 
-fn start_node(disk: &SimulatedDisk, nonce: u64) -> Result<Node, NodeError> {
+fn start_node(disk: &SimulatedDisk, nonce: u64) -> Result<Node, OpenError> {
     let describe = |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
     let map = Arc::new(ClusterMap::build((0..3).map(describe).collect(), 2).unwrap());
     let identity = Identity { cluster_id: "test".into(), node: NodeId(0), shard_count: 2 };

@@ -8,8 +8,8 @@ use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::ConnectionId;
 
 use super::Node;
-use crate::engine::is_space_scarce;
 use crate::throttle::WalUsage;
+use pagegate_engine::is_space_scarce;
 
 /// How often a driver asks again while the node is overloaded, or a checkpoint may end a pause.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -114,7 +114,7 @@ impl Node {
         }
         if requests.iter().any(|request| matches!(request, Request::Append { .. })) {
             let (usage, wal_offset) = (self.get_wal_usage(), self.outbox.get_open_offset());
-            self.outbox.throttle.admit_batch(usage, wal_offset, now).map_err(|pause| {
+            self.throttle.admit_batch(usage, wal_offset, now).map_err(|pause| {
                 count_branch("node: hosts slowed for a checkpoint");
                 pause.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
             })?;

@@ -11,7 +11,7 @@ use pagegate_protocol::{
 use pagegate_replication::replica::{ConnectionId, Log};
 use pagegate_store::{
     CommitLoop, Destination, Directory, Disk, Files, Identity, Job, JobContext, MemoryDisk, Node,
-    NodeError, StorageOptions, recover_node,
+    OpenError, StorageOptions, recover_node,
 };
 use pagegate_transport::MAX_FRAME_BYTES;
 
@@ -46,7 +46,7 @@ pub fn recover_member(
     id: u32,
     options: StorageOptions,
     nonce: u64,
-) -> Result<(Node, CommitLoop), NodeError> {
+) -> Result<(Node, CommitLoop), OpenError> {
     let describe = |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
     let map = Arc::new(ClusterMap::build((0..3).map(describe).collect(), 2).unwrap());
     let identity = Identity { cluster_id: "test".into(), node: NodeId(id), shard_count: 2 };
@@ -55,14 +55,14 @@ pub fn recover_member(
 
 impl Cluster {
     /// Like [`Self::recover`], and lets the nodes complete their restart.
-    pub fn start(directories: [Files; 3], nonce: u64) -> Result<Self, NodeError> {
+    pub fn start(directories: [Files; 3], nonce: u64) -> Result<Self, OpenError> {
         let mut cluster = Self::recover(directories, nonce)?;
         cluster.advance_time(Duration::from_millis(300), 4);
         Ok(cluster)
     }
 
     /// Recovers a node from each of `directories`. `nonce` differs at each start of a directory.
-    pub fn recover(directories: [Files; 3], nonce: u64) -> Result<Self, NodeError> {
+    pub fn recover(directories: [Files; 3], nonce: u64) -> Result<Self, OpenError> {
         Self::recover_with(directories, nonce, StorageOptions::default())
     }
 
@@ -70,7 +70,7 @@ impl Cluster {
         directories: [Files; 3],
         nonce: u64,
         options: StorageOptions,
-    ) -> Result<Self, NodeError> {
+    ) -> Result<Self, OpenError> {
         let options = StorageOptions { checkpoint_interval: CHECKPOINT_INTERVAL, ..options };
         let mut cluster = Self {
             members: Vec::new(),

@@ -238,7 +238,7 @@ impl Directory {
 
     /// Returns the file that stands for `name`: itself, unless [`Self::replace_file`] had to write
     /// a spare. A spare is newer, so it also counts after an `fsck` has restored `name`.
-    pub(crate) fn resolve_name(&self, name: &str) -> Result<String, StorageError> {
+    pub fn resolve_name(&self, name: &str) -> Result<String, StorageError> {
         let names = self.list()?.into_iter();
         let spares = names.filter(|other| {
             other.trim_end_matches(SPARE_SUFFIX) == name.trim_end_matches(SPARE_SUFFIX)

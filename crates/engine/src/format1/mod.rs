@@ -28,7 +28,7 @@ use crate::pages::{
     verify_layers,
 };
 use crate::root::{MigrationPhase, ORPHAN_PREFIX, Root};
-use crate::{Directory, Identity, NodeError, StorageError, StorageOptions};
+use crate::{Directory, Identity, OpenError, StorageError, StorageOptions};
 
 const SAVED_MANIFEST_NAME: &str = "format1-manifest";
 const TEMPORARY_MANIFEST_NAME: &str = "manifest-new";
@@ -46,7 +46,7 @@ pub(crate) fn begin_migration(
     directory: &Directory,
     copies: &[Vec<u8>],
     identity: &Identity,
-) -> Result<Option<Arc<ClusterMap>>, NodeError> {
+) -> Result<Option<Arc<ClusterMap>>, OpenError> {
     let manifests = copies.iter().filter_map(|bytes| Some((Manifest::decode(bytes)?, bytes)));
     let newest = manifests
         .max_by_key(|(manifest, _)| (manifest.get_identity() == *identity, manifest.sequence));

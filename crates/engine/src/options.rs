@@ -72,7 +72,7 @@ struct StorageTable {
 
 impl StorageOptions {
     /// Returns the size of the WAL at which the node stops accepting data.
-    pub(crate) fn get_wal_limit_bytes(&self) -> u64 {
+    pub fn get_wal_limit_bytes(&self) -> u64 {
         3 * self.checkpoint_wal_bytes
     }
 

@@ -82,7 +82,7 @@ impl WalWriter {
     }
 
     /// Iterates over the open files whose removal would lose later frames.
-    pub(crate) fn iter_files(&self) -> impl Iterator<Item = &Arc<DataFile>> {
+    pub fn iter_files(&self) -> impl Iterator<Item = &Arc<DataFile>> {
         self.root_files.iter_copies().chain(&self.segment)
     }
 
@@ -91,12 +91,12 @@ impl WalWriter {
     }
 
     /// Returns whether the stored root does not state that the last frame was synced.
-    pub(crate) fn has_unrecorded_frames(&self) -> bool {
+    pub fn has_unrecorded_frames(&self) -> bool {
         self.get_end().lsn > self.recorded_lsn
     }
 
     /// Writes both copies of the root, with the current end of the WAL.
-    pub(crate) fn write_root(&mut self) -> Result<(), StorageError> {
+    pub fn write_root(&mut self) -> Result<(), StorageError> {
         self.root_files.write(&self.root)?;
         (self.is_root_dirty, self.recorded_lsn) = (false, self.get_end().lsn);
         Ok(())
@@ -104,7 +104,7 @@ impl WalWriter {
 
     /// Makes a frame of `entry_count` entries from `first_lsn` on durable. `frame` has space for the
     /// header, and then the entries.
-    pub(crate) fn append_frame(
+    pub fn append_frame(
         &mut self,
         first_lsn: u64,
         entry_count: u32,
@@ -188,16 +188,12 @@ impl WalWriter {
     }
 
     /// Returns whether [`Self::trim`] or [`Self::remove_surplus_segments`] has anything to do.
-    pub(crate) fn needs_trim(&self, checkpoint_lsn: u64, is_disk_low: bool) -> bool {
+    pub fn needs_trim(&self, checkpoint_lsn: u64, is_disk_low: bool) -> bool {
         checkpoint_lsn > self.root.trimmed_lsn || self.find_surplus_segment(is_disk_low).is_some()
     }
 
     /// Drops the extents below `checkpoint_lsn`, the start of a durable checkpoint's anchor.
-    pub(crate) fn trim(
-        &mut self,
-        checkpoint_lsn: u64,
-        is_disk_low: bool,
-    ) -> Result<(), StorageError> {
+    pub fn trim(&mut self, checkpoint_lsn: u64, is_disk_low: bool) -> Result<(), StorageError> {
         if checkpoint_lsn > self.root.trimmed_lsn {
             (self.root.trimmed_lsn, self.is_root_dirty) = (checkpoint_lsn, true);
             let is_covered = |extent: &mut Extent| extent.end.lsn <= checkpoint_lsn;
@@ -230,10 +226,7 @@ impl WalWriter {
 
     /// Follows a successful [`Self::trim`]. A removal takes milliseconds, so only a low disk gets
     /// several.
-    pub(crate) fn remove_surplus_segments(
-        &mut self,
-        is_disk_low: bool,
-    ) -> Result<(), StorageError> {
+    pub fn remove_surplus_segments(&mut self, is_disk_low: bool) -> Result<(), StorageError> {
         assert!(!self.is_root_dirty, "a stored root may list a free segment");
         while let Some(index) = self.find_surplus_segment(is_disk_low) {
             let segment = self.free_segments.remove(index).expect("the index was found above");

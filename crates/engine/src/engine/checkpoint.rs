@@ -34,7 +34,7 @@ pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns whether the node refuses some records for lack of space, or soon will. It then frees
 /// space as early as it can.
-pub(crate) fn is_space_scarce(outbox: &Outbox, options: &StorageOptions) -> bool {
+pub fn is_space_scarce(outbox: &Outbox, options: &StorageOptions) -> bool {
     outbox.spare_disk_bytes < options.reserved_disk_bytes
 }
 
@@ -92,7 +92,7 @@ impl Round {
 }
 
 #[derive(Debug)]
-pub(crate) struct Checkpointer {
+pub struct Checkpointer {
     round: Option<Round>,
     /// The start of the durable root's WAL. The offset is at or before the LSN.
     durable: WalMark,
@@ -247,7 +247,7 @@ impl Checkpointer {
     }
 
     /// Returns the logs of the next job with their size and its pace, and starts a checkpoint if one is due.
-    pub fn take_folds(
+    pub(super) fn take_folds(
         &mut self,
         replica: &mut Replica,
         inventory: &mut Inventory,
@@ -317,7 +317,7 @@ impl Checkpointer {
     }
 
     /// Records the end of a job, with one result for each of `folds` unless it failed.
-    pub fn complete_folds(
+    pub(super) fn complete_folds(
         &mut self,
         folds: &[Fold],
         results: Option<Vec<FoldResult>>,
@@ -346,7 +346,7 @@ impl Checkpointer {
     }
 
     /// If only its commit remains of a checkpoint, prepares `committer` for it and returns `true`.
-    pub fn prepare_commit(&mut self, committer: &mut Committer, durable_lsn: u64) -> bool {
+    pub(super) fn prepare_commit(&mut self, committer: &mut Committer, durable_lsn: u64) -> bool {
         let is_written = |round: &&mut Round| {
             round.queue.is_empty() && round.job_count == 0 && durable_lsn >= round.start.lsn
         };

@@ -17,7 +17,7 @@ use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, StatxFlags};
 use rustix::io::Errno;
 
 use super::{BLOCK_BYTES, CacheMode, Disk, DiskFile, FreeSpace};
-use crate::NodeError;
+use crate::OpenError;
 
 /// The most that a direct read or write copies through an aligned buffer at once.
 const ALIGNED_BUFFER_BYTES: usize = 1 << 20;
@@ -60,12 +60,12 @@ struct RealFile {
 
 impl DirectoryDisk {
     /// Creates `path` if it is missing, and locks it.
-    pub fn lock(path: &Path) -> Result<Self, NodeError> {
-        let to_error = |error| NodeError::Directory { path: path.to_owned(), error };
+    pub fn lock(path: &Path) -> Result<Self, OpenError> {
+        let to_error = |error| OpenError::Directory { path: path.to_owned(), error };
         pagegate_fs::create_directory(path).map_err(to_error)?;
         let directory = File::open(path).map_err(to_error)?;
         directory.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => NodeError::DirectoryInUse(path.to_owned()),
+            TryLockError::WouldBlock => OpenError::DirectoryInUse(path.to_owned()),
             TryLockError::Error(error) => to_error(error),
         })?;
         Ok(Self { path: path.to_owned(), directory, counters: Arc::default() })

@@ -6,7 +6,6 @@ use pagegate_protocol::{DatabaseId, NodeId, Record, Reply, Request, ShardId, cod
 use pagegate_replication::replica::{Change, ConnectionId, ReadTask, ReplicaOutput};
 use serde::Serialize;
 
-use crate::throttle::Throttle;
 use crate::wal::{HEADER_BYTES, compute_frame_charge, encode_batch, encode_change};
 
 /// The size after which a destination's next message starts another frame.
@@ -28,16 +27,16 @@ pub enum Destination {
 
 /// One group commit: a WAL frame, and the messages to send once it is durable.
 #[derive(Debug, Default)]
-pub(crate) struct Group {
-    pub(crate) first_lsn: u64,
-    pub(crate) entry_count: u32,
+pub struct Group {
+    pub first_lsn: u64,
+    pub entry_count: u32,
     /// Space for the header, then the changes.
-    pub(crate) frame: Vec<u8>,
+    pub frame: Vec<u8>,
     /// The WAL below this LSN is no longer needed.
-    pub(crate) checkpoint_lsn: u64,
-    pub(crate) is_disk_low: bool,
+    pub checkpoint_lsn: u64,
+    pub is_disk_low: bool,
     /// The version of the map that is durable with this group.
-    pub(crate) map_version: u64,
+    pub map_version: u64,
     messages: BTreeMap<Destination, Vec<Vec<u8>>>,
     message_bytes: usize,
 }
@@ -63,7 +62,7 @@ impl Group {
 
 /// Collects the outputs of the replica.
 #[derive(Debug, Default)]
-pub(crate) struct Outbox {
+pub struct Outbox {
     open: Group,
     spare_frame: Vec<u8>,
     pub next_lsn: u64,
@@ -94,7 +93,6 @@ pub(crate) struct Outbox {
     /// The part of it that the copies of a learner may take.
     pub learner_disk_bytes: u64,
     pub drops_acks: bool,
-    pub throttle: Throttle,
     /// Whether copies from peers wait for a checkpoint.
     pub defers_copies: bool,
 }

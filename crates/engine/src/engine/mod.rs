@@ -28,7 +28,7 @@ use pagegate_protocol::DatabaseId;
 use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
 use pagegate_replication::replica::{PageCondition, PageVerdict, PageView, Replica};
 
-pub(crate) use self::checkpoint::is_space_scarce;
+pub use self::checkpoint::is_space_scarce;
 use self::checkpoint::{Checkpointer, RETRY_INTERVAL};
 use self::commit::Committer;
 pub(crate) use self::commit::remove_unused_file;
@@ -66,7 +66,7 @@ fn record_error(slot: &mut Option<String>, error: String) {
     *slot = Some(error);
 }
 
-pub(crate) struct Engine {
+pub struct Engine {
     inventory: Inventory,
     committer: Committer,
     pub checkpointer: Checkpointer,
@@ -92,7 +92,12 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    pub fn new(store: OpenStore, replica: &Replica, options: StorageOptions, nonce: u64) -> Self {
+    pub(crate) fn new(
+        store: OpenStore,
+        replica: &Replica,
+        options: StorageOptions,
+        nonce: u64,
+    ) -> Self {
         let OpenStore { inventory, committer, damaged_copy_count, .. } = store;
         let mut compactor = Compactor::default();
         inventory
@@ -528,7 +533,7 @@ impl Engine {
     }
 
     /// Starts the repair of `id`, unless a full copy has replaced the one that `error` is about.
-    pub fn handle_damage(
+    pub(crate) fn handle_damage(
         &mut self,
         id: DatabaseId,
         copy_number: u64,

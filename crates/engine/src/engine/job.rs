@@ -127,7 +127,7 @@ pub struct Completion(pub(super) Outcome);
 
 impl Completion {
     /// Returns the size of the files that the job has created for a checkpoint.
-    pub(crate) fn count_folded_bytes(&self) -> u64 {
+    pub fn count_folded_bytes(&self) -> u64 {
         let Outcome::Fold(_, Ok((_, files))) = &self.0 else { return 0 };
         files.iter().map(|file| file.length).sum()
     }

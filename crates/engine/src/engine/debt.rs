@@ -5,7 +5,7 @@
 //! | Up to 1 | Paced, ever faster | Independent |
 //! | Above | Not paced | Each byte waits for a growing number of merged bytes |
 //!
-//! A checkpoint that waits lets the WAL grow, and the [throttle](crate::throttle) then slows the
+//! A checkpoint that waits lets the WAL grow, and the node then slows the
 //! hosts. It waits only for a merge that is running, so debt that cannot be merged stops nothing.
 
 use std::collections::BTreeMap;

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::CatalogReference;
 use crate::pages::MAX_COUNTER;
 use crate::wal::WalAnchor;
-use crate::{BLOCK_BYTES, DataFile, Directory, NodeError, StorageError};
+use crate::{BLOCK_BYTES, DataFile, Directory, OpenError, StorageError};
 
 /// The version of the root, and of all files that it refers to.
 const FORMAT_VERSION: u32 = 2;
@@ -39,11 +39,11 @@ pub struct Identity {
 
 impl Identity {
     /// Fails unless this identity, which a data directory states, is the `expected` one.
-    pub(crate) fn require(&self, expected: &Self) -> Result<(), NodeError> {
+    pub(crate) fn require(&self, expected: &Self) -> Result<(), OpenError> {
         if self == expected {
             return Ok(());
         }
-        Err(NodeError::WrongIdentity { found: self.to_string(), expected: expected.to_string() })
+        Err(OpenError::WrongIdentity { found: self.to_string(), expected: expected.to_string() })
     }
 }
 
@@ -112,15 +112,15 @@ impl Root {
         bytes
     }
 
-    fn decode(bytes: Vec<u8>) -> Result<StoredRoot, NodeError> {
+    fn decode(bytes: Vec<u8>) -> Result<StoredRoot, OpenError> {
         match codec::decode_file(MAGIC, FORMAT_VERSION, &bytes).map(u32::from_le_bytes) {
             Ok(FORMAT_REVISION) => {}
             Ok(found) => {
-                return Err(NodeError::UnsupportedRevision { found, supported: FORMAT_REVISION });
+                return Err(OpenError::UnsupportedRevision { found, supported: FORMAT_REVISION });
             }
             Err(FileError::UnsupportedVersion(1)) => return Ok(StoredRoot::Format1(vec![bytes])),
             Err(FileError::UnsupportedVersion(found)) => {
-                return Err(NodeError::UnsupportedFormat { found, supported: FORMAT_VERSION });
+                return Err(OpenError::UnsupportedFormat { found, supported: FORMAT_VERSION });
             }
             // A write replaces only the first block, so it does not remove bytes after that block.
             Err(FileError::Damaged) if bytes.len() > BLOCK_BYTES => {
@@ -152,7 +152,7 @@ impl RootFiles {
     pub fn read(
         directory: &Directory,
         identity: &Identity,
-    ) -> Result<(StoredRoot, Self), NodeError> {
+    ) -> Result<(StoredRoot, Self), OpenError> {
         let (mut copies, mut manifests) = (Vec::new(), Vec::new());
         let resolved = FILE_NAMES.iter().map(|name| directory.resolve_name(name));
         let mut names = resolved.collect::<Result<Vec<_>, _>>()?;

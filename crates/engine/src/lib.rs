@@ -1,0 +1,28 @@
+//! The disk of a storage node: its WAL, page images, catalog and root.
+//!
+//! [`recover_state`] opens a data directory. The [`Engine`] schedules checkpoints, merges, scrubs and
+//! reads as [`Job`]s, which the caller runs against a [`Disk`]. The crate starts no thread.
+#![deny(unsafe_code)]
+
+mod catalog;
+mod disk;
+mod engine;
+mod error;
+mod format1;
+mod options;
+mod outbox;
+mod pages;
+mod recovery;
+mod root;
+pub mod wal;
+
+pub use disk::{
+    BLOCK_BYTES, CacheMode, DataFile, Directory, DirectoryDisk, Disk, DiskFile, Files, FreeSpace,
+    MemoryDisk,
+};
+pub use engine::{Completion, Engine, Job, JobClass, JobContext, TransferInfo, is_space_scarce};
+pub use error::{OpenError, StorageError};
+pub use options::StorageOptions;
+pub use outbox::{Destination, Group, Outbox};
+pub use recovery::{RecoveredState, recover_state};
+pub use root::Identity;

@@ -1,0 +1,193 @@
+//! Rebuilds a node from its data directory: the root, the catalog, the tails, and then the WAL.
+//!
+//! Damage that may have lost a change is recorded in the root before any file that shows it is
+//! overwritten or removed.
+
+use std::sync::Arc;
+
+use pagegate_protocol::{ClusterMap, DatabaseId};
+use pagegate_replication::instrumentation::count_branch;
+use pagegate_replication::replica::{BasePages, Change, Log, Replica};
+
+use crate::catalog::{Catalog, parse_catalog_name};
+use crate::disk::SPARE_SUFFIX;
+use crate::engine::{Engine, OpenStore};
+use crate::outbox::Outbox;
+use crate::pages::{Entry, FileId, PageError, Source, read_tail};
+use crate::root::{self, MigrationPhase, Root, RootFiles, StoredRoot};
+use crate::{DataFile, Directory, Identity, OpenError, StorageError, StorageOptions, format1, wal};
+
+/// The entries whose tails are read together.
+const TAIL_BATCH_COUNT: usize = 256;
+
+/// The state of a data directory after its WAL is replayed.
+pub struct RecoveredState {
+    pub replica: Replica,
+    pub outbox: Outbox,
+    pub engine: Engine,
+    pub wal: wal::WalWriter,
+    /// The copies of the checkpoint's root, which are overwritten in place.
+    pub root_files: Vec<DataFile>,
+}
+
+/// Recovers the state in `directory`, which may be empty. `nonce` must be random at each start. `map`
+/// is the cluster's initial map or a list of seeds; a map in the directory takes precedence.
+pub fn recover_state(
+    directory: &Directory,
+    identity: Identity,
+    map: Arc<ClusterMap>,
+    options: &StorageOptions,
+    nonce: u64,
+) -> Result<RecoveredState, OpenError> {
+    // The previous process may have renamed or created a file without an fsync.
+    directory.sync()?;
+    let mut store = open_store(directory, identity, map, nonce)?;
+    if store.committer.root.migration != MigrationPhase::Finished {
+        format1::finish_migration(directory, &mut store, options)?;
+    }
+    let OpenStore { inventory, committer, .. } = &mut store;
+    let mut replica = Replica::new(committer.map.clone(), committer.root.identity.node, nonce);
+    replica.set_repair_rate(options.repair_bytes_per_s);
+    replica.set_page_length(options.max_listed_log_count);
+    let entries: Vec<_> = inventory.iter_entries(None).collect();
+    let mut damaged_tails = Vec::new();
+    for batch in entries.chunks(TAIL_BATCH_COUNT) {
+        damaged_tails.extend(restore_logs(directory, batch, &mut replica)?);
+    }
+    for (id, record) in &committer.shards {
+        replica.replay(committer.root.wal.get_start_lsn(), Change::Shard(*id, *record));
+    }
+    let mut is_loss_in_shards = false;
+    let replay = wal::replay_wal(directory, committer.root.wal, |lsn, change| {
+        is_loss_in_shards |=
+            matches!(change, Change::Shard(..)) && lsn >= committer.root.lost_state_lsn;
+        let is_captured = matches!(&change, Change::Log(id, _)
+            if inventory.get_entry(*id).is_some_and(|entry| lsn < entry.end_lsn));
+        if !is_captured {
+            replica.replay(lsn, change);
+        }
+    })?;
+
+    committer.root.has_lost_state &= !is_loss_in_shards;
+    if replay.has_damage || !damaged_tails.is_empty() {
+        (committer.root.has_lost_state, committer.root.lost_state_lsn) = (true, replay.next_lsn);
+    }
+    committer.write_root_at_start(directory)?;
+    let root_files = committer.get_root_files().open_copies(directory)?;
+    let mut outbox = Outbox::new(replay.next_lsn, replay.replayed_bytes);
+    if committer.root.has_lost_state {
+        count_branch("recovery: lost state detected");
+        tracing::error!("the data directory is damaged; recovering from peers");
+        replica.report_lost_state(&mut outbox);
+    }
+    store.remove_unused_files(directory)?;
+    store.damaged_copy_count += replay.count_damaged_root_copies();
+    let wal = replay.open_writer(options, nonce)?;
+
+    let damaged_layers = std::mem::take(&mut store.damaged_layers);
+    let mut engine = Engine::new(store, &replica, options.clone(), nonce);
+    engine.orphan_names = directory.list()?;
+    engine.orphan_names.retain(|name| name.starts_with(root::ORPHAN_PREFIX));
+    damaged_tails.into_iter().for_each(|id| engine.checkpointer.request_capture(id, true));
+    for (id, reason) in damaged_layers {
+        engine.handle_damage(id, 0, &PageError::from(StorageError::Damaged(reason)), &mut replica);
+    }
+    Ok(RecoveredState { replica, outbox, engine, wal, root_files })
+}
+
+/// Reads the root and the catalog, or writes the first ones.
+fn open_store(
+    directory: &Directory,
+    identity: Identity,
+    map: Arc<ClusterMap>,
+    nonce: u64,
+) -> Result<OpenStore, OpenError> {
+    let (stored, root_files) = RootFiles::read(directory, &identity)?;
+    let (mut migration, mut map) = (MigrationPhase::Finished, map);
+    match stored {
+        StoredRoot::Current(root) => {
+            root.identity.require(&identity)?;
+            match root.catalog.read(directory, identity.shard_count) {
+                Ok(catalog) => return Ok(OpenStore::new(directory, root, root_files, catalog)?),
+                Err(StorageError::Damaged(reason)) => {
+                    tracing::error!(reason, "both copies of the catalog are damaged");
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        StoredRoot::Format1(copies) => {
+            if let Some(stored_map) = format1::begin_migration(directory, &copies, &identity)? {
+                (migration, map) = (MigrationPhase::Converting, stored_map);
+            }
+        }
+        StoredRoot::Missing => {}
+    }
+    let has_lost_state = migration == MigrationPhase::Finished && orphan_files(directory, nonce)?;
+    let root = Root::new(identity, wal::create_wal(directory, nonce)?);
+    let root = Root { has_lost_state, migration, ..root };
+    let mut store = OpenStore::new(directory, root, root_files, Catalog::new(map))?;
+    store.commit(directory)?;
+    Ok(store)
+}
+
+/// Renames the files of a directory without a root or a catalog, since nothing is deleted on one
+/// node's word. Returns whether it has any orphan: until the new root is written, they are the
+/// record of the damage.
+fn orphan_files(directory: &Directory, nonce: u64) -> Result<bool, StorageError> {
+    let mut names = directory.list()?;
+    let has_orphans = names.iter().any(|name| name.starts_with(root::ORPHAN_PREFIX));
+    let is_root = |name: &str| root::FILE_NAMES.contains(&name.trim_end_matches(SPARE_SUFFIX));
+    let is_data = |name: &str| {
+        is_root(name)
+            || wal::is_segment_file(name)
+            || FileId::parse(name).is_some()
+            || format1::is_format1_file(name)
+    };
+    // A first start that ended before it wrote the root leaves a catalog and nothing else.
+    if !names.iter().any(|name| is_data(name)) {
+        return Ok(has_orphans);
+    }
+    names.retain(|name| is_data(name) || parse_catalog_name(name).is_some());
+    // A root must not outlive a file that it refers to, or a later start could find it readable.
+    names.sort_by_key(|name| !is_root(name));
+    for name in &names {
+        let orphan_name = format!("{}{nonce:016x}-{name}", root::ORPHAN_PREFIX);
+        directory.rename_unless_damaged(name, &orphan_name, name)?;
+        if is_root(name) {
+            directory.sync()?;
+        }
+    }
+    directory.sync()?;
+    Ok(true)
+}
+
+/// Restores the logs of `entries` with their tails. Returns those that lost records.
+fn restore_logs(
+    directory: &Directory,
+    entries: &[(DatabaseId, &Arc<Entry>)],
+    replica: &mut Replica,
+) -> Result<Vec<DatabaseId>, StorageError> {
+    let (mut source, mut damaged) = (Source::new_direct(directory), Vec::new());
+    source.preload(entries.iter().flat_map(|(_, entry)| &entry.tail).map(|tail| &tail.extent));
+    for &(id, entry) in entries {
+        let mut records = Vec::new();
+        for tail in &entry.tail {
+            match read_tail(&mut source, id, tail) {
+                Ok(stored) => records.extend(stored),
+                Err(StorageError::Damaged(reason)) => {
+                    count_branch("recovery: damaged tail detected");
+                    tracing::error!(database = %id, reason, "stored records are damaged");
+                    damaged.push(id);
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        let (condition, is_unconfirmed) = (entry.condition, entry.is_unconfirmed);
+        let pages = BasePages { condition, is_unconfirmed, ..BasePages::default() };
+        let log =
+            Log::restore(entry.promised, entry.base.clone(), pages, records, entry.durable_index);
+        replica.restore_log(id, log);
+    }
+    Ok(damaged)
+}
