@@ -4,15 +4,11 @@
 use std::sync::Arc;
 
 use pagegate_protocol::admin::NodeStatus;
-use pagegate_protocol::{ClusterMap, MapError, NodeId, NodeInfo, Replacement, ShardId};
+use pagegate_protocol::{ClusterMap, MapError, NodeId, Replacement, ShardId};
 use pagegate_replication::instrumentation::count_branch;
 
 use crate::Simulation;
 use crate::random::Distributions;
-
-pub(crate) fn build_node_info(node: usize) -> NodeInfo {
-    NodeInfo { id: NodeId(node as u32), address: String::new(), zone: format!("zone-{node}") }
-}
 
 /// A kind of step of the random controller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +59,7 @@ impl Simulation {
     /// Changes the map, and adds `joining` to the cluster if it is new.
     pub fn begin_replacement(&mut self, shard: ShardId, leaving: usize, joining: usize) {
         count_branch("controller: replacement begun");
-        let (leaving, info) = (NodeId(leaving as u32), build_node_info(joining));
+        let (leaving, info) = (NodeId(leaving as u32), self.profile.build_node_info(joining));
         self.change_map(|map| {
             if map.get_node(info.id).is_none() {
                 map.add_node(info.clone())?;

@@ -7,6 +7,7 @@
 //! | Module | Models or checks |
 //! |---|---|
 //! | `network`, `disk` | The environment and its faults |
+//! | `costs`, `load` | The time that work takes, and the latency of tickets under a load |
 //! | `node`, `host` | The drivers of the production code |
 //! | `workload`, `faults` | The random choices of users and of the environment |
 //! | `controller` | Membership changes |
@@ -26,10 +27,12 @@
 
 mod contents;
 mod controller;
+mod costs;
 mod disk;
 mod faults;
 mod host;
 mod instrumentation;
+mod load;
 mod network;
 mod node;
 mod oracle;
@@ -41,10 +44,12 @@ mod simulation;
 mod workload;
 
 pub use controller::ControllerAction;
+pub use costs::{CostModel, Throttle};
 pub use disk::{SimulatedDisk, Termination};
 pub use faults::{Fault, FileKind};
 pub use host::{Session, SessionState};
 pub use instrumentation::{IS_INSTRUMENTED, set_bug, take_branch_counts};
+pub use load::TicketSummary;
 pub use network::{Endpoint, Envelope, LinkMode};
 pub use profile::Profile;
 pub use runner::{Failure, Report, RunOptions, run_seed, run_seeds};

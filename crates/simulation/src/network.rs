@@ -1,6 +1,7 @@
 //! Frames between processes, and the connections that carry them.
 //!
-//! A frame in flight outlives its connection and both processes, which is harsher than TCP.
+//! A frame in flight outlives its connection and both processes, which is harsher than TCP. With
+//! a cost model, frames travel through `costs` instead.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -115,6 +116,20 @@ impl Network {
         self.links.entry((from, to)).or_default()
     }
 
+    pub fn get_mode(&self, from: Endpoint, to: Endpoint, now: Duration) -> LinkMode {
+        let link = self.links.get(&(from, to)).filter(|link| now < link.mode_end);
+        link.map_or(LinkMode::Deliver, |link| link.mode)
+    }
+
+    pub fn is_open(&self, connection: ConnectionId) -> bool {
+        self.clients[connection.0 as usize].is_some()
+    }
+
+    pub fn close_connection(&mut self, client: Endpoint, node: usize) {
+        let connection = self.get_link(client, Endpoint::Node(node)).connection.take();
+        connection.inspect(|(id, _)| self.clients[id.0 as usize] = None);
+    }
+
     /// Closes the connections of a client whose process has ended.
     pub fn close_connections(&mut self, client: Endpoint) {
         for (_, link) in self.links.iter_mut().filter(|((from, _), _)| *from == client) {
@@ -173,39 +188,47 @@ impl Simulation {
         let link = self.network.links.entry((client, Endpoint::Node(node))).or_default();
         let is_refused = self.now < link.disconnected_until;
         match link.connection {
-            Some((id, start_count)) if is_refused || !server.keeps_connection(start_count) => {
-                (link.connection, self.network.clients[id.0 as usize]) = (None, None);
+            Some((_, start_count)) if is_refused || !server.keeps_connection(start_count) => {
+                self.network.close_connection(client, node);
                 Some(false)
             }
+            Some((id, _)) => self.update_silence(id),
             None if !is_refused && server.is_running() => {
                 let id = ConnectionId(self.network.clients.len() as u64);
                 self.network.clients.push(Some(client));
                 link.connection = Some((id, server.start_count));
                 Some(true)
             }
-            _ => None,
+            None => None,
         }
     }
 
     pub(crate) fn send_requests(&mut self, from: Endpoint, node: NodeId, frame: Vec<u8>) {
         let to = Endpoint::Node(node.0 as usize);
-        if let Some((connection, _)) = self.network.get_link(from, to).connection {
-            self.send_frame(Envelope { from, to, connection: Some(connection), frame });
+        let Some(connection) = self.network.get_link(from, to).connection else { return };
+        match self.profile.costs {
+            Some(_) => self.queue_requests((from, node.0 as usize), connection, frame),
+            None => self.send_frame(Envelope { from, to, connection: Some(connection.0), frame }),
         }
     }
 
     pub(crate) fn send_replies(&mut self, node: usize, connection: ConnectionId, frame: Vec<u8>) {
-        self.observe_durable_indexes(node);
-        if let Some(to) = self.network.clients[connection.0 as usize] {
+        if self.draw_audit() {
+            self.observe_durable_indexes(node);
+        }
+        if self.profile.costs.is_some() {
+            self.queue_replies(connection, frame);
+        } else if let Some(to) = self.network.clients[connection.0 as usize] {
             self.send_frame(Envelope { from: Endpoint::Node(node), to, connection: None, frame });
         }
     }
 
     fn send_frame(&mut self, envelope: Envelope) {
         let (random, profile) = (&mut self.random, &self.profile.network);
+        let mode = self.network.get_mode(envelope.from, envelope.to, self.now);
         let link = self.network.get_link(envelope.from, envelope.to);
         let mut extra_delay = Duration::ZERO;
-        match if self.now < link.mode_end { link.mode } else { LinkMode::Deliver } {
+        match mode {
             LinkMode::Deliver => {}
             LinkMode::Drop => return count_branch("network: frame dropped by a partition"),
             LinkMode::Hold => return link.held_frames.push(envelope),

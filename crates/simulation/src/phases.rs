@@ -71,6 +71,7 @@ impl Simulation {
         self.write_trace(format_args!("all faults end"));
         self.profile.remove_faults();
         self.network.clear_faults();
+        self.end_slowdowns();
         for endpoint in self.list_endpoints() {
             self.pause_process(endpoint, Duration::ZERO);
         }
@@ -319,6 +320,14 @@ impl Simulation {
 
     /// Checks that all replicas converge, have the right pages and release their space.
     fn check_replicas(&mut self) {
+        self.check_replica_contents();
+        self.wait_until("disk use is within its bounds", |simulation| {
+            (0..simulation.nodes.len()).all(|node| simulation.is_disk_use_bounded(node))
+        });
+    }
+
+    /// Checks that all replicas converge, and that the audited ones have the right pages.
+    pub fn check_replica_contents(&mut self) {
         for database in 0..self.names.len() {
             let (members, head) =
                 (self.get_members(database), self.oracles[database].get_durable_head());
@@ -326,12 +335,14 @@ impl Simulation {
                 let mut logs = members.iter().map(|node| simulation.get_log(*node, database));
                 logs.all(|log| log.is_some_and(|log| log.get_head().position == head))
             });
-            members.into_iter().for_each(|node| self.start_export(0, database, Some(node)));
+            if self.draw_audit() {
+                members.into_iter().for_each(|node| self.start_export(0, database, Some(node)));
+            }
+            if self.profile.costs.is_some() {
+                self.wait_until_drained();
+            }
         }
         self.wait_until_drained();
-        self.wait_until("disk use is within its bounds", |simulation| {
-            (0..simulation.nodes.len()).all(|node| simulation.is_disk_use_bounded(node))
-        });
     }
 
     /// Returns whether an idle node's files are within bounds that no history can raise.

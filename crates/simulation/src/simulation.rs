@@ -10,8 +10,9 @@ use pagegate_protocol::{ClusterMap, DatabaseName, NodeId, SessionId};
 use pagegate_replication::replica::TICK_INTERVAL;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::controller::build_node_info;
+use crate::costs::Resources;
 use crate::host::{Host, Session};
+use crate::load::Load;
 use crate::network::Network;
 use crate::node::{DiskWork, StorageNode};
 use crate::oracle::Oracle;
@@ -32,6 +33,14 @@ pub(crate) enum Event {
         work: DiskWork,
     },
     StartNode(usize),
+    /// A frame has arrived in a socket.
+    Wake(Endpoint),
+    /// The end of a CPU's work.
+    Resume(Endpoint),
+    /// The next call of the load.
+    Arrive,
+    /// A host takes the calls that have arrived.
+    Commit(usize),
 }
 
 /// A cluster, its hosts and the oracle. Hosts, nodes and databases are named by their indexes.
@@ -48,6 +57,8 @@ pub struct Simulation {
     pub(crate) polled_statuses: Vec<(usize, NodeStatus)>,
     pub(crate) names: Vec<DatabaseName>,
     pub(crate) network: Network,
+    pub(crate) resources: Resources,
+    pub(crate) load: Load,
     pub(crate) nodes: Vec<StorageNode>,
     pub(crate) hosts: Vec<Host>,
     /// Every session, ended ones included.
@@ -66,7 +77,7 @@ impl Simulation {
     /// Starts the nodes on empty disks. With `is_traced`, every event goes to standard error.
     pub fn new(profile: Profile, seed: u64, is_traced: bool) -> Self {
         let mut random = Rng::with_seed(seed);
-        let infos = (0..profile.node_count).map(build_node_info).collect();
+        let infos = (0..profile.node_count).map(|node| profile.build_node_info(node)).collect();
         let map = Arc::new(ClusterMap::build(infos, profile.shard_count).expect("a valid profile"));
         let build_name = |_| format!("room/{}", random.u32(..)).parse().expect("a valid name");
         let names: Vec<DatabaseName> = (0..profile.database_count).map(build_name).collect();
@@ -82,6 +93,8 @@ impl Simulation {
             names,
             sessions: BTreeMap::new(),
             network: Network::default(),
+            resources: Resources::default(),
+            load: Load::default(),
             now: Duration::ZERO,
             start_unix_time: 1_800_000_000,
             events: BTreeMap::new(),
@@ -199,12 +212,23 @@ impl Simulation {
             }
             Event::Deliver(envelope) => envelope.to,
             Event::Disk { node, .. } | Event::StartNode(node) => Endpoint::Node(*node),
+            Event::Commit(host) => Endpoint::Host(*host),
+            Event::Wake(endpoint) => return self.wake_processor(*endpoint),
+            Event::Resume(endpoint) => return self.resume_processor(*endpoint),
+            Event::Arrive => return self.add_arrival(),
         };
         match (self.find_pause(endpoint), &event) {
-            (Some(_), Event::Tick(_)) => return,
-            (Some(remainder), _) => return self.schedule_event(remainder, event),
-            (None, Event::Tick(_)) => {}
-            (None, _) => self.write_trace(format_args!("{event:?}")),
+            (Some(_), Event::Tick(_)) => {}
+            _ if self.profile.costs.is_some() => self.queue_task(endpoint, event),
+            (Some(remainder), _) => self.schedule_event(remainder, event),
+            (None, _) => self.run_event(event),
+        }
+    }
+
+    /// Runs an event of a process that is neither paused nor busy.
+    pub(crate) fn run_event(&mut self, event: Event) {
+        if !matches!(event, Event::Tick(_)) {
+            self.write_trace(format_args!("{event:?}"));
         }
         match event {
             Event::Tick(Endpoint::Host(host)) => self.tick_host(host),
@@ -219,6 +243,10 @@ impl Simulation {
             }
             Event::Disk { node, start_count, work } => self.run_disk_work(node, start_count, work),
             Event::StartNode(node) => self.start_node(node),
+            Event::Commit(host) => self.commit_arrivals(host),
+            Event::Wake(_) | Event::Resume(_) | Event::Arrive => {
+                unreachable!("{event:?} needs no process")
+            }
         }
     }
 }

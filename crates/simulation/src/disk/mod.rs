@@ -45,6 +45,14 @@ impl DirectoryChange {
     }
 }
 
+/// The work of a device.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct DiskUsage {
+    /// The bytes read and written.
+    pub byte_count: u64,
+    pub fsync_count: u32,
+}
+
 #[derive(Clone)]
 struct State {
     random: Rng,
@@ -56,6 +64,7 @@ struct State {
     capacity_bytes: Option<u64>,
     inode_capacity: Option<u64>,
     largest_write_bytes: u64,
+    usage: DiskUsage,
     tears_sectors: bool,
     /// The number of changing operations that succeed before the process ends.
     planned_termination: Option<(u32, Termination)>,
@@ -78,6 +87,7 @@ impl State {
     }
 
     fn take_sync_failure(&mut self) -> bool {
+        self.usage.fsync_count += 1;
         let is_due = self.planned_sync_failure == Some(0);
         self.planned_sync_failure =
             self.planned_sync_failure.and_then(|count| count.checked_sub(1));
@@ -141,6 +151,7 @@ impl SimulatedDisk {
             capacity_bytes: None,
             inode_capacity: None,
             largest_write_bytes: 0,
+            usage: DiskUsage::default(),
             tears_sectors: false,
             planned_termination: None,
             termination: None,
@@ -244,6 +255,11 @@ impl SimulatedDisk {
         let mut files = self.list_files("wal-");
         files.retain(|(name, _)| pagegate_store::wal::is_segment_file(name));
         files
+    }
+
+    /// Returns the work since the last call.
+    pub(crate) fn take_usage(&self) -> DiskUsage {
+        std::mem::take(&mut self.0.lock().usage)
     }
 
     pub(crate) fn get_largest_write_bytes(&self) -> u64 {

@@ -101,7 +101,9 @@ impl DiskFile for OpenFile {
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.disk.0.lock().files[&self.inode].read_range(buffer, offset as usize, self.mode)
+        let mut state = self.disk.0.lock();
+        state.usage.byte_count += buffer.len() as u64;
+        state.files[&self.inode].read_range(buffer, offset as usize, self.mode)
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
@@ -123,6 +125,7 @@ impl DiskFile for OpenFile {
             (end, result) = (limit, Err(io::ErrorKind::StorageFull.into()));
         }
         if start < end {
+            state.usage.byte_count += (end - start) as u64;
             state.largest_write_bytes = state.largest_write_bytes.max(bytes.len() as u64);
             let file = state.files.get_mut(&self.inode).expect("an open file exists");
             file.write_range(&bytes[..end - start], start);

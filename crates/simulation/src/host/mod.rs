@@ -26,6 +26,8 @@ pub(crate) struct Host {
     client: Client,
     /// The sessions that have not ended.
     pub sessions: Vec<SessionId>,
+    /// The sum of their backlogs.
+    backlog_bytes: usize,
     exports: BTreeMap<u64, Export>,
     /// By database.
     prefetches: BTreeMap<usize, Prefetch>,
@@ -39,6 +41,7 @@ impl Host {
         Self {
             client: Client::new(map.clone(), options.clone()),
             sessions: Vec::new(),
+            backlog_bytes: 0,
             exports: BTreeMap::new(),
             prefetches: BTreeMap::new(),
             cached_files: BTreeMap::new(),
@@ -205,9 +208,7 @@ impl Simulation {
     /// whether it did. The commit is sent by [`Self::flush_commits`] or the next tick.
     pub fn commit_write(&mut self, id: SessionId, write: Write) -> bool {
         let Session { host, is_closing: false, .. } = self.sessions[&id] else { return false };
-        let sessions = self.hosts[host].sessions.iter();
-        let backlog_bytes: usize = sessions.map(|id| self.sessions[id].backlog_bytes).sum();
-        if backlog_bytes >= self.profile.backlog_limit_bytes {
+        if self.hosts[host].backlog_bytes >= self.profile.backlog_limit_bytes {
             count_branch("host: commit refused for backlog");
             return false;
         }
@@ -215,7 +216,9 @@ impl Simulation {
         assert!(session.state == SessionState::Open, "a scenario committed in {session:?}");
         let (contents, patches) = write.apply(session.get_contents(), &mut self.random);
         self.hosts[host].client.commit(id, &patches, contents.file_size, self.now);
-        session.backlog_bytes += compute_commit_charge(patches.len());
+        let charge = compute_commit_charge(patches.len());
+        session.backlog_bytes += charge;
+        self.hosts[host].backlog_bytes += charge;
         self.oracles[session.database].add_ticket(session.generation, contents.commit_sequence);
         session.commits.push(Rc::new(contents));
         true
@@ -281,8 +284,10 @@ impl Simulation {
 
     fn end_session(&mut self, id: SessionId, state: SessionState) {
         let session = self.get_session_mut(id);
-        session.state = state;
-        let host = session.host;
+        let was_open = std::mem::replace(&mut session.state, state) == SessionState::Open;
+        let (host, backlog_bytes) = (session.host, session.backlog_bytes);
+        self.hosts[host].backlog_bytes -= if was_open { backlog_bytes } else { 0 };
         self.hosts[host].sessions.retain(|other| *other != id);
+        self.update_tickets(id);
     }
 }

@@ -238,6 +238,8 @@ impl Simulation {
                     count_branch("host: tickets resolved");
                     oracle.mark_durable(position);
                 }
+                self.hosts[session.host].backlog_bytes -= released_bytes;
+                self.update_tickets(id);
             }
             Event::Pages { token, pages } => {
                 count_branch("host: read verified");

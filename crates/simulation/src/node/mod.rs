@@ -184,6 +184,8 @@ impl Simulation {
         let directory = Directory::new(Arc::new(disk.clone()));
         let result = self.recover_disk(node, &directory);
         disk.end_transient_errors();
+        // The restart delay stands for the time of the recovery.
+        disk.take_usage();
         if self.handle_termination(node) {
             return count_branch("process: ended during recovery");
         }
@@ -249,7 +251,7 @@ impl Simulation {
         node: usize,
         update: impl FnOnce(&mut Node, Duration) -> T,
     ) -> Option<T> {
-        let start_count = self.nodes[node].start_count;
+        let (start_count, is_audited) = (self.nodes[node].start_count, self.draw_audit());
         let process = self.nodes[node].process.as_mut()?;
         let now = self.now - process.start_time;
         let result = update(&mut process.node, now);
@@ -277,9 +279,8 @@ impl Simulation {
         }
         if !process.is_committing && process.commit_loop.exchange_group(&mut process.node, now) {
             process.is_committing = true;
-            let marks = process.retried_marks.take();
-            let marks =
-                marks.unwrap_or_else(|| LogMarks::capture(node, process.node.get_replica()));
+            let capture = || LogMarks::capture(node, process.node.get_replica());
+            let marks = process.retried_marks.take().or_else(|| is_audited.then(capture));
             scheduled.push((self.profile.max_wal_delay, DiskWork::CommitGroup(marks)));
         }
         scheduled.extend(pause.map(|pause| (8 * pause, DiskWork::RetryRead)));

@@ -4,6 +4,7 @@
 mod bugs;
 mod catch_up;
 mod closes;
+mod collapses;
 #[cfg(debug_assertions)]
 mod coverage;
 mod disk_failures;
