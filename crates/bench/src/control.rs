@@ -12,19 +12,21 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use pagegate_protocol::admin::Latency;
-use pagegate_protocol::codec;
+use pagegate_protocol::{NodeInfo, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::{CallForm, EngineKind};
-use crate::metrics::Windows;
+use crate::metrics::{TicketTrace, Windows};
+use crate::monitor::probe::Probe;
+use crate::monitor::usage::Usage;
 use crate::schedule::Cursor;
 use crate::system::{Hardware, MachineTime};
 use crate::verification::Outcomes;
 use crate::workload::Overrides;
 
 /// Starts every connection, in both directions.
-const GREETING: &[u8; 16] = b"pagegate-bench/5";
+const GREETING: &[u8; 16] = b"pagegate-bench/6";
 
 /// Everything from which a host derives the schedule and its engine.
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,6 +54,11 @@ pub struct Setup {
     pub reports_outcomes: bool,
     /// The actors with a replica on a node of `--watch-node`, in ascending order.
     pub watched_actors: Vec<u32>,
+    /// Whether the host sends [`Notice::Usage`], [`Notice::Traces`] and [`Notice::Probe`].
+    pub has_time_table: bool,
+    pub nodes: Vec<NodeInfo>,
+    /// Whether the databases are those of an earlier run, so that no replay gives their contents.
+    pub reuses_databases: bool,
 }
 
 /// All that another host needs in order to continue or verify an actor.
@@ -107,6 +114,9 @@ pub enum Notice {
     Progress,
     Done,
     Windows(Windows),
+    Usage(Box<Usage>),
+    Traces(Vec<TicketTrace>),
+    Probe(Probe),
     /// The outcomes so far of the host's actors. It is sent each second.
     Outcomes(Vec<(u32, Outcomes)>),
     /// The database of an actor of `Recover` is open.
@@ -171,13 +181,15 @@ pub fn spawn_connection<Incoming: DeserializeOwned, Outgoing: Serialize + Send +
     })?;
     let (sender, receiver) = mpsc::channel::<Outgoing>();
     std::thread::Builder::new().name("control-writer".to_owned()).spawn(move || {
-        let _ = receiver.iter().try_for_each(|message| {
-            let body = codec::encode(&message);
-            stream.write_all(&[&(body.len() as u64).to_le_bytes()[..], &body].concat())
-        });
+        let _ = receiver.iter().try_for_each(|message| write_message(&mut stream, &message));
         let _ = stream.shutdown(std::net::Shutdown::Both);
     })?;
     Ok(sender)
+}
+
+pub fn write_message(stream: &mut TcpStream, message: &impl Serialize) -> std::io::Result<()> {
+    let body = codec::encode(message);
+    stream.write_all(&[&(body.len() as u64).to_le_bytes()[..], &body].concat())
 }
 
 fn read_messages<Incoming: DeserializeOwned>(

@@ -10,6 +10,7 @@ pub mod control;
 pub mod engine;
 pub mod host;
 pub mod metrics;
+pub mod monitor;
 pub mod random;
 pub mod run;
 pub mod schedule;

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
+use pagegate_bench::monitor::Monitor;
 use pagegate_bench::{chaos, host, run};
 
 #[global_allocator]
@@ -17,6 +18,14 @@ enum Command {
     Run(Box<run::RunOptions>),
     /// Joins a `run --listen` as one of its hosts.
     Host(host::HostOptions),
+    /// Runs beside a storage node of `run --cluster --time-table`, and listens on its port plus 1000.
+    ///
+    /// The connections are not authenticated, so use a trusted network.
+    Monitor {
+        /// The node's configuration.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     /// Records clients under faults, and checks that history against each promise.
     Chaos(Box<chaos::ChaosOptions>),
     /// Runs one storage node.
@@ -34,6 +43,7 @@ fn main() -> ExitCode {
     let result = match command {
         Command::Run(options) => run::run_benchmark(*options),
         Command::Host(options) => host::run_host(options),
+        Command::Monitor { config } => Monitor::bind(&config).and_then(Monitor::serve_connections),
         Command::Chaos(options) => chaos::run_chaos(*options),
         Command::Store { config } => pagegate_cli::run_store(&config),
     };

@@ -27,7 +27,7 @@ impl Default for Histogram {
 }
 
 impl Histogram {
-    fn record_values(&mut self, value_us: u64, count: u64) {
+    pub fn record_values(&mut self, value_us: u64, count: u64) {
         self.0.record_n(value_us.min(FAILURE_LATENCY_US), count).expect("the histogram resizes");
     }
 
@@ -42,6 +42,14 @@ impl Histogram {
 
     pub fn merge_histogram(&mut self, other: &Self) {
         self.0.add(&other.0).expect("the histogram resizes");
+    }
+}
+
+impl FromIterator<u32> for Histogram {
+    fn from_iter<Values: IntoIterator<Item = u32>>(values_us: Values) -> Self {
+        let mut histogram = Self::default();
+        values_us.into_iter().for_each(|value_us| histogram.record_values(value_us.into(), 1));
+        histogram
     }
 }
 
@@ -111,6 +119,23 @@ impl Window {
 
 pub type Windows = BTreeMap<i64, Window>;
 
+pub const TICKET_PHASE_COUNT: usize = 6;
+
+/// The phases of one arrival that committed and became durable.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct TicketTrace {
+    /// The scheduled arrival.
+    pub time_ns: u64,
+    /// The time until each of the library's five stages, and then until the actor had the result.
+    pub durations_us: [u32; TICKET_PHASE_COUNT],
+}
+
+impl TicketTrace {
+    pub fn get_total_us(&self) -> u32 {
+        self.durations_us.iter().fold(0, |sum, duration_us| sum.saturating_add(*duration_us))
+    }
+}
+
 /// One scheduled arrival.
 #[derive(Clone, Copy)]
 pub struct Arrival {
@@ -166,13 +191,19 @@ pub struct Recorder {
     warmup_ns: u64,
     end_ns: u64,
     threads: Box<[ThreadWindows]>,
+    traces: Mutex<Vec<TicketTrace>>,
 }
 
 impl Recorder {
     /// Up to `thread_count` threads record without contention.
     pub fn new(schedule: &Schedule, thread_count: usize) -> Self {
         let threads = (0..thread_count).map(|_| ThreadWindows::default()).collect();
-        Self { warmup_ns: schedule.warmup_ns, end_ns: schedule.end_ns, threads }
+        Self {
+            warmup_ns: schedule.warmup_ns,
+            end_ns: schedule.end_ns,
+            threads,
+            traces: Mutex::default(),
+        }
     }
 
     fn update_window(&self, time_ns: u64, update: impl FnOnce(&mut Window)) {
@@ -229,6 +260,21 @@ impl Recorder {
     pub fn record_pause(&self, arrival: Arrival, last_reply_ns: u64, now_ns: u64) {
         let pause_us = now_ns.saturating_sub(last_reply_ns.max(arrival.time_ns)).div_ceil(1000);
         self.update_window(arrival.time_ns, |window| window.pause.record_values(pause_us, 1));
+    }
+
+    /// Records the phases of `arrival`, which ended at `end_times_ns`.
+    pub fn record_trace(&self, arrival: Arrival, end_times_ns: [u64; TICKET_PHASE_COUNT]) {
+        let mut start_ns = arrival.time_ns;
+        let durations_us = end_times_ns.map(|end_ns| {
+            let duration_ns = end_ns.saturating_sub(start_ns);
+            start_ns += duration_ns;
+            ((duration_ns + 500) / 1000).try_into().unwrap_or(u32::MAX)
+        });
+        self.traces.lock().push(TicketTrace { time_ns: arrival.time_ns, durations_us });
+    }
+
+    pub fn take_traces(&self) -> Vec<TicketTrace> {
+        std::mem::take(&mut self.traces.lock())
     }
 
     pub fn take_windows(&self) -> Windows {

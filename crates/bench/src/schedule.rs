@@ -22,6 +22,8 @@ const MAX_ACTOR_COUNT: u32 = 50_000_000;
 
 /// A sampled local commit costs its actor a wake-up, so a busy host samples only a small fraction.
 const MAX_COMMIT_SAMPLE_INTERVAL: u64 = 32;
+/// The arrivals that all hosts together trace, at the base rates.
+const TRACES_PER_S: f64 = 2000.0;
 const MIN_COMMIT_SAMPLES_PER_S: f64 = 200.0;
 
 /// A position in one actor's schedule. It travels with the actor when the actor moves.
@@ -101,6 +103,8 @@ pub struct Schedule {
     pub is_affine: bool,
     /// One of this many arrivals of each actor is in `commit_us`.
     pub commit_sample_interval: u64,
+    /// With `--time-table`, one of this many arrivals is traced.
+    pub trace_interval: u64,
 }
 
 fn convert_to_nanos(seconds: f64) -> u64 {
@@ -153,8 +157,17 @@ impl Schedule {
         let commit_sample_interval =
             ((total_rate / f64::from(host_count) / MIN_COMMIT_SAMPLES_PER_S) as u64)
                 .clamp(1, MAX_COMMIT_SAMPLE_INTERVAL);
-        let mut schedule =
-            Self { workload, seed, warmup_ns, end_ns, actors, is_affine, commit_sample_interval };
+        let trace_interval = (total_rate / TRACES_PER_S).ceil().max(1.0) as u64;
+        let mut schedule = Self {
+            workload,
+            seed,
+            warmup_ns,
+            end_ns,
+            actors,
+            is_affine,
+            commit_sample_interval,
+            trace_interval,
+        };
         schedule.apply_events(hosts, host_count)?;
         Ok(schedule)
     }

@@ -105,11 +105,14 @@ pub fn read_machine_time() -> Result<MachineTime> {
 /// Returns the reads, writes and flushes that the block device of `directory` has completed, for all
 /// processes. Returns `None` for a file system without one.
 pub fn read_device_operation_counts(directory: &Path) -> Option<[u64; 3]> {
+    read_device_counters(directory).map(|counters| [counters[0], counters[4], counters[15]])
+}
+
+/// Returns the `stat` file of the block device of `directory`, if it has one.
+pub fn read_device_counters(directory: &Path) -> Option<[u64; 16]> {
     let device = rustix::fs::stat(directory).ok()?.st_dev;
     let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
-    let counters: [u64; 16] =
-        read_counters(&format!("/sys/dev/block/{major}:{minor}/stat"), 0).ok()?;
-    Some([counters[0], counters[4], counters[15]])
+    read_counters(&format!("/sys/dev/block/{major}:{minor}/stat"), 0).ok()
 }
 
 /// Parses the words of the file at `path` that follow the first `skipped_count`.

@@ -148,3 +148,71 @@ async fn deletes_only_its_own_databases_from_an_existing_cluster() {
     let names: Vec<_> = databases.iter().map(|database| database.name.to_string()).collect();
     assert_eq!(names, ["room/0"]);
 }
+
+/// Returns the cells of the first row of the Markdown `table` that starts with `labels`.
+fn find_row<'a>(table: &'a str, labels: &[&str]) -> Vec<&'a str> {
+    let mut rows =
+        table.lines().map(|line| line.split('|').skip(1).map(str::trim).collect::<Vec<_>>());
+    rows.find(|row| row.starts_with(labels))
+        .unwrap_or_else(|| panic!("no row {labels:?} in {table}"))
+}
+
+#[test]
+fn time_table_attributes_the_injected_latency_and_a_stall_to_the_acknowledgement() {
+    let flags =
+        "--time-table --hosts 2 --latency 40ms --duration 4s --period-s 2 --fault stall@2s+1s";
+    let report = Fixture::new(SMALL_WORKLOAD).run_verified(flags);
+    assert!(get_number(&report, "/ticket_phases_ms/acknowledgement/p50") >= 39.0, "{report}");
+    assert!(get_number(&report, "/ticket_phases_ms/acknowledgement/max") >= 800.0, "{report}");
+    assert!(get_number(&report, "/ticket_phases_ms/sql_and_commit/p50") > 0.0);
+    let trace_count = get_number(&report, "/ticket_phases_ms/delivery/count");
+    assert!((1.0..=get_number(&report, "/ticket_ms/count")).contains(&trace_count));
+    assert!(get_number(&report, "/probe_ms/p50") >= 40.0);
+    let table = report["time_table"].as_str().unwrap();
+    assert!(table.contains("3 of 3 nodes had a monitor"), "{table}");
+    assert_eq!(find_row(table, &["load"])[1], "4.00");
+    let finish_times: Vec<f64> =
+        find_row(table, &["seeding"])[2..5].iter().map(|cell| cell.parse().unwrap()).collect();
+    assert!(finish_times[0] > 0.0 && finish_times.is_sorted(), "{table}");
+    for role in ["host", "node"] {
+        let percents = &find_row(table, &["load", role])[2..6];
+        let sum: f64 = percents.iter().map(|cell| cell.parse::<f64>().unwrap()).sum();
+        assert!((99.0..101.0).contains(&sum), "{table}");
+        assert!(find_row(table, &[role, "**Whole process**"])[3].parse::<f64>().unwrap() > 0.0);
+    }
+}
+
+#[test]
+fn a_partial_check_is_not_reported_as_verified() {
+    let output =
+        Fixture::new(SMALL_WORKLOAD).run_benchmark("--json --actors 8 --verify-percent 25");
+    assert!(output.status.success(), "{output:?}");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&report["verified"], &report["checked_count"]), (&false.into(), &2.into()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn monitors_an_existing_cluster_and_reuses_the_databases_of_an_earlier_run() {
+    let fixture = Fixture::new(&SMALL_WORKLOAD.replace("INTEGER PRIMARY KEY", "INTEGER"));
+    let options = LocalClusterOptions::new(EXECUTABLE, fixture.get_path("cluster"));
+    let cluster = LocalCluster::start(options).await.unwrap();
+    let _monitors = [0, 1].map(|index| {
+        let mut command = tokio::process::Command::new(EXECUTABLE);
+        command.args(["monitor", "--config"]).arg(cluster.get_node_config_path(index));
+        command.kill_on_drop(true).spawn().unwrap()
+    });
+    let report =
+        fixture.run_verified("--cluster cluster/cluster.toml --keep-databases --time-table");
+    let table = report["time_table"].as_str().unwrap();
+    assert!(table.contains("2 of 3 nodes had a monitor"), "{table}");
+    assert!(get_number(&report, "/probe_ms/count") > 0.0, "{table}");
+    assert_eq!(get_number(&report, "/cluster_statuses/0/unavailable_shards"), 0.0);
+
+    let flags = "--json --cluster cluster/cluster.toml --reuse-databases";
+    let output =
+        fixture.run_benchmark(&format!("{flags} {}", report["name_prefix"].as_str().unwrap()));
+    assert!(output.status.success(), "{output:?}");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&report["verified"], &report["checked_count"]), (&false.into(), &6.into()));
+    assert!(fixture.run_rejected(&format!("{flags} room/")).contains("name_prefix"));
+}

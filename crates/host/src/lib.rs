@@ -48,7 +48,7 @@ pub use fork::ProcessMarker;
 pub use generation::{GenerationOwner, LocalGeneration};
 pub use handover::Prefetch;
 pub use host::Host;
-pub use metrics::{CallTiming, SlowCall, SlowCallObserver};
+pub use metrics::{CallTiming, CallTrace, SlowCall, SlowCallObserver};
 pub use pagegate_replication::client::{StopReason, compute_commit_charge};
 pub use pagegate_transport::defer_log;
 pub use progress::{Progress, ProgressObserver};

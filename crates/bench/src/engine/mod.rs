@@ -8,6 +8,7 @@ pub mod sqlite;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use pagegate_host::CallTrace;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Setup;
@@ -63,11 +64,17 @@ pub enum ExecutionError {
 }
 
 /// The key of a call in its gate.
-#[derive(Clone, Copy)]
 pub struct Submission {
     pub arrival: Arrival,
     /// The database's number of commits after the call, over all sessions, if the actor has learned it.
     pub commit_count: Option<u64>,
+    pub trace: Option<CallTrace>,
+}
+
+impl From<Arrival> for Submission {
+    fn from(arrival: Arrival) -> Self {
+        Self { arrival, commit_count: None, trace: None }
+    }
 }
 
 /// A call that its gate has released, and its result.

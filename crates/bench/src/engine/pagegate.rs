@@ -9,8 +9,10 @@ use pagegate::{
     BacklogPolicy, CallError, Database, Error, Host, HostConfig, Outcome, OutputGate,
     OutputReceiver, Prefetch, Transaction,
 };
+use pagegate_host::CallTrace;
 use pagegate_transport::ClusterConfig;
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{CallForm, Completion, Engine, Environment, ExecutionError, Submission};
 use crate::affinity::format_database_name;
@@ -86,6 +88,15 @@ impl PagegateEngine {
     fn format_name(&self, actor: u32) -> String {
         format_database_name(&self.environment.setup.name_prefix, actor)
     }
+
+    /// The hash makes the choice independent of the arrivals whose local commit the actor awaits.
+    fn is_traced(&self, actor: u32, arrival: Arrival) -> bool {
+        let Environment { setup, schedule, .. } = &self.environment;
+        setup.has_time_table
+            && !arrival.is_heavy
+            && xxh3_64_with_seed(&arrival.sequence.to_le_bytes(), actor.into())
+                .is_multiple_of(schedule.trace_interval)
+    }
 }
 
 impl Engine for PagegateEngine {
@@ -159,21 +170,26 @@ impl Engine for PagegateEngine {
             let prepare = |sql: &str| transaction.prepare_cached(sql);
             schedule.get_program(&request).run_statements_with(prepare, &request.values)
         };
+        let mut trace = None;
         let gated = if schedule.select_transaction(actor, sequence).program.is_vacuum {
             database.execute(closure).await
         } else if self.call_form == CallForm::Repeatable {
             // Boxed, so that it does not enlarge the state of the other forms.
             Box::pin(database.repeatable_transaction(closure)).await
         } else {
-            let call = database.transaction(closure);
+            let call = if self.is_traced(actor, arrival) {
+                trace.insert(CallTrace::default()).trace_call(|| database.transaction(closure))
+            } else {
+                database.transaction(closure)
+            };
             if self.call_form == CallForm::Queued && !arrival.is_sampled && call.is_admitted() {
-                return Ok((Submission { arrival, commit_count: None }, Some(call)));
+                return Ok((Submission { arrival, commit_count: None, trace }, Some(call)));
             }
             call.await
         };
         let gated = gated.map_err(classify_error)?;
         let commit_count = Some(gated.ticket().sequence());
-        Ok((Submission { arrival, commit_count }, Some(gated.into())))
+        Ok((Submission { arrival, commit_count, trace }, Some(gated.into())))
     }
 
     fn create_gate() -> (Self::Gate, Self::Receiver) {
@@ -245,6 +261,9 @@ impl Engine for PagegateEngine {
         let contents = runtime.block_on(call)?.into_value_without_durability();
         runtime.block_on(database.close())?;
         self.discard_local_state(actor);
-        compare_contents(&contents?, schedule, actor, &outcomes)
+        match self.environment.setup.reuses_databases {
+            true => contents.map(drop),
+            false => compare_contents(&contents?, schedule, actor, &outcomes),
+        }
     }
 }

@@ -109,7 +109,7 @@ impl Engine for SqliteEngine {
         let request = schedule.draw_request(actor, arrival.sequence);
         let result = schedule.get_program(&request).run_transaction(connection, &request.values);
         result.map_err(|error| ExecutionError::Fatal(error.into()))?;
-        Ok((Submission { arrival, commit_count: None }, None))
+        Ok((arrival.into(), None))
     }
 
     fn create_gate() -> ((), ()) {

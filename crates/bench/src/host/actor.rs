@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use super::load::Load;
 use crate::control::{ActorState, Notice};
 use crate::engine::{Engine, ExecutionError, Submission};
-use crate::metrics::Arrival;
+use crate::metrics::{Arrival, TICKET_PHASE_COUNT};
 use crate::schedule::{Cursor, NANOS_PER_SECOND, Step};
 use crate::verification::Outcomes;
 
@@ -246,8 +246,7 @@ impl<E: Engine> Actor<E> {
             now_ns = self.load.generator.get_time_ns();
         };
         self.load.recorder.record_commit(arrival, None);
-        let submission = Submission { arrival, commit_count: None };
-        self.results.record_result(&self.load, submission, Err(error))
+        self.results.record_result(&self.load, arrival.into(), Err(error))
     }
 
     async fn submit_arrival(&mut self, arrival: Arrival) -> Result<(), ExecutionError> {
@@ -290,7 +289,7 @@ impl Results {
     fn record_result<E: Engine>(
         &self,
         load: &Load<E>,
-        Submission { arrival, commit_count }: Submission,
+        Submission { arrival, commit_count, trace }: Submission,
         result: Result<(), ExecutionError>,
     ) -> Result<()> {
         let (now_ns, sequence) = (load.generator.get_time_ns(), arrival.sequence);
@@ -308,6 +307,12 @@ impl Results {
                     load.recorder.record_pause(arrival, last_reply_ns, now_ns);
                 }
                 self.last_reply_ns.store(now_ns, Ordering::Relaxed);
+                if let Some(times) = trace.and_then(|trace| trace.get_times()) {
+                    let mut end_times_ns = [now_ns; TICKET_PHASE_COUNT];
+                    end_times_ns[..times.len()]
+                        .copy_from_slice(&times.map(|it| load.generator.convert_time(it)));
+                    load.recorder.record_trace(arrival, end_times_ns);
+                }
                 match now_ns <= load.deadline_ns {
                     true => load.recorder.record_ticket(arrival, Some(now_ns)),
                     false => load.record_failure(self.actor, arrival, DRAIN_TIMEOUT),

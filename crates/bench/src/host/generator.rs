@@ -69,7 +69,12 @@ impl Generator {
 
     /// Returns the time of the schedule, which is 0 until it starts.
     pub fn get_time_ns(&self) -> u64 {
-        self.start.elapsed().as_nanos() as u64
+        self.convert_time(Instant::now())
+    }
+
+    /// Returns `time` as a time of the schedule.
+    pub fn convert_time(&self, time: Instant) -> u64 {
+        (time - self.start).as_nanos() as u64
     }
 
     /// Wakes `actor` at each step after `cursor`, until it ends or leaves this host.

@@ -89,5 +89,6 @@ impl<E: Engine> Load<E> {
             self.send_notice(Notice::Outcomes(outcomes.collect()));
         }
         self.send_notice(Notice::Windows(self.recorder.take_windows()));
+        self.send_notice(Notice::Traces(self.recorder.take_traces()));
     }
 }

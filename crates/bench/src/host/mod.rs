@@ -6,6 +6,7 @@
 mod actor;
 mod generator;
 mod load;
+mod monitoring;
 mod phases;
 mod sampler;
 
@@ -161,6 +162,9 @@ fn serve_run(
         commands,
         notices,
     };
+    if host.setup.has_time_table {
+        host.spawn_usage_reporter()?;
+    }
     match host.setup.engine {
         EngineKind::Pagegate => host.run_phases::<PagegateEngine>(),
         EngineKind::SqliteMemory | EngineKind::SqliteWal => host.run_phases::<SqliteEngine>(),

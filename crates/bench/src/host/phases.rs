@@ -116,6 +116,7 @@ impl Host {
         start: Instant,
     ) -> Result<Load<E>> {
         let load = Arc::new(Load::start(self, engine, start)?);
+        let _prober = self.setup.has_time_table.then(|| self.spawn_prober(start)).transpose()?;
         let (mut tasks, mut prefetches) = (JoinSet::new(), JoinSet::new());
         let mut spawn_actor = |state, origin| {
             let load = Arc::clone(&load);

@@ -12,9 +12,10 @@ use super::hosts::{HostEvent, HostState, Hosts};
 use super::measurements::{LeftHost, LostHost, Measurements};
 use super::options::{DeployProcedure, RunOptions};
 use super::placement::{Placement, choose_host};
-use super::progress::start_phase;
+use super::progress::{print_count, print_second, start_phase};
 use super::store::Store;
-use crate::control::{Command, Notice, Setup};
+use super::time_table::{LOAD_PHASE, Machine, PhaseLog};
+use crate::control::{ActorState, Command, Notice, Setup};
 use crate::metrics::list_window_boundaries;
 use crate::schedule::Schedule;
 
@@ -25,7 +26,10 @@ const LOCAL_IDLE_TIMEOUT: Duration = Duration::from_secs(900);
 const SHARED_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The host that `--deploy` replaces.
 const DEPLOYED_HOST: usize = 0;
-const MAX_WARNING_COUNT: usize = 5;
+/// The report keeps this many warnings. Standard error has all.
+const MAX_WARNING_COUNT: usize = 20;
+/// The tickets of a second are printed this much later, when most have been reported.
+const PRINT_DELAY_S: f64 = 3.0;
 
 pub struct Coordinator<'a> {
     options: &'a RunOptions,
@@ -33,7 +37,8 @@ pub struct Coordinator<'a> {
     setup: Setup,
     hosts: &'a mut Hosts,
     store: Option<&'a Store>,
-    measurements: Measurements,
+    measurements: &'a mut Measurements,
+    phase_log: PhaseLog,
     placement: Placement,
     /// For each actor that is being recovered, its index in `measurements.lost_hosts`.
     recovering_actors: BTreeMap<u32, usize>,
@@ -60,6 +65,7 @@ impl<'a> Coordinator<'a> {
         setup: Setup,
         hosts: &'a mut Hosts,
         store: Option<&'a Store>,
+        measurements: &'a mut Measurements,
     ) -> Self {
         Self {
             options,
@@ -67,7 +73,8 @@ impl<'a> Coordinator<'a> {
             setup,
             hosts,
             store,
-            measurements: Measurements::default(),
+            phase_log: measurements.time_samples.phase_log.clone(),
+            measurements,
             placement: Placement::new(schedule),
             recovering_actors: BTreeMap::new(),
             spare_host: None,
@@ -79,14 +86,17 @@ impl<'a> Coordinator<'a> {
         }
     }
 
-    pub async fn run_phases(mut self, faults: &[FaultStep]) -> Result<Measurements> {
-        let setup = self.setup.clone();
+    pub async fn run_phases(mut self, faults: &[FaultStep]) -> Result<()> {
+        let (setup, actor_count) = (self.setup.clone(), self.schedule.get_actor_count());
         self.run_command(|host| build_setup_command(&setup, host)).await?;
         let seeding_start = Instant::now();
-        self.run_database_phase("seeding", |_| Command::Seed).await?;
-        self.wait_for_store().await?;
-        self.run_database_phase("opening", |_| Command::Open).await?;
-        self.wait_for_store().await?;
+        if !setup.reuses_databases {
+            self.run_database_phase("seeding", actor_count, |_| Command::Seed).await?;
+        }
+        self.wait_for_store("replication").await?;
+        self.run_database_phase("opening", actor_count, |_| Command::Open).await?;
+        self.wait_for_store("downloads").await?;
+        self.begin_phase("syncing", 0);
         self.run_command(|_| Command::Sync).await?;
         self.measurements.seeding_time = seeding_start.elapsed();
 
@@ -96,10 +106,11 @@ impl<'a> Coordinator<'a> {
             .list_hosts(HostState::Joining)
             .into_iter()
             .for_each(|host| self.hosts.disconnect_host(host));
+        self.begin_phase("stopping", 0);
         self.run_command(|_| Command::Stop).await?;
         self.hosts.set_loss_timeout(None);
-        if let Some(store) = self.store {
-            self.start_progress("restarting nodes", 0);
+        if let Some(store) = self.store.filter(|_| self.options.cluster.is_none()) {
+            self.begin_phase("restarting nodes", 0);
             self.measurements.store_restart_time = store.restart_nodes().await?;
         }
         let executed_count: u64 =
@@ -120,15 +131,25 @@ impl<'a> Coordinator<'a> {
         let verification_start = Instant::now();
         let mut shares = vec![Vec::new(); self.hosts.get_host_count()];
         let connected_hosts = self.hosts.list_hosts(HostState::Active);
-        for state in self.placement.iter_states() {
+        let percent = u64::from(self.options.verify_percent);
+        // An even selection, which starts with actor 0.
+        let is_selected = |state: &&ActorState| u64::from(state.actor) * percent % 100 < percent;
+        for state in self.placement.iter_states().filter(is_selected) {
             let initial_host = self.schedule.get_initial_host(state.actor) as usize;
             shares[choose_host(self.schedule, state.actor, initial_host, &connected_hosts)]
                 .push(state.clone());
         }
+        let selected_count = shares.iter().map(Vec::len).sum::<usize>() as u32;
         let take_share = |host: usize| Command::Verify(std::mem::take(&mut shares[host]));
-        self.run_database_phase("verifying", take_share).await?;
+        self.run_database_phase("verifying", selected_count, take_share).await?;
+        self.measurements.checked_count = selected_count;
         self.measurements.verification_time = verification_start.elapsed();
-        Ok(self.measurements)
+        Ok(())
+    }
+
+    fn begin_phase(&mut self, name: &'static str, length: u64) {
+        self.phase_log.start_phase(name, Instant::now().into());
+        self.start_progress(name, length);
     }
 
     fn start_progress(&mut self, name: &'static str, length: u64) {
@@ -145,20 +166,24 @@ impl<'a> Coordinator<'a> {
         for &host in &self.pending_hosts {
             self.hosts.send_command(host, create_command(host));
         }
+        let host_count = self.pending_hosts.len();
         while !self.pending_hosts.is_empty() {
             self.handle_next_notice().await?;
+            if self.pending_hosts.len() <= host_count / 10 {
+                self.phase_log.record_tail_start();
+            }
         }
         Ok(())
     }
 
-    /// Runs a command that processes every database once.
+    /// Runs a command that processes `actor_count` databases.
     async fn run_database_phase(
         &mut self,
         name: &'static str,
+        actor_count: u32,
         create_command: impl FnMut(usize) -> Command,
     ) -> Result<()> {
-        let actor_count = self.schedule.get_actor_count();
-        self.start_progress(name, actor_count.into());
+        self.begin_phase(name, actor_count.into());
         self.progress_count = 0;
         self.run_command(create_command).await?;
         let processed_count = self.progress_count;
@@ -169,12 +194,12 @@ impl<'a> Coordinator<'a> {
         Ok(())
     }
 
-    async fn wait_for_store(&mut self) -> Result<()> {
+    async fn wait_for_store(&mut self, phase_name: &'static str) -> Result<()> {
         let Some(store) = self.store else { return Ok(()) };
-        self.start_progress("waiting for replicas", 0);
+        self.begin_phase(phase_name, 0);
         let is_shared = self.options.cluster.is_some();
         let limit = if is_shared { SHARED_IDLE_TIMEOUT } else { LOCAL_IDLE_TIMEOUT };
-        if !store.wait_until_idle(limit).await? {
+        if !store.wait_until_idle(limit, &self.phase_log).await? {
             self.add_warning(format!("the store was not complete and idle within {limit:?}"));
         }
         Ok(())
@@ -186,29 +211,42 @@ impl<'a> Coordinator<'a> {
         self.start_progress("running", total_s);
         let start = Instant::now() + START_DELAY;
         self.start = start;
+        let (load_start, load_end) =
+            (start + schedule.workload.warmup, start + Duration::from_nanos(schedule.end_ns));
+        for (name, time) in [("warm-up", start), (LOAD_PHASE, load_start), ("draining", load_end)] {
+            self.phase_log.start_phase(name, time.into());
+        }
         let unix_time = SystemTime::UNIX_EPOCH.elapsed()? + START_DELAY + schedule.workload.warmup;
         self.measurements.start_unix_s = unix_time.as_secs_f64();
         for host in 0..self.hosts.get_host_count() {
             self.hosts
                 .send_command(host, Command::Start { delay: START_DELAY, elapsed: Duration::ZERO });
         }
+        let (mut samples, mut cluster_samples) = (Vec::new(), Vec::new());
         let sample_store = async {
-            let mut samples = Vec::new();
             for time_ns in list_window_boundaries(schedule) {
                 let Some(store) = store else { break };
                 sleep_until(start + Duration::from_nanos(time_ns)).await;
                 store.check_processes().await?;
                 samples.push(store.take_load_sample().await?);
             }
-            Ok(samples)
+            Ok(())
+        };
+        // Faults on a cluster of --cluster come from outside, so only its status shows them.
+        let shared_store = store.filter(|_| self.options.cluster.is_some());
+        let sample_cluster = async {
+            if let Some(store) = shared_store {
+                store.sample_cluster(load_start, load_end, &mut cluster_samples).await;
+            }
+            Ok(())
         };
         let apply_faults = async {
             let Some(store) = store else { return Ok(Vec::new()) };
-            store.apply_faults(faults, start + schedule.workload.warmup).await
+            store.apply_faults(faults, load_start).await
         };
         let route_actors = async {
-            let mut deploy_time =
-                self.options.deploy.map(|it| start + schedule.workload.warmup + it);
+            let mut deploy_time = self.options.deploy.map(|it| load_start + it);
+            let mut next_printed_second = 0;
             while self.placement.has_running_actors()
                 || !self.hosts.list_hosts(HostState::Leaving).is_empty()
             {
@@ -218,13 +256,26 @@ impl<'a> Coordinator<'a> {
                     self.start_deploy();
                 }
                 self.progress.set_position(start.elapsed().as_secs().min(total_s));
+                let elapsed_s = self.convert_to_timeline(Instant::now());
+                if self.must_print_progress()
+                    && elapsed_s > next_printed_second as f64 + PRINT_DELAY_S
+                {
+                    print_second(&self.measurements.windows, next_printed_second);
+                    next_printed_second += 1;
+                }
             }
             Ok(())
         };
-        let (samples, restarts, ()) = tokio::try_join!(sample_store, apply_faults, route_actors)?;
+        let result = tokio::try_join!(apply_faults, sample_store, sample_cluster, route_actors);
         self.measurements.store_samples = samples;
-        self.measurements.node_restarts = restarts;
+        self.measurements.cluster_samples = cluster_samples;
+        self.measurements.node_restarts = result?.0;
         Ok(())
+    }
+
+    /// Returns whether a log has to show the progress of a run on separate machines.
+    fn must_print_progress(&self) -> bool {
+        self.options.listen.is_some() && self.progress.is_hidden()
     }
 
     async fn handle_next_notice(&mut self) -> Result<()> {
@@ -240,7 +291,7 @@ impl<'a> Coordinator<'a> {
                 return self.recover_actors(host, last_notice_time);
             }
         };
-        let measurements = &mut self.measurements;
+        let measurements = &mut *self.measurements;
         match notice {
             Notice::Description(description) => {
                 if !measurements.descriptions.contains(&description) {
@@ -250,6 +301,10 @@ impl<'a> Coordinator<'a> {
             Notice::Progress => {
                 self.progress_count += 1;
                 self.progress.inc(1);
+                self.phase_log.count_database(Machine::Host(host));
+                if self.must_print_progress() {
+                    print_count(&self.progress);
+                }
             }
             Notice::Done => self.handle_done(host),
             Notice::Leaving if is_running => self.start_leave(host),
@@ -275,6 +330,8 @@ impl<'a> Coordinator<'a> {
             Notice::Windows(windows) => {
                 measurements.merge_windows(host, windows, self.options.period_s)
             }
+            Notice::Traces(traces) => measurements.time_samples.traces.extend(traces),
+            Notice::Probe(probe) => measurements.time_samples.probes.push((host, probe)),
             Notice::Sample(sample) => {
                 let process_index = self.hosts.get_process_index(host);
                 measurements.host_samples.entry(process_index).or_default().push(sample)
@@ -296,7 +353,10 @@ impl<'a> Coordinator<'a> {
                 self.placement.move_actor(&state, destination);
                 self.hosts.send_command(destination, Command::Adopt { state, is_displaced });
             }
-            Notice::Finished(state) => self.placement.finish_actor(state),
+            Notice::Finished(state) => {
+                self.phase_log.record_activity(Machine::Host(host), true);
+                self.placement.finish_actor(state)
+            }
             Notice::Peaks { rss_bytes, backlog_bytes } => {
                 measurements.peak_rss_bytes = measurements.peak_rss_bytes.max(rss_bytes);
                 measurements.peak_backlog_bytes =
@@ -306,7 +366,7 @@ impl<'a> Coordinator<'a> {
                 drop(measurements.mismatches.insert(actor, reason))
             }
             Notice::Warning(warning) => self.add_warning(format!("host {host}: {warning}")),
-            Notice::Failed(_) => unreachable!("receive_event returns it as an error"),
+            Notice::Failed(_) | Notice::Usage(_) => unreachable!("Hosts handles this notice"),
         }
         Ok(())
     }
@@ -324,7 +384,10 @@ impl<'a> Coordinator<'a> {
                 self.get_left_host(host).end_s = self.convert_to_timeline(Instant::now());
                 self.hosts.disconnect_host(host);
             }
-            _ => self.pending_hosts.retain(|&pending| pending != host),
+            _ => {
+                self.phase_log.record_activity(Machine::Host(host), true);
+                self.pending_hosts.retain(|&pending| pending != host)
+            }
         }
     }
 
@@ -393,8 +456,8 @@ impl<'a> Coordinator<'a> {
     }
 
     fn add_warning(&mut self, warning: String) {
+        self.progress.suspend(|| eprintln!("warning: {warning}"));
         if self.measurements.warnings.len() < MAX_WARNING_COUNT {
-            self.progress.suspend(|| eprintln!("warning: {warning}"));
             self.measurements.warnings.push(warning);
         }
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::store::{NodeRestart, StoreSample};
+use super::store::{ClusterSample, NodeRestart, StoreSample};
+use super::time_table::TimeSamples;
 use crate::control::{HostDescription, HostSample};
 use crate::metrics::{Histogram, WARMUP_WINDOW, Windows};
 
@@ -36,6 +37,9 @@ pub struct LeftHost {
 pub struct Measurements {
     /// The end of the warm-up, in seconds since the Unix epoch.
     pub start_unix_s: f64,
+    pub name_prefix: String,
+    /// Why the run ended early.
+    pub error: Option<String>,
     pub lost_hosts: Vec<LostHost>,
     pub left_hosts: Vec<LeftHost>,
     pub node_restarts: Vec<NodeRestart>,
@@ -51,9 +55,13 @@ pub struct Measurements {
     pub host_samples: BTreeMap<usize, Vec<HostSample>>,
     /// A sample at each window boundary, if there are storage nodes.
     pub store_samples: Vec<StoreSample>,
+    pub cluster_samples: Vec<ClusterSample>,
+    pub time_samples: TimeSamples,
     pub peak_rss_bytes: u64,
     pub peak_backlog_bytes: u64,
     pub cross_host_move_count: u64,
+    /// The databases that the verification has read.
+    pub checked_count: u32,
     pub mismatches: BTreeMap<u32, String>,
     pub warnings: Vec<String>,
     pub seeding_time: Duration,

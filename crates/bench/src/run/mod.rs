@@ -11,11 +11,13 @@ mod progress;
 mod report;
 mod report_text;
 mod store;
+mod time_table;
 
 use std::io::Write;
 use std::path::Path;
+use std::time::Instant;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 
 use crate::capacity::Footprint;
 use crate::control::Setup;
@@ -25,20 +27,23 @@ use crate::system;
 use crate::workload::{Workload, check_on_sqlite};
 use coordinator::Coordinator;
 use hosts::{HostProcesses, Hosts};
-use options::PlacementKind;
+use measurements::Measurements;
 pub use options::RunOptions;
+use options::{PlacementKind, SHARED_NAME_PREFIX};
 use placement::list_actors_on_nodes;
 use report::Report;
 use store::Store;
 
-/// Runs the benchmark and prints its report. A failed verification is an error after the report.
+/// Runs the benchmark and prints its report. A failed verification is an error after the report, as
+/// is any failure once the load has begun.
 pub fn run_benchmark(options: RunOptions) -> Result<()> {
     options.validate()?;
     let (workload, workload_text) =
         Workload::from_file(&options.workload, &options.get_overrides())?;
-    let name_prefix = match options.cluster {
-        Some(_) => format!("bench-{:016x}/", rand::random::<u64>()),
-        None => "room/".to_owned(),
+    let name_prefix = match (&options.reuse_databases, &options.cluster) {
+        (Some(name_prefix), _) => name_prefix.clone(),
+        (None, Some(_)) => format!("{SHARED_NAME_PREFIX}{:016x}/", rand::random::<u64>()),
+        (None, None) => "room/".to_owned(),
     };
     let affine_name_prefix = (options.placement == PlacementKind::Affine).then_some(&*name_prefix);
     let schedule = Schedule::build(workload, options.seed, options.hosts, affine_name_prefix)?;
@@ -51,9 +56,15 @@ pub fn run_benchmark(options: RunOptions) -> Result<()> {
     let report =
         runtime.block_on(run_in_directory(&options, &schedule, workload_text, name_prefix))?;
     let text = if options.json { serde_json::to_string(&report)? } else { report.to_string() };
+    if let Some(table) = report.time_table.as_ref().filter(|_| options.json) {
+        eprintln!("{}", table.markdown);
+    }
     writeln!(std::io::stdout(), "{text}")?;
+    if let Some(error) = report.error {
+        bail!(error);
+    }
     ensure!(
-        report.verified,
+        report.mismatch_count == 0,
         "verification failed for {} databases; {}",
         report.mismatch_count,
         report.mismatches.join("; ")
@@ -73,9 +84,15 @@ async fn run_in_directory(
     let mut processes = HostProcesses::new(options.host_cores)?;
     // These outlive `run`, so that hosts are killed before they can report a lost connection.
     let (mut store, mut hosts) = (None, None);
+    let mut measurements = Measurements { name_prefix: name_prefix.clone(), ..Default::default() };
+    let phase_log = measurements.time_samples.phase_log.clone();
     let run = async {
+        phase_log.start_phase("starting", Instant::now());
         if options.engine == EngineKind::Pagegate {
-            store = Some(Store::start(options, directory.path()).await?);
+            let store = store.insert(Store::start(options, directory.path()).await?);
+            if options.time_table {
+                store.start_monitors(&phase_log).await?;
+            }
         }
         let watched_actors = match &store {
             Some(store) if !options.watch_node.is_empty() => {
@@ -103,21 +120,34 @@ async fn run_in_directory(
             is_affine: schedule.is_affine,
             reports_outcomes: options.host_timeout.is_some(),
             watched_actors,
+            has_time_table: options.time_table,
+            nodes: store.as_ref().map_or(Vec::new(), |store| store.node_infos.clone()),
+            reuses_databases: options.reuse_databases.is_some(),
         };
         let node_count = store.as_ref().map_or(0, Store::get_node_count);
         let faults = fault::plan_faults(&options.fault, node_count, schedule.workload.duration)?;
-        let hosts = hosts.insert(Hosts::connect(options, directory.path(), &mut processes).await?);
-        let coordinator = Coordinator::new(options, schedule, setup, hosts, store.as_ref());
-        let measurements = coordinator.run_phases(&faults).await?;
-        let is_tmpfs = system::is_tmpfs(directory.path());
-        Ok(Report::build(options, schedule, node_count, is_tmpfs, measurements))
+        let connect_hosts =
+            Hosts::connect(options, directory.path(), &mut processes, phase_log.clone());
+        let hosts = hosts.insert(connect_hosts.await?);
+        Coordinator::new(options, schedule, setup, hosts, store.as_ref(), &mut measurements)
+            .run_phases(&faults)
+            .await
     };
     let result = tokio::select! {
         result = run => result,
         () = signal => Err(anyhow!("interrupted by a signal")),
     };
     processes.kill_hosts().await;
-    let must_delete = hosts.take().is_some() && !options.keep_databases;
+    let has_started_load = measurements.start_unix_s > 0.0;
+    measurements.error = result.as_ref().err().map(|error| format!("{error:#}"));
+    let node_count = store.as_ref().map_or(0, Store::get_node_count);
+    let is_tmpfs = system::is_tmpfs(directory.path());
+    let report = Report::build(options, schedule, node_count, is_tmpfs, measurements);
+    if options.keep_databases {
+        eprintln!("keeping the databases {name_prefix}*");
+    }
+    let must_delete =
+        hosts.take().is_some() && !options.keep_databases && options.reuse_databases.is_none();
     if let Some(cluster_file) = options.cluster.as_ref().filter(|_| must_delete) {
         eprintln!("deleting the databases {name_prefix}*");
         let deletion =
@@ -127,7 +157,13 @@ async fn run_in_directory(
         }
     }
     drop(store);
-    result
+    match result {
+        Err(error) if !has_started_load => {
+            report.time_table.inspect(|table| eprintln!("{}", table.markdown));
+            Err(error)
+        }
+        _ => Ok(report),
+    }
 }
 
 fn check_before_start(options: &RunOptions, schedule: &Schedule, directory: &Path) -> Result<()> {

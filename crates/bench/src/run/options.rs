@@ -12,6 +12,8 @@ use super::fault::{FaultKind, FaultOption};
 use crate::engine::{CallForm, EngineKind};
 use crate::workload::Overrides;
 
+/// Starts the names of a run's databases in a cluster that others may use.
+pub const SHARED_NAME_PREFIX: &str = "bench-";
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_HOST_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -42,6 +44,14 @@ pub struct RunOptions {
     /// Print one JSON object on standard output.
     #[arg(long)]
     pub json: bool,
+    /// Also print where the time of a ticket and of the whole run goes, as Markdown. With --cluster,
+    /// run `pagegate-bench monitor` beside each node.
+    #[arg(long)]
+    pub time_table: bool,
+    /// Check only this share of the databases afterwards. Below 100 the run is not `verified`.
+    #[arg(long, value_name = "PERCENT", default_value_t = 100)]
+    #[arg(value_parser = value_parser!(u32).range(0..=100))]
+    pub verify_percent: u32,
 
     /// The number of host processes.
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
@@ -77,6 +87,11 @@ pub struct RunOptions {
     /// Do not delete the databases from --cluster.
     #[arg(long, requires = "cluster")]
     pub keep_databases: bool,
+    /// Instead of seeding, use and keep the databases with the `name_prefix` of an earlier run of the
+    /// same workload, which must tolerate that its `sequence` parameters repeat. Only their integrity
+    /// and invariants are checked, so the run is not `verified`.
+    #[arg(long, value_name = "PREFIX", requires = "cluster")]
+    pub reuse_databases: Option<String>,
     /// Start no host; wait for --hosts processes of `pagegate-bench host --coordinator ADDRESS`.
     /// The connection is not authenticated, so use a trusted network.
     #[arg(long, value_name = "ADDRESS")]
@@ -175,6 +190,11 @@ impl RunOptions {
         ensure!(
             self.host_timeout.is_none_or(|timeout| timeout >= MIN_HOST_TIMEOUT),
             "--host-timeout must be at least {MIN_HOST_TIMEOUT:?}, because hosts report each second"
+        );
+        ensure!(
+            self.reuse_databases.as_ref().is_none_or(|it| it.starts_with(SHARED_NAME_PREFIX)),
+            "--reuse-databases must be the name_prefix of an earlier run, which starts with \
+             {SHARED_NAME_PREFIX:?}"
         );
         ensure!(
             self.batch_interval <= MAX_BATCH_INTERVAL,

@@ -8,7 +8,8 @@ use serde::Serialize;
 use super::fault::FaultOption;
 use super::measurements::{LeftHost, LostHost, Measurements};
 use super::options::{PlacementKind, RunOptions};
-use super::store::{NodeRestart, StoreSample};
+use super::store::{ClusterSample, NodeRestart, StoreSample};
+use super::time_table::TimeTable;
 use crate::MIB;
 use crate::control::{HostDescription, HostSample};
 use crate::engine::{CallForm, EngineKind};
@@ -32,6 +33,10 @@ pub struct Percentiles {
 }
 
 impl Percentiles {
+    pub fn in_milliseconds(histogram: &Histogram) -> Self {
+        Self::compute(histogram, MICROS_PER_MILLI)
+    }
+
     fn compute(histogram: &Histogram, unit_us: f64) -> Self {
         let [p50, p99, p999, max] =
             [0.5, 0.99, 0.999, 1.0].map(|rank| histogram.get_quantile_us(rank) as f64 / unit_us);
@@ -118,6 +123,9 @@ pub struct Period {
 #[derive(Serialize)]
 pub struct Report {
     pub workload: String,
+    /// Why the run ended early. The other figures then cover only a part of it.
+    pub error: Option<String>,
+    pub name_prefix: String,
     pub engine: EngineKind,
     pub hosts: u32,
     pub placement: PlacementKind,
@@ -189,7 +197,9 @@ pub struct Report {
     pub steal_percent: f64,
     pub host_peak_rss_mib: f64,
     pub host_peak_backlog_mib: f64,
+    /// Whether every database equals its replay.
     pub verified: bool,
+    pub checked_count: u32,
     pub mismatch_count: usize,
     pub mismatches: Vec<String>,
     pub seeding_s: f64,
@@ -200,6 +210,10 @@ pub struct Report {
     pub start_unix_s: f64,
     pub periods: Vec<Period>,
     pub timeline: Vec<TimelineEntry>,
+    /// With `--cluster`.
+    pub cluster_statuses: Vec<ClusterSample>,
+    #[serde(flatten)]
+    pub time_table: Option<TimeTable>,
 }
 
 fn round_figure(value: f64) -> f64 {
@@ -270,8 +284,10 @@ impl Report {
             warnings.push("this is a debug build".to_owned());
         }
         let mismatches = measurements.mismatches.iter().take(MAX_LISTED_MISMATCH_COUNT);
-        Self {
+        let mut report = Self {
             workload: schedule.workload.name.clone(),
+            error: measurements.error,
+            name_prefix: measurements.name_prefix,
             engine: options.engine,
             hosts: options.hosts,
             placement: options.placement,
@@ -295,17 +311,17 @@ impl Report {
             durable_per_s: round_figure(total.durable_count as f64 / duration_s),
             commit_us: Percentiles::compute(&total.commit, 1.0),
             commit_sample_interval: schedule.commit_sample_interval,
-            ticket_ms: Percentiles::compute(&total.ticket, MICROS_PER_MILLI),
+            ticket_ms: Percentiles::in_milliseconds(&total.ticket),
             host_ticket_ms: (measurements.host_tickets.values())
-                .map(|tickets| Percentiles::compute(tickets, MICROS_PER_MILLI))
+                .map(Percentiles::in_milliseconds)
                 .collect(),
             median_host_ticket_p99_ms: find_median_p99_ms(&measurements.host_tickets),
-            watched_ms: Percentiles::compute(&total.watched, MICROS_PER_MILLI),
-            displaced_ms: Percentiles::compute(&total.displaced, MICROS_PER_MILLI),
-            resumed_ms: Percentiles::compute(&total.resumed, MICROS_PER_MILLI),
-            pause_ms: Percentiles::compute(&total.pause, MICROS_PER_MILLI),
-            open_ms: Percentiles::compute(&total.open, MICROS_PER_MILLI),
-            heavy_ms: Percentiles::compute(&total.heavy, MICROS_PER_MILLI),
+            watched_ms: Percentiles::in_milliseconds(&total.watched),
+            displaced_ms: Percentiles::in_milliseconds(&total.displaced),
+            resumed_ms: Percentiles::in_milliseconds(&total.resumed),
+            pause_ms: Percentiles::in_milliseconds(&total.pause),
+            open_ms: Percentiles::in_milliseconds(&total.open),
+            heavy_ms: Percentiles::in_milliseconds(&total.heavy),
             quiet_commit_us: Percentiles::compute(&total.quiet_commit, 1.0),
             worst_window_ticket_p99_ms: find_worst_p99_ms(&timeline),
             refused_count: total.refused_count,
@@ -331,7 +347,10 @@ impl Report {
             steal_percent,
             host_peak_rss_mib: convert_to_mib(measurements.peak_rss_bytes),
             host_peak_backlog_mib: convert_to_mib(measurements.peak_backlog_bytes),
-            verified: measurements.mismatches.is_empty(),
+            verified: measurements.mismatches.is_empty()
+                && measurements.checked_count == schedule.get_actor_count()
+                && options.reuse_databases.is_none(),
+            checked_count: measurements.checked_count,
             mismatch_count: measurements.mismatches.len(),
             mismatches: mismatches.map(|(actor, text)| format!("actor {actor}: {text}")).collect(),
             seeding_s: round_figure(measurements.seeding_time.as_secs_f64()),
@@ -342,7 +361,13 @@ impl Report {
             start_unix_s: round_figure(measurements.start_unix_s),
             periods,
             timeline,
-        }
+            cluster_statuses: measurements.cluster_samples,
+            time_table: None,
+        };
+        let (samples, host_tickets) = (&measurements.time_samples, &measurements.host_tickets);
+        report.time_table =
+            options.time_table.then(|| TimeTable::build(&report, samples, host_tickets));
+        report
     }
 }
 
@@ -351,7 +376,7 @@ fn find_worst_p99_ms(entries: &[TimelineEntry]) -> f64 {
 }
 
 /// With an even number of hosts, returns the higher of the two middle values.
-fn find_median_p99_ms(host_tickets: &BTreeMap<usize, Histogram>) -> f64 {
+pub fn find_median_p99_ms(host_tickets: &BTreeMap<usize, Histogram>) -> f64 {
     let tickets = host_tickets.values().filter(|tickets| tickets.get_count() > 0);
     let mut values_us: Vec<_> = tickets.map(|tickets| tickets.get_quantile_us(0.99)).collect();
     values_us.sort_unstable();
@@ -365,13 +390,13 @@ fn build_period(measurements: &Measurements, entries: &[TimelineEntry]) -> Perio
     Period {
         start_second: entries[0].second,
         durable_per_s: round_figure(total.durable_count as f64 / entries.len() as f64),
-        ticket_ms: Percentiles::compute(&total.ticket, MICROS_PER_MILLI),
+        ticket_ms: Percentiles::in_milliseconds(&total.ticket),
         median_host_ticket_p99_ms: (measurements.period_host_tickets.get(&entries[0].second))
             .map_or(0.0, find_median_p99_ms),
-        watched_ms: Percentiles::compute(&total.watched, MICROS_PER_MILLI),
-        displaced_ms: Percentiles::compute(&total.displaced, MICROS_PER_MILLI),
-        resumed_ms: Percentiles::compute(&total.resumed, MICROS_PER_MILLI),
-        open_ms: Percentiles::compute(&total.open, MICROS_PER_MILLI),
+        watched_ms: Percentiles::in_milliseconds(&total.watched),
+        displaced_ms: Percentiles::in_milliseconds(&total.displaced),
+        resumed_ms: Percentiles::in_milliseconds(&total.resumed),
+        open_ms: Percentiles::in_milliseconds(&total.open),
         worst_window_ticket_p99_ms: find_worst_p99_ms(entries),
         failed_count: total.failed_count,
     }
@@ -383,7 +408,7 @@ fn build_timeline_entry(
     second: usize,
 ) -> TimelineEntry {
     let window = measurements.windows.get(&(second as i64)).cloned().unwrap_or_default();
-    let ticket_ms = Percentiles::compute(&window.ticket, MICROS_PER_MILLI);
+    let ticket_ms = Percentiles::in_milliseconds(&window.ticket);
     let find_largest_mib = |gauge: fn(&HostSample) -> u64| {
         let samples = measurements.host_samples.values().filter_map(|list| list.get(second + 1));
         convert_to_mib(samples.map(gauge).max().unwrap_or(0))
@@ -399,9 +424,9 @@ fn build_timeline_entry(
         ticket_p50_ms: ticket_ms.p50,
         ticket_p99_ms: ticket_ms.p99,
         ticket_max_ms: ticket_ms.max,
-        watched_p99_ms: Percentiles::compute(&window.watched, MICROS_PER_MILLI).p99,
-        displaced_p99_ms: Percentiles::compute(&window.displaced, MICROS_PER_MILLI).p99,
-        resumed_p99_ms: Percentiles::compute(&window.resumed, MICROS_PER_MILLI).p99,
+        watched_p99_ms: Percentiles::in_milliseconds(&window.watched).p99,
+        displaced_p99_ms: Percentiles::in_milliseconds(&window.displaced).p99,
+        resumed_p99_ms: Percentiles::in_milliseconds(&window.resumed).p99,
         commit_p99_us: window.commit.get_quantile_us(0.99) as f64,
         refused: window.refused_count,
         failed: window.failed_count,

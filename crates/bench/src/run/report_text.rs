@@ -159,8 +159,14 @@ impl fmt::Display for Report {
         if !self.lost_hosts.is_empty() {
             write_row(formatter, "interrupted", &format!("{} arrivals", self.interrupted_count))?;
         }
-        let result = if self.verified { "yes" } else { "NO" };
-        let matching_count = self.actor_count as usize - self.mismatch_count;
-        write!(formatter, "{:<18}{result}, {matching_count} of {}", "verified", self.actor_count)
+        write_row(formatter, "ended early", self.error.as_deref().unwrap_or_default())?;
+        let result = match self.mismatch_count {
+            _ if self.verified => "yes",
+            0 => "incomplete",
+            _ => "NO",
+        };
+        let matching_count = (self.checked_count as usize).saturating_sub(self.mismatch_count);
+        write!(formatter, "{:<18}{result}, {matching_count} of {}", "verified", self.actor_count)?;
+        self.time_table.iter().try_for_each(|table| write!(formatter, "\n\n{}", table.markdown))
     }
 }

@@ -12,7 +12,7 @@ impl Output {
     /// Counts a commit of `session`, and keeps its `timing` until it is durable.
     #[inline]
     pub fn sample_commit(&mut self, session: SessionId, timing: CallTiming) {
-        let is_sampled = self.sampler.count_commit();
+        let is_sampled = self.sampler.count_commit(&timing);
         if let Some(running) = self.sessions.get_mut(&session) {
             running.samples.add_commit(timing, is_sampled);
         }

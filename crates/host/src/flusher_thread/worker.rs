@@ -93,6 +93,7 @@ impl Worker {
             self.output.links.flush();
             // The links write, the runtime polls the sockets, and the links read.
             tokio::task::yield_now().await;
+            self.output.sampler.record_sent_commits();
             self.handle_queued_events();
             if iteration_time >= next_tick_time {
                 self.client.tick(self.start_time.elapsed(), &mut self.output);

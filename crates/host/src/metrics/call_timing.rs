@@ -8,6 +8,8 @@ use rustix::time::{ClockId, clock_gettime};
 use tracing::level_filters::LevelFilter;
 use tracing::{Level, Span};
 
+use super::call_trace::{CallTrace, Stage};
+
 /// It lags the precise clock by up to one tick of the kernel, and costs a fraction of it.
 #[cfg(target_os = "linux")]
 const COARSE_CLOCK: ClockId = ClockId::MonotonicCoarse;
@@ -52,6 +54,7 @@ pub struct CallTiming {
 #[derive(Clone, Default)]
 struct Details {
     span: Option<Span>,
+    trace: Option<CallTrace>,
     pages_us: u32,
     backlog_us: u32,
 }
@@ -62,18 +65,32 @@ impl CallTiming {
     pub fn start_call() -> Self {
         let span = (Level::WARN <= LevelFilter::current()).then(Span::current);
         let span = span.filter(|span| !span.is_disabled());
-        let details = span.map(|span| Box::new(Details { span: Some(span), ..Details::default() }));
+        let trace = CallTrace::take_next().inspect(|trace| trace.record_stage(Stage::Called));
+        let details = (span.is_some() || trace.is_some())
+            .then(|| Box::new(Details { span, trace, ..Details::default() }));
         Self { start: Timestamp::read_clock(), turn_start_us: 0, turn_end_us: 0, details }
+    }
+
+    #[inline]
+    pub(super) fn get_trace(&self) -> Option<&CallTrace> {
+        self.details.as_ref()?.trace.as_ref()
+    }
+
+    #[inline]
+    pub(super) fn record_stage(&self, stage: Stage) {
+        self.get_trace().inspect(|trace| trace.record_stage(stage));
     }
 
     /// Records that the call has left the queue.
     #[inline]
     pub fn start_turn(&mut self) {
+        self.record_stage(Stage::Started);
         self.turn_start_us = self.measure_offset_us();
     }
 
     #[inline]
     pub(crate) fn end_turn(&mut self, waits: &TurnWaits) {
+        self.record_stage(Stage::Committed);
         self.turn_end_us = self.measure_offset_us().max(self.turn_start_us);
         if waits.pages_us.load(Relaxed) | waits.backlog_us.load(Relaxed) != 0 {
             let details = self.details.get_or_insert_default();

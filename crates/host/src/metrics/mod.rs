@@ -3,6 +3,7 @@
 
 mod ack_probes;
 mod call_timing;
+mod call_trace;
 mod registry;
 mod sampler;
 mod slow_calls;
@@ -10,6 +11,7 @@ mod slow_calls;
 pub(crate) use ack_probes::AckProbes;
 pub use call_timing::CallTiming;
 pub(crate) use call_timing::{Timestamp, TurnWaits, WaitTimer};
+pub use call_trace::CallTrace;
 pub(crate) use registry::HostMetrics;
 pub(crate) use sampler::{CommitSampler, SessionSamples};
 pub use slow_calls::{SlowCall, SlowCallObserver};

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use pagegate_protocol::{DatabaseName, SessionId};
 use parking_lot::Mutex;
 
+use super::call_trace::{CallTrace, Stage};
 use super::registry::{HostMetrics, PendingCommit, PendingCommits};
 use super::slow_calls::AdmittedEvent;
 use super::{CallTiming, Timestamp};
@@ -28,6 +29,8 @@ pub(crate) struct CommitSampler {
     pub metrics: Arc<HostMetrics>,
     /// The slow calls that have ended since the flusher thread last looked up their nodes.
     pub events: Vec<(SessionId, AdmittedEvent)>,
+    /// The traced commits that the flusher thread has not yet sent.
+    unsent_traces: Vec<CallTrace>,
     slow_call_threshold: Duration,
     pending_commits: Arc<Mutex<PendingCommits>>,
     commit_count: u64,
@@ -44,6 +47,7 @@ impl CommitSampler {
             slow_call_threshold: metrics.slow_calls.threshold,
             metrics,
             events: Vec::new(),
+            unsent_traces: Vec::new(),
             pending_commits,
             commit_count: 0,
             published_commit_count: 0,
@@ -54,13 +58,22 @@ impl CommitSampler {
 
     /// Counts a commit, and returns whether its latency is to be measured.
     #[inline]
-    pub fn count_commit(&mut self) -> bool {
+    pub fn count_commit(&mut self, timing: &CallTiming) -> bool {
+        if let Some(trace) = timing.get_trace() {
+            self.unsent_traces.push(trace.clone());
+        }
         self.commit_count += 1;
         let is_sampled = self.commit_count == self.next_sampled_commit;
         if is_sampled {
             self.next_sampled_commit += draw_sample_gap();
         }
         is_sampled
+    }
+
+    /// Records that the commits counted so far have been passed to the links.
+    #[inline]
+    pub fn record_sent_commits(&mut self) {
+        self.unsent_traces.drain(..).for_each(|trace| trace.record_stage(Stage::Sent));
     }
 
     /// Publishes the count of commits, and returns whether a snapshot is due.
@@ -114,7 +127,7 @@ impl SessionSamples {
     /// Adds a call that waits for every commit so far.
     #[inline]
     pub fn add_call(&mut self, timing: CallTiming, is_sampled: bool) {
-        if is_sampled || self.calls.len() < MAX_TIMED_CALL_COUNT {
+        if is_sampled || self.calls.len() < MAX_TIMED_CALL_COUNT || timing.get_trace().is_some() {
             let sequence = self.committed_sequence;
             self.calls.push_back(PendingCall { sequence, is_sampled, timing });
         }
@@ -133,6 +146,9 @@ impl SessionSamples {
         while let Some(PendingCall { is_sampled, timing, .. }) = self.calls.pop_front_if(has_ended)
         {
             let age = timing.compute_age(now);
+            if flushed.is_some() {
+                timing.record_stage(Stage::Durable);
+            }
             if is_sampled && flushed.is_some() {
                 self.metrics.ticket_latency.observe(age.as_secs_f64());
             }

@@ -157,7 +157,7 @@ impl Engine for SlatedbEngine {
     ) -> Result<(Submission, Option<Self::Call>), ExecutionError> {
         let request = self.environment.schedule.draw_request(actor, arrival.sequence);
         let call = self.run_request(actor, &request).await.map_err(ExecutionError::Fatal)?;
-        Ok((Submission { arrival, commit_count: None }, Some(call)))
+        Ok((arrival.into(), Some(call)))
     }
 
     fn create_gate() -> (Self::Gate, Self::Receiver) {

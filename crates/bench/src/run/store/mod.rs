@@ -1,6 +1,7 @@
 //! The storage nodes of a run, and the sums of their counters.
 
 mod faults;
+mod monitoring;
 mod node;
 
 use std::path::{Path, PathBuf};
@@ -9,16 +10,19 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
+use pagegate_cli::admin::AdminClient;
 use pagegate_cli::local_cluster::{LocalCluster, LocalClusterOptions};
 use pagegate_protocol::admin::NodeStatus;
-use pagegate_protocol::{ClusterMap, Role};
+use pagegate_protocol::{ClusterMap, NodeInfo, Role};
 use pagegate_transport::ClusterConfig;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::options::RunOptions;
+use super::time_table::{Machine, PhaseLog};
 use crate::system;
 pub use faults::NodeRestart;
+pub use monitoring::ClusterSample;
 use node::Node;
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(300);
@@ -67,6 +71,8 @@ pub struct Store {
     pub cluster_file: PathBuf,
     /// `None` with `--cluster`.
     local_cluster: Option<Mutex<LocalCluster>>,
+    admin: AdminClient,
+    pub node_infos: Vec<NodeInfo>,
     nodes: Vec<Mutex<Node>>,
 }
 
@@ -89,9 +95,14 @@ impl Store {
         };
         let config = ClusterConfig::from_file(&cluster_file)?;
         let connector = config.load_connector(Role::Admin)?;
-        let create_node = |info| Mutex::new(Node::new(info, connector.clone()));
-        let nodes = config.nodes.into_iter().map(create_node).collect();
-        let store = Self { cluster_file, local_cluster, nodes };
+        let admin = AdminClient::from_file(&cluster_file)?;
+        let node_infos = match local_cluster {
+            Some(_) => config.nodes,
+            None => monitoring::list_current_nodes(&admin).await,
+        };
+        let create_node = |info: &NodeInfo| Mutex::new(Node::new(info.clone(), connector.clone()));
+        let nodes = node_infos.iter().map(create_node).collect();
+        let store = Self { cluster_file, local_cluster, admin, node_infos, nodes };
         if !options.fault.is_empty() {
             store.inject_stall(Duration::ZERO).await.context("--fault")?;
         }
@@ -165,12 +176,18 @@ impl Store {
 
     /// Waits until every replica is complete and catch-up, checkpoints and page downloads have
     /// ended. Returns false if that takes longer than `limit`.
-    pub async fn wait_until_idle(&self, limit: Duration) -> Result<bool> {
+    pub async fn wait_until_idle(&self, limit: Duration, phase_log: &PhaseLog) -> Result<bool> {
         let deadline = Instant::now() + limit;
         let mut previous_bytes = None;
         while Instant::now() < deadline {
             self.check_processes().await?;
             let sample = self.take_sample().await;
+            for node in &self.nodes {
+                let node = node.lock().await;
+                let is_busy =
+                    node.statuses.last().is_none_or(|it| !it.incomplete_shards.is_empty());
+                phase_log.record_activity(Machine::Node(node.info.id), is_busy);
+            }
             let is_complete = sample.unreachable_node_count + sample.incomplete_replica_count == 0;
             let bytes = sample.wire_bytes + sample.disk_bytes;
             let limit_bytes = IDLE_BYTES * self.nodes.len() as u64;

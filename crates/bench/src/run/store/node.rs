@@ -13,7 +13,7 @@ use tokio::time::timeout;
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(900);
 
 pub struct Node {
-    info: NodeInfo,
+    pub info: NodeInfo,
     connector: Connector,
     client: Option<RpcClient>,
     /// The latest status of each of the node's processes, oldest first.
