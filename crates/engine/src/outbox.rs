@@ -114,13 +114,18 @@ impl Outbox {
         self.open.entry_count > 0 || self.open.message_bytes > 0
     }
 
+    /// Returns the size of the open group's entries and messages.
+    pub fn count_open_bytes(&self) -> usize {
+        self.open.frame.len() + self.open.message_bytes
+    }
+
     pub fn is_group_full(&self) -> bool {
-        self.open.frame.len() + self.open.message_bytes >= MAX_GROUP_BYTES
+        self.count_open_bytes() >= MAX_GROUP_BYTES
     }
 
     /// Returns whether the open group takes small requests although it is full.
     pub fn can_extend_group(&self) -> bool {
-        self.open.frame.len() + self.open.message_bytes < MAX_EXTENDED_GROUP_BYTES
+        self.count_open_bytes() < MAX_EXTENDED_GROUP_BYTES
             // Two groups can be unwritten, and each goes to the WAL and then to a segment.
             && self.spare_disk_bytes >= 4 * MAX_EXTENDED_GROUP_BYTES as u64
     }
@@ -139,6 +144,32 @@ impl Outbox {
         self.open.entry_count += 1;
         self.next_lsn += 1;
         self.next_lsn - 1
+    }
+
+    /// Moves the entries and messages of `other` to the end of the open group.
+    pub fn append_output(&mut self, other: &mut Self) {
+        let Group { frame, entry_count, messages, message_bytes, .. } = &mut other.open;
+        if *entry_count > 0 {
+            if self.open.entry_count == 0 {
+                std::mem::swap(&mut self.open.frame, frame);
+            } else {
+                self.open.frame.extend_from_slice(&frame[HEADER_BYTES..]);
+            }
+            frame.clear();
+            frame.shrink_to(MAX_GROUP_BYTES / 4);
+            self.next_lsn += u64::from(*entry_count);
+            self.open.entry_count += std::mem::take(entry_count);
+        }
+        self.open.message_bytes += std::mem::take(message_bytes);
+        for (destination, frames) in std::mem::take(messages) {
+            let own_frames = self.open.messages.entry(destination).or_default();
+            for frame in frames {
+                match own_frames.last_mut().filter(|last| last.len() + frame.len() <= FRAME_BYTES) {
+                    Some(last) => last.extend_from_slice(&frame),
+                    None => own_frames.push(frame),
+                }
+            }
+        }
     }
 
     pub fn take_group(&mut self) -> Group {

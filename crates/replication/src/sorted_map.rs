@@ -50,13 +50,6 @@ impl<K: Copy + Ord + Hash, V> SortedMap<K, V> {
     pub fn range(&self, range: impl RangeBounds<K>) -> impl Iterator<Item = (&K, &V)> {
         self.keys.range(range).map(|key| (key, &self.values[key]))
     }
-
-    /// Calls `update` on each value within `range`, in key order.
-    pub fn update_range(&mut self, range: impl RangeBounds<K>, mut update: impl FnMut(&mut V)) {
-        for key in self.keys.range(range) {
-            update(self.values.get_mut(key).expect("every key has a value"));
-        }
-    }
 }
 
 impl<K, V> Default for SortedMap<K, V> {

@@ -14,7 +14,7 @@ mod throttle;
 
 pub use commit_loop::{CommitLoop, PathCheck};
 pub use error::NodeError;
-pub use node::{Node, Urgency};
+pub use node::{Node, PARTITION_COUNT, Urgency};
 pub use pagegate_engine::{
     BLOCK_BYTES, CacheMode, Completion, DataFile, Destination, Directory, DirectoryDisk, Disk,
     DiskFile, Files, FreeSpace, Identity, Job, JobClass, JobContext, MemoryDisk, OpenError,

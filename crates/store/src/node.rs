@@ -1,6 +1,7 @@
 //! The core of a storage node: the replica, its output gate and the background schedules.
 
 mod admission;
+mod partitions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +15,8 @@ use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
 use pagegate_replication::replica::{ConnectionId, Replica, ReplicaOutput};
 
 pub use self::admission::Urgency;
+pub use self::partitions::PARTITION_COUNT;
+use self::partitions::Partition;
 use crate::throttle::Throttle;
 use crate::{Completion, Job, StorageOptions};
 use pagegate_engine::Engine;
@@ -32,6 +35,7 @@ pub struct Node {
     engine: Engine,
     options: StorageOptions,
     throttle: Throttle,
+    partitions: Box<[Partition; PARTITION_COUNT]>,
     durable_map_version: u64,
     deferred_map: Option<Arc<ClusterMap>>,
     /// As measured for the last tick.
@@ -65,6 +69,7 @@ impl Node {
             engine,
             options,
             throttle: Throttle::default(),
+            partitions: Box::default(),
             free_disk_bytes: u64::MAX,
             unclaimed_disk_bytes: u64::MAX,
             unwritten_frame_bytes: 0,

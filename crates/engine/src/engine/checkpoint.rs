@@ -207,7 +207,7 @@ impl Checkpointer {
 
     fn start_round(
         &mut self,
-        replica: &Replica,
+        replica: &mut Replica,
         outbox: &Outbox,
         options: &StorageOptions,
         now: Duration,
@@ -218,7 +218,8 @@ impl Checkpointer {
             self.next_quiet_fold = now.saturating_add(options.checkpoint_interval);
             others.append(&mut self.quiet_logs);
         }
-        let mut queue: Vec<_> = replica.iter_dirty_logs().chain(others).collect();
+        let mut queue = replica.list_dirty_logs();
+        queue.extend(others);
         queue.sort();
         queue.dedup();
         let start = WalMark { lsn: outbox.next_lsn, offset: outbox.wal_offset };

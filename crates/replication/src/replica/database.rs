@@ -115,6 +115,10 @@ impl Database {
         self.owner = Some((connection, generation));
     }
 
+    pub fn is_owned_by(&self, connection: ConnectionId, generation: Generation) -> bool {
+        self.owner == Some((connection, generation))
+    }
+
     pub fn clear_owner(&mut self) {
         self.owner = None;
     }

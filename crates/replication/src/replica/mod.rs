@@ -6,6 +6,7 @@ mod changes;
 mod confirmation;
 mod copy_sources;
 mod database;
+mod databases;
 mod foundings;
 mod interface;
 mod joining;
@@ -14,6 +15,7 @@ mod loss;
 mod membership;
 mod nonces;
 mod pages;
+mod partition;
 mod probe;
 mod pulls;
 mod records;
@@ -31,8 +33,7 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    ClusterMap, DatabaseId, Incarnations, MAX_LISTED_LOG_COUNT, NodeId, Reply, Request, ShardId,
-    cpu_cache,
+    ClusterMap, DatabaseId, Incarnations, MAX_LISTED_LOG_COUNT, NodeId, Reply, ShardId,
 };
 
 use self::catch_up::Pulls;
@@ -41,6 +42,8 @@ pub use self::changes::ChangePlan;
 use self::confirmation::Confirmations;
 pub use self::confirmation::PageVerdict;
 use self::database::Database;
+use self::databases::Databases;
+pub use self::databases::LogPartition;
 pub use self::interface::*;
 pub use self::log::{BasePages, Log, PageCondition};
 use self::membership::Membership;
@@ -49,12 +52,9 @@ pub use self::probe::{PROBE_PAGE, build_acceptance_marker, build_founding_marker
 use self::shard::Shard;
 pub use self::shard_record::ShardRecord;
 use self::silent_nodes::SilentNodes;
-use crate::sorted_map::SortedMap;
 
 /// The interval at which the caller invokes [`Replica::tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
-
-type Databases = SortedMap<DatabaseId, Box<Database>>;
 
 /// The replicas on one node. The caller restores the state on disk with [`Self::restore_log`] and
 /// [`Self::replay`] before any other call.
@@ -114,16 +114,6 @@ impl Replica {
 
     fn get_or_insert(databases: &mut Databases, id: DatabaseId) -> &mut Database {
         databases.get_or_insert_with(id, || Box::new(Database::new(id)))
-    }
-
-    /// Loads the state that `requests` will append to into the CPU's cache.
-    pub fn prefetch_logs(&self, requests: &[Request]) {
-        let databases = requests.iter().filter_map(|request| match request {
-            Request::Append { database, .. } => self.databases.get(database),
-            _ => None,
-        });
-        databases.clone().for_each(|database| cpu_cache::prefetch(&**database));
-        databases.for_each(|database| database.log.prefetch_tail());
     }
 
     /// Restores a log from a checkpoint.

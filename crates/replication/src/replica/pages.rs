@@ -47,9 +47,9 @@ impl Replica {
         mismatched.map(|log| log.pages.condition = PageCondition::Intact).is_some()
     }
 
-    /// Iterates over the logs that have changed since they were captured.
-    pub fn iter_dirty_logs(&self) -> impl Iterator<Item = DatabaseId> {
-        self.databases.values().filter(|log| log.dirty_since.is_some()).map(|log| log.id)
+    /// Lists the logs that have changed since they were captured, in no order.
+    pub fn list_dirty_logs(&mut self) -> Vec<DatabaseId> {
+        self.databases.list_dirty_ids()
     }
 
     /// Returns the LSN of the first change to `id` since it was captured.

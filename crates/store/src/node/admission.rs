@@ -97,6 +97,11 @@ impl Node {
             && requests.iter().all(is_small)
     }
 
+    /// Returns whether [`Self::handle_requests`] would take any batch at once.
+    pub(super) fn admits_all_batches(&self) -> bool {
+        !self.is_overloaded() && !self.get_wal_usage().slows_hosts()
+    }
+
     /// Handles and removes all of `requests`, which `role` may send and are not admin requests. If
     /// the disk is behind, it handles none, and returns the time after which the driver tries again.
     pub fn handle_requests(
@@ -119,8 +124,7 @@ impl Node {
                 pause.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
             })?;
         }
-        self.replica.prefetch_logs(requests);
-        requests.drain(..).for_each(|request| self.handle_request(connection, role, request, now));
+        self.apply_requests((connection, role), requests, now);
         Ok(())
     }
 }

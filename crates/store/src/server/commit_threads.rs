@@ -1,18 +1,20 @@
 //! The threads that carry commits. Each has its own runtime, on which one task for each connection
-//! decrypts, verifies and applies requests, and writes their replies. A database has one connection,
-//! so its log stays in one core's cache. See `journal/store-threads.md`.
+//! decrypts, verifies and applies requests, and writes their replies. Each has its own partition of
+//! the node, with the logs that its connections write. See `journal/node-partitions.md`.
 
 use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
+use pagegate_replication::replica::ConnectionId;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-/// Returns 1 below 8 cores, 2 up to 17, and at most 4. The threads decrypt and verify in parallel,
-/// but share the node's lock, so each further one adds less capacity and costs CPU.
+use crate::PARTITION_COUNT;
+
+/// Returns one for every two cores. Checkpoints and the WAL need the others.
 fn count_threads() -> usize {
-    (thread::available_parallelism().map_or(1, usize::from) / 2).isqrt().clamp(1, 4)
+    (thread::available_parallelism().map_or(1, usize::from) / 2).clamp(1, PARTITION_COUNT)
 }
 
 /// Dropping it ends the threads' tasks, and waits for the threads.
@@ -37,13 +39,13 @@ impl CommitThreads {
         Ok(pool)
     }
 
-    /// Returns the runtime with the fewest connections. The result counts as one until it is dropped.
-    pub fn select_runtime(&self) -> Arc<Handle> {
-        self.runtimes
-            .iter()
-            .min_by_key(|handle| Arc::strong_count(handle))
-            .expect("not empty")
-            .clone()
+    /// Returns the runtime with the fewest connections, which counts as one more until it is dropped,
+    /// and an identifier in that thread's partition for the accepted connection `number`.
+    pub fn assign_connection(&self, number: u64) -> (ConnectionId, Arc<Handle>) {
+        let runtimes = self.runtimes.iter().enumerate();
+        let (index, runtime) =
+            runtimes.min_by_key(|(_, handle)| Arc::strong_count(handle)).expect("not empty");
+        (ConnectionId(number * PARTITION_COUNT as u64 + index as u64), runtime.clone())
     }
 }
 

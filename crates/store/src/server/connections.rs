@@ -61,7 +61,7 @@ pub(super) async fn accept_connections(
         Err(error) => return server.fail(error),
     };
     let (mut has_reached_limit, mut has_failed) = (false, false);
-    for id in (0..).map(ConnectionId) {
+    for number in 0.. {
         while tasks.try_join_next().is_some() {}
         if tasks.len() >= connection_limit {
             if !std::mem::replace(&mut has_reached_limit, true) {
@@ -73,7 +73,7 @@ pub(super) async fn accept_connections(
             Ok((stream, address)) => {
                 has_failed = false;
                 let (server, acceptor) = (server.clone(), acceptor.clone());
-                let runtime = commit_threads.select_runtime();
+                let (id, runtime) = commit_threads.assign_connection(number);
                 tasks.spawn(async move {
                     if let Err(error) =
                         serve_connection(&server, id, stream, acceptor, runtime).await

@@ -91,7 +91,7 @@ impl Adapter {
 
 impl LocalNode for Adapter {
     fn get_map(&self) -> Arc<ClusterMap> {
-        self.get_server().node.lock().get_map().clone()
+        self.get_server().node.get_map()
     }
 
     fn install_map(&self, map: Arc<ClusterMap>) {

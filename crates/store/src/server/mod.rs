@@ -14,6 +14,7 @@ mod controller;
 mod faults;
 mod group_commit;
 mod monitor;
+mod node_lock;
 mod peer_status;
 mod peers;
 mod read_pauses;
@@ -26,19 +27,21 @@ mod workers;
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
+use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use pagegate_controller::{Controller, ControllerOptions};
-use pagegate_protocol::NodeId;
 use pagegate_protocol::admin::NodeStatus;
-use pagegate_replication::replica::build_founding_marker;
+use pagegate_protocol::{NodeId, Request};
+use pagegate_replication::replica::{ConnectionId, build_founding_marker};
 use pagegate_transport::{Link, NodeConfig};
-use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use self::commit_threads::CommitThreads;
 use self::faults::Faults;
+use self::node_lock::{NodeLock, run_blocking};
 use self::start_marker::StartMarker;
 use self::workers::JobQueues;
 use crate::{
@@ -54,9 +57,9 @@ const PEER_BATCH_DIVISOR: u32 = 512;
 struct Server {
     /// For the tasks that a method spawns.
     this: Weak<Self>,
-    node: Mutex<Node>,
-    /// Wakes the WAL thread.
-    group_ready: Condvar,
+    node: NodeLock,
+    /// It parks while the node has no group.
+    wal_thread: OnceLock<Thread>,
     /// When the WAL thread took the group that it is writing.
     group_start: Mutex<Option<Instant>>,
     /// The node's urgency at the last tick.
@@ -82,22 +85,9 @@ struct Server {
 }
 
 impl Server {
-    /// Calls `update` on the node, and then hands out the work that it produced. A thread that is
-    /// waiting for the node's lock gets it next, so a loop of calls delays commits by only one.
+    /// Calls `update` on the node, and then hands out the work that it produced. It excludes all
+    /// commit threads meanwhile.
     fn update_node<T>(&self, update: impl FnOnce(&mut Node, Duration) -> T) -> T {
-        self.lock_and_update(MutexGuard::unlock_fair, update)
-    }
-
-    /// Like [`Self::update_node`], but the caller may take the lock again before a waiting thread wakes.
-    fn update_node_for_commits<T>(&self, update: impl FnOnce(&mut Node, Duration) -> T) -> T {
-        self.lock_and_update(drop, update)
-    }
-
-    fn lock_and_update<'a, T>(
-        &'a self,
-        unlock: fn(MutexGuard<'a, Node>),
-        update: impl FnOnce(&mut Node, Duration) -> T,
-    ) -> T {
         let mut node = self.node.lock();
         // The mutex is not poisoned by a panic, and a node in the middle of a change must not go on.
         let guard = PanicGuard(self);
@@ -107,12 +97,23 @@ impl Server {
         let has_group = node.has_group();
         // A woken thread can preempt this one, which must not hold the lock then.
         drop(guard);
-        unlock(node);
+        drop(node);
         jobs.into_iter().for_each(|job| self.queue_job(job));
         if has_group {
-            self.group_ready.notify_one();
+            self.wake_wal_thread();
         }
         result
+    }
+
+    /// Handles and removes the first of `requests` that need no exclusive access to the node.
+    fn handle_in_partition(&self, connection: ConnectionId, requests: &mut Vec<Request>) {
+        let _guard = PanicGuard(self);
+        self.node.handle_in_partition(connection, requests);
+        self.wake_wal_thread();
+    }
+
+    fn wake_wal_thread(&self) {
+        self.wal_thread.get().into_iter().for_each(Thread::unpark);
     }
 
     /// Returns the core's status. A node whose files are gone stops, and does not report ready.
@@ -128,7 +129,7 @@ impl Server {
             (total.as_micros() as u64, longest.as_micros() as u64);
         [status.disk_read_count, status.disk_write_count, status.disk_sync_count] =
             self.disk.get_operation_counts();
-        if let Err(error) = self.path_check.verify_paths() {
+        if let Err(error) = run_blocking(|| self.path_check.verify_paths()) {
             status.disk_error = Some(error.to_string());
             self.fail(error.into());
         }
@@ -197,8 +198,8 @@ pub async fn run_node(
     let server = Arc::new_cyclic(|this| Server {
         this: this.clone(),
         urgency: Mutex::new(node.get_urgency()),
-        node: Mutex::new(node),
-        group_ready: Condvar::new(),
+        node: NodeLock::new(node),
+        wal_thread: OnceLock::new(),
         group_start: Mutex::default(),
         read_pauses: Default::default(),
         jobs: JobQueues::new(),

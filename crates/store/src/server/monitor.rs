@@ -106,7 +106,7 @@ async fn render_page(server: Arc<Server>, path: String) -> Page {
 /// node's failure starts that copy.
 fn find_own_problem(server: &Server) -> Option<String> {
     // A shard that the node joins between the two reads is not a member's in the earlier map.
-    let map = server.node.lock().get_map().clone();
+    let map = server.node.get_map();
     let mut status = admin::get_status(server);
     status.incomplete_shards.retain(|(shard, _)| {
         map.version == 0 || map.get_members(*shard).contains(&server.monitor.own_id)
@@ -122,7 +122,7 @@ async fn compute_cluster_health(server: &Arc<Server>, path: PollPath) -> Cluster
     if let Some((_, health)) = latest_poll.as_ref().filter(|(time, _)| *time >= call_time) {
         return health.clone();
     }
-    let (start_time, map) = (Instant::now(), server.node.lock().get_map().clone());
+    let (start_time, map) = (Instant::now(), server.node.get_map());
     let ids: BTreeSet<_> = map.shards.iter().flat_map(|config| config.iter_nodes()).collect();
     let statuses = match path {
         PollPath::PeerLinks => {
@@ -148,7 +148,7 @@ async fn compute_cluster_health(server: &Arc<Server>, path: PollPath) -> Cluster
 
 fn render_metrics(server: &Server, health: &ClusterHealth) -> String {
     let (status, controller) = (admin::get_status(server), server.get_controller());
-    let map = server.node.lock().get_map().clone();
+    let map = server.node.get_map();
     let moving_count = map.shards.iter().filter(|config| config.replacement.is_some()).count();
     let mut exposition = Exposition::new("pagegate_node");
     for (name, help, value) in [

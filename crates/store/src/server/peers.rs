@@ -14,7 +14,7 @@ const PEER_QUEUE_BYTES: usize = 16 << 20;
 pub(super) async fn maintain_peer_links(server: Arc<Server>, own: NodeId, connector: Connector) {
     let mut linked = Vec::<NodeInfo>::new();
     loop {
-        let map = server.node.lock().get_map().clone();
+        let map = server.node.get_map();
         if map.version > 0 && map.get_node(own).is_none() {
             tracing::warn!(
                 node = %own,
@@ -39,7 +39,7 @@ pub(super) async fn maintain_peer_links(server: Arc<Server>, own: NodeId, connec
         }
         connect_peers(&server, peers.iter().filter(|node| !linked.contains(node)), &connector);
         linked = peers;
-        while server.node.lock().get_map().version == map.version {
+        while server.node.get_map().version == map.version {
             tokio::time::sleep(TICK_INTERVAL).await;
         }
     }

@@ -122,14 +122,12 @@ async fn submit_batch(
     server.faults.wait_for_stall_end(queue.role).await;
     let has_appends = batch.iter().any(|request| matches!(request, Request::Append { .. }));
     let _guard = PauseGuard(server, has_appends);
-    loop {
-        let handle =
-            |node: &mut crate::Node, now| node.handle_requests((id, queue.role), batch, now);
-        let result = if is_commit {
-            server.update_node_for_commits(handle)
-        } else {
-            server.update_node(handle)
-        };
+    if is_commit {
+        server.handle_in_partition(id, batch);
+    }
+    while !batch.is_empty() {
+        let result =
+            server.update_node(|node, now| node.handle_requests((id, queue.role), batch, now));
         let Err(pause) = result else { return };
         if has_appends {
             server.read_pauses.set_paused(true);

@@ -57,7 +57,7 @@ pub(super) fn spawn_threads(
 
 /// Waits for the threads of a stopped server.
 pub(super) fn join_threads(server: &Server, threads: Vec<JoinHandle<()>>) {
-    server.group_ready.notify_all();
+    server.wake_wal_thread();
     server.jobs.stop_threads();
     // A panic has already been reported through `Server::fail`.
     threads.into_iter().for_each(|thread| drop(thread.join()));

@@ -1,0 +1,211 @@
+//! The databases of a replica, divided into partitions that threads can change at the same time.
+
+use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
+use std::ops::{Index, RangeBounds};
+
+use foldhash::HashMap;
+use pagegate_protocol::DatabaseId;
+
+use super::database::Database;
+
+#[derive(Clone, Debug)]
+struct Entry {
+    database: Box<Database>,
+    /// Whether the database is in [`LogPartition::accessed_ids`].
+    is_accessed: bool,
+}
+
+impl Entry {
+    /// The only mutable access to a database, so `accessed_ids` has every dirty one.
+    fn access(&mut self, accessed_ids: &mut Vec<DatabaseId>) -> &mut Box<Database> {
+        if !std::mem::replace(&mut self.is_accessed, true) {
+            accessed_ids.push(self.database.id);
+        }
+        &mut self.database
+    }
+}
+
+/// Some of a replica's databases; see [`Replica::lend_partition`](super::Replica::lend_partition).
+///
+/// Every record needs several lookups, and a B-tree's mispredicted branches keep their cache misses
+/// from overlapping. No output depends on the table's order, so the replica stays deterministic.
+#[derive(Clone, Debug, Default)]
+pub struct LogPartition {
+    entries: HashMap<DatabaseId, Entry>,
+    /// The databases that may be dirty. One that has moved or was removed may be listed too.
+    accessed_ids: Vec<DatabaseId>,
+    /// The databases that changed while the partition was lent, and are not in `ChangedLogs`.
+    pub(super) changed_ids: Vec<DatabaseId>,
+}
+
+impl LogPartition {
+    pub(super) fn get(&self, id: &DatabaseId) -> Option<&Database> {
+        self.entries.get(id).map(|entry| &*entry.database)
+    }
+
+    pub(super) fn get_mut(&mut self, id: &DatabaseId) -> Option<&mut Box<Database>> {
+        self.entries.get_mut(id).map(|entry| entry.access(&mut self.accessed_ids))
+    }
+}
+
+/// A map in the order of the identifiers. A new database is in partition 0.
+#[derive(Clone, Debug)]
+pub(super) struct Databases {
+    partition_indexes: BTreeMap<DatabaseId, usize>,
+    partitions: Vec<LogPartition>,
+    /// While this is not 0, a database could be mistaken for absent, so every access panics.
+    lent_count: usize,
+}
+
+impl Default for Databases {
+    fn default() -> Self {
+        let partitions = vec![LogPartition::default()];
+        Self { partition_indexes: BTreeMap::new(), partitions, lent_count: 0 }
+    }
+}
+
+// The boxes are a part of the values' type, which callers name.
+#[allow(clippy::borrowed_box)]
+impl Databases {
+    pub fn len(&self) -> usize {
+        self.partition_indexes.len()
+    }
+
+    fn assert_complete(&self) {
+        assert_eq!(self.lent_count, 0, "a database is accessed while partitions are lent");
+    }
+
+    pub fn get(&self, id: &DatabaseId) -> Option<&Box<Database>> {
+        self.assert_complete();
+        self.partitions.iter().find_map(|it| it.entries.get(id)).map(|entry| &entry.database)
+    }
+
+    pub fn get_mut(&mut self, id: &DatabaseId) -> Option<&mut Box<Database>> {
+        self.assert_complete();
+        self.partitions.iter_mut().find_map(|partition| partition.get_mut(id))
+    }
+
+    fn find_partition(&self, id: &DatabaseId) -> Option<usize> {
+        self.assert_complete();
+        self.partitions.iter().position(|partition| partition.entries.contains_key(id))
+    }
+
+    pub fn get_or_insert_with(
+        &mut self,
+        id: DatabaseId,
+        create_database: impl FnOnce() -> Box<Database>,
+    ) -> &mut Box<Database> {
+        let index = self.find_partition(&id).unwrap_or_else(|| {
+            let entry = Entry { database: create_database(), is_accessed: false };
+            self.partitions[0].entries.insert(id, entry);
+            self.partition_indexes.insert(id, 0);
+            0
+        });
+        self.partitions[index].get_mut(&id).expect("the partition has the database")
+    }
+
+    pub fn remove(&mut self, id: &DatabaseId) -> Option<Box<Database>> {
+        self.assert_complete();
+        let index = self.partition_indexes.remove(id)?;
+        self.partitions[index].entries.remove(id).map(|entry| entry.database)
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &Box<Database>> {
+        self.range(..).map(|(_, database)| database)
+    }
+
+    pub fn range(
+        &self,
+        ids: impl RangeBounds<DatabaseId>,
+    ) -> impl Iterator<Item = (&DatabaseId, &Box<Database>)> {
+        self.assert_complete();
+        let indexes = self.partition_indexes.range(ids);
+        indexes.map(|(id, index)| (id, &self.partitions[*index].entries[id].database))
+    }
+
+    /// Calls `update` on each database within `ids`, in their order.
+    pub fn update_range(
+        &mut self,
+        ids: impl RangeBounds<DatabaseId>,
+        mut update: impl FnMut(&mut Box<Database>),
+    ) {
+        self.assert_complete();
+        for (id, index) in self.partition_indexes.range(ids) {
+            update(self.partitions[*index].get_mut(id).expect("the partition has the database"));
+        }
+    }
+
+    /// Lists the dirty databases, in no order. It visits only those that were dirty at the last
+    /// call, or have been accessed for a change since then.
+    pub fn list_dirty_ids(&mut self) -> Vec<DatabaseId> {
+        self.assert_complete();
+        let mut dirty_ids = Vec::new();
+        for LogPartition { entries, accessed_ids, .. } in &mut self.partitions {
+            // A database that has moved away and back is listed twice.
+            accessed_ids.sort_unstable();
+            accessed_ids.dedup();
+            accessed_ids.retain(|id| {
+                entries.get_mut(id).is_some_and(|entry| {
+                    entry.is_accessed = entry.database.dirty_since.is_some();
+                    entry.is_accessed
+                })
+            });
+            dirty_ids.extend_from_slice(accessed_ids);
+        }
+        dirty_ids
+    }
+
+    fn get_partition_mut(&mut self, index: usize) -> &mut LogPartition {
+        if index >= self.partitions.len() {
+            self.partitions.resize_with(index + 1, LogPartition::default);
+        }
+        &mut self.partitions[index]
+    }
+
+    /// Moves the database `id`, if it exists, to the partition `index`.
+    pub fn move_to_partition(&mut self, id: DatabaseId, index: usize) {
+        let Some(old_index) = self.find_partition(&id).filter(|old| *old != index) else { return };
+        let entry = self.partitions[old_index].entries.remove(&id).expect("found above");
+        let partition = self.get_partition_mut(index);
+        partition.entries.insert(id, Entry { is_accessed: true, ..entry });
+        partition.accessed_ids.push(id);
+        self.partition_indexes.insert(id, index);
+    }
+
+    pub fn lend_partition(&mut self, index: usize) -> LogPartition {
+        self.lent_count += 1;
+        std::mem::take(self.get_partition_mut(index))
+    }
+
+    /// Returns the partition in its place.
+    pub fn return_partition(&mut self, index: usize, partition: LogPartition) -> &mut LogPartition {
+        self.lent_count -= 1;
+        self.partitions[index] = partition;
+        &mut self.partitions[index]
+    }
+}
+
+impl Index<&DatabaseId> for Databases {
+    type Output = Box<Database>;
+
+    fn index(&self, id: &DatabaseId) -> &Box<Database> {
+        self.get(id).expect("the database exists")
+    }
+}
+
+/// The division into partitions changes no output, so equality and the hash omit it.
+impl PartialEq for Databases {
+    fn eq(&self, other: &Self) -> bool {
+        self.values().eq(other.values())
+    }
+}
+
+impl Eq for Databases {}
+
+impl Hash for Databases {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.len().hash(hasher);
+        self.values().for_each(|database| database.hash(hasher));
+    }
+}
