@@ -56,7 +56,7 @@ fn the_fixed_seeds_pass_and_reach_every_fault_and_branch() {
     page_store::a_node_starts_from_either_copy_of_its_root_and_its_catalog();
 
     let mut names = BTreeSet::new();
-    for directory in ["src", "../replication/src", "../store/src"] {
+    for directory in ["src", "../replication/src", "../engine/src", "../store/src"] {
         collect_branch_names(&Path::new(env!("CARGO_MANIFEST_DIR")).join(directory), &mut names);
     }
     for name in report

@@ -22,17 +22,17 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 pub const GENERATION: Generation = Generation { epoch: 1, counter: 1, nonce: 1 };
 pub const PAGE_COUNT: u32 = 6;
 
-struct Member {
-    node: Node,
-    commit_loop: CommitLoop,
+pub struct Member {
+    pub node: Node,
+    pub commit_loop: CommitLoop,
     disk: MemoryDisk,
-    context: JobContext,
+    pub context: JobContext,
     /// The size of the file system. It limits only the free space that the node is told.
     capacity_bytes: u64,
 }
 
 pub struct Cluster {
-    members: Vec<Member>,
+    pub members: Vec<Member>,
     host_replies: Vec<Reply>,
     now: Duration,
     /// Selects the jobs of node 0 that wait in `held_jobs` instead of running.
