@@ -20,7 +20,7 @@ use futures_util::FutureExt;
 use pagegate_cli::local_cluster::{LocalCluster, LocalClusterOptions};
 use pagegate_protocol::{
     DatabaseId, DatabaseName, Generation, NodeId, NodeInfo, PAGE_SIZE, PageSelection, Position,
-    Record, RecordKind, Reply, Request, Role, codec, compact, compute_checksum, patch,
+    Record, RecordKind, Reply, Request, Role, StartFormat, codec, compact, compute_checksum, patch,
 };
 use pagegate_transport::{ClusterConfig, Connector, FrameReader, FrameWriter};
 use rand::{RngExt, SeedableRng};
@@ -154,9 +154,20 @@ impl Load<'_> {
         self.exchange_frames(0).await
     }
 
+    /// Returns the reply to `request`. No append may be in flight.
+    async fn call_node(&mut self, request: &Request) -> Result<Reply> {
+        self.writer.write_frame(&codec::encode(request)).await?;
+        let mut frame = Bytes::new();
+        while frame.is_empty() {
+            frame = self.reader.expect_frame().await?;
+        }
+        Ok(codec::decode_next(&mut &frame[..])?)
+    }
+
     /// Compares every page of each 50th database with the checksums of its commits.
     async fn verify_pages(&mut self) -> Result<()> {
-        for &Database { id: database, generation, head, .. } in self.databases.iter().step_by(50) {
+        for index in (0..self.databases.len()).step_by(50) {
+            let Database { id: database, generation, head, .. } = self.databases[index];
             let mut expected = vec![0; PAGE_COUNT as usize];
             let commits = self.commits[..head.index as usize - 1].iter();
             for item in commits.flat_map(|list| patch::iter_patches(list)) {
@@ -165,12 +176,7 @@ impl Load<'_> {
             let selection = PageSelection::Listed((0..PAGE_COUNT).collect());
             let request =
                 Request::Read { database, config_epoch: 1, generation, token: 1, head, selection };
-            self.writer.write_frame(&codec::encode(&request)).await?;
-            let mut frame = Bytes::new();
-            while frame.is_empty() {
-                frame = self.reader.expect_frame().await?;
-            }
-            let Reply::Pages { pages, .. } = codec::decode_next(&mut &frame[..])? else {
+            let Reply::Pages { pages, .. } = self.call_node(&request).await? else {
                 bail!("the node refused to read database {database}");
             };
             let found = pages.iter().map(|page| compute_checksum(&page.bytes));
@@ -196,12 +202,18 @@ async fn run_connection(
             (format!("room/{number}").parse::<DatabaseName>()?, load.databases.len());
         let generation = Generation { epoch: 0, counter: 1, nonce: rand::random() };
         let (id, head) = (name.to_id(), Position::default());
+        let prepare =
+            Request::Prepare { database: id, config_epoch: 1, generation, only_if_exists: false };
+        let Reply::Promise { loss_marker, .. } = load.call_node(&prepare).await? else {
+            bail!("the node refused to open {name}");
+        };
         load.databases.push(Database { id, generation, head, durable_index: 0 });
-        let start = RecordKind::new_start(name, true);
+        let format = StartFormat::Version2 { issues_tickets: true, loss_marker };
+        let start = RecordKind::Start { name, exists: true, format };
         for kind in [start, RecordKind::Batch] {
             load.add_append(index, kind, Instant::now());
         }
-        load.exchange_frames(WINDOW_LENGTH).await?;
+        load.exchange_frames(0).await?;
     }
     for _ in 0..2 {
         load.latencies_us.clear();
