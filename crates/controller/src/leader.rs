@@ -10,16 +10,18 @@ use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::{ClusterMap, NodeId};
+use tokio::task::JoinError;
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 
 use crate::message::{LeaderStatus, Message};
-use crate::planner::{self, Observations};
+use crate::planner::{self, POLL_INTERVAL, Plan, Planner};
 use crate::raft::{Membership, Proposal, Raft};
 use crate::{Controller, voters};
 
 /// Also the interval at which a node is polled while it joins a shard.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The planner takes a much longer gap between two steps for a pause of this process.
+const MAX_STEP_INTERVAL: Duration = Duration::from_millis(250);
 pub const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A leader that no quorum has acknowledged for this long may be isolated, and does nothing.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
@@ -74,7 +76,7 @@ struct Leader<'a> {
     controller: &'a Controller,
     raft: &'a Raft,
     term: u64,
-    observations: Observations,
+    planner: Planner,
     polls: FuturesUnordered<BoxFuture<'a, (NodeId, Option<NodeStatus>)>>,
     /// The nodes of the polls in progress.
     polled_ids: BTreeSet<NodeId>,
@@ -95,7 +97,7 @@ impl<'a> Leader<'a> {
             controller,
             raft,
             term,
-            observations: Observations::new(&controller.setup.options),
+            planner: Planner::new(&controller.setup.options),
             polls: FuturesUnordered::new(),
             polled_ids: BTreeSet::new(),
             changes: FuturesUnordered::new(),
@@ -118,7 +120,7 @@ impl<'a> Leader<'a> {
                     self.polled_ids.remove(&id);
                     let version = status.as_ref().map_or(0, |status| status.map_version);
                     self.max_served_version = self.max_served_version.max(version);
-                    self.observations.record_poll(id, status);
+                    self.planner.observations.record_poll(id, status);
                     needs_step = true;
                 }
                 Some(()) = self.changes.next() => {
@@ -132,9 +134,9 @@ impl<'a> Leader<'a> {
                 }
                 _ = ticks.tick() => {
                     self.start_polls();
-                    if needs_step {
-                        self.run_step(last_step.elapsed());
-                        (needs_step, last_step) = (false, Instant::now());
+                    if std::mem::take(&mut needs_step) || last_step.elapsed() >= MAX_STEP_INTERVAL {
+                        let previous_step = std::mem::replace(&mut last_step, Instant::now());
+                        self.run_step(last_step - previous_step).await;
                     }
                 }
             }
@@ -152,11 +154,11 @@ impl<'a> Leader<'a> {
             ids.extend(map.nodes.iter().chain(&previous_map.nodes).map(|node| node.id));
         } else {
             let joining = map.shards.iter().filter_map(|config| Some(config.replacement?.joining));
-            ids.extend(joining.filter(|id| self.observations.get_status(*id).is_some()));
+            ids.extend(joining.filter(|id| self.planner.observations.get_status(*id).is_some()));
         }
         ids.retain(|id| self.polled_ids.insert(*id));
         for id in ids {
-            let version = self.observations.get_status(id).map(|status| status.map_version);
+            let version = self.planner.observations.get_status(id).map(|status| status.map_version);
             let new_map = (version < Some(map.version)).then(|| map.clone());
             let controller = self.controller;
             let poll = async move {
@@ -178,7 +180,31 @@ impl<'a> Leader<'a> {
         acknowledged_at.is_some_and(|instant| instant.elapsed() < QUORUM_TIMEOUT)
     }
 
-    fn run_step(&mut self, elapsed: Duration) {
+    /// Runs the planner on a thread that may block, so that it delays no other task of the node.
+    async fn plan_changes(
+        &mut self,
+        map: Arc<ClusterMap>,
+        raft_members: BTreeSet<NodeId>,
+        elapsed: Duration,
+    ) -> Plan {
+        let mut planner =
+            std::mem::replace(&mut self.planner, Planner::new(&self.controller.setup.options));
+        let result = tokio::task::spawn_blocking(move || {
+            planner.observations.advance_time(&map, elapsed);
+            (planner.plan_changes(&map, &raft_members), planner)
+        });
+        match result.await.map_err(JoinError::try_into_panic) {
+            Ok((plan, planner)) => {
+                self.planner = planner;
+                plan
+            }
+            Err(Ok(payload)) => std::panic::resume_unwind(payload),
+            // The runtime is shutting down, and will drop this task.
+            Err(Err(_)) => std::future::pending().await,
+        }
+    }
+
+    async fn run_step(&mut self, elapsed: Duration) {
         let controller = self.controller;
         let state = controller.storage.expect_state();
         let (map, membership) =
@@ -187,19 +213,24 @@ impl<'a> Leader<'a> {
         let is_replaced = self.max_served_version > map.version
             && self.max_served_version > state.build_last_machine().map.version;
         if is_replaced || !self.has_quorum(&membership) {
-            self.observations = Observations::new(&controller.setup.options);
+            self.planner = Planner::new(&controller.setup.options);
             *controller.leader_status.lock() = None;
             return;
         }
-        self.observations.advance_time(&map, elapsed);
-        let members = membership.nodes().map(|(id, _)| *id).collect();
-        let plan =
-            planner::plan_changes(&map, &self.observations, &members, &controller.setup.options);
-        let health: BTreeMap<_, _> =
-            map.nodes.iter().map(|node| (node.id, self.observations.get_health(node.id))).collect();
+        let members: BTreeSet<_> = membership.nodes().map(|(id, _)| *id).collect();
+        let plan = self.plan_changes(map.clone(), members.clone(), elapsed).await;
+        let health: BTreeMap<_, _> = map
+            .nodes
+            .iter()
+            .map(|node| (node.id, self.planner.observations.get_health(node.id)))
+            .collect();
         let (raft, current) = (self.raft, voters::get_target_voters(&membership));
-        let chosen =
-            planner::choose_voters(&map, &self.observations, current, controller.setup.own_id);
+        let chosen = planner::choose_voters(
+            &map,
+            &self.planner.observations,
+            current,
+            controller.setup.own_id,
+        );
         let has_chosen_voters =
             membership.get_joint_config().len() == 1 && chosen == *current && members == chosen;
         let is_writing =
@@ -207,7 +238,7 @@ impl<'a> Leader<'a> {
         self.publish_status(LeaderStatus {
             is_idle: has_chosen_voters
                 && !is_writing
-                && self.observations.is_complete(&map)
+                && self.planner.observations.is_complete(&map)
                 && plan.map.version == map.version
                 && map.shards.iter().all(|config| config.replacement.is_none()),
             map_version: map.version,
@@ -222,7 +253,7 @@ impl<'a> Leader<'a> {
             return;
         }
         let is_voter_change_due = is_due(self.last_voter_change);
-        let better_leader = self.observations.find_better_leader(&map, current);
+        let better_leader = self.planner.observations.find_better_leader(&map, current);
         if let Some(id) = better_leader.filter(|id| *id != controller.setup.own_id)
             && is_voter_change_due
         {
@@ -261,8 +292,10 @@ impl<'a> Leader<'a> {
         let previous = self.controller.leader_status.lock().replace(status.clone());
         let previous_health = previous.map(|previous| previous.health).unwrap_or_default();
         for entry @ (node, health) in status.health {
-            if health == planner::Health::Dead && !previous_health.contains(&entry) {
-                tracing::warn!(%node, "the controller considers a node dead");
+            if matches!(health, planner::Health::Dead | planner::Health::Lagging)
+                && !previous_health.contains(&entry)
+            {
+                tracing::warn!(%node, "the controller considers a node {health}");
             }
         }
     }

@@ -13,16 +13,14 @@ pub struct ControllerOptions {
     /// The downtime after which a node's replicas are copied to other nodes.
     #[serde(with = "humantime_serde")]
     pub failure_timeout: Duration,
-    /// The number of shard changes in which a node takes part at once, as a source or a target.
-    pub max_changes_per_node: NonZeroU32,
+    /// The number of shard changes in which a node takes part at once, as a source or a target. With
+    /// `None` it is 4, and grows to 64 while each change takes at most 3 s.
+    pub max_changes_per_node: Option<NonZeroU32>,
 }
 
 impl Default for ControllerOptions {
     fn default() -> Self {
-        Self {
-            failure_timeout: Duration::from_secs(30),
-            max_changes_per_node: NonZeroU32::new(4).expect("4 is not zero"),
-        }
+        Self { failure_timeout: Duration::from_secs(30), max_changes_per_node: None }
     }
 }
 

@@ -1,7 +1,8 @@
 //! Turns the results of polls into the health of each node.
 //!
 //! A node's downtime grows while its polls fail and shrinks at the same rate while they succeed.
-//! Short outages therefore start no copy, and a node that is mostly down is still replaced.
+//! Short outages therefore start no copy, and a node that is mostly down is still replaced. A
+//! poll can take seconds to fail, so downtime counts from the time at which an answer was due.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 /// Replacing a voter copies no database, and restores the controller's own redundancy.
 const MAX_VOTER_TIMEOUT: Duration = Duration::from_secs(5);
-/// A longer gap between two steps means that the leader was paused and observed nothing.
-const MAX_STEP: Duration = Duration::from_secs(1);
+/// The longest time between a node's answer and the leader's next poll.
+pub const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_BACKOFF_EXPONENT: u32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,11 +27,13 @@ pub enum Health {
     Suspect,
     /// The node's replicas are copied to other nodes.
     Dead,
+    /// The node answers, but stays behind its peers. Its replicas move away until it keeps up.
+    Lagging,
 }
 
 impl Health {
     pub fn is_reachable(self) -> bool {
-        matches!(self, Self::Up | Self::Unstable)
+        matches!(self, Self::Up | Self::Unstable | Self::Lagging)
     }
 }
 
@@ -41,6 +44,7 @@ impl fmt::Display for Health {
             Self::Unstable => "unstable",
             Self::Suspect => "suspect",
             Self::Dead => "dead",
+            Self::Lagging => "lagging",
         })
     }
 }
@@ -50,6 +54,7 @@ struct History {
     is_up: bool,
     has_been_up: bool,
     downtime: Duration,
+    time_since_poll: Duration,
     /// The times that the node returned after it was dead.
     return_count: u32,
     /// The uptime that the node still needs before it receives replicas.
@@ -79,16 +84,22 @@ impl FailureDetector {
             history.backoff = self.failure_timeout.saturating_mul(factor);
         } else if is_up && !history.is_up {
             history.backoff = history.backoff.max(self.failure_timeout / 2);
+        } else if !is_up && history.is_up {
+            let overdue_time = history.time_since_poll.saturating_sub(POLL_INTERVAL);
+            history.downtime = (history.downtime + overdue_time).min(self.failure_timeout);
         }
+        history.time_since_poll = Duration::ZERO;
         history.is_up = is_up;
         history.has_been_up |= is_up;
     }
 
     /// Accounts for `elapsed`, during which each node's last result held.
     pub fn advance_time(&mut self, elapsed: Duration) {
-        let elapsed = elapsed.min(MAX_STEP);
         for history in self.histories.values_mut() {
+            let time_until_poll = POLL_INTERVAL.saturating_sub(history.time_since_poll);
+            history.time_since_poll += elapsed;
             if history.is_up {
+                let elapsed = elapsed.min(time_until_poll);
                 history.downtime = history.downtime.saturating_sub(elapsed);
                 history.backoff = history.backoff.saturating_sub(elapsed);
             } else {
@@ -99,7 +110,9 @@ impl FailureDetector {
 
     /// Forgets all downtime. For when the leader's own network is the likelier cause.
     pub fn reset_downtime(&mut self) {
-        self.histories.values_mut().for_each(|history| history.downtime = Duration::ZERO);
+        for history in self.histories.values_mut() {
+            (history.downtime, history.time_since_poll) = (Duration::ZERO, Duration::ZERO);
+        }
     }
 
     pub fn has_result(&self, id: NodeId) -> bool {

@@ -1,262 +1,178 @@
-//! Chooses which replicas move where: those of dead nodes first, then those of draining nodes, and
-//! only then those that even out the load. Of equally good moves it takes one that keeps consecutive
-//! shards on the same nodes, so that a host with a range of placement keys sends to few nodes.
+//! Begins the moves towards the target placement, as far as their nodes are ready and free. Those of
+//! one [`MoveReason`] wait while a more urgent one has work.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use pagegate_protocol::{ClusterMap, NodeId, ShardId};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use pagegate_protocol::{ClusterMap, NodeId, ShardConfig, ShardId};
 
-use super::{BlockReason, Health, Observations, Plan};
-use crate::ControllerOptions;
+use super::block_reason::BlockReason;
+use super::detector::Health;
+use super::lag::find_remaining_work;
+use super::observations::Observations;
+use super::roles::MoveReason;
+use super::target::TargetPlacement;
 
-/// The load of a target, and then the number of its shards that are adjacent to the moving one.
-type TargetCost = (u32, Reverse<i32>);
+/// A lagging node gives away at most one in this many of its replicas at once, since it may keep up
+/// with the others.
+const RELIEF_DIVISOR: u32 = 8;
 
-#[derive(Default)]
-struct Usage {
-    /// The replicas that the node has once every change in progress is complete.
-    load: u32,
-    /// The changes in progress in which the node stays or joins.
-    change_count: u32,
+#[derive(Clone, Copy)]
+struct Move {
+    reason: MoveReason,
+    shard: ShardId,
+    leaving: NodeId,
+    joining: NodeId,
 }
 
-pub(super) struct Placement<'a> {
-    map: ClusterMap,
-    observations: &'a Observations,
-    changed_shards: BTreeSet<ShardId>,
-    max_change_count: u32,
-    usages: BTreeMap<NodeId, Usage>,
-    /// The nodes that may receive replicas.
-    targets: Vec<NodeId>,
-    zones: BTreeMap<NodeId, String>,
+/// Why a replica that must move cannot.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Obstacle {
+    NoTarget,
+    UnstableTarget,
+    NoSource,
 }
 
-impl<'a> Placement<'a> {
-    pub fn new(
-        map: ClusterMap,
-        observations: &'a Observations,
-        changed_shards: BTreeSet<ShardId>,
-        options: &ControllerOptions,
-    ) -> Self {
-        let ids = || map.nodes.iter().map(|node| node.id);
-        let is_target = |id: &NodeId| {
-            observations.get_health(*id) == Health::Up
-                && observations.is_reachable(*id)
-                && !observations.disk_space.is_full(*id)
-                && !observations.keeps_old_map(*id)
-                && !map.draining_nodes.contains(id)
-        };
-        let mut usages: BTreeMap<_, _> = ids().map(|id| (id, Usage::default())).collect();
-        for config in &map.shards {
-            for id in config.get_final_members() {
-                let usage = usages.entry(id).or_default();
-                usage.load += 1;
-                usage.change_count += u32::from(config.replacement.is_some());
-            }
-        }
-        Self {
-            observations,
-            changed_shards,
-            max_change_count: options.max_changes_per_node.get(),
-            usages,
-            targets: ids().filter(is_target).collect(),
-            zones: map.nodes.iter().map(|node| (node.id, node.zone.clone())).collect(),
-            map,
-        }
+/// Changes `map`, apart from `changed_shards`. Returns what keeps replicas from leaving their nodes.
+pub(super) fn begin_replacements(
+    map: &mut ClusterMap,
+    target: &TargetPlacement,
+    observations: &Observations,
+    changed_shards: &BTreeSet<ShardId>,
+) -> Vec<BlockReason> {
+    let is_unstable = |id: &NodeId| {
+        observations.get_health(*id) == Health::Unstable && !map.draining_nodes.contains(id)
+    };
+    let unstable_ids = map.nodes.iter().map(|node| node.id).filter(is_unstable).collect();
+    let mut loads = BTreeMap::new();
+    for id in map.shards.iter().flat_map(ShardConfig::get_final_members) {
+        *loads.entry(id).or_default() += 1;
     }
-
-    pub fn begin_replacements(mut self) -> Plan {
-        let (observations, draining_ids) = (self.observations, self.map.draining_nodes.clone());
-        let mut block_reasons = Vec::new();
-        let is_dead = |id| observations.get_health(id) == Health::Dead;
-        let is_draining = |id| draining_ids.contains(&id) && !is_dead(id);
-        if !self.drain_nodes(is_dead, true, &mut block_reasons)
-            && !self.drain_nodes(is_draining, false, &mut block_reasons)
-        {
-            while let Some((shard, leaving, joining)) = self.find_rebalancing_move() {
-                self.begin_replacement(shard, leaving, joining);
-            }
+    let context = Context { map, target, observations, unstable_ids, loads };
+    let (mut moves, mut obstacles) = (Vec::new(), BTreeMap::new());
+    let mut change_counts = BTreeMap::<NodeId, u32>::new();
+    let mut leaving_counts = BTreeMap::<NodeId, u32>::new();
+    let mut top_reason = MoveReason::Balance;
+    for (shard, config) in map.iter_shards().zip(&map.shards) {
+        let members = config.get_final_members();
+        if let Some(replacement) = config.replacement {
+            *leaving_counts.entry(replacement.leaving).or_default() += 1;
+            members.into_iter().for_each(|id| *change_counts.entry(id).or_default() += 1);
         }
-        Plan { map: self.map, block_reasons }
-    }
-
-    /// Starts to replace the members for which `must_leave` holds. Returns whether any of them has
-    /// started or waits only for a free node, so that work of a lower priority must wait.
-    fn drain_nodes(
-        &mut self,
-        must_leave: impl Fn(NodeId) -> bool,
-        is_urgent: bool,
-        block_reasons: &mut Vec<BlockReason>,
-    ) -> bool {
-        let mut has_work = false;
-        let [mut no_target_counts, mut unstable_counts, mut no_source_counts] =
-            [(); 3].map(|()| BTreeMap::new());
-        for shard in self.map.iter_shards() {
-            let config = *self.map.get_config(shard);
-            let mut leaving_ids =
-                config.get_final_members().into_iter().filter(|id| must_leave(*id));
-            if !self.is_idle(shard) {
-                has_work |= leaving_ids.next().is_some();
-                continue;
-            }
-            // Of several members that must leave, one that can goes first. One that does not answer
-            // or is incomplete cannot be a source for the others.
-            let rank_member = |id: &NodeId| {
-                let lacks_target = self.find_lowest_cost(shard, *id).is_none();
-                (!self.has_sources(shard, *id), self.observations.is_reachable(*id), lacks_target)
-            };
-            let Some(leaving) = leaving_ids.min_by_key(rank_member) else { continue };
-            let Some(lowest_cost) = self.find_lowest_cost(shard, leaving) else {
-                let counts = match self.has_unstable_target(shard, leaving) {
-                    true => &mut unstable_counts,
-                    false => &mut no_target_counts,
-                };
-                *counts.entry(leaving).or_default() += 1;
-                continue;
-            };
-            if !self.has_sources(shard, leaving) {
-                *no_source_counts.entry(leaving).or_default() += 1;
-                continue;
-            }
-            has_work = true;
-            // A repair takes any free node. Otherwise waiting for the best one saves a second copy.
-            let max_cost = (!is_urgent).then_some(lowest_cost);
-            if let Some(joining) = self.choose_target(shard, leaving, max_cost) {
-                self.begin_replacement(shard, leaving, joining);
-            }
-        }
-        let no_targets = no_target_counts.into_iter();
-        block_reasons.extend(
-            no_targets.map(|(node, shard_count)| BlockReason::NoTarget { node, shard_count }),
-        );
-        let unstable = unstable_counts.into_iter();
-        block_reasons.extend(
-            unstable.map(|(node, shard_count)| BlockReason::UnstableTarget { node, shard_count }),
-        );
-        let no_sources = no_source_counts.into_iter();
-        block_reasons.extend(
-            no_sources.map(|(node, shard_count)| BlockReason::NoSource { node, shard_count }),
-        );
-        has_work
-    }
-
-    /// Returns the move between the two nodes whose loads differ most, by at least 2. Each one
-    /// lowers the sum of the squared loads, so rebalancing ends.
-    fn find_rebalancing_move(&self) -> Option<(ShardId, NodeId, NodeId)> {
-        let min_load = self.targets.iter().map(|id| self.get_load(*id)).min()?;
-        let mut moves = Vec::new();
-        for shard in self.map.iter_shards().filter(|shard| self.is_idle(*shard)) {
-            let members = self.map.get_members(shard);
-            for leaving in members.into_iter().filter(|id| self.get_load(*id) >= min_load + 2) {
-                let is_stable = |id| self.observations.get_health(id) == Health::Up;
-                if members.into_iter().all(is_stable)
-                    && self.has_sources(shard, leaving)
-                    && let Some(cost @ (load, Reverse(gained_count))) =
-                        self.find_lowest_cost(shard, leaving)
-                    && self.get_load(leaving) >= load + 2
-                {
-                    let adjacency_gain = gained_count - self.count_adjacent_shards(shard, leaving);
-                    let benefit = (self.get_load(leaving) - load, adjacency_gain);
-                    moves.push((benefit, cost, shard, leaving));
+        if config.replacement.is_some() || changed_shards.contains(&shard) {
+            // A repair that waits for this change keeps the nodes free for itself.
+            let leaving = members.into_iter().filter(|id| !target.get_members(shard).contains(id));
+            let reasons = leaving.map(|id| target.roles.get_move_reason(id));
+            top_reason = reasons.filter(|it| *it != MoveReason::Lagging).fold(top_reason, Ord::min);
+        } else if let Some(next) = context.find_move(shard) {
+            top_reason = top_reason.min(next.reason);
+            moves.push(next);
+        } else {
+            for id in members {
+                if let Some(obstacle) = context.find_obstacle(shard, id) {
+                    *obstacles.entry((obstacle, id)).or_default() += 1;
                 }
             }
         }
-        // A smaller move could be undone once the nodes of the largest one are free.
-        let max_benefit = moves.iter().map(|entry| entry.0).max()?;
-        moves.retain(|entry| entry.0 == max_benefit);
-        moves.into_iter().find_map(|(_, cost, shard, leaving)| {
-            Some((shard, leaving, self.choose_target(shard, leaving, Some(cost))?))
-        })
+    }
+    let Context { loads, .. } = context;
+    for Move { shard, leaving, joining, .. } in
+        moves.into_iter().filter(|it| it.reason == top_reason)
+    {
+        let members = map.get_members(shard).map(|id| if id == leaving { joining } else { id });
+        let is_free = |id| change_counts.get(&id).unwrap_or(&0) < &observations.moves.get_limit(id);
+        let leaving_count = leaving_counts.entry(leaving).or_default();
+        if members.into_iter().all(is_free)
+            && (top_reason != MoveReason::Lagging
+                || *leaving_count < loads[&leaving].div_ceil(RELIEF_DIVISOR))
+        {
+            *leaving_count += 1;
+            map.begin_replacement(shard, leaving, joining).expect("the target fits the shard");
+            members.into_iter().for_each(|id| *change_counts.entry(id).or_default() += 1);
+        }
+    }
+    let describe = |((obstacle, node), shard_count)| match obstacle {
+        Obstacle::NoTarget => BlockReason::NoTarget { node, shard_count },
+        Obstacle::UnstableTarget => BlockReason::UnstableTarget { node, shard_count },
+        Obstacle::NoSource => BlockReason::NoSource { node, shard_count },
+    };
+    obstacles.into_iter().map(describe).collect()
+}
+
+struct Context<'a> {
+    map: &'a ClusterMap,
+    target: &'a TargetPlacement,
+    observations: &'a Observations,
+    /// The active nodes that will take replicas once they have stayed up.
+    unstable_ids: Vec<NodeId>,
+    loads: BTreeMap<NodeId, u32>,
+}
+
+impl Context<'_> {
+    /// Returns the most urgent move of `shard` whose nodes are ready.
+    fn find_move(&self, shard: ShardId) -> Option<Move> {
+        let (members, final_members) =
+            (self.map.get_members(shard), self.target.get_members(shard));
+        let build_move = |leaving| {
+            let joining =
+                final_members.into_iter().find(|id| self.can_replace(shard, leaving, *id))?;
+            Some(Move {
+                reason: self.target.roles.get_move_reason(leaving),
+                shard,
+                leaving,
+                joining,
+            })
+        };
+        let leaving_ids = members.into_iter().filter(|id| !final_members.contains(id));
+        let moves = leaving_ids.filter_map(build_move).filter(|it| self.is_ready(*it));
+        moves.min_by_key(|it| (it.reason, self.observations.is_reachable(it.leaving)))
     }
 
-    /// Returns how many of the two shards next to `shard` node `id` has or is joining.
-    fn count_adjacent_shards(&self, shard: ShardId, id: NodeId) -> i32 {
-        let indexes = [shard.0.wrapping_sub(1), shard.0 + 1].into_iter();
-        let configs = indexes.filter_map(|index| self.map.shards.get(index as usize));
-        configs.filter(|config| config.get_final_members().contains(&id)).count() as i32
+    fn is_ready(&self, Move { reason, shard, leaving, joining }: Move) -> bool {
+        let Observations { lag, .. } = self.observations;
+        let is_up = |id| self.observations.get_health(id) == Health::Up;
+        let is_leaving_behind = || {
+            let status = self.observations.get_status(leaving);
+            status.and_then(|status| find_remaining_work(status, shard)) > Some(0)
+        };
+        self.has_sources(shard, leaving)
+            && match reason {
+                MoveReason::Dead | MoveReason::Draining => true,
+                MoveReason::Lagging => {
+                    // Under a general overload, only a node that has been added can help.
+                    let is_emptier =
+                        self.loads.get(&joining).unwrap_or(&0) + 2 <= self.loads[&leaving];
+                    is_leaving_behind()
+                        && !lag.is_behind(joining)
+                        && (is_emptier || !lag.is_widespread())
+                }
+                MoveReason::Balance => self.map.get_members(shard).into_iter().all(is_up),
+            }
     }
 
-    fn compute_cost(&self, shard: ShardId, target: NodeId) -> TargetCost {
-        (self.get_load(target), Reverse(self.count_adjacent_shards(shard, target)))
-    }
-
-    fn find_lowest_cost(&self, shard: ShardId, leaving: NodeId) -> Option<TargetCost> {
-        let min_load = self.iter_targets(shard, leaving).map(|id| self.get_load(id)).min()?;
-        let targets = self.iter_targets(shard, leaving).filter(|id| self.get_load(*id) == min_load);
-        targets.map(|id| self.compute_cost(shard, id)).min()
-    }
-
-    fn get_load(&self, id: NodeId) -> u32 {
-        self.usages[&id].load
-    }
-
-    fn is_idle(&self, shard: ShardId) -> bool {
-        self.map.get_config(shard).replacement.is_none() && !self.changed_shards.contains(&shard)
-    }
-
-    fn iter_staying(
-        &self,
-        shard: ShardId,
-        leaving: NodeId,
-    ) -> impl Iterator<Item = NodeId> + use<> {
-        self.map.get_members(shard).into_iter().filter(move |id| *id != leaving)
+    fn find_obstacle(&self, shard: ShardId, leaving: NodeId) -> Option<Obstacle> {
+        if self.target.roles.get_move_reason(leaving) == MoveReason::Balance {
+            None
+        } else if !self.target.get_members(shard).contains(&leaving) {
+            (!self.has_sources(shard, leaving)).then_some(Obstacle::NoSource)
+        } else if self.unstable_ids.iter().any(|id| self.can_replace(shard, leaving, *id)) {
+            Some(Obstacle::UnstableTarget)
+        } else {
+            Some(Obstacle::NoTarget)
+        }
     }
 
     fn has_sources(&self, shard: ShardId, leaving: NodeId) -> bool {
-        self.iter_staying(shard, leaving).all(|id| {
+        self.map.get_members(shard).into_iter().filter(|id| *id != leaving).all(|id| {
             self.observations.has_complete_replica(id, shard)
                 && !self.observations.keeps_old_map(id)
         })
     }
 
-    /// Iterates over the nodes that can replace `leaving` and keep the zones of `shard` distinct.
-    fn iter_targets(&self, shard: ShardId, leaving: NodeId) -> impl Iterator<Item = NodeId> {
-        self.filter_by_zone(shard, leaving, self.targets.iter().copied())
-    }
-
-    fn has_unstable_target(&self, shard: ShardId, leaving: NodeId) -> bool {
-        let ids = self.zones.keys().copied().filter(|id| {
-            self.observations.get_health(*id) == Health::Unstable
-                && !self.map.draining_nodes.contains(id)
-        });
-        self.filter_by_zone(shard, leaving, ids).next().is_some()
-    }
-
-    fn filter_by_zone(
-        &self,
-        shard: ShardId,
-        leaving: NodeId,
-        ids: impl Iterator<Item = NodeId>,
-    ) -> impl Iterator<Item = NodeId> {
-        let zones: Vec<_> = self.iter_staying(shard, leaving).map(|id| &self.zones[&id]).collect();
-        ids.filter(move |id| *id != leaving && !zones.contains(&&self.zones[id]))
-    }
-
-    /// Returns the free target of the lowest cost, if the staying members are free too. A hash breaks
-    /// ties, so that a node's repair has several sources.
-    fn choose_target(
-        &self,
-        shard: ShardId,
-        leaving: NodeId,
-        max_cost: Option<TargetCost>,
-    ) -> Option<NodeId> {
-        let is_free = |id: NodeId| self.usages[&id].change_count < self.max_change_count;
-        self.iter_staying(shard, leaving).all(is_free).then_some(())?;
-        let targets = self.iter_targets(shard, leaving).filter(|id| is_free(*id));
-        let hash_node = |id: NodeId| xxh3_64_with_seed(&id.0.to_le_bytes(), shard.0.into());
-        let ranked = targets.map(|id| (self.compute_cost(shard, id), hash_node(id), id));
-        let (cost, _, id) = ranked.min()?;
-        max_cost.is_none_or(|max_cost| cost <= max_cost).then_some(id)
-    }
-
-    fn begin_replacement(&mut self, shard: ShardId, leaving: NodeId, joining: NodeId) {
-        self.map.begin_replacement(shard, leaving, joining).expect("the target fits the shard");
-        for id in self.iter_staying(shard, leaving).chain([joining]) {
-            self.usages.entry(id).or_default().change_count += 1;
-        }
-        self.usages.entry(leaving).or_default().load -= 1;
-        self.usages.entry(joining).or_default().load += 1;
+    /// Returns whether the zones of `shard` stay distinct if `joining` replaces `leaving`.
+    fn can_replace(&self, shard: ShardId, leaving: NodeId, joining: NodeId) -> bool {
+        let find_zone = |id| self.map.get_node(id).map(|node| &node.zone);
+        let members = self.map.get_members(shard);
+        !members.contains(&joining)
+            && members.into_iter().all(|id| id == leaving || find_zone(id) != find_zone(joining))
     }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use pagegate_controller::ControllerOptions;
 use pagegate_controller::planner::{
-    BlockReason, Health, Observations, choose_initial_voters, choose_voters, plan_changes,
+    BlockReason, Health, Planner, choose_initial_voters, choose_voters,
 };
-use pagegate_protocol::admin::NodeStatus;
+use pagegate_protocol::admin::{NodeStatus, ShardCondition};
 use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, Replacement, ShardConfig, ShardId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -26,8 +26,23 @@ pub struct Fleet {
     pub random: StdRng,
     /// The chance that a learner's copy completes within a step. A final merge always does.
     pub copy_probability: f64,
+    /// What these nodes have yet to copy of each shard in which they are members.
+    pub remaining_work: BTreeMap<NodeId, u32>,
+    /// The most changes in which one node has stayed or joined at once.
+    pub max_change_count: u32,
+    /// The steps since the start. A learner reports less remaining work at each.
+    pub step_count: u32,
+    pub planner: Planner,
     options: ControllerOptions,
-    observations: Observations,
+}
+
+pub fn report_remaining_work(status: &mut NodeStatus, shard: ShardId, work: u32) {
+    report_condition(status, shard, ShardCondition::CatchingUp(work));
+}
+
+pub fn report_condition(status: &mut NodeStatus, shard: ShardId, condition: ShardCondition) {
+    status.incomplete_shards.retain(|entry| entry.0 != shard);
+    status.incomplete_shards.push((shard, condition));
 }
 
 pub fn build_node(id: u32, zone: u32) -> NodeInfo {
@@ -36,9 +51,18 @@ pub fn build_node(id: u32, zone: u32) -> NodeInfo {
 
 impl Fleet {
     pub fn new(node_count: u32, zone_count: u32, shard_count: u32, seed: u64) -> Self {
+        Self::with_options(node_count, zone_count, shard_count, seed, ControllerOptions::default())
+    }
+
+    pub fn with_options(
+        node_count: u32,
+        zone_count: u32,
+        shard_count: u32,
+        seed: u64,
+        options: ControllerOptions,
+    ) -> Self {
         let nodes = (0..node_count).map(|id| build_node(id, id % zone_count)).collect();
         let map = ClusterMap::build(nodes, shard_count).unwrap();
-        let options = ControllerOptions::default();
         let mut fleet = Self {
             voters: choose_initial_voters(&map),
             map,
@@ -48,7 +72,10 @@ impl Fleet {
             copies: Vec::new(),
             random: StdRng::seed_from_u64(seed),
             copy_probability: 0.5,
-            observations: Observations::new(&options),
+            remaining_work: BTreeMap::new(),
+            max_change_count: 0,
+            step_count: 0,
+            planner: Planner::new(&options),
             options,
         };
         fleet.run_seconds(1);
@@ -89,28 +116,46 @@ impl Fleet {
 
     fn run_step(&mut self) {
         let mut copied = BTreeMap::<NodeId, Vec<(ShardId, u32)>>::new();
+        let mut copying = BTreeMap::<NodeId, Vec<ShardId>>::new();
+        self.step_count += 1;
         for (shard, config) in self.map.iter_shards().zip(&self.map.shards) {
-            if let Some(Replacement { leaving, joining, .. }) = config.replacement
-                && config.iter_nodes().all(|id| id == leaving || !self.down_ids.contains(&id))
-                && (config.is_joint() || self.random.random_bool(self.copy_probability))
-            {
+            let Some(Replacement { leaving, joining, .. }) = config.replacement else { continue };
+            if config.iter_nodes().any(|id| id != leaving && self.down_ids.contains(&id)) {
+                continue;
+            } else if config.is_joint() || self.random.random_bool(self.copy_probability) {
                 copied.entry(joining).or_default().push((shard, config.epoch));
+            } else {
+                copying.entry(joining).or_default().push(shard);
             }
         }
         for id in self.map.nodes.iter().map(|node| node.id) {
             let copied_shards = copied.get(&id).cloned().unwrap_or_default();
             let mut status =
                 NodeStatus { map_version: self.map.version, copied_shards, ..Default::default() };
+            for shard in copying.remove(&id).unwrap_or_default() {
+                report_remaining_work(&mut status, shard, u32::MAX - self.step_count);
+            }
+            if let Some(work) = self.remaining_work.get(&id) {
+                for shard in
+                    self.map.iter_shards().filter(|it| self.map.get_members(*it).contains(&id))
+                {
+                    report_remaining_work(&mut status, shard, *work);
+                }
+            }
             (self.edit_status)(id, &mut status);
-            self.observations.record_poll(id, (!self.down_ids.contains(&id)).then_some(status));
+            status.incomplete_shards.sort_by_key(|entry| entry.0);
+            self.planner
+                .observations
+                .record_poll(id, (!self.down_ids.contains(&id)).then_some(status));
         }
-        self.observations.advance_time(&self.map, Duration::from_secs(1));
-        let plan = plan_changes(&self.map, &self.observations, &self.voters, &self.options);
+        self.planner.observations.advance_time(&self.map, Duration::from_secs(1));
+        let plan = self.planner.plan_changes(&self.map, &self.voters);
         self.check_transition(&plan.map, &copied);
         (self.map, self.block_reasons) = (plan.map, plan.block_reasons);
 
         if let Some(leader) = self.voters.difference(&self.down_ids).next() {
-            self.voters = choose_voters(&self.map, &self.observations, &self.voters, *leader);
+            self.voters =
+                choose_voters(&self.map, &self.planner.observations, &self.voters, *leader);
         }
         let zones: BTreeSet<_> = self.voters.iter().map(|id| self.get_zone(*id)).collect();
         assert!(zones.len() == self.voters.len() && [3, 5].contains(&zones.len()));
@@ -143,14 +188,13 @@ impl Fleet {
             if let Some(replacement @ Replacement { leaving, joining, .. }) = new.replacement {
                 assert!(new.iter_nodes().all(|id| id == leaving || !self.down_ids.contains(&id)));
                 if !new.is_joint() {
-                    assert_eq!(self.observations.get_health(joining), Health::Up);
+                    assert_eq!(self.planner.observations.get_health(joining), Health::Up);
                     assert!(!next.draining_nodes.contains(&joining));
                     self.copies.push(replacement);
                 }
             }
         }
-        assert!(
-            change_counts.values().all(|count| *count <= self.options.max_changes_per_node.get())
-        );
+        self.max_change_count = change_counts.into_values().fold(self.max_change_count, u32::max);
+        assert!(self.max_change_count <= self.options.max_changes_per_node.map_or(64, u32::from));
     }
 }

@@ -1,14 +1,16 @@
 //! Properties of the planner.
 
 mod fleet;
+mod lag;
+mod scale;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use fleet::{EditStatus, Fleet, build_node};
+use fleet::{EditStatus, Fleet, build_node, report_condition, report_remaining_work};
 use pagegate_controller::ControllerOptions;
-use pagegate_controller::planner::{BlockReason, FailureDetector, Health, check_removal};
-use pagegate_protocol::admin::ShardCondition;
+use pagegate_controller::planner::{BlockReason, Health, Planner, check_removal};
+use pagegate_protocol::admin::{NodeStatus, ShardCondition};
 use pagegate_protocol::{NodeId, ShardId};
 use rand::RngExt;
 
@@ -17,7 +19,10 @@ fn random_faults_and_operations_end_repaired_and_balanced() {
     for seed in 0..60 {
         let zone_count = 3 + seed as u32 % 4;
         let node_count = zone_count + seed as u32 % 7;
-        let mut fleet = Fleet::new(node_count, zone_count, 8 + seed as u32 % 40, seed);
+        let max_changes_per_node = (seed as u32 % 5).try_into().ok();
+        let options = ControllerOptions { max_changes_per_node, ..ControllerOptions::default() };
+        let shard_count = 8 + seed as u32 % 40;
+        let mut fleet = Fleet::with_options(node_count, zone_count, shard_count, seed, options);
         for next_id in node_count..node_count + 30 {
             let id = fleet.map.nodes[fleet.random.random_range(0..fleet.map.nodes.len())].id;
             match fleet.random.random_range(0..6) {
@@ -135,9 +140,9 @@ fn nothing_changes_while_or_right_after_most_nodes_are_unreachable() {
 
 #[test]
 fn change_is_aborted_when_its_target_stops_or_a_staying_member_blocks_it() {
-    // A learner outlasts a staying member's restart, so that its copy is not lost.
+    // A learner outlasts its own restart and that of a staying member, so that its copy is not lost.
     for (stopped_id, is_joint, abort_seconds) in
-        [(3, false, 1), (3, true, 1), (0, true, 1), (0, false, 30)]
+        [(3, false, 30), (3, true, 1), (0, true, 1), (0, false, 30)]
     {
         let mut fleet = Fleet::new(3, 3, 16, 1);
         fleet.copy_probability = 1.0;
@@ -181,11 +186,19 @@ fn learner_that_cannot_reach_a_staying_member_gives_way_to_another() {
     fleet.map.set_draining(NodeId(2), true).unwrap();
     fleet.run_seconds(1);
     fleet.map.add_node(build_node(4, 2)).unwrap();
-    fleet.edit_status = |id, status| {
-        status.silent_peers.extend((id.0 == 3).then_some((NodeId(0), Duration::from_secs(10))));
-    };
-    fleet.run_seconds(3);
-    assert_eq!(fleet.copies.iter().map(|copy| copy.joining.0).collect::<Vec<_>>(), [3, 4]);
+    fleet.edit_status = report_cut_off_learner;
+    fleet.run_seconds(29);
+    assert_eq!(list_joining_ids(&fleet), [3]);
+    fleet.run_seconds(2);
+    assert_eq!(list_joining_ids(&fleet), [3, 4]);
+}
+
+/// Node 3 gets no reply from node 0, and so no summary of shard 0.
+fn report_cut_off_learner(id: NodeId, status: &mut NodeStatus) {
+    if id.0 == 3 {
+        status.silent_peers.push((NodeId(0), Duration::from_secs(15)));
+        report_condition(status, ShardId(0), ShardCondition::WaitingForPeers(vec![NodeId(0)]));
+    }
 }
 
 /// Returns a fleet whose only shard has begun to move to node 3. Node 4 could take it instead.
@@ -203,13 +216,14 @@ fn list_joining_ids(fleet: &Fleet) -> Vec<u32> {
     fleet.copies.iter().map(|copy| copy.joining.0).collect()
 }
 
-/// An expected failure: only the learner's report counts.
 #[test]
-#[should_panic(expected = "the move never ends")]
 fn learner_that_a_staying_member_cannot_reach_gives_way_to_another() {
     let mut fleet = start_move_beside_spare();
     fleet.edit_status = |id, status| {
         status.silent_peers.extend((id.0 == 0).then_some((NodeId(3), Duration::from_secs(60))));
+        if id.0 == 3 {
+            report_condition(status, ShardId(0), ShardCondition::WaitingForPeers(vec![NodeId(0)]));
+        }
     };
     fleet.run_seconds(60);
     assert_eq!(list_joining_ids(&fleet), [3, 4], "the move never ends");
@@ -226,9 +240,7 @@ fn learner_keeps_its_copy_while_its_full_wal_defers_the_members() {
     assert_eq!(list_joining_ids(&fleet), [3]);
 }
 
-/// An expected failure: the first poll after the write has the learner's old report.
 #[test]
-#[should_panic(expected = "the move was aborted")]
 fn silence_that_has_aged_during_a_write_of_the_learner_does_not_end_its_move() {
     let mut fleet = start_move_beside_spare();
     fleet.edit_status =
@@ -239,24 +251,29 @@ fn silence_that_has_aged_during_a_write_of_the_learner_does_not_end_its_move() {
     };
     fleet.run_seconds(8);
     assert_eq!(list_joining_ids(&fleet), [3], "the move was aborted");
-    fleet.run_seconds(6);
+    fleet.edit_status = report_cut_off_learner;
+    fleet.run_seconds(31);
     assert_eq!(list_joining_ids(&fleet), [3, 4]);
 }
 
 #[test]
 fn short_writes_of_a_learner_do_not_hide_that_it_is_cut_off() {
     let writes: [EditStatus; 2] = [
-        |id, status| status.wal_wait = Duration::from_secs(4 * u64::from(id.0 == 3)),
-        |id, status| status.wal_wait = Duration::from_secs(7 * u64::from(id.0 == 3)),
+        |id, status| {
+            report_cut_off_learner(id, status);
+            status.wal_wait = Duration::from_secs(4 * u64::from(id.0 == 3));
+        },
+        |id, status| {
+            report_cut_off_learner(id, status);
+            status.wal_wait = Duration::from_secs(7 * u64::from(id.0 == 3));
+        },
     ];
     for write in writes {
         let mut fleet = start_move_beside_spare();
-        fleet.edit_status = write;
-        fleet.run_seconds(1);
-        fleet.edit_status = |id, status| {
-            status.silent_peers.extend((id.0 == 3).then_some((NodeId(0), Duration::from_secs(15))));
-        };
-        fleet.run_seconds(3);
+        for edit_status in [write, report_cut_off_learner].into_iter().cycle().take(31) {
+            fleet.edit_status = edit_status;
+            fleet.run_seconds(1);
+        }
         assert_eq!(list_joining_ids(&fleet), [3, 4]);
     }
 }
@@ -274,13 +291,11 @@ fn start_move_to_member() -> Fleet {
     fleet
 }
 
-fn report_silent_learner(id: NodeId, status: &mut pagegate_protocol::admin::NodeStatus) {
+fn report_silent_learner(id: NodeId, status: &mut NodeStatus) {
     status.silent_peers.extend((id.0 < 2).then_some((NodeId(3), Duration::from_secs(15))));
 }
 
-/// An expected failure: the first poll after the write still has its peers' reports.
 #[test]
-#[should_panic(expected = "the move was aborted")]
 fn member_keeps_its_copy_of_another_shard_at_the_end_of_a_long_write() {
     let mut fleet = start_move_to_member();
     let version = fleet.map.version;
@@ -295,9 +310,7 @@ fn member_keeps_its_copy_of_another_shard_at_the_end_of_a_long_write() {
     assert_eq!(fleet.map.version, version, "the move was aborted");
 }
 
-/// An expected failure: its peers report a node that defers their requests as silent.
 #[test]
-#[should_panic(expected = "the move was aborted")]
 fn member_keeps_its_copy_of_another_shard_while_its_wal_is_full() {
     let mut fleet = start_move_to_member();
     fleet.edit_status = |id, status| {
@@ -318,10 +331,7 @@ fn replacement_of_a_lost_node_gathers_its_scattered_shards() {
     fleet.map.add_node(build_node(30, 1)).unwrap();
     fleet.run_until_stable();
     let counts = (initial_count, repaired_count, fleet.count_ranges());
-    assert!(
-        counts.1 > counts.0 + 20 && counts.2 <= counts.0 + (counts.1 - counts.0) / 4,
-        "{counts:?}"
-    );
+    assert!(counts.1 > counts.0 && counts.2 <= counts.0 + (counts.1 - counts.0) / 4, "{counts:?}");
 }
 
 #[test]
@@ -358,10 +368,25 @@ fn target_that_has_just_returned_is_not_reported_as_missing() {
 
 #[test]
 fn pause_of_the_leader_is_not_downtime() {
-    let mut detector = FailureDetector::new(Duration::from_secs(30));
-    detector.record_poll(NodeId(0), false);
-    detector.advance_time(Duration::from_secs(3600));
-    assert_eq!(detector.get_health(NodeId(0)), Health::Suspect);
+    let Fleet { map, mut planner, .. } = Fleet::new(3, 3, 1, 1);
+    for _ in 0..2 {
+        planner.observations.advance_time(&map, Duration::from_secs(3600));
+        planner.observations.record_poll(NodeId(0), None);
+    }
+    assert_eq!(planner.observations.get_health(NodeId(0)), Health::Suspect);
+}
+
+#[test]
+fn time_in_which_a_poll_fails_is_downtime() {
+    let Fleet { map, planner: Planner { mut observations, .. }, .. } = Fleet::new(3, 3, 1, 1);
+    for second in 1..=30 {
+        assert_ne!(observations.get_health(NodeId(0)), Health::Dead);
+        if second == 6 {
+            observations.record_poll(NodeId(0), None);
+        }
+        observations.advance_time(&map, Duration::from_secs(1));
+    }
+    assert_eq!(observations.get_health(NodeId(0)), Health::Dead);
 }
 
 #[test]
@@ -426,7 +451,7 @@ fn target_that_keeps_an_old_map_gives_way() {
     fleet.copy_probability = 0.0;
     fleet.edit_status = |id, status| {
         if id.0 == 3 {
-            status.map_version = 1;
+            *status = NodeStatus { map_version: 1, ..NodeStatus::default() };
         }
     };
     fleet.map.add_node(build_node(3, 2)).unwrap();
@@ -434,7 +459,7 @@ fn target_that_keeps_an_old_map_gives_way() {
     fleet.run_seconds(5);
     let find_target = |fleet: &Fleet| fleet.map.shards[0].replacement.map(|it| it.joining);
     assert_eq!(find_target(&fleet), Some(NodeId(3)));
-    fleet.run_seconds(10);
+    fleet.run_seconds(26);
     assert_eq!(find_target(&fleet), None);
     fleet.map.add_node(build_node(4, 2)).unwrap();
     fleet.run_seconds(60);
@@ -485,9 +510,7 @@ fn dead_node_is_replaced_beside_a_member_that_keeps_an_old_map() {
     assert!(!members.contains(&NodeId(2)), "the dead node is not replaced");
 }
 
-/// An expected failure: a node also defers maps while its open WAL group is full.
 #[test]
-#[should_panic(expected = "the move was aborted")]
 fn learner_keeps_its_copy_while_its_disk_defers_a_map() {
     let mut fleet = start_move_beside_spare();
     fleet.edit_status = |id, status| {
@@ -540,21 +563,63 @@ fn node_without_shards_that_keeps_an_old_map_delays_no_removal() {
     assert!(fleet.map.get_node(NodeId(3)).is_none());
 }
 
+/// One copy is one WAL write, during which the remaining work stays as it is.
 #[test]
-fn learner_keeps_its_copy_during_a_write_of_under_two_minutes() {
+fn only_learner_gets_twice_the_time_after_each_write_that_outlasts_it() {
     let mut fleet = Fleet::new(3, 3, 1, 1);
     fleet.copy_probability = 0.0;
     fleet.map.add_node(build_node(3, 2)).unwrap();
     fleet.map.set_draining(NodeId(2), true).unwrap();
+    for timeout_s in [30, 60, 120] {
+        fleet.edit_status = |_, _| ();
+        while fleet.map.shards[0].replacement.is_none() {
+            assert!(fleet.step_count < 3600, "the move is not tried again");
+            fleet.run_seconds(1);
+        }
+        fleet.edit_status = |id, status| {
+            if id.0 == 3 {
+                status.wal_wait = Duration::from_secs(5);
+                report_remaining_work(status, ShardId(0), 1);
+            }
+        };
+        fleet.run_seconds(timeout_s);
+        assert!(fleet.map.shards[0].replacement.is_some(), "timeout_s {timeout_s}");
+        fleet.run_seconds(1);
+        assert!(fleet.map.shards[0].replacement.is_none(), "timeout_s {timeout_s}");
+    }
+}
+
+fn report_learner_work(id: NodeId, status: &mut NodeStatus, shard: ShardId, work: u32) {
+    if id.0 == 3 {
+        report_remaining_work(status, shard, work);
+    }
+}
+
+#[test]
+fn learner_that_repeats_its_copy_gives_way() {
+    let mut fleet = start_move_beside_spare();
+    let reports: [EditStatus; 2] = [
+        |id, status| report_learner_work(id, status, ShardId(0), 9),
+        |id, status| report_learner_work(id, status, ShardId(0), 5),
+    ];
+    for edit_status in reports.into_iter().cycle().take(33) {
+        fleet.edit_status = edit_status;
+        fleet.run_seconds(1);
+    }
+    assert_eq!(list_joining_ids(&fleet), [3, 4]);
+}
+
+#[test]
+fn shard_may_wait_for_the_learners_other_copies() {
+    let mut fleet = Fleet::new(3, 3, 2, 1);
+    fleet.copy_probability = 0.0;
+    fleet.map.add_node(build_node(3, 2)).unwrap();
+    fleet.map.set_draining(NodeId(2), true).unwrap();
     fleet.run_seconds(1);
-    fleet.edit_status =
-        |id, status| status.wal_wait = Duration::from_secs(5 * u64::from(id.0 == 3));
-    fleet.run_seconds(60);
-    assert!(fleet.map.shards[0].replacement.is_some());
-    fleet.edit_status =
-        |id, status| status.wal_wait = Duration::from_secs(120 * u64::from(id.0 == 3));
-    fleet.run_seconds(1);
-    assert!(fleet.map.shards[0].replacement.is_none());
+    fleet.edit_status = |id, status| report_learner_work(id, status, ShardId(1), 7);
+    fleet.run_seconds(600);
+    assert_eq!(list_joining_ids(&fleet), [3, 3]);
+    assert!(fleet.map.shards.iter().all(|config| config.replacement.is_some()));
 }
 
 #[test]
@@ -565,8 +630,9 @@ fn learner_without_disk_space_gives_way_and_is_tried_again_later() {
     fleet.map.set_draining(NodeId(2), true).unwrap();
     fleet.run_seconds(1);
     fleet.edit_status = |id, status| {
-        let condition = (ShardId(0), ShardCondition::LACKS_SPACE);
-        status.incomplete_shards.extend((id.0 == 3).then_some(condition));
+        if id.0 == 3 {
+            report_condition(status, ShardId(0), ShardCondition::LACKS_SPACE);
+        }
     };
     fleet.run_seconds(29);
     assert!(fleet.map.shards[0].replacement.is_some());

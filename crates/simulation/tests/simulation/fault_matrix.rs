@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use pagegate_controller::ControllerOptions;
-use pagegate_controller::planner::{Observations, plan_changes};
+use pagegate_controller::planner::Planner;
 use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, SessionId};
 use pagegate_simulation::Endpoint::{Host, Node};
 use pagegate_simulation::{LinkMode, Profile, SessionState, Simulation, Termination, Write};
@@ -90,7 +90,7 @@ struct Run {
     simulation: Simulation,
     /// Each session, with the sequence and the time of its commits that are not durable.
     sessions: Vec<(SessionId, VecDeque<(u64, Duration)>)>,
-    observations: Observations,
+    planner: Planner,
     fault_start: Option<Duration>,
     step_count: usize,
     longest_wait: Duration,
@@ -120,7 +120,7 @@ impl Run {
             case,
             sessions: (0..DATABASE_COUNT).map(open_session).collect(),
             simulation,
-            observations: Observations::new(&ControllerOptions::default()),
+            planner: Planner::new(&ControllerOptions::default()),
             fault_start: None,
             step_count: 0,
             longest_wait: Duration::ZERO,
@@ -130,7 +130,8 @@ impl Run {
     /// Polls the nodes, and commits and publishes the planner's map.
     fn run_controller(&mut self, elapsed: Duration) {
         use Fault::*;
-        let Self { case, simulation, observations, .. } = self;
+        let Self { case, simulation, planner, .. } = self;
+        let observations = &mut planner.observations;
         let fault_time = self.fault_start.map(|start| simulation.get_time() - start);
         if case.is_leader && fault_time.is_some() {
             return;
@@ -154,7 +155,7 @@ impl Run {
         observations.advance_time(&map, elapsed);
         // As a voter, C stays in the map.
         let voters = BTreeSet::from([NodeId(C as u32)]);
-        let plan = plan_changes(&map, observations, &voters, &ControllerOptions::default());
+        let plan = planner.plan_changes(&map, &voters);
         let epoch = plan.map.get_config(SHARD).epoch;
         simulation.commit_map(plan.map);
         if case.is_leader

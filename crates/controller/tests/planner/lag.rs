@@ -1,0 +1,80 @@
+//! Members that answer every poll, and stay behind their peers.
+
+use pagegate_controller::planner::{BlockReason, Health};
+use pagegate_protocol::{NodeId, ShardId};
+
+use crate::fleet::{Fleet, build_node};
+
+const SLOW_ID: NodeId = NodeId(3);
+
+/// Runs for `duration_s`. Each of `ids` is behind in all its shards while it has over `capacity`.
+fn run_with_capacity(fleet: &mut Fleet, ids: &[NodeId], capacity: usize, duration_s: u32) {
+    for _ in 0..duration_s {
+        let overloaded = ids.iter().filter(|id| fleet.get_load(**id) > capacity);
+        fleet.remaining_work = overloaded.map(|id| (*id, 10)).collect();
+        fleet.run_seconds(1);
+    }
+}
+
+#[test]
+fn lagging_member_is_relieved_until_it_keeps_up_and_is_not_loaded_again() {
+    let mut fleet = Fleet::new(4, 3, 64, 1);
+    run_with_capacity(&mut fleet, &[SLOW_ID], 20, 29);
+    assert!(fleet.copies.is_empty());
+    run_with_capacity(&mut fleet, &[SLOW_ID], 20, 2);
+    assert_eq!(fleet.planner.observations.get_health(SLOW_ID), Health::Lagging);
+    run_with_capacity(&mut fleet, &[SLOW_ID], 20, 1800);
+    let load = fleet.get_load(SLOW_ID);
+    assert!((10..=20).contains(&load) && fleet.copies.len() == 32 - load, "load {load}");
+    assert_eq!(fleet.planner.observations.get_health(SLOW_ID), Health::Up);
+}
+
+#[test]
+fn lowered_load_ends_with_the_nodes_process() {
+    let mut fleet = Fleet::new(4, 3, 64, 1);
+    run_with_capacity(&mut fleet, &[SLOW_ID], 20, 100);
+    assert!(fleet.get_load(SLOW_ID) <= 20);
+    fleet.edit_status = |_, status| status.process_nonce = 1;
+    fleet.run_until_stable();
+    assert_eq!(fleet.get_load(SLOW_ID), 32);
+}
+
+#[test]
+fn member_that_gains_keeps_its_shards_however_long_it_takes() {
+    let mut fleet = Fleet::new(4, 3, 64, 1);
+    // It learns of its work during the first seconds, and then completes some in each 8 s.
+    for work in (1..=8).map(|second| 100 * second).chain((0..600).map(|second| 800 - second / 8)) {
+        fleet.remaining_work = [(SLOW_ID, work)].into();
+        fleet.run_seconds(1);
+    }
+    assert!(fleet.copies.is_empty());
+}
+
+#[test]
+fn member_that_is_mostly_current_keeps_its_shards() {
+    let mut fleet = Fleet::new(4, 3, 64, 1);
+    for second in 0..600 {
+        fleet.remaining_work = [(SLOW_ID, 5)].into_iter().filter(|_| second % 5 == 0).collect();
+        fleet.run_seconds(1);
+    }
+    assert!(fleet.copies.is_empty());
+}
+
+#[test]
+fn general_overload_moves_nothing_until_a_node_is_added() {
+    let mut fleet = Fleet::new(9, 3, 60, 1);
+    let slow_ids = [0, 1, 3, 4].map(NodeId);
+    run_with_capacity(&mut fleet, &slow_ids, 0, 300);
+    assert!(fleet.copies.is_empty());
+    fleet.map.add_node(build_node(9, 0)).unwrap();
+    run_with_capacity(&mut fleet, &slow_ids, 0, 300);
+    assert!(fleet.get_load(NodeId(9)) > 0);
+}
+
+#[test]
+fn lagging_member_without_a_target_is_reported() {
+    let mut fleet = Fleet::new(3, 3, 4, 1);
+    run_with_capacity(&mut fleet, &[NodeId(1)], 0, 31);
+    assert_eq!(fleet.block_reasons, [BlockReason::NoTarget { node: NodeId(1), shard_count: 4 }]);
+    assert_eq!(fleet.map.get_config(ShardId(0)).epoch, 1);
+}
