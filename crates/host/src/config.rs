@@ -39,6 +39,10 @@ pub struct HostConfig {
     pub host_backlog_mib: usize,
     /// What a commit does at either limit. Default: `"wait"`.
     pub backlog_policy: BacklogPolicy,
+    /// How long a database's calls may wait for a thread. Once they have waited longer throughout a
+    /// second, its new calls fail with [`Error::Refused`]. Default: `"100ms"`.
+    #[serde(with = "humantime_serde")]
+    pub max_queue_delay: Duration,
     /// The memory for cached pages of all databases. Default: 1024.
     pub page_cache_mib: usize,
     /// SQLite's own page cache, for each database that is in use. Default: 256.
@@ -90,6 +94,7 @@ impl Default for HostConfig {
             database_backlog_mib: 16,
             host_backlog_mib: 1024,
             backlog_policy: BacklogPolicy::Wait,
+            max_queue_delay: Duration::from_millis(100),
             page_cache_mib: 1024,
             sqlite_cache_kib: 256,
             cache_directory: None,
@@ -165,6 +170,7 @@ impl HostConfig {
         let durations = [
             ("durability_timeout", self.durability_timeout, Duration::from_millis(1)..=MAX_TIMEOUT),
             ("idle_timeout", self.idle_timeout, Duration::from_secs(1)..=MAX_TIMEOUT),
+            ("max_queue_delay", self.max_queue_delay, Duration::from_millis(1)..=MAX_TIMEOUT),
             ("open_timeout", self.open_timeout, Duration::from_millis(1)..=MAX_TIMEOUT),
             (
                 "slow_call_threshold",

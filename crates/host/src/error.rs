@@ -13,11 +13,16 @@ use crate::ticket_id::TicketId;
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
-    /// The backlog or the queue of calls is full. Nothing was applied, and the call can be retried.
+    /// The backlog or the queue of calls is full, or the host is overloaded. Nothing was applied, and
+    /// the call can be retried.
     #[error(
-        "the call was refused because the backlog is full or too many calls are queued; nothing was applied"
+        "the call was refused because the backlog is full, too many calls are queued, or they wait \
+         longer than max_queue_delay; nothing was applied"
     )]
     Refused,
+    /// The call's turn came after its deadline. Nothing was applied, and the call can be retried.
+    #[error("the call had not started by its deadline; nothing was applied")]
+    DeadlineExceeded,
     /// The transaction can never fit the host's backlog. Nothing was applied.
     #[error(
         "the commit needs {required_bytes} bytes of backlog, but host_backlog_mib allows one \
@@ -136,7 +141,7 @@ pub enum Error {
 impl Error {
     /// Returns whether the same call may succeed later on the same `Database` or `Host`.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Refused | Self::Unavailable(_))
+        matches!(self, Self::Refused | Self::DeadlineExceeded | Self::Unavailable(_))
     }
 
     pub(crate) fn from_open_error(error: OpenError, name: &DatabaseName) -> Self {

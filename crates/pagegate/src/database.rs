@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Instant;
 
 use pagegate_host::{Error, Outcome, StopReason, TicketId};
 use pagegate_protocol::{DatabaseName, Generation, Timeline};
@@ -9,6 +10,7 @@ use pagegate_vfs::{CallMode, Transaction};
 
 use crate::call::Call;
 use crate::gated::Gated;
+use crate::handler::{HandlerError, HandlerResult, Mailbox};
 use crate::job::{submit_closure, submit_value};
 use crate::queue::CallQueue;
 use crate::repeatable::run_repeatable;
@@ -48,7 +50,50 @@ impl Database {
         &self,
         closure: impl FnOnce(&Transaction<'_>) -> Result<T, E> + Send + 'static,
     ) -> Call<T, E> {
-        submit_closure(&self.queue, CallMode::Transaction, false, closure)
+        submit_closure(&self.queue, CallMode::Transaction, false, None, closure)
+    }
+
+    /// As [`Self::transaction`]. If the call's turn comes after `deadline`, `closure` does not run,
+    /// and the call fails with [`Error::DeadlineExceeded`]. A call that has started runs to its end.
+    pub fn transaction_with_deadline<T, E>(
+        &self,
+        deadline: Instant,
+        closure: impl FnOnce(&Transaction<'_>) -> Result<T, E> + Send + 'static,
+    ) -> Call<T, E>
+    where
+        T: Send + 'static,
+        E: From<rusqlite::Error> + Send + 'static,
+    {
+        submit_closure(&self.queue, CallMode::Transaction, false, Some(deadline), closure)
+    }
+
+    /// Hands a room's `state` to the library, and returns the mailbox for its messages.
+    ///
+    /// Each message is one call in this database's queue: `handle_message` runs on a library thread,
+    /// in a transaction that commits if it returns `Ok`. `send_reply` then gets the message back with
+    /// its durable result, exactly once and in the order of the messages, also on a library thread.
+    /// A message needs no task and no allocation, so it costs less than a [`Self::transaction`].
+    ///
+    /// `state` may already have a change when its call fails. Any failure of a call that has started
+    /// therefore stops the generation, as that of [`Self::required_transaction`] does, unless the
+    /// handler returns [`HandlerError::Refused`].
+    pub fn spawn_handler<S, M, R, E>(
+        &self,
+        mut state: S,
+        mut handle_message: impl FnMut(&mut S, &Transaction<'_>, &mut M) -> Result<R, HandlerError<E>>
+        + Send
+        + 'static,
+        send_reply: impl FnMut(M, HandlerResult<R, E>) + Send + 'static,
+    ) -> Mailbox<M>
+    where
+        S: Send + 'static,
+        M: Send + 'static,
+        R: Send + 'static,
+        E: Send + 'static,
+    {
+        let handle_message =
+            move |tx: &Transaction<'_>, message: &mut M| handle_message(&mut state, tx, message);
+        Mailbox::new(self.queue.clone(), Box::new(handle_message), Box::new(send_reply))
     }
 
     /// As [`Self::transaction`], for a change that the caller's memory already has. If the call is
@@ -58,7 +103,7 @@ impl Database {
         &self,
         closure: impl FnOnce(&Transaction<'_>) -> Result<T, E> + Send + 'static,
     ) -> Call<T, E> {
-        submit_closure(&self.queue, CallMode::Transaction, true, closure)
+        submit_closure(&self.queue, CallMode::Transaction, true, None, closure)
     }
 
     /// As [`Self::transaction`], for SQL that cannot run inside one: `VACUUM`, some pragmas, and
@@ -69,7 +114,7 @@ impl Database {
         &self,
         closure: impl FnOnce(&Transaction<'_>) -> Result<T, E> + Send + 'static,
     ) -> Call<T, E> {
-        submit_closure(&self.queue, CallMode::Autocommit, false, closure)
+        submit_closure(&self.queue, CallMode::Autocommit, false, None, closure)
     }
 
     /// Runs `closure` in a transaction on the caller's thread, so that it may borrow. Returns at the

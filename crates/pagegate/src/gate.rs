@@ -12,7 +12,8 @@ use pagegate_protocol::cpu_cache::AddressRange;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, TryAcquireError};
 
-use crate::call::{Call, CallError};
+use crate::call::Call;
+use crate::call_result::CallError;
 use crate::gated::Gated;
 
 /// More than the number of commits that fit the default `database_backlog_mib`.

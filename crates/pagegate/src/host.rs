@@ -39,9 +39,10 @@ impl Host {
 
     /// As [`Self::connect`], without any use of the linked SQLite library.
     pub(crate) async fn connect_without_sqlite(config: HostConfig) -> Result<Self, Error> {
+        let max_queue_delay = config.max_queue_delay;
         let inner = Arc::new(pagegate_host::Host::connect(config).await?);
         inner.start_metrics_listener()?;
-        Ok(Self { inner, context: Arc::new(QueueContext::start()?) })
+        Ok(Self { inner, context: Arc::new(QueueContext::start(max_queue_delay)?) })
     }
 
     /// Opens an existing database; see [`Self::open_with`].

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::gated::Gated;
-use crate::queue::{CallQueue, Continuation, Entry, Turn};
+use crate::queue::{CallQueue, Continuation, Turn};
 use crate::reentrancy::run_as_closure;
 use crate::ticket::{FILE_COMMIT_SEQUENCE, Ticket, Verdict};
 
@@ -94,6 +94,11 @@ impl Lease {
     /// Makes any other end than a commit stop the generation, before the next call runs.
     pub fn set_required(&mut self) {
         self.is_required = true;
+    }
+
+    /// Undoes [`Self::set_required`], because nothing depends on the call.
+    pub(crate) fn clear_required(&mut self) {
+        self.is_required = false;
     }
 
     /// Keeps the pages that are on this host there until the lease ends.
@@ -440,10 +445,15 @@ pub struct LeaseRequest(Result<oneshot::Receiver<Turn>, Option<Error>>, CallTimi
 impl LeaseRequest {
     pub(crate) fn new(queue: &Arc<CallQueue>) -> Self {
         let (sender, receiver) = oneshot::channel();
-        Self(
-            queue.admit(Entry::Request(sender)).map(|()| receiver).map_err(Some),
-            CallTiming::start_call(),
-        )
+        Self(queue.admit_request(sender).map(|()| receiver).map_err(Some), CallTiming::start_call())
+    }
+
+    /// Returns the request if it has been admitted, and otherwise the error that awaiting it gives.
+    pub fn check_admission(self) -> Result<Self, Error> {
+        match self.0 {
+            Ok(_) => Ok(self),
+            Err(error) => Err(error.expect("it has not resolved before")),
+        }
     }
 }
 

@@ -23,10 +23,12 @@
 
 pub mod binding;
 mod call;
+mod call_result;
 mod database;
 mod files;
 mod gate;
 mod gated;
+mod handler;
 mod host;
 mod job;
 mod lease;
@@ -34,16 +36,19 @@ mod open_options;
 mod pool;
 mod prefetch;
 mod queue;
+mod queue_delay;
 mod reentrancy;
 mod repeatable;
 mod ticket;
 #[cfg(test)]
 mod ticket_tests;
 
-pub use call::{Call, CallError};
+pub use call::Call;
+pub use call_result::CallError;
 pub use database::Database;
 pub use gate::{GateMessage, OutputGate, OutputReceiver, PushError};
 pub use gated::Gated;
+pub use handler::{HandlerError, HandlerResult, Mailbox, SendError};
 pub use host::Host;
 pub use open_options::{OpenOptions, OpenSettings};
 pub use pagegate_host::{

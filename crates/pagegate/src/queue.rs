@@ -10,7 +10,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
+use crossbeam_utils::CachePadded;
 use pagegate_host::{
     CoveredFailures, Error, Executor, GenerationOwner, LocalGeneration, ProcessMarker, StopReason,
     Task, TicketId, TicketKind, WorkingSet,
@@ -21,6 +23,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 use crate::pool::{ConnectionPools, ConnectionSource};
+use crate::queue_delay::{AdmissionTime, QueueDelay};
 use crate::ticket::{BarrierGroup, BarrierResolver, FILE_COMMIT_SEQUENCE, Ticket, Verdict};
 
 /// Each database may queue this many calls, whatever the others do.
@@ -33,17 +36,19 @@ const MAX_HOST_EXCESS_CALL_COUNT: usize = 1 << 20;
 pub(crate) struct QueueContext {
     pub executor: Executor,
     pub pools: ConnectionPools,
-    excess_call_count: AtomicUsize,
+    max_queue_delay_ms: u32,
+    excess_call_count: CachePadded<AtomicUsize>,
     queue_count: AtomicUsize,
 }
 
 impl QueueContext {
-    pub fn start() -> Result<Self, Error> {
+    pub fn start(max_queue_delay: Duration) -> Result<Self, Error> {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let executor = Executor::start(core_count)
             .map_err(|cause| Error::Io { operation: "start a thread".into(), cause })?;
         let (pools, excess_call_count, queue_count) = Default::default();
-        Ok(Self { executor, pools, excess_call_count, queue_count })
+        let max_queue_delay_ms = max_queue_delay.as_millis().try_into().unwrap_or(u32::MAX);
+        Ok(Self { executor, pools, max_queue_delay_ms, excess_call_count, queue_count })
     }
 }
 
@@ -63,7 +68,7 @@ pub(crate) enum BarrierKind {
 }
 
 pub(crate) enum Entry {
-    Job(Arc<dyn Job>),
+    Job(Arc<dyn Job>, AdmissionTime),
     /// A call that runs on its caller's thread.
     Request(oneshot::Sender<Turn>),
     Barrier(BarrierCallback, CoveredFailures),
@@ -96,6 +101,7 @@ struct State {
     scheduled_job: Option<Arc<dyn Job>>,
     entries: VecDeque<Entry>,
     call_count: usize,
+    delay: QueueDelay,
     connections: ConnectionSource,
     close_reason: Option<StopReason>,
     /// Whether a call ahead of `entries` was refused because the generation is stopping.
@@ -176,6 +182,11 @@ impl CallQueue {
         self.state.lock().close_reason.clone().map_or(Ok(()), Err)
     }
 
+    #[inline]
+    pub fn check_not_forked(&self) -> Result<(), StopReason> {
+        self.process.check_not_forked()
+    }
+
     /// In a forked child, returns the error of a call that was queued in the parent, which may apply it.
     #[inline]
     pub fn check_inherited_call(&self) -> Result<(), Error> {
@@ -211,10 +222,9 @@ impl CallQueue {
         self.context.executor.prefetch_lane(self.affinity);
     }
 
-    /// Admits a job or a request, or refuses it.
+    /// Counts a new call, unless the queues are full.
     #[inline]
-    pub fn admit(self: &Arc<Self>, entry: Entry) -> Result<(), Error> {
-        let mut state = self.lock_if_open()?;
+    fn count_new_call(&self, state: &mut State) -> Result<(), Error> {
         if state.call_count >= RESERVED_CALL_COUNT {
             let add_one = |count| (count < MAX_HOST_EXCESS_CALL_COUNT).then_some(count + 1);
             if state.call_count >= MAX_DATABASE_CALL_COUNT
@@ -224,20 +234,38 @@ impl CallQueue {
             }
         }
         state.call_count += 1;
-        match (state.call_count, entry) {
-            (1, Entry::Job(job)) => {
-                let working_set = self.schedule_job(&mut state, job);
-                drop(state);
-                self.context.executor.submit(self.clone(), self.affinity, working_set);
-            }
-            (1, entry) => {
-                state.entries.push_back(entry);
-                let continuation = self.advance(&mut state);
-                drop(state);
-                drop(continuation);
-            }
-            (_, entry) => state.entries.push_back(entry),
+        Ok(())
+    }
+
+    /// Admits a call that runs on a library thread, or refuses it.
+    #[inline]
+    pub fn admit_job(self: &Arc<Self>, job: Arc<dyn Job>, is_required: bool) -> Result<(), Error> {
+        let mut state = self.lock_if_open()?;
+        let QueueContext { executor, max_queue_delay_ms, .. } = &*self.context;
+        let now_ms = executor.get_clock_ms();
+        if state.delay.is_overloaded(now_ms, *max_queue_delay_ms) && !is_required {
+            return Err(self.generation.record_refusal());
         }
+        self.count_new_call(&mut state)?;
+        let admission = state.delay.record_admission(now_ms);
+        if state.call_count > 1 {
+            state.entries.push_back(Entry::Job(job, admission));
+            return Ok(());
+        }
+        let working_set = self.schedule_job(&mut state, job);
+        drop(state);
+        executor.submit(self.clone(), self.affinity, working_set);
+        Ok(())
+    }
+
+    /// Admits a call that runs on its caller's thread, or refuses it.
+    pub fn admit_request(self: &Arc<Self>, sender: oneshot::Sender<Turn>) -> Result<(), Error> {
+        let mut state = self.lock_if_open()?;
+        self.count_new_call(&mut state)?;
+        state.entries.push_back(Entry::Request(sender));
+        let continuation = (state.call_count == 1).then(|| self.advance(&mut state));
+        drop(state);
+        drop(continuation);
         Ok(())
     }
 
@@ -343,7 +371,7 @@ impl CallQueue {
                     continuation.request = Some((sender, Turn::new(self.clone(), state)));
                     return continuation;
                 }
-                Entry::Job(job) => {
+                Entry::Job(job, _) => {
                     continuation.scheduled = Some((self.clone(), self.schedule_job(state, job)));
                     return continuation;
                 }
@@ -357,6 +385,7 @@ impl CallQueue {
     #[inline]
     fn schedule_job(self: &Arc<Self>, state: &mut State, job: Arc<dyn Job>) -> WorkingSet {
         let [generation, progress, account] = self.generation_working_set;
+        state.delay.start_wait(self.context.executor.get_clock_ms());
         let job = AddressRange::from_arc(state.scheduled_job.insert(job));
         [AddressRange::from_arc(self), job, generation, progress, account]
     }
@@ -373,6 +402,11 @@ impl Task for CallQueue {
     fn run(self: Arc<Self>) {
         let mut state = self.state.lock();
         let job = state.scheduled_job.take().expect("a queue is submitted only with a job");
+        let next_admission = state.entries.iter().find_map(|entry| match entry {
+            Entry::Job(_, admission) => Some(*admission),
+            _ => None,
+        });
+        state.delay.end_wait(self.context.executor.get_clock_ms(), next_admission);
         let turn = Turn::new(self.clone(), &mut state);
         drop(state);
         job.run(turn);

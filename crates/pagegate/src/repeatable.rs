@@ -10,7 +10,7 @@ use std::sync::Arc;
 use pagegate_host::CallTiming;
 use pagegate_vfs::{CallMode, Failure, MissPolicy, Transaction, fetch_with_read_ahead};
 
-use crate::call::LocalResult;
+use crate::call_result::LocalResult;
 use crate::gated::Gated;
 use crate::job::gate_result;
 use crate::lease::{CommitStep, Lease, LeaseRequest};

@@ -11,7 +11,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::thread::Thread;
@@ -69,6 +69,8 @@ pub(super) struct Lanes {
     pub detached_count: AtomicUsize,
     /// What the threads have reported since the monitor last took it.
     pub usage: CachePadded<Usage>,
+    /// The monitor advances it.
+    pub clock_ms: CachePadded<AtomicU32>,
     pub monitor_thread: OnceLock<Thread>,
     pub is_monitor_parked: AtomicBool,
     pub is_shut_down: AtomicBool,
@@ -190,6 +192,7 @@ impl Lanes {
             active_count: CachePadded::new(AtomicUsize::new(1)),
             detached_count: AtomicUsize::new(0),
             usage: CachePadded::default(),
+            clock_ms: CachePadded::default(),
             monitor_thread: OnceLock::new(),
             is_monitor_parked: AtomicBool::new(false),
             is_shut_down: AtomicBool::new(false),

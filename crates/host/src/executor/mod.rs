@@ -11,6 +11,7 @@ mod monitor;
 mod tests;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 pub use lanes::{Task, WorkingSet, block_on, get_lane_index};
 
@@ -40,6 +41,13 @@ impl Executor {
     /// Within a time limit it runs next, so a host that has fallen behind needs less CPU for each task.
     pub fn submit_successor(&self, task: Arc<dyn Task>, affinity: usize, working_set: WorkingSet) {
         self.0.submit_successor(QueuedTask { task, working_set }, affinity);
+    }
+
+    /// Returns a wrapping clock that advances while any task is queued or running, apart from pauses
+    /// of the process. Reading it costs no more than a load.
+    #[inline]
+    pub fn get_clock_ms(&self) -> u32 {
+        self.0.clock_ms.load(Relaxed)
     }
 
     /// Loads what [`Self::submit`] locks into the CPU's cache.

@@ -11,6 +11,9 @@ use super::lanes::Lanes;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(1);
 
+/// A longer tick was a pause of the process, of which the executor's clock omits the rest.
+const MAX_TICK_DURATION: Duration = Duration::from_millis(20);
+
 /// The most ticks for which one task can delay the others of its lane.
 const MAX_STALL_TICK_COUNT: usize = 100;
 
@@ -42,6 +45,7 @@ struct Monitor<'a> {
     load: f64,
     tasks_per_s: f64,
     tick_time: Instant,
+    clock: Duration,
     underloaded_tick_count: u32,
 }
 
@@ -53,6 +57,7 @@ pub(super) fn run_monitor(lanes: &Arc<Lanes>) {
         load: 0.0,
         tasks_per_s: 0.0,
         tick_time: Instant::now(),
+        clock: Duration::ZERO,
         underloaded_tick_count: 0,
     };
     while !lanes.is_shut_down.load(SeqCst) {
@@ -131,6 +136,8 @@ impl Monitor<'_> {
     fn update_load(&mut self) {
         let now = Instant::now();
         let elapsed = (now - std::mem::replace(&mut self.tick_time, now)).max(TICK_INTERVAL);
+        self.clock += elapsed.min(MAX_TICK_DURATION);
+        self.lanes.clock_ms.store(self.clock.as_millis() as u32, Relaxed);
         let cpu_time = Duration::from_nanos(self.lanes.usage.cpu_time_ns.swap(0, Relaxed));
         let task_count = self.lanes.usage.task_count.swap(0, Relaxed) as f64;
         let weight = (LOAD_WEIGHT * elapsed.div_duration_f64(TICK_INTERVAL)).min(1.0);

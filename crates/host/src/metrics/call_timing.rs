@@ -1,8 +1,8 @@
 //! The times of one call, from its start to the end of its turn. A fast call reads the precise
-//! clock once, and allocates only if it is made inside a `tracing` span.
+//! clock once, and allocates only if it has a deadline or is made inside a `tracing` span.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use tracing::level_filters::LevelFilter;
@@ -55,6 +55,7 @@ pub struct CallTiming {
 struct Details {
     span: Option<Span>,
     trace: Option<CallTrace>,
+    deadline: Option<Instant>,
     pages_us: u32,
     backlog_us: u32,
 }
@@ -79,6 +80,21 @@ impl CallTiming {
     #[inline]
     pub(super) fn record_stage(&self, stage: Stage) {
         self.get_trace().inspect(|trace| trace.record_stage(stage));
+    }
+
+    /// Sets the time by which the call has to start.
+    #[inline]
+    pub fn with_deadline(mut self, deadline: Option<Instant>) -> Self {
+        if deadline.is_some() {
+            self.details.get_or_insert_default().deadline = deadline;
+        }
+        self
+    }
+
+    #[inline]
+    pub fn is_past_deadline(&self) -> bool {
+        let deadline = self.details.as_ref().and_then(|details| details.deadline);
+        deadline.is_some_and(|deadline| Instant::now() >= deadline)
     }
 
     /// Records that the call has left the queue.
