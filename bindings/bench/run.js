@@ -22,7 +22,7 @@ const OPEN_CONCURRENCY = 50;
 const PACKAGE_ENGINES = ["transaction", "synchronous", "batch"];
 
 let moveIndex = 0;
-/** The tickets of the extension, with their arrival times, oldest first. */
+/** The tokens of the extension, with their arrival times, oldest first. */
 const pendingTickets = [];
 
 /** Returns the index of a transaction's first move. It is fixed at the arrival, in every engine. */
@@ -80,13 +80,18 @@ function prepareCall(db) {
 function openDriverRoom(index) {
   const db = new Sqlite(engine === "memory" ? ":memory:" : `file:room/${index}?vfs=pagegate`);
   db.exec(sql.schema);
-  const runMoves = db.transaction(prepareMoves(db));
-  const commit = () => runMoves(takeMoves());
-  if (engine !== "extension-tickets") return { db, commit };
-  const getTicket = db.prepare("SELECT pagegate_ticket()").pluck();
+  const runMoves = prepareMoves(db);
+  if (engine !== "extension-tickets") {
+    const runTransaction = db.transaction(runMoves);
+    return { db, commit: () => runTransaction(takeMoves()) };
+  }
+  const getToken = db.prepare("SELECT pagegate_generation()").pluck();
+  const runTransaction = db.transaction((firstIndex) => {
+    runMoves(firstIndex);
+    return getToken.get();
+  });
   const commitWithTicket = (arrivalMs) => {
-    commit();
-    pendingTickets.push({ ticket: getTicket.get(), arrivalMs });
+    pendingTickets.push({ token: runTransaction(takeMoves()), arrivalMs });
   };
   return { db, commit: commitWithTicket };
 }
@@ -138,7 +143,7 @@ async function applyLoad(rooms, arrivals, getStatus) {
     for (; index < arrivals.length && timesMs[index] <= nowMs; index++)
       rooms[roomIndexes[index]].commit(startMs + timesMs[index], recordDurable);
     while (pendingTickets.length > 0) {
-      const status = getStatus.get(pendingTickets[0].ticket);
+      const status = getStatus.get(pendingTickets[0].token);
       if (status === "pending") break;
       assert.equal(status, "durable");
       recordDurable(pendingTickets.shift().arrivalMs);
@@ -160,7 +165,8 @@ async function runEngine() {
   const poller = new Sqlite(":memory:");
   if (engine.startsWith("extension")) poller.loadExtension(process.env.PAGEGATE_EXTENSION);
   const getStatus =
-    engine === "extension-tickets" && poller.prepare("SELECT pagegate_status(?)").pluck();
+    engine === "extension-tickets" &&
+    poller.prepare("SELECT pagegate_status(pagegate_ticket(?))").pluck();
   const rooms = PACKAGE_ENGINES.includes(engine)
     ? await mapWithHost(openPackageRoom)
     : Array.from({ length: workload.database_count }, (_, index) => openDriverRoom(index));
@@ -171,7 +177,7 @@ async function runEngine() {
   if (engine === "memory")
     report.digests = rooms.map(({ db }) => db.prepare(sql.digest).pluck().get());
   if (engine === "extension")
-    for (const { db } of rooms) db.exec("SELECT pagegate_wait(pagegate_ticket())");
+    for (const { db } of rooms) db.exec("SELECT pagegate_wait(pagegate_flush())");
   return report;
 }
 

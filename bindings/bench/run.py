@@ -9,9 +9,11 @@ from collections import deque
 from itertools import cycle, islice
 from pathlib import Path
 
-from support import load_extension, query_value, wait_for_durability
+from support import TOKEN, load_extension, query_value, wait_for_durability
 
 ENGINE = sys.argv[1]
+HAS_TICKETS = ENGINE == "extension-tickets"
+GET_STATUS = "SELECT pagegate_status(pagegate_ticket(?))"
 WORKLOAD = json.loads(Path("workload.json").read_text())
 SQL = WORKLOAD["sql"]
 MOVES = cycle(WORKLOAD["moves"])
@@ -27,7 +29,8 @@ class Room:
         self.cursor = self.db.cursor()
         self.event_id = 0
 
-    def commit(self) -> None:
+    def commit(self) -> str:
+        """Returns the token, if the engine takes tickets."""
         execute = self.cursor.execute
         execute("BEGIN")
         for player_id, text in islice(MOVES, WORKLOAD["moves_per_commit"]):
@@ -35,7 +38,9 @@ class Room:
             execute(SQL["update"], (gold + 1, player_id))
             execute(SQL["insert"], (self.event_id, player_id, text))
             self.event_id = (self.event_id + 1) % WORKLOAD["event_count"]
+        token = execute(TOKEN).fetchone()[0] if HAS_TICKETS else ""
         execute("COMMIT")
+        return token
 
 
 def apply_load(rooms: list[Room], arrivals: list[tuple[float, int]]) -> dict[str, float]:
@@ -49,14 +54,12 @@ def apply_load(rooms: list[Room], arrivals: list[tuple[float, int]]) -> dict[str
         now_ms = time.perf_counter() * 1000 - start_ms
         while index < len(arrivals) and arrivals[index][0] <= now_ms:
             arrival_ms, room_index = arrivals[index]
-            room = rooms[room_index]
-            room.commit()
-            if ENGINE == "extension-tickets":
-                (ticket,) = room.cursor.execute("SELECT pagegate_ticket()").fetchone()
-                pending.append((ticket, start_ms + arrival_ms))
+            token = rooms[room_index].commit()
+            if HAS_TICKETS:
+                pending.append((token, start_ms + arrival_ms))
             index += 1
         while pending:
-            (status,) = poller.execute("SELECT pagegate_status(?)", pending[0][:1]).fetchone()
+            (status,) = poller.execute(GET_STATUS, pending[0][:1]).fetchone()
             if status == "pending":
                 break
             assert status == "durable", status

@@ -18,17 +18,22 @@ INSERT OR IGNORE INTO player VALUES ('ada', 100), ('bob', 100);
 """
 
 
-def transfer_gold(db: sqlite3.Connection, trade_id: str, amount: int) -> str:
-    """Commits locally, and returns the reply."""
-    try:
-        with db:
-            if db.execute("INSERT OR IGNORE INTO trade VALUES (?)", [trade_id]).rowcount:
-                db.execute("UPDATE player SET gold = gold - ? WHERE name = 'ada'", [amount])
-                db.execute("UPDATE player SET gold = gold + ? WHERE name = 'bob'", [amount])
-    except sqlite3.IntegrityError:
-        return "ada has too little gold"
-    (gold,) = db.execute("SELECT gold FROM player WHERE name = 'ada'").fetchone()
-    return f"ada has {gold} gold"
+def transfer_gold(db: sqlite3.Connection, trade_id: str, amount: int) -> tuple[str, str]:
+    """Commits locally, and returns the reply and the transaction's token."""
+    with db:
+        db.execute("BEGIN IMMEDIATE")
+        (gold,) = db.execute("SELECT gold FROM player WHERE name = 'ada'").fetchone()
+        if db.execute("SELECT 1 FROM trade WHERE id = ?", [trade_id]).fetchone():
+            reply = f"ada has {gold} gold"
+        elif gold < amount:
+            reply = "ada has too little gold"
+        else:
+            db.execute("INSERT INTO trade VALUES (?)", [trade_id])
+            db.execute("UPDATE player SET gold = gold - ? WHERE name = 'ada'", [amount])
+            db.execute("UPDATE player SET gold = gold + ? WHERE name = 'bob'", [amount])
+            reply = f"ada has {gold - amount} gold"
+        (token,) = db.execute("SELECT pagegate_generation()").fetchone()
+    return reply, token
 
 
 def main() -> None:
@@ -41,10 +46,9 @@ def main() -> None:
 
     with closing(sqlite3.connect(f"file:{quote(room)}?vfs=pagegate", uri=True)) as db:
         db.executescript(SCHEMA)
-        reply = transfer_gold(db, trade_id, 30)
+        reply, token = transfer_gold(db, trade_id, 30)
         # A rejection also waits, because it reveals a balance that may not be durable yet.
-        (ticket,) = db.execute("SELECT pagegate_ticket()").fetchone()
-        db.execute("SELECT pagegate_wait(?)", [ticket])
+        db.execute("SELECT pagegate_wait(pagegate_ticket(?))", [token])
         print(reply)
 
 

@@ -23,18 +23,16 @@ SKIPS_WAIT = "--skip-wait" in sys.argv
 # A connection with the first timeout is refused at a full backlog; the others usually wait.
 BUSY_TIMEOUTS_S = [0.001, 0.2, 5.0]
 STOPPED_CODE = "SQLITE_IOERR_VNODE"
-# `integrity_check` returns an SQLITE_IOERR_READ as a row. The driver repeats it for a verdict.
-READ_ERROR_TEXT = f"unable to get the page. error code={sqlite3.SQLITE_IOERR_READ}\n"
+# What a later generation can answer for a ticket that is not durable.
+LATER_OUTCOME_TEXTS = [" is lost: ", " has expired: "]
 # The documented result code, the text that tells its causes apart, and the protocol's code.
 ERROR_CODES = [
     (STOPPED_CODE, "fenced by", "STOPPED_FENCED"),
     (STOPPED_CODE, "durability_timeout", "STOPPED_DURABILITY_TIMEOUT"),
     (STOPPED_CODE, "was closed", "SUPERSEDED"),
-    (STOPPED_CODE, "after it had returned rows", "STOPPED_DISCARDED_WRITE"),
-    (STOPPED_CODE, "a write has been lost since", "SUPERSEDED"),
+    *(("SQLITE_ERROR", text, "SUPERSEDED") for text in LATER_OUTCOME_TEXTS),
     ("SQLITE_BUSY", "", "REFUSED"),
     ("SQLITE_FULL", "", "TOO_LARGE"),
-    ("SQLITE_IOERR_READ", "", "UNAVAILABLE"),
     # A failed open has the first code, and a failed `pagegate_reopen` the second.
     *(
         (sqlite_code, text, code)
@@ -79,64 +77,89 @@ def query_value(connection: sqlite3.Connection, sql: str, *parameters: object) -
     return value
 
 
-def query_identifier(connection: sqlite3.Connection, sql: str, *parameters: str) -> str:
-    """Returns a ticket or a generation without its suffix: the checker judges whole prefixes."""
-    return str(query_value(connection, sql, *parameters)).partition("/")[0]
+def take_read_token(connection: sqlite3.Connection) -> str:
+    sql = "SELECT pagegate_generation() FROM (SELECT count(*) FROM sqlite_schema)"
+    return str(query_value(connection, sql))
 
 
-def take_plain_ticket(connection: sqlite3.Connection, follows_stop: bool) -> str | None:
-    """Returns None if an earlier generation has lost a write. That is no stop of this one.
+def find_ticket(connection: sqlite3.Connection, token: str) -> str | None:
+    """Returns None if the transaction of `token` was rolled back."""
+    try:
+        return str(query_value(connection, "SELECT pagegate_ticket(?)", token))
+    except sqlite3.OperationalError as error:
+        if "was rolled back" not in str(error):
+            raise
+        return None
 
-    Only a generation that stopped can have lost a write, so that error needs `follows_stop`.
+
+def take_flush_ticket(connection: sqlite3.Connection, follows_stop: bool) -> str | None:
+    """Returns None if an earlier generation has lost a commit. That is no stop of this one.
+
+    Only a generation that stopped can have lost a commit, so that error needs `follows_stop`.
     """
     try:
-        return query_identifier(connection, "SELECT pagegate_ticket()")
+        return str(query_value(connection, "SELECT pagegate_flush()"))
     except sqlite3.OperationalError as error:
-        if "has lost a write of this process" not in str(error):
+        if "has lost a commit of this process" not in str(error):
             raise
         if not follows_stop:
             raise AssertionError(f"no earlier generation has stopped: {error}") from error
         return None
 
 
-def run_statement(
-    connection: sqlite3.Connection, statement: JsonObject, open_cursors: contextlib.ExitStack
-) -> list[Any]:
-    sql, mode = statement["sql"], statement.get("mode", "all")
-    values = [bytes.fromhex(v) if isinstance(v, str) else v for v in statement["parameters"]]
-    if mode == "may_fail":
-        with contextlib.suppress(sqlite3.IntegrityError):
-            connection.execute(sql, values).fetchall()
-        return []
-    cursor = connection.execute(sql, values)
-    if mode == "first":
-        open_cursors.callback(cursor.close)
-        rows = cursor.fetchmany(1)
+class Transaction:
+    """One command on a connection of the pool."""
+
+    def __init__(self, connection: sqlite3.Connection) -> None:
+        self.connection = connection
+        self.open_cursors = contextlib.ExitStack()
+        # The token of a write.
+        self.token: str | None = None
+
+    def run_statement(self, statement: JsonObject) -> list[Any]:
+        sql, mode = statement["sql"], statement.get("mode", "all")
+        values = [bytes.fromhex(v) if isinstance(v, str) else v for v in statement["parameters"]]
+        if mode == "may_fail":
+            with contextlib.suppress(sqlite3.IntegrityError):
+                self.connection.execute(sql, values).fetchall()
+            return []
+        returns_token = "RETURNING" in sql and not self.connection.in_transaction
+        cursor = self.connection.execute(sql + ", pagegate_generation()" * returns_token, values)
+        self.open_cursors.callback(cursor.close)
+        rows = cursor.fetchmany(1) if mode == "first" else cursor.fetchall()
         if "RETURNING" in sql:
             cursor.close()
-        return rows
-    rows = cursor.fetchall()
-    while sql == "PRAGMA integrity_check" and READ_ERROR_TEXT in f"{rows[0][0]}\n":
-        rows = connection.execute(sql).fetchall()
-    return rows
+        if returns_token:
+            self.token = rows[0][-1]
+        return [row[:-1] for row in rows] if returns_token else rows
 
+    def run_script(self, script: JsonObject) -> JsonObject:
+        is_empty = query_value(self.connection, "SELECT count(*) FROM sqlite_schema") == 0
+        state = 0 if is_empty else query_value(self.connection, "SELECT write_id FROM head")
+        if is_empty:
+            if script["schema"] is None:
+                return {"state": state, "results": []}
+            # `executescript` would commit the transaction.
+            for sql in script["schema"].split(";"):
+                self.connection.execute(sql)
+        results = [
+            [[zlib.crc32(v) if isinstance(v, bytes) else v for v in row] for row in rows]
+            for rows in map(self.run_statement, script["statements"])
+        ]
+        return {"state": state, "results": results}
 
-def run_script(
-    connection: sqlite3.Connection, script: JsonObject, open_cursors: contextlib.ExitStack
-) -> JsonObject:
-    is_empty = query_value(connection, "SELECT count(*) FROM sqlite_schema") == 0
-    state = 0 if is_empty else query_value(connection, "SELECT write_id FROM head")
-    if is_empty:
-        if script["schema"] is None:
-            return {"state": state, "results": []}
-        # `executescript` would commit the transaction.
-        for sql in script["schema"].split(";"):
-            connection.execute(sql)
-    results = []
-    for statement in script["statements"]:
-        rows = run_statement(connection, statement, open_cursors)
-        results.append([[zlib.crc32(v) if isinstance(v, bytes) else v for v in r] for r in rows])
-    return {"state": state, "results": results}
+    def run_command(self, command: JsonObject) -> JsonObject:
+        is_explicit = command["operation"] == "write" and not command.get("autocommit")
+        with self.open_cursors:
+            if is_explicit:
+                self.connection.execute(random.choice(["BEGIN", "BEGIN IMMEDIATE"]))
+            result = self.run_script(command.get("script", {"schema": None, "statements": []}))
+            if is_explicit:
+                self.token = query_value(self.connection, "SELECT pagegate_generation()")
+                self.connection.execute("ROLLBACK" if command["rolls_back"] else "COMMIT")
+            elif command["operation"] == "vacuum":
+                self.connection.execute("VACUUM")
+        return result
 
 
 class Generation:
@@ -147,30 +170,34 @@ class Generation:
         self.uri, self.follows_stop = uri, follows_stop
         self.ticket_connection, self.waiter_connection, *self.pool = map(connect, [uri] * 4)
         self.waiter = ThreadPoolExecutor(1)
-        self.ticket_connection.execute("BEGIN")
-        try:
-            self.id = query_identifier(self.ticket_connection, "SELECT pagegate_generation()")
-        except sqlite3.Error:
-            # In a transaction the error has no extended code, so this query repeats it outside.
-            self.ticket_connection.rollback()
-            query_value(self.ticket_connection, "SELECT pagegate_ticket()")
-            raise
-        self.ticket_connection.rollback()
+        # Its ticket covers every write of the generation.
+        self.last_token = self.take_read_token(self.ticket_connection)
 
-    def take_ticket(self, connection: sqlite3.Connection | None = None) -> str:
-        """Raises with the reason if the generation has stopped."""
-        connection = connection or self.ticket_connection
-        return query_identifier(connection, "SELECT pagegate_ticket(?)", self.id)
+    def check_running(self) -> None:
+        """Raises if the generation has stopped. A statement's own error lacks the reason."""
+        take_flush_ticket(self.ticket_connection, self.follows_stop)
+
+    def take_read_token(self, connection: sqlite3.Connection) -> str:
+        try:
+            return take_read_token(connection)
+        except sqlite3.Error:
+            self.check_running()
+            raise
 
     def wait_for_barrier(self, latest: "Generation | None") -> None:
         """Takes a ticket as a pool would, on a new connection to the `latest` generation."""
         with contextlib.closing(connect(latest.uri) if latest else connect(":memory:")) as new:
             connection = new if latest else self.ticket_connection
             follows_stop = (latest or self).follows_stop
-            ticket = take_plain_ticket(connection, follows_stop) if random.random() < 0.5 else None
-            ticket = ticket or self.take_ticket(connection)
-            if not SKIPS_WAIT:
-                query_value(connection, "SELECT pagegate_wait(?)", ticket)
+            ticket = take_flush_ticket(connection, follows_stop) if random.random() < 0.5 else None
+            ticket = ticket or find_ticket(connection, self.last_token)
+            try:
+                if not SKIPS_WAIT:
+                    query_value(connection, "SELECT pagegate_wait(?)", ticket)
+            except sqlite3.Error as error:
+                has_later_outcome = any(text in str(error) for text in LATER_OUTCOME_TEXTS)
+                assert not (has_later_outcome and latest is self), error
+                raise
 
     def report_ticket(self, command_id: int, ticket: str) -> None:
         try:
@@ -181,46 +208,34 @@ class Generation:
             print_line([command_id, {"ticket_error": convert_error(error)}])
 
     def run_transaction(self, command_id: int, command: JsonObject) -> JsonObject:
-        index, operation = random.randrange(len(self.pool)), command["operation"]
-        connection = self.pool[index]
-        is_explicit = operation == "write" and not command.get("autocommit")
+        connection = random.choice(self.pool)
+        transaction, result = Transaction(connection), None
         try:
-            with contextlib.ExitStack() as open_cursors:
-                if is_explicit:
-                    connection.execute(random.choice(["BEGIN", "BEGIN IMMEDIATE"]))
-                script = command.get("script", {"schema": None, "statements": []})
-                result = run_script(connection, script, open_cursors)
-                if is_explicit:
-                    connection.execute("ROLLBACK" if command["rolls_back"] else "COMMIT")
-                elif operation == "vacuum":
-                    connection.execute("VACUUM")
+            result = transaction.run_command(command)
         except sqlite3.IntegrityError:
             connection.rollback()
-            return {"rejected": {"ticket": None}}
-        except sqlite3.Error as error:
+        except sqlite3.Error:
             connection.rollback()
-            if operation == "vacuum" and error.sqlite_errorname == "SQLITE_IOERR":
-                # VACUUM runs nested statements, of whose errors SQLite keeps the primary code.
-                # A failed read there fails the connection permanently, so the next statement has
-                # the extended code. If that succeeds, the error is unexpected.
-                self.take_ticket()
-                try:
-                    query_value(connection, "SELECT count(*) FROM sqlite_schema")
-                except sqlite3.Error as cause:
-                    error.sqlite_errorname = cause.sqlite_errorname
-            if error.sqlite_errorname == STOPPED_CODE:
-                # Only this query has the reason in its message.
-                self.take_ticket()
-            elif error.sqlite_errorname == "SQLITE_IOERR_READ":
-                # The connection may have failed for good.
-                self.pool[index] = connect(self.uri)
+            self.check_running()
             raise
-        try:
-            is_plain = random.random() < 0.5
-            ticket = take_plain_ticket(connection, self.follows_stop) if is_plain else None
-            ticket = ticket or self.take_ticket(random.choice([connection, self.ticket_connection]))
-        except sqlite3.Error as error:
-            return {"unticketed": convert_error(error)}
+        token, ticket_connection = transaction.token, random.choice(self.pool)
+        ticket = token and find_ticket(ticket_connection, token)
+        is_rolled_back = result is None or command.get("rolls_back")
+        assert not (ticket and is_rolled_back), f"the rolled-back {token} has the ticket {ticket}"
+        if result is None:
+            return {"rejected": {"ticket": None}}
+        if command["operation"] == "write" and not ticket and not is_rolled_back:
+            # The driver has ignored the failed commit of a RETURNING statement.
+            self.check_running()
+            return {"rejected": {"ticket": None}}
+        if not ticket:
+            try:
+                token = self.take_read_token(connection)
+            except sqlite3.Error as error:
+                return {"unticketed": convert_error(error)}
+            ticket = find_ticket(ticket_connection, token)
+        assert token and ticket, f"the read {token} has no ticket"
+        self.last_token = token
         self.waiter.submit(self.report_ticket, command_id, ticket)
         return {"gated": {"ticket": ticket, **result}}
 
@@ -260,7 +275,7 @@ class Database:
         handle, operation = command["handle"], command["operation"]
         if operation == "open":
             generation = self.open_generation(name, command["create"], command["epoch"])
-            ticket = generation.take_ticket()
+            ticket = find_ticket(self.control, generation.last_token)
             self.generations[handle] = generation
             return {"opened": ticket}
         generation = self.generations[handle]
@@ -270,7 +285,7 @@ class Database:
             return {"outcome": "survived" if status == "durable" else status}
         if operation == "close":
             # This raises if `name` refers to a later generation by now.
-            generation.take_ticket()
+            generation.check_running()
             self.has_closed = True
             query_value(self.control, "SELECT pagegate_close(?)", name)
             return "done"

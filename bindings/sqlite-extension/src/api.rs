@@ -9,17 +9,13 @@ use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicPtr, Ordering};
 
-use pagegate::binding::{LikeRoutines, SqliteLibrary};
-use pagegate::rusqlite::ffi::{
-    self, sqlite3, sqlite3_context, sqlite3_stmt, sqlite3_value, sqlite3_vfs,
-};
+use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_context, sqlite3_value, sqlite3_vfs};
 
 use crate::error::SqlError;
 
 const MIN_VERSION_NUMBER: c_int = 3_040_000;
 const LIBVERSION_NUMBER_INDEX: usize = 67;
 const MPRINTF_INDEX: usize = 69;
-const COMPILEOPTION_USED_INDEX: usize = 161;
 const LOG_INDEX: usize = 167;
 
 /// A `const sqlite3_api_routines *`.
@@ -78,41 +74,6 @@ pub fn log_error(error: &SqlError) {
     }
 }
 
-/// Returns whether SQLite reports the compile-time option `name`. A build may omit that function.
-pub fn has_compile_option(name: &CStr) -> bool {
-    type Query = Option<unsafe extern "C" fn(*const c_char) -> c_int>;
-    // SAFETY: no code runs before `install_routines`, and the name is a C string.
-    unsafe {
-        get_routine::<Query>(ROUTINES.load(Ordering::Acquire), COMPILEOPTION_USED_INDEX)
-            .is_some_and(|query| query(name.as_ptr()) != 0)
-    }
-}
-
-/// The SQLite of the loading process.
-pub struct LoadingSqlite;
-
-impl SqliteLibrary for LoadingSqlite {
-    fn get_like_routines() -> LikeRoutines {
-        let routines = ROUTINES.load(Ordering::Acquire);
-        // SAFETY: `install_routines` has accepted a version that has these entries.
-        unsafe {
-            LikeRoutines {
-                context_db_handle: get_routine(routines, 149),
-                create_function_v2: get_routine(routines, 162),
-                exec: get_routine(routines, 55),
-                limit: get_routine(routines, 151),
-                result_error: get_routine(routines, 80),
-                result_int: get_routine(routines, 82),
-                strlike: get_routine(routines, 211),
-                user_data: get_routine(routines, 101),
-                value_bytes: get_routine(routines, 103),
-                value_text: get_routine(routines, 109),
-                value_type: get_routine(routines, 113),
-            }
-        }
-    }
-}
-
 macro_rules! declare_routines {
     ($($index:literal: fn $name:ident($($parameter:ident: $type:ty),*) $(-> $result:ty)?;)*) => {$(
         #[allow(clippy::too_many_arguments)]
@@ -126,50 +87,33 @@ macro_rules! declare_routines {
 }
 
 declare_routines! {
-    16: fn close(connection: *mut sqlite3) -> c_int;
-    22: fn column_count(statement: *mut sqlite3_stmt) -> c_int;
-    48: fn data_count(statement: *mut sqlite3_stmt) -> c_int;
     55: fn exec(connection: *mut sqlite3, sql: *const c_char, callback: *const c_void,
         context: *const c_void, message: *const c_void) -> c_int;
-    57: fn finalize(statement: *mut sqlite3_stmt) -> c_int;
     60: fn get_autocommit(connection: *mut sqlite3) -> c_int;
-    64: fn interrupt(connection: *mut sqlite3);
     67: fn libversion_number() -> c_int;
     80: fn result_error(context: *mut sqlite3_context, message: *const c_char, length: c_int);
     82: fn result_int(context: *mut sqlite3_context, value: c_int);
     85: fn result_text(context: *mut sqlite3_context, text: *const c_char, length: c_int,
         destructor: ffi::sqlite3_destructor_type);
-    94: fn step(statement: *mut sqlite3_stmt) -> c_int;
     101: fn user_data(context: *mut sqlite3_context) -> *mut c_void;
     103: fn value_bytes(value: *mut sqlite3_value) -> c_int;
     107: fn value_int64(value: *mut sqlite3_value) -> i64;
     109: fn value_text(value: *mut sqlite3_value) -> *const u8;
     113: fn value_type(value: *mut sqlite3_value) -> c_int;
-    116: fn prepare_v2(connection: *mut sqlite3, sql: *const c_char, length: c_int,
-        statement: *mut *mut sqlite3_stmt, tail: *const c_void) -> c_int;
     127: fn file_control(connection: *mut sqlite3, schema: *const c_char, operation: c_int,
         argument: *mut c_void) -> c_int;
-    135: fn open_v2(path: *const c_char, connection: *mut *mut sqlite3, flags: c_int,
-        vfs: *const c_char) -> c_int;
     141: fn vfs_find(name: *const c_char) -> *mut sqlite3_vfs;
     142: fn vfs_register(vfs: *mut sqlite3_vfs, is_default: c_int) -> c_int;
     146: fn result_error_code(context: *mut sqlite3_context, code: c_int);
     149: fn context_db_handle(context: *mut sqlite3_context) -> *mut sqlite3;
-    152: fn next_stmt(connection: *mut sqlite3, statement: *mut sqlite3_stmt) -> *mut sqlite3_stmt;
-    153: fn sql(statement: *mut sqlite3_stmt) -> *const c_char;
     162: fn create_function_v2(connection: *mut sqlite3, name: *const c_char, argument_count: c_int,
         flags: c_int, user_data: *mut c_void, function: ScalarFunction, step: *const c_void,
         finalizer: *const c_void, destructor: *const c_void) -> c_int;
-    170: fn stmt_status(statement: *mut sqlite3_stmt, counter: c_int, resets: c_int) -> c_int;
     180: fn db_filename(connection: *mut sqlite3, schema: *const c_char) -> *const c_char;
-    184: fn stmt_busy(statement: *mut sqlite3_stmt) -> c_int;
-    185: fn stmt_readonly(statement: *mut sqlite3_stmt) -> c_int;
     187: fn uri_boolean(path: *const c_char, key: *const c_char, default: c_int) -> c_int;
     189: fn uri_parameter(path: *const c_char, key: *const c_char) -> *const c_char;
     192: fn auto_extension(entry_point: EntryPoint) -> c_int;
-    198: fn msize(allocation: *mut c_void) -> u64;
     245: fn uri_key(path: *const c_char, index: c_int) -> *const c_char;
     252: fn txn_state(connection: *mut sqlite3, schema: *const c_char) -> c_int;
-    254: fn total_changes64(connection: *mut sqlite3) -> i64;
     264: fn db_name(connection: *mut sqlite3, index: c_int) -> *const c_char;
 }

@@ -5,37 +5,43 @@ use std::ffi::{CStr, c_int};
 use std::ops::RangeInclusive;
 use std::ptr::null;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use pagegate::binding::SharedDatabase;
 use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_context, sqlite3_value};
-use pagegate::{DatabaseName, Error, NameError, Outcome};
+use pagegate::{DatabaseName, Error, NameError, Outcome, TicketId};
 
 use crate::error::{SqlError, catch_panic};
 use crate::file::{Binding, ConnectionFile};
+use crate::handle::ConnectionHandle;
 use crate::registry::{self, Slot};
-use crate::ticket::{GenerationToken, Ticket};
-use crate::transaction::{has_running_keyword, has_running_write, has_several_running_statements};
+use crate::token::Token;
+use crate::transaction::TokenError;
 use crate::{api, process, target};
 
-/// From this version on, `SQLITE_DIRECTONLY` is known to apply to a `CHECK` constraint too.
+/// From this version on, `SQLITE_DIRECTONLY` is known to keep every function out of a `CHECK`
+/// constraint. Earlier ones apply it there only to deterministic functions.
 const GUARDED_CHECK_VERSION_NUMBER: c_int = 3_055_000;
 
 struct Function {
     name: &'static CStr,
     argument_counts: RangeInclusive<c_int>,
-    run: fn(&Call<'_>) -> Result<Value, SqlError>,
+    run: fn(&mut Call<'_>) -> Result<Value, SqlError>,
 }
 
-static FUNCTIONS: [Function; 7] = [
+static TICKET_FUNCTIONS: [Function; 6] = [
+    Function { name: c"pagegate_generation", argument_counts: 0..=0, run: get_token },
     Function { name: c"pagegate_ticket", argument_counts: 0..=1, run: issue_ticket },
-    Function { name: c"pagegate_generation", argument_counts: 0..=0, run: get_generation },
+    Function { name: c"pagegate_flush", argument_counts: 0..=0, run: issue_flush_ticket },
     Function { name: c"pagegate_wait", argument_counts: 1..=2, run: wait_for_ticket },
     Function { name: c"pagegate_status", argument_counts: 1..=1, run: get_status },
+    Function { name: c"pagegate_uri", argument_counts: 1..=1, run: build_uri },
+];
+
+/// The functions that can end a generation.
+static OWNERSHIP_FUNCTIONS: [Function; 2] = [
     Function { name: c"pagegate_reopen", argument_counts: 1..=2, run: reopen_database },
     Function { name: c"pagegate_close", argument_counts: 1..=1, run: close_database },
-    Function { name: c"pagegate_uri", argument_counts: 1..=1, run: build_uri },
 ];
 
 enum Value {
@@ -45,9 +51,7 @@ enum Value {
 
 /// One call of a function. Its pointers are valid.
 struct Call<'a> {
-    connection: *mut sqlite3,
-    /// The connection's main database, if that is remote.
-    file: Option<&'a ConnectionFile>,
+    connection: ConnectionHandle,
     arguments: &'a [*mut sqlite3_value],
 }
 
@@ -56,7 +60,14 @@ struct Call<'a> {
 pub unsafe fn register_functions(connection: *mut sqlite3) -> Result<(), SqlError> {
     // A view or a trigger cannot call them, so a database's contents cannot block or fence.
     let flags = ffi::SQLITE_UTF8 | ffi::SQLITE_DIRECTONLY;
-    for function in &FUNCTIONS {
+    // SAFETY: the function has no precondition.
+    let ownership_flags = match unsafe { api::libversion_number() } {
+        GUARDED_CHECK_VERSION_NUMBER.. => flags,
+        _ => flags | ffi::SQLITE_DETERMINISTIC,
+    };
+    let functions = (TICKET_FUNCTIONS.iter().map(|function| (function, flags)))
+        .chain(OWNERSHIP_FUNCTIONS.iter().map(|function| (function, ownership_flags)));
+    for (function, flags) in functions {
         for count in function.argument_counts.clone() {
             let (name, data) = (function.name.as_ptr(), std::ptr::from_ref(function).cast_mut());
             // SAFETY: the caller's contract, and the user data is static.
@@ -89,18 +100,16 @@ unsafe extern "C" fn run_function(
     arguments: *mut *mut sqlite3_value,
 ) {
     // SAFETY: SQLite passes a context with the user data of `register_functions`, and that many
-    // values. No function runs a statement. SQLite copies each result.
+    // values. The thread holds the connection. SQLite copies each result.
     unsafe {
-        let connection = api::context_db_handle(context);
+        let connection = ConnectionHandle::new(api::context_db_handle(context));
         let result = catch_panic(|| {
             process::check_not_forked()?;
-            let file = ConnectionFile::find_main_file(connection);
             let arguments = match argument_count {
                 0 => &[],
                 count => std::slice::from_raw_parts(arguments, count as usize),
             };
-            let call = Call { connection, file: file.as_deref(), arguments };
-            ((*api::user_data(context).cast::<Function>()).run)(&call)
+            ((*api::user_data(context).cast::<Function>()).run)(&mut Call { connection, arguments })
         });
         match result {
             Ok(Value::Boolean(value)) => api::result_int(context, value.into()),
@@ -111,7 +120,7 @@ unsafe extern "C" fn run_function(
             Err(error) => {
                 api::result_error(context, error.format_message().as_ptr(), -1);
                 // An I/O error code would roll back the open transaction.
-                if api::get_autocommit(connection) != 0 {
+                if error.code == ffi::SQLITE_BUSY || !connection.has_explicit_transaction() {
                     api::result_error_code(context, error.code);
                 }
             }
@@ -127,16 +136,22 @@ fn convert_error(name: &DatabaseName) -> impl Fn(Error) -> SqlError {
     move |error| SqlError::from_error(&error, name, ffi::SQLITE_ERROR)
 }
 
-fn build_local_database_error() -> SqlError {
-    build_error(
-        "the main database is not a pagegate database; if it is meant to be one, build its URI \
-         with pagegate_uri(name), because SQLite ignores everything after a #",
-    )
-}
-
 impl Call<'_> {
-    fn get_binding(&self) -> Option<&Binding> {
-        self.file?.get_binding()
+    /// Returns the binding of the connection's main database, if that is remote.
+    fn get_binding(&mut self) -> Result<&mut Binding, SqlError> {
+        // SAFETY: the result borrows the call, through which alone a function runs a statement.
+        let file = unsafe { ConnectionFile::find_main_file(self.connection) };
+        let message = "the main database is not a pagegate database; if it is meant to be one, build \
+                       its URI with pagegate_uri(name), because SQLite ignores everything after a #";
+        file.ok_or_else(|| build_error(message))?.get_binding()
+    }
+
+    /// Takes the SHARED lock for an explicit transaction that has not used the database yet. Its end
+    /// would otherwise be invisible, and its token would pass to the next transaction.
+    fn lock_database(&mut self) -> Result<(), SqlError> {
+        // SAFETY: no binding is borrowed.
+        let code = unsafe { self.connection.execute_sql(c"PRAGMA main.schema_version") };
+        SqlError::check_code(code, "lock the database for pagegate_generation()")
     }
 
     fn get_name(&self) -> Result<DatabaseName, SqlError> {
@@ -167,11 +182,14 @@ impl Call<'_> {
     }
 
     /// Returns the ticket of the first argument, and the generation that can answer for it.
-    fn resolve_ticket(&self) -> Result<(Ticket, SharedDatabase), SqlError> {
-        let ticket = self.get_text(0, "ticket")?.parse::<Ticket>();
-        let ticket = ticket.map_err(|error| build_error(error.to_string()))?;
-        let database = registry::find_database(ticket.id)
-            .or_else(|| self.get_binding().map(|binding| binding.generation.database.clone()))
+    fn resolve_ticket(&mut self) -> Result<(TicketId, SharedDatabase), SqlError> {
+        let text = self.get_text(0, "ticket")?;
+        let ticket = text.parse().map_err(|error: Error| match text.parse::<Token>() {
+            Ok(_) => build_error(format!("{text} is a token; pass pagegate_ticket(token) instead")),
+            Err(_) => build_error(error.to_string()),
+        })?;
+        let database = registry::find_database(ticket)
+            .or_else(|| Some(self.get_binding().ok()?.generation.database.clone()))
             .ok_or_else(|| {
                 build_error(format!(
                     "ticket {ticket} belongs to no open database of this process; use a \
@@ -183,10 +201,10 @@ impl Call<'_> {
 
     /// Returns the name of the first argument, and its slot. If several clusters have the name, it
     /// is the slot in the connection's cluster.
-    fn resolve_name(&self) -> Result<(DatabaseName, Option<Arc<Slot>>), SqlError> {
+    fn resolve_name(&mut self) -> Result<(DatabaseName, Option<Arc<Slot>>), SqlError> {
         let name = self.get_name()?;
         let mut slots = registry::list_slots(&name);
-        if let Some(binding) = self.get_binding() {
+        if let Ok(binding) = self.get_binding() {
             slots.retain(|slot| slot.cluster_id == binding.cluster_id);
         }
         if slots.len() > 1 {
@@ -200,115 +218,104 @@ impl Call<'_> {
 
     /// Runs `operation`, which may end a generation, on the slot of the first argument.
     fn run_slot_operation(
-        &self,
+        &mut self,
         operation: impl FnOnce(&Slot) -> Result<bool, Error> + Send,
     ) -> Result<Value, SqlError> {
-        // SAFETY: the connection is open, and this thread holds it.
-        let (may_be_constraint, has_cursor) = unsafe {
-            let may_be_constraint = api::libversion_number() < GUARDED_CHECK_VERSION_NUMBER
-                && (has_running_write(self.connection)
-                    || has_running_keyword(self.connection, &["PRAGMA"]));
-            (may_be_constraint, has_several_running_statements(self.connection))
-        };
-        // Only a write or a pragma evaluates a constraint.
-        if may_be_constraint {
-            return Err(build_error(
-                "unsafe use of pagegate_reopen() or pagegate_close() while a write or a pragma is \
-                 running on the connection; call it in a SELECT of its own",
-            ));
-        }
         let (name, slot) = self.resolve_name()?;
-        // An interrupt would fail this statement, although it has taken effect.
-        let own_flag = self.get_binding().map(|binding| &binding.is_locked);
-        let cleared_flag = own_flag.filter(|flag| !has_cursor && flag.swap(false, SeqCst));
         let result = slot.map_or(Ok(false), |slot| process::run_blocking(|| operation(&slot)));
-        cleared_flag.inspect(|flag| flag.store(true, SeqCst));
         registry::remove_unused_slots(&name);
         result.map(Value::Boolean).map_err(convert_error(&name))
     }
 }
 
-fn issue_ticket(call: &Call<'_>) -> Result<Value, SqlError> {
-    let file = call.file.ok_or_else(build_local_database_error)?;
-    let generation = match call.arguments {
-        [] => None,
-        _ => Some(call.get_text(0, "generation")?.parse().map_err(build_error)?),
-    };
-    Ok(Value::Text(file.issue_ticket(generation)?.to_string().into()))
-}
-
-fn get_generation(call: &Call<'_>) -> Result<Value, SqlError> {
-    let binding = call.get_binding().ok_or_else(build_local_database_error)?;
-    binding.check_usable()?;
-    // SAFETY: the connection is open.
-    let (is_autocommit, state) = unsafe {
-        (
-            api::get_autocommit(call.connection) != 0,
-            api::txn_state(call.connection, c"main".as_ptr()),
-        )
-    };
-    // After the transaction, a pool may have supplied a connection of a later generation.
-    if is_autocommit && state == ffi::SQLITE_TXN_NONE {
+fn get_token(call: &mut Call<'_>) -> Result<Value, SqlError> {
+    let is_explicit = call.connection.has_explicit_transaction();
+    let mut binding = call.get_binding()?;
+    binding.generation.check_running()?;
+    if is_explicit && !binding.is_locked() {
+        call.lock_database()?;
+        binding = call.get_binding()?;
+    }
+    if !binding.is_locked() {
         return Err(build_error(
             "pagegate_generation() needs an open transaction; call it before COMMIT, or in the \
              statement that reads or writes the data",
         ));
     }
-    let database = &binding.generation.database;
-    // An open cursor keeps a read transaction open after a commit, which the caller may mean.
-    let is_reading = is_autocommit && state == ffi::SQLITE_TXN_READ;
-    let own_sequence = binding.last_sequence.filter(|_| is_reading);
-    let first_sequence = Some(own_sequence.unwrap_or(database.get_committed() + 1));
-    let token = GenerationToken { id: database.get_generation(), first_sequence };
+    let number = binding.transaction.get_token(is_explicit).map_err(|error| match error {
+        TokenError::Refused => SqlError::new(
+            ffi::SQLITE_BUSY,
+            "the connection's last write got SQLITE_BUSY; repeat that write, or roll back",
+        ),
+        TokenError::RolledBack => build_error(
+            "the connection's last write transaction was rolled back; run BEGIN, or close its cursors",
+        ),
+    })?;
+    let token = Token { base_ticket: binding.generation.database.get_last_ticket(), number };
     Ok(Value::Text(token.to_string().into()))
 }
 
-fn build_uri(call: &Call<'_>) -> Result<Value, SqlError> {
+fn issue_ticket(call: &mut Call<'_>) -> Result<Value, SqlError> {
+    if call.arguments.is_empty() {
+        return Err(build_error(
+            "pagegate_ticket() needs a token: read pagegate_generation() inside the transaction, \
+             and call pagegate_ticket(token) after its commit; or call pagegate_flush() for every \
+             commit so far",
+        ));
+    }
+    let token: Token = call.get_text(0, "token")?.parse().map_err(build_error)?;
+    Ok(Value::Text(token.issue_ticket().map_err(build_error)?.to_string().into()))
+}
+
+fn issue_flush_ticket(call: &mut Call<'_>) -> Result<Value, SqlError> {
+    let binding = call.get_binding()?;
+    let ticket = binding.generation.issue_flush_ticket()?;
+    if binding.transaction.is_writing() {
+        return Err(build_error(
+            "pagegate_flush() cannot cover an open write transaction; commit it, or close the \
+             cursor of its RETURNING statement",
+        ));
+    }
+    Ok(Value::Text(ticket.to_string().into()))
+}
+
+fn build_uri(call: &mut Call<'_>) -> Result<Value, SqlError> {
     Ok(Value::Text(target::format_uri(&call.get_name()?).into()))
 }
 
-fn wait_for_ticket(call: &Call<'_>) -> Result<Value, SqlError> {
+fn wait_for_ticket(call: &mut Call<'_>) -> Result<Value, SqlError> {
     let (ticket, database) = call.resolve_ticket()?;
     let timeout = call.get_unsigned(1, "timeout_ms")?.map(Duration::from_millis);
-    let outcome = process::run_blocking(|| database.wait_for_outcome(ticket.id, timeout));
-    let convert_error = convert_error(database.get_name());
-    let expiry = "has expired: it belongs to another database, or its generation is too old";
-    let reason = match outcome.map_err(&convert_error)? {
+    let outcome = process::run_blocking(|| database.wait_for_outcome(ticket, timeout));
+    let reason = match outcome.map_err(convert_error(database.get_name()))? {
         Outcome::Survived => return Ok(Value::Boolean(true)),
         Outcome::Pending => "is still pending: the wait timed out",
-        Outcome::Lost => match ticket.get_first_outcome(&database).map_err(&convert_error)? {
-            Outcome::Lost => "is lost: its commit is not in the database",
-            Outcome::Expired => expiry,
-            _ => "is partial: its last commit is lost, and the caller's may be in the database",
-        },
-        Outcome::Expired => expiry,
+        Outcome::Lost => "is lost: its last commit is not in the database, and never will be",
+        Outcome::Expired => {
+            "has expired: it belongs to another database, or its generation is too old"
+        }
     };
     Err(build_error(format!("ticket {ticket} {reason}")))
 }
 
-fn get_status(call: &Call<'_>) -> Result<Value, SqlError> {
+fn get_status(call: &mut Call<'_>) -> Result<Value, SqlError> {
     let (ticket, database) = call.resolve_ticket()?;
-    let convert_error = convert_error(database.get_name());
-    let status = match database.get_outcome(ticket.id) {
+    let status = match database.get_outcome(ticket) {
         Ok(Outcome::Survived) => "durable",
         Ok(Outcome::Pending) => "pending",
-        Ok(Outcome::Lost) => match ticket.get_first_outcome(&database).map_err(&convert_error)? {
-            Outcome::Lost => "lost",
-            Outcome::Expired => "expired",
-            _ => "partial",
-        },
+        Ok(Outcome::Lost) => "lost",
         Ok(Outcome::Expired) => "expired",
         Err(Error::Stopped(_)) => "failed",
-        Err(error) => return Err(convert_error(error)),
+        Err(error) => return Err(convert_error(database.get_name())(error)),
     };
     Ok(Value::Text(status.into()))
 }
 
-fn reopen_database(call: &Call<'_>) -> Result<Value, SqlError> {
+fn reopen_database(call: &mut Call<'_>) -> Result<Value, SqlError> {
     let epoch = call.get_unsigned(1, "epoch")?;
     call.run_slot_operation(|slot| slot.reopen(epoch))
 }
 
-fn close_database(call: &Call<'_>) -> Result<Value, SqlError> {
+fn close_database(call: &mut Call<'_>) -> Result<Value, SqlError> {
     call.run_slot_operation(Slot::close)
 }

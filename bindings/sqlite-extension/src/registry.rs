@@ -3,7 +3,7 @@
 //! Invariants:
 //! 1. A stopped generation leaves its [`Slot`] only through [`Slot::reopen`]. Closing connections
 //!    changes nothing, so a new connection after a lost write always meets the stopped generation.
-//! 2. The slot of a name that has lost a write is never freed.
+//! 2. The slot of a name that has lost a commit is never freed.
 //! 3. Once a call with an epoch has succeeded, the database's epoch in the store is that epoch.
 //!
 //! Lock order: `Slot::state`, then any one other lock.
@@ -14,11 +14,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use pagegate::binding::{SharedDatabase, load_cluster_id, load_config};
-use pagegate::{DatabaseName, Error, Host, HostConfig, OpenOptions, TicketId, Timeline};
+use pagegate::{
+    DatabaseName, Error, Generation, Host, HostConfig, OpenOptions, TicketId, Timeline,
+};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::generation::{LossHistory, SharedGeneration};
+use crate::generation::OpenGeneration;
 use crate::process;
 use crate::target::Target;
 
@@ -42,9 +44,9 @@ pub struct Slot {
 #[derive(Default)]
 struct SlotState {
     /// The latest generation and its host.
-    current: Option<(Arc<SharedGeneration>, Host)>,
-    /// The history for the next generation, while there is no current one.
-    history: LossHistory,
+    current: Option<(OpenGeneration, Host)>,
+    /// The latest generation that has lost a commit of this process.
+    lossy_generation: Option<Generation>,
     /// This slot's keys in `GENERATIONS`.
     keys: Vec<Option<Timeline>>,
     /// When and why the store was last unavailable to an open.
@@ -52,7 +54,7 @@ struct SlotState {
 }
 
 /// Returns the running generation of `target`, and opens one if the name has none.
-pub fn open_generation(target: &Target) -> Result<(ClusterId, Arc<SharedGeneration>), Error> {
+pub fn open_generation(target: &Target) -> Result<(ClusterId, OpenGeneration), Error> {
     process::install_handlers();
     let config = load_config(&target.cluster_path)?;
     let cluster_id = load_cluster_id(&config)?;
@@ -94,7 +96,7 @@ pub fn remove_unused_slots(name: &DatabaseName) {
     slots.retain_mut(|slot| {
         Arc::get_mut(slot)
             .map(|slot| slot.state.get_mut())
-            .is_none_or(|state| state.current.is_some() || state.history.lossy_generation.is_some())
+            .is_none_or(|state| state.current.is_some() || state.lossy_generation.is_some())
     });
     if slots.is_empty() {
         all_slots.remove(name);
@@ -135,27 +137,23 @@ impl SlotState {
         })
     }
 
-    fn install_generation(
-        &mut self,
-        database: SharedDatabase,
-        host: Host,
-    ) -> Arc<SharedGeneration> {
-        let history = match self.current.take() {
-            Some((previous, _)) => previous.extend_history(Some(&database)),
-            None => std::mem::take(&mut self.history),
-        };
+    fn install_generation(&mut self, database: SharedDatabase, host: Host) -> OpenGeneration {
+        self.retire_generation(Some(&database));
         self.keys.push(database.get_last_ticket().timeline);
         self.keys.dedup();
         GENERATIONS.write().extend(self.keys.iter().map(|key| (*key, database.clone())));
-        let generation = Arc::new(SharedGeneration::new(database, history));
+        let generation = OpenGeneration { database, lossy_generation: self.lossy_generation };
         self.current.insert((generation, host)).0.clone()
     }
 
-    fn remove_generation(&mut self) {
+    fn retire_generation(&mut self, successor: Option<&SharedDatabase>) {
         if let Some((previous, _)) = self.current.take() {
-            previous.interrupt_lock_holders();
-            self.history = previous.extend_history(None);
+            self.lossy_generation = previous.find_last_loss(successor);
         }
+    }
+
+    fn remove_generation(&mut self) {
+        self.retire_generation(None);
         for key in std::mem::take(&mut self.keys) {
             GENERATIONS.write().remove(&key);
         }
@@ -165,7 +163,6 @@ impl SlotState {
     fn replace_generation(&mut self, epoch: u64, start_time: Instant) -> Result<(), Error> {
         let Some((stopped, host)) = self.current.clone() else { return Ok(()) };
         let options = OpenOptions { create: false, epoch: Some(epoch) };
-        stopped.interrupt_lock_holders();
         match self.open_database(&host, stopped.database.get_name(), options, start_time) {
             Ok(database) => drop(self.install_generation(database, host)),
             Err(Error::NotFound(_)) => self.remove_generation(),
@@ -195,7 +192,7 @@ impl SlotState {
 }
 
 impl Slot {
-    fn open(&self, target: &Target, config: HostConfig) -> Result<Arc<SharedGeneration>, Error> {
+    fn open(&self, target: &Target, config: HostConfig) -> Result<OpenGeneration, Error> {
         let (start_time, mut state) = (Instant::now(), self.state.lock());
         if let Some((generation, _)) = state.current.clone() {
             generation.database.check_running()?;

@@ -9,7 +9,7 @@ new Database(":memory:").loadExtension(process.env.PAGEGATE_EXTENSION).close();
 
 let db = new Database(uri, { timeout: 50 });
 const queryValue = (sql, ...parameters) => db.prepare(sql).pluck().get(parameters);
-const waitForDurability = () => queryValue("SELECT pagegate_wait(pagegate_ticket())");
+const waitForDurability = () => queryValue("SELECT pagegate_wait(pagegate_flush())");
 
 db.unsafeMode();
 assert.deepEqual(db.pragma("locking_mode = EXCLUSIVE"), [{ locking_mode: "normal" }]);
@@ -32,7 +32,7 @@ runCommand(["fault", "stall", "300s"]);
 try {
   db.exec("INSERT INTO filler VALUES (randomblob(1100000))");
   assert.throws(() => insertAll(4n), { code: "SQLITE_BUSY" });
-  assert.equal(queryValue("SELECT pagegate_status(pagegate_ticket())"), "pending");
+  assert.equal(queryValue("SELECT pagegate_status(pagegate_flush())"), "pending");
 } finally {
   runCommand(["fault", "clear"]);
 }

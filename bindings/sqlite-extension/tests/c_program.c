@@ -19,18 +19,18 @@ static void check_code(int code) {
 
 static void run_sql(const char *sql) { check_code(sqlite3_exec(db, sql, NULL, NULL, NULL)); }
 
-// The second commit of each handler waits for the backlog.
+// Each commit of a filler follows another, and so waits for the backlog.
 static void commit_last(void) {
-  run_sql("INSERT INTO event VALUES ('filler', randomblob(1100000)) RETURNING 1;"
-          "INSERT INTO event VALUES ('last', NULL) RETURNING 1");
+  run_sql("INSERT INTO event VALUES ('last', NULL) RETURNING 1;"
+          "INSERT INTO event VALUES ('filler', randomblob(1100000)) RETURNING 1");
   check_code(sqlite3_open_v2(second_uri, &db, CREATE_URI_FLAGS, NULL));
   run_sql("CREATE TABLE event AS SELECT 'second' AS name");
 }
 
 static void commit_first(void) {
-  run_sql("INSERT INTO event VALUES ('filler', randomblob(1100000));"
-          "INSERT INTO event VALUES ('first', NULL) RETURNING 1;"
-          "SELECT pagegate_wait(pagegate_ticket(), 300000)");
+  run_sql("INSERT INTO event VALUES ('first', NULL) RETURNING 1;"
+          "INSERT INTO event VALUES ('filler', randomblob(1100000));"
+          "SELECT pagegate_wait(pagegate_flush(), 300000)");
 }
 
 int main(int argument_count, char **arguments) {
@@ -42,7 +42,7 @@ int main(int argument_count, char **arguments) {
   check_code(sqlite3_load_extension(db, getenv("PAGEGATE_EXTENSION"), NULL, NULL));
   check_code(sqlite3_open_v2(arguments[1], &db, CREATE_URI_FLAGS, NULL));
   run_sql("CREATE TABLE event AS SELECT 'main' AS name, NULL AS state;"
-          "SELECT pagegate_wait(pagegate_ticket(), 300000)");
+          "SELECT pagegate_wait(pagegate_flush(), 300000)");
   atexit(commit_first);
 
   sigset_t signals;

@@ -17,6 +17,7 @@ PACKAGE_DIRECTORY = Path(__file__).resolve().parent.parent
 REPOSITORY_DIRECTORY = PACKAGE_DIRECTORY.parent.parent
 TIMEOUT_S = 300
 STOPPED = "SQLITE_IOERR_VNODE"
+TOKEN = "SELECT pagegate_generation()"
 
 
 class Cluster:
@@ -135,7 +136,24 @@ def query_value(connection: sqlite3.Connection, sql: str, *parameters: object) -
 
 
 def wait_for_durability(connection: sqlite3.Connection) -> None:
-    assert query_value(connection, "SELECT pagegate_wait(pagegate_ticket())") == 1
+    assert query_value(connection, "SELECT pagegate_wait(pagegate_flush())") == 1
+
+
+def find_ticket(token: str) -> str | None:
+    """Returns the ticket of `token` on a connection of its own, or None if it yields none."""
+    with contextlib.closing(connect(":memory:")) as connection:
+        try:
+            return str(query_value(connection, "SELECT pagegate_ticket(?)", token))
+        except sqlite3.OperationalError as error:
+            assert "the transaction of token" in str(error)
+            return None
+
+
+def is_durable(token: str) -> bool:
+    """Returns whether `token` yields a ticket that resolves."""
+    with contextlib.closing(connect(":memory:")) as connection:
+        ticket = find_ticket(token)
+        return bool(ticket) and not get_error_name(connection, "SELECT pagegate_wait(?)", ticket)
 
 
 def wait_until(condition: Callable[[], bool]) -> None:

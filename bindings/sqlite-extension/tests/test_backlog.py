@@ -1,4 +1,4 @@
-"""Refusals, and pages that have to be fetched."""
+"""A full backlog, and the limits of a commit."""
 
 import contextlib
 import ctypes
@@ -13,10 +13,13 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from support import (
+    TOKEN,
     Cluster,
     RawConnection,
     connect,
+    find_ticket,
     get_error_name,
+    is_durable,
     query_value,
     wait_for_durability,
 )
@@ -41,9 +44,12 @@ def test_refusal_is_busy_and_leaves_no_trace(
         db.execute(FILL_BACKLOG)
         for _ in range(500):
             assert get_error_name(db, "INSERT INTO t VALUES ('x')") == "SQLITE_BUSY"
-            db.executescript("BEGIN; INSERT INTO t VALUES ('y')")
-            assert get_error_name(db, "COMMIT") == "SQLITE_BUSY"
-            db.execute("ROLLBACK")
+            assert get_error_name(db, "BEGIN IMMEDIATE") == "SQLITE_BUSY"
+            db.execute("BEGIN")
+            token = query_value(db, TOKEN)
+            assert get_error_name(db, "INSERT INTO t VALUES ('y') RETURNING v") == "SQLITE_BUSY"
+            db.execute("COMMIT")
+            assert find_ticket(token) is None
         assert get_error_name(db, "VACUUM") == "SQLITE_BUSY"
         assert query_value(db, SELECT_ROWS) == "a"
         assert query_value(connect(cluster.build_uri(name), 0), SELECT_ROWS) == "a"
@@ -57,11 +63,7 @@ def test_refusal_is_counted(cluster: Cluster, name: str) -> None:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
     db = connect(cluster.build_uri(name, database_backlog_mib=1, metrics_listen=address), 0)
-    # SQLite does not restore a free page in a rollback, which must not be refused as a commit.
-    db.executescript(
-        "PRAGMA secure_delete = OFF; CREATE TABLE filler AS SELECT zeroblob(3000000) AS v;"
-        "DELETE FROM filler"
-    )
+    db.execute("CREATE TABLE filler (v)")
     wait_for_durability(db)
     with cluster.inject_fault("stall"):
         db.execute(FILL_BACKLOG)
@@ -73,28 +75,49 @@ def test_refusal_is_counted(cluster: Cluster, name: str) -> None:
         assert "refusals_total 3\n" in client.getresponse().read().decode()
 
 
-def test_repeated_commit_is_refused_again(cluster: Cluster, name: str) -> None:
-    db = open_database(cluster, name)
+@pytest.mark.parametrize("row_bytes", [100, 10_000, 300_000, 500_000])
+def test_growing_backlog_refuses_a_write_instead_of_blocking_it(
+    cluster: Cluster, name: str, row_bytes: int
+) -> None:
+    db, row_count = open_database(cluster, name), 0
     with cluster.inject_fault("stall"):
-        db.execute(FILL_BACKLOG)
-        ticket = query_value(db, "SELECT pagegate_ticket()")
-        db.executescript("BEGIN; UPDATE t SET v = 'b'")
-        for _ in range(3):
-            assert get_error_name(db, "COMMIT") == "SQLITE_BUSY"
-    query_value(db, f"SELECT pagegate_wait('{ticket}')")
-    db.execute("COMMIT")
+        sql = "INSERT INTO filler VALUES (randomblob(?))"
+        while not (error_name := get_error_name(db, sql, row_bytes)):
+            row_count += 1
+        assert error_name == "SQLITE_BUSY" and row_count > 0
     wait_for_durability(db)
-    assert cluster.recover_rows(name, SELECT_ROWS) == ["b"]
+    assert cluster.recover_rows(name, "SELECT count(*) FROM filler") == [str(row_count)]
+
+
+@pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
+def test_refused_write_can_be_repeated_in_its_transaction(
+    cluster: Cluster, name: str, ending: str
+) -> None:
+    db, reader = open_database(cluster, name), connect(cluster.build_uri(name))
+    with cluster.inject_fault("stall"):
+        db.executescript(f"{FILL_BACKLOG}; BEGIN; SELECT * FROM t")
+        for _ in range(3):
+            assert get_error_name(db, "INSERT INTO t VALUES ('b')") == "SQLITE_BUSY"
+            assert query_value(reader, SELECT_ROWS) == "a"
+    wait_for_durability(reader)
+    db.execute("INSERT INTO t VALUES ('b')")
+    token, expected = query_value(db, TOKEN), "ab" if ending == "COMMIT" else "a"
+    db.execute(ending)
+    assert query_value(reader, SELECT_ROWS) == query_value(db, SELECT_ROWS) == expected
+    assert is_durable(token) == (ending == "COMMIT")
+    assert cluster.recover_rows(name, SELECT_ROWS) == [expected]
 
 
 def test_rollback_of_spilled_pages_needs_no_backlog(cluster: Cluster, name: str) -> None:
-    db = open_database(cluster, name, "PRAGMA cache_size = 10")
+    # SQLite does not restore a free page in a rollback, which must not count as a commit.
+    db = open_database(cluster, name, "PRAGMA cache_size = 10; PRAGMA secure_delete = OFF")
+    db.executescript("INSERT INTO filler VALUES (zeroblob(3000000)); DELETE FROM filler")
+    wait_for_durability(db)
     with cluster.inject_fault("stall"):
-        db.execute(FILL_BACKLOG)
+        db.execute("INSERT INTO filler VALUES (randomblob(300000))")
         for value in "bcd":
             db.executescript(f"BEGIN; PRAGMA user_version = 1; UPDATE t SET v = '{value}'")
             db.execute(FILL_BACKLOG)
-            assert get_error_name(db, "COMMIT") == "SQLITE_BUSY"
             db.execute("ROLLBACK")
             assert query_value(db, SELECT_ROWS) == "a"
     wait_for_durability(db)
@@ -103,11 +126,28 @@ def test_rollback_of_spilled_pages_needs_no_backlog(cluster: Cluster, name: str)
     assert cluster.recover_rows(name, "SELECT * FROM t, pragma_user_version") == ["a|1"]
 
 
-def test_refusal_honours_the_busy_timeout(cluster: Cluster, name: str) -> None:
+def test_commit_that_does_not_fit_waits_for_the_backlog(cluster: Cluster, name: str) -> None:
     db = open_database(cluster, name)
     with ThreadPoolExecutor(1) as executor:
         with cluster.inject_fault("stall"):
-            db.executescript(f"{FILL_BACKLOG}; PRAGMA busy_timeout = 300")
+            db.execute("INSERT INTO t VALUES ('b')")
+            cursor = db.execute(f"{FILL_BACKLOG}, (NULL) RETURNING pagegate_generation()")
+            (token,) = cursor.fetchone()
+            close = executor.submit(cursor.close)
+            with pytest.raises(TimeoutError):
+                close.result(0.3)
+            assert find_ticket(token) is None
+        close.result()
+    assert is_durable(token)
+    assert cluster.recover_rows(name, "SELECT count(*) FROM filler") == ["2"]
+
+
+@pytest.mark.parametrize("begin", ["", "BEGIN; SELECT * FROM t"])
+def test_refusal_honours_the_busy_timeout(cluster: Cluster, name: str, begin: str) -> None:
+    db = open_database(cluster, name)
+    with ThreadPoolExecutor(1) as executor:
+        with cluster.inject_fault("stall"):
+            db.executescript(f"{FILL_BACKLOG}; PRAGMA busy_timeout = 300; {begin}")
             start_time = time.monotonic()
             assert get_error_name(db, "INSERT INTO t VALUES ('x')") == "SQLITE_BUSY"
             assert time.monotonic() - start_time >= 0.3
@@ -116,40 +156,13 @@ def test_refusal_honours_the_busy_timeout(cluster: Cluster, name: str) -> None:
             with pytest.raises(TimeoutError):
                 insert.result(0.3)
         assert insert.result() is None
+    db.commit()
     wait_for_durability(db)
     assert cluster.recover_rows(name, SELECT_ROWS) == ["ab"]
 
 
-@pytest.mark.parametrize(
-    ("statements", "expected"),
-    [
-        ([], "ab"),
-        (["INSERT INTO t VALUES ('c')"], "abc"),
-        (["ROLLBACK TO s", "INSERT INTO t VALUES ('c')"], "ac"),
-        (["ROLLBACK TO s"], "a"),
-    ],
-)
-def test_refused_commit_can_be_continued(
-    cluster: Cluster, name: str, statements: list[str], expected: str
-) -> None:
-    db, reader = open_database(cluster, name), connect(cluster.build_uri(name))
-    with cluster.inject_fault("stall"):
-        db.execute(FILL_BACKLOG)
-        ticket = query_value(db, "SELECT pagegate_ticket()")
-        for _ in range(2):
-            assert query_value(reader, SELECT_ROWS) == "a"
-        db.executescript("BEGIN; SAVEPOINT s; INSERT INTO t VALUES ('b')")
-        assert get_error_name(db, "COMMIT") == "SQLITE_BUSY"
-    query_value(db, "SELECT pagegate_wait(?)", ticket)
-    for sql in [*statements, "COMMIT"]:
-        db.execute(sql)
-    assert query_value(reader, SELECT_ROWS) == query_value(db, SELECT_ROWS) == expected
-    wait_for_durability(db)
-    assert cluster.recover_rows(name, SELECT_ROWS) == [expected]
-
-
 def generate_transaction(generator: random.Random) -> tuple[list[str], list[str]]:
-    """Returns the statements before a first COMMIT, and those that follow if it is refused."""
+    """Returns the statements of a transaction, up to its savepoint's rollback and after it."""
 
     def generate_writes(min_count: int) -> list[str]:
         return [
@@ -185,75 +198,49 @@ def test_transaction_at_a_full_backlog_equals_stock_sqlite(
         stock.executescript(setup)
         pairs.append((open_database(cluster, f"{name}/{seed}", setup), stock))
 
-    def run_transaction(seed: int) -> str | None:
+    def run_transaction(seed: int) -> None:
         db, stock = pairs[seed]
         before, after = generate_transaction(random.Random(seed))
-        for connection, sql in itertools.product(pairs[seed], ["BEGIN", *before]):
+        for connection, sql in itertools.product(pairs[seed], ["BEGIN", *before, *after, "COMMIT"]):
             connection.execute(sql).fetchall()
-        if error_name := get_error_name(db, "COMMIT"):
-            for connection, sql in itertools.product(pairs[seed], after):
-                connection.execute(sql)
         assert db.execute(query).fetchall() == stock.execute(query).fetchall(), seed
-        return error_name
 
     with ThreadPoolExecutor(seed_count) as executor:
         with cluster.inject_fault("stall"):
-            for db, _ in pairs:
+            for db, stock in pairs:
                 db.execute(FILL_BACKLOG)
+                assert get_error_name(db, "DELETE FROM item") == "SQLITE_BUSY"
+                assert db.execute(query).fetchall() == stock.execute(query).fetchall()
+                db.execute("PRAGMA busy_timeout = 300000")
             results = [executor.submit(run_transaction, seed) for seed in range(seed_count)]
-            done, _ = wait(results, 120 if auto_vacuum == "NONE" else 2)
-        error_names = {result.result() for result in results}
+            assert not wait(results, 0.5).done
+        for result in results:
+            result.result()
     for seed, (db, stock) in enumerate(pairs):
-        db.execute("PRAGMA busy_timeout = 300000")
-        db.commit()
         wait_for_durability(db)
         expected = [f"{key}|{value}" for key, value in stock.execute(query)]
         assert cluster.recover_rows(f"{name}/{seed}", query) == expected, seed
-    assert error_names == {"SQLITE_BUSY" if auto_vacuum == "NONE" else None}
-    assert len(done) == (seed_count if auto_vacuum == "NONE" else 0)
 
 
-def test_backup_waits_for_the_backlog(cluster: Cluster, name: str) -> None:
-    """SQLite would commit a refused backup's old pages at the source's new size."""
-    db = open_database(cluster, name)
-    source = sqlite3.connect(":memory:", isolation_level=None, check_same_thread=False)
-    source.execute("CREATE TABLE t AS SELECT 'b' AS v")
-    codes: list[int] = []
-    with ThreadPoolExecutor(1) as executor:
-        with cluster.inject_fault("stall"):
-            db.execute(FILL_BACKLOG)
-            backup = executor.submit(
-                source.backup, db, progress=lambda code, *_: codes.append(code)
-            )
-            with pytest.raises(TimeoutError):
-                backup.result(0.5)
-        backup.result()
-    assert codes == [sqlite3.SQLITE_DONE]
-    wait_for_durability(db)
-    assert cluster.recover_rows(name, SELECT_ROWS) == ["b"]
-
-
-@pytest.mark.parametrize("suspended_sql", ["DELETE FROM t", "DROP TABLE t"])
-def test_backup_behind_a_statement_that_was_not_reset_waits(
-    cluster: Cluster, name: str, suspended_sql: str
-) -> None:
+@pytest.mark.parametrize("suspended_sql", ["", "DELETE FROM t", "DROP TABLE t"])
+def test_refused_backup_can_be_repeated(cluster: Cluster, name: str, suspended_sql: str) -> None:
+    """After a refusal at its commit, SQLite would store old pages at the source's new size."""
     other = open_database(cluster, name)
     db, source = RawConnection(cluster.build_uri(name)), RawConnection(":memory:")
     assert source.execute("CREATE TABLE t AS SELECT 'b' AS v") == 0
     db.api.sqlite3_backup_init.restype = ctypes.c_void_p
-    with ThreadPoolExecutor(1) as executor:
-        with cluster.inject_fault("stall"):
-            other.executescript(f"{FILL_BACKLOG}; BEGIN IMMEDIATE")
-            statement = db.start_statement(suspended_sql, sqlite3.SQLITE_BUSY)
-            other.execute("COMMIT")
-            address = db.api.sqlite3_backup_init(db.handle, b"main", source.handle, b"main")
-            step = executor.submit(db.api.sqlite3_backup_step, ctypes.c_void_p(address), -1)
-            wait([step], 0.5)
-        assert step.result() == sqlite3.SQLITE_DONE
-    assert db.api.sqlite3_backup_finish(ctypes.c_void_p(address)) == 0
-    db.api.sqlite3_finalize(statement)
+    with cluster.inject_fault("stall"):
+        other.execute(FILL_BACKLOG)
+        statement = suspended_sql and db.start_statement(suspended_sql, sqlite3.SQLITE_BUSY)
+        address = db.api.sqlite3_backup_init(db.handle, b"main", source.handle, b"main")
+        assert db.api.sqlite3_backup_step(ctypes.c_void_p(address), -1) == sqlite3.SQLITE_BUSY
+        assert source.execute("UPDATE t SET v = 'c'; CREATE TABLE u AS SELECT zeroblob(50000)") == 0
     wait_for_durability(other)
-    assert cluster.recover_rows(name, SELECT_ROWS) == ["b"]
+    assert db.api.sqlite3_backup_step(ctypes.c_void_p(address), -1) == sqlite3.SQLITE_DONE
+    assert db.api.sqlite3_backup_finish(ctypes.c_void_p(address)) == 0
+    db.api.sqlite3_finalize(statement or None)
+    wait_for_durability(other)
+    assert cluster.recover_rows(name, SELECT_ROWS) == ["c"]
 
 
 def test_autocommit_with_auto_vacuum_is_refused(cluster: Cluster, name: str) -> None:
@@ -267,10 +254,11 @@ def test_autocommit_with_auto_vacuum_is_refused(cluster: Cluster, name: str) -> 
     assert cluster.recover_rows(name, query) == ["1100000ok"]
 
 
-def test_stop_ends_the_wait_for_backlog(cluster: Cluster, name: str) -> None:
+@pytest.mark.parametrize("first_row_bytes", [0, 1100000], ids=["commit", "write lock"])
+def test_stop_ends_the_wait_for_backlog(cluster: Cluster, name: str, first_row_bytes: int) -> None:
     db = connect(cluster.build_uri(name, database_backlog_mib=1, durability_timeout="3s"), 300)
     with cluster.inject_fault("stall"):
-        db.execute("CREATE TABLE t (v)")
+        db.execute(f"CREATE TABLE t AS SELECT randomblob({first_row_bytes})")
         error_name = get_error_name(db, "INSERT INTO t VALUES (randomblob(1100000))")
         assert error_name == "SQLITE_IOERR_VNODE"
 
@@ -292,28 +280,6 @@ def test_undone_pages_do_not_count_towards_a_commit(cluster: Cluster, name: str)
     )
     wait_for_durability(db)
     assert cluster.recover_rows(name, SELECT_ROWS) == ["a"]
-
-
-def test_failed_fetch_cannot_split_a_transaction(cluster: Cluster, name: str) -> None:
-    script = "CREATE TABLE t (v); CREATE TABLE large AS SELECT hex(zeroblob(4000000)) AS v;"
-    cluster.run_command("sql", name, "--create", stdin=script)
-    uri = cluster.build_uri(
-        name,
-        prefetch_mib_per_s=0,
-        page_cache_mib=1,
-        local_file_limit_mib=0,
-        durability_timeout="3s",
-    )
-    db = connect(uri)
-    db.executescript("BEGIN; INSERT INTO t VALUES ('x')")
-    with cluster.inject_fault("stall"):
-        assert get_error_name(db, "SELECT length(v) FROM large") == "SQLITE_IOERR_READ"
-    assert not db.in_transaction
-    assert get_error_name(db, "INSERT INTO t VALUES ('y')") == "SQLITE_IOERR_READ"
-    with pytest.raises(sqlite3.OperationalError, match="unavailable"):
-        db.execute("SELECT pagegate_ticket()")
-    assert query_value(connect(uri), "SELECT length(v) FROM large") == 8000000
-    assert cluster.recover_rows(name, "SELECT * FROM t") == []
 
 
 def test_connection_continues_after_the_size_limit(cluster: Cluster, name: str) -> None:

@@ -1,14 +1,21 @@
-"""Failed page reads that SQLite does not report."""
+"""A page that never arrives stops the generation, because SQLite ignores some failed reads."""
 
 import sqlite3
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support import STOPPED, Cluster, connect, get_error_name, query_value, wait_until
+from support import (
+    STOPPED,
+    TOKEN,
+    Cluster,
+    connect,
+    find_ticket,
+    get_error_name,
+    query_value,
+    wait_until,
+)
 
-TICKET = "SELECT pagegate_ticket()"
-READ_ERROR = "SQLITE_IOERR_READ"
+FLUSH = "SELECT pagegate_flush()"
 # The pages of `sqlite_stat1` and of the virtual tables lie between large tables.
 SCHEMA = """
 CREATE TABLE player (id INTEGER PRIMARY KEY, obsolete, gold); INSERT INTO player VALUES (1, 0, 100);
@@ -43,46 +50,63 @@ def open_evicted_database(
     return [db, other]
 
 
+def assert_stopped(cluster: Cluster, name: str, connections: list[sqlite3.Connection]) -> None:
+    """Also requires that nothing was stored, and that a reopen makes the database usable."""
+    for db in connections:
+        for sql in ["UPDATE position SET owner = 1", "DELETE FROM player", FLUSH]:
+            assert get_error_name(db, sql) is not None
+    assert get_error_name(connections[1], FLUSH) == STOPPED
+    assert query_value(connect(":memory:"), "SELECT pagegate_reopen(?)", name) == 1
+    assert query_value(connect(cluster.build_uri(name)), "SELECT count(*) FROM replay") == 2000
+    query = "SELECT *, (SELECT count(*) FROM replay), (SELECT count(*) FROM chat) FROM player"
+    assert cluster.recover_rows(name, query) == ["1|0|100|2000|1"]
+
+
+@pytest.mark.parametrize("begin", ["", "BEGIN", "BEGIN; UPDATE player SET gold = 0"])
 @pytest.mark.parametrize(
     "sql",
     [
+        # These two can succeed after SQLite has rolled back.
         "ALTER TABLE player DROP COLUMN obsolete",
         "UPDATE player SET gold = (SELECT count(*) FROM position WHERE x0 > 0)",
         # FTS5 would keep the totals of the failed read, and a retry would store them.
         "INSERT INTO chat VALUES ('b')",
+        "SELECT count(*) FROM position WHERE x0 > 0",
+        "UPDATE player SET gold = (SELECT sum(length(hex(v))) FROM replay)",
     ],
 )
-def test_failed_read_of_a_nested_statement_fails_every_ticket(
-    cluster: Cluster, name: str, sql: str
+def test_failed_read_stops_the_generation(
+    cluster: Cluster, name: str, sql: str, begin: str
 ) -> None:
-    """The outer write can succeed after the rollback, as this ALTER TABLE does."""
     db, other = open_evicted_database(cluster, name)
+    db.executescript(begin)
+    tokens = [query_value(db, TOKEN)] if begin else []
     with cluster.inject_fault("stall"):
         get_error_name(db, sql)
-    assert get_error_name(other, TICKET) == STOPPED
-    assert query_value(other, "SELECT pagegate_reopen(?)", name) == 1
-    assert get_error_name(connect(cluster.build_uri(name)), TICKET) == STOPPED
-    assert cluster.recover_rows(name, "SELECT * FROM player") == ["1|0|100"]
+    get_error_name(db, "COMMIT")
+    assert [find_ticket(token) for token in tokens if find_ticket(token)] == []
+    assert_stopped(cluster, name, [db, other])
 
 
-def test_failed_read_of_a_nested_query_fails_its_connection(cluster: Cluster, name: str) -> None:
+def test_read_that_returns_its_error_as_a_row_gets_no_ticket(cluster: Cluster, name: str) -> None:
+    db, other = open_evicted_database(cluster, name)
+    cursor = db.execute("SELECT pagegate_generation() FROM player, (VALUES (1), (2))")
+    (token,) = cursor.fetchone()
+    with cluster.inject_fault("stall"):
+        get_error_name(db, "PRAGMA integrity_check(replay)")
+    cursor.close()
+    assert find_ticket(token) is None
+    assert_stopped(cluster, name, [db, other])
+
+
+def test_failed_read_in_vacuum_stops_the_generation(cluster: Cluster, name: str) -> None:
     db, other = open_evicted_database(cluster, name)
     with cluster.inject_fault("stall"):
-        assert get_error_name(db, "SELECT count(*) FROM position WHERE x0 > 0") is not None
-    assert get_error_name(db, TICKET) == READ_ERROR
-    assert get_error_name(other, TICKET) is None
+        assert get_error_name(db, "VACUUM") in ["SQLITE_IOERR", STOPPED]
+    assert_stopped(cluster, name, [db, other])
 
 
-def test_failed_read_in_vacuum_fails_only_its_connection(cluster: Cluster, name: str) -> None:
-    db, other = open_evicted_database(cluster, name)
-    with cluster.inject_fault("stall"):
-        assert get_error_name(db, "VACUUM") in ["SQLITE_IOERR", READ_ERROR]
-    assert get_error_name(db, TICKET) == READ_ERROR
-    assert get_error_name(other, TICKET) is None
-    assert cluster.recover_rows(name, "SELECT count(*) FROM replay") == ["2000"]
-
-
-def test_failed_read_while_a_virtual_table_connects_fails_its_connection(
+def test_failed_read_while_a_virtual_table_connects_stops_the_generation(
     cluster: Cluster, name: str
 ) -> None:
     """R*Tree would ignore its failed query of `sqlite_stat1`, and later drop writes."""
@@ -91,12 +115,12 @@ def test_failed_read_while_a_virtual_table_connects_fails_its_connection(
     db.execute(query).fetchall()
     other.execute("PRAGMA shrink_memory")
     with cluster.inject_fault("stall"):
-        assert get_error_name(other, query) == READ_ERROR
-    assert get_error_name(other, "UPDATE position SET owner = 1") == READ_ERROR
+        assert get_error_name(other, query) == STOPPED
+    assert_stopped(cluster, name, [other, db])
 
 
 @pytest.mark.parametrize(("begin", "commit"), [("BEGIN", "COMMIT"), ("SAVEPOINT s", "RELEASE s")])
-def test_failed_read_during_a_commit_fails_its_connection(
+def test_failed_read_during_a_commit_stops_the_generation(
     cluster: Cluster, name: str, begin: str, commit: str
 ) -> None:
     db, other = open_evicted_database(cluster, name, "PRAGMA auto_vacuum = FULL;")
@@ -104,36 +128,12 @@ def test_failed_read_during_a_commit_fails_its_connection(
     db.executescript(
         f"SELECT length(hex(v)) FROM replay LIMIT 900; {begin}; DELETE FROM replay WHERE rowid < 9"
     )
+    token = query_value(db, TOKEN)
     with cluster.inject_fault("stall"):
-        assert get_error_name(db, commit) == READ_ERROR
-    assert get_error_name(db, "DELETE FROM player") == READ_ERROR
-    assert get_error_name(other, TICKET) == (None if commit == "COMMIT" else STOPPED)
-    assert cluster.recover_rows(name, "SELECT count(*) FROM replay, player") == ["2000"]
-
-
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT sum(length(hex(v))) FROM replay",
-        """SELECT sum(length(hex(domain.v))) FROM replay domain WHERE "domain".v != 'main.py'""",
-    ],
-)
-def test_reported_read_error_can_be_retried(cluster: Cluster, name: str, query: str) -> None:
-    db, _ = open_evicted_database(cluster, name)
-    sql = f"UPDATE player SET gold = ({query})"
-    with cluster.inject_fault("stall"):
-        assert get_error_name(db, sql) == READ_ERROR
-    assert get_error_name(db, sql) is get_error_name(db, TICKET) is None
-
-
-def test_serialize_reports_a_failed_read(cluster: Cluster, name: str) -> None:
-    (db, _), copy = open_evicted_database(cluster, name), connect(":memory:")
-    db.execute("PRAGMA cache_size = 10")
-    with cluster.inject_fault("stall"), pytest.raises(sqlite3.Error, match="unable to serialize"):
-        db.serialize()
-    copy.deserialize(db.serialize())
-    assert query_value(copy, "PRAGMA integrity_check") == "ok"
-    assert query_value(copy, "SELECT count(*) FROM replay") == 2000
+        assert get_error_name(db, commit) == STOPPED
+    get_error_name(db, commit)
+    assert find_ticket(token) is None
+    assert_stopped(cluster, name, [db, other])
 
 
 def serialize_and_check(db: sqlite3.Connection) -> str:
@@ -148,48 +148,28 @@ def serialize_and_check(db: sqlite3.Connection) -> str:
     )
 
 
-def test_serialize_in_a_transaction_returns_no_zeros_after_a_timeout(
-    cluster: Cluster, name: str
+@pytest.mark.parametrize("event", ["stall", "fence", "close"])
+def test_serialized_image_with_a_missing_page_gets_no_ticket(
+    cluster: Cluster, name: str, event: str
 ) -> None:
+    """Before 3.55, SQLite returns zeros for a page that it cannot read, also from a local file."""
     db, other = open_evicted_database(cluster, name)
     db.executescript("BEGIN; SELECT * FROM player")
-    with ThreadPoolExecutor(1) as executor, cluster.inject_fault("stall"):
-        result = executor.submit(serialize_and_check, db)
-        # Two reads outlast `durability_timeout`.
-        for _ in range(2):
-            assert get_error_name(other, "SELECT sum(length(hex(v))) FROM replay") == READ_ERROR
-        cluster.run_command("fault", "clear")
-    assert result.result() in ["ok", "failed"]
+    token = query_value(db, TOKEN)
+    if event == "fence":
+        cluster.run_command("sql", name, "--create")
+        wait_until(lambda: get_error_name(other, FLUSH) == STOPPED)
+    elif event == "close":
+        connect(":memory:").execute("SELECT pagegate_close(?)", [name]).fetchall()
+    with cluster.inject_fault("stall"):
+        result = serialize_and_check(db)
+    assert result == "failed" or (result != "ok" and sqlite3.sqlite_version_info < (3, 55))
+    db.commit()
+    assert find_ticket(token) is None
+    assert get_error_name(other, FLUSH) == STOPPED
 
 
-def test_serialize_in_a_transaction_fails_after_a_stop(cluster: Cluster, name: str) -> None:
+def test_evicted_database_can_be_serialized(cluster: Cluster, name: str) -> None:
     db, _ = open_evicted_database(cluster, name)
-    db.executescript("BEGIN; SELECT * FROM player")
-    connect(":memory:").execute("SELECT pagegate_close(?)", [name]).fetchall()
-    assert serialize_and_check(db) == "failed"
-
-
-@pytest.mark.xfail(
-    sqlite3.sqlite_version_info < (3, 55),
-    reason="SQLite returns zeros for the page, and makes no later call that could fail",
-    raises=AssertionError,
-    strict=True,
-)
-def test_serialize_in_a_transaction_reports_a_stop_during_the_call(
-    cluster: Cluster, name: str
-) -> None:
-    db, other = open_evicted_database(cluster, name)
-    db.executescript("BEGIN; SELECT * FROM player")
-
-    traced_statements: list[str] = []
-
-    def fence_generation(sql: str) -> None:
-        traced_statements.append(sql)
-        # Python serializes twice, first without a copy.
-        if len(traced_statements) == 2:
-            cluster.run_command("sql", name)
-            wait_until(lambda: get_error_name(other, TICKET) == STOPPED)
-
-    # SQLite traces the pragma under which it reads the pages.
-    db.set_trace_callback(fence_generation)
-    assert serialize_and_check(db) == "failed"
+    db.execute("PRAGMA cache_size = 10")
+    assert serialize_and_check(db) == "ok"

@@ -179,7 +179,7 @@ def test_change_counter_is_not_part_of_a_commit(cluster: Cluster, name: str) -> 
         assert query_value(reader, "SELECT v FROM t") == value
 
     # The writer keeps its cache, and a transaction that changes no byte is not a commit.
-    state_query = "SELECT pagegate_ticket() || ' ' || data_version FROM pragma_data_version"
+    state_query = "SELECT pagegate_flush() || ' ' || data_version FROM pragma_data_version"
     state = query_value(writer, state_query)
     writer.executescript("BEGIN; UPDATE t SET v = 8; UPDATE t SET v = 7; COMMIT")
     assert query_value(writer, state_query) == state
@@ -190,28 +190,6 @@ def test_change_counter_is_not_part_of_a_commit(cluster: Cluster, name: str) -> 
         assert query_value(connect(cluster.build_uri(name)), "PRAGMA user_version") == user_version
     wait_for_durability(writer)
     assert cluster.recover_rows(name, "SELECT * FROM t, pragma_user_version") == ["7|2"]
-
-
-LIKE_PROGRAM = """
-import sqlite3, sys
-local = sqlite3.connect(":memory:")
-local.enable_load_extension(True)
-local.load_extension(sys.argv[1])
-remote = sqlite3.connect(sys.argv[2], uri=True)
-remote.executescript('''
-    CREATE TABLE player (name TEXT UNIQUE, title TEXT COLLATE NOCASE UNIQUE);
-    CREATE INDEX administrator ON player (name) WHERE title LIKE 'admin%';
-    INSERT INTO player VALUES ('axe', 'axe');''')
-cursor = local.execute("VALUES (1), (2), (3)")
-local.execute("PRAGMA case_sensitive_like = ON")
-print(remote.execute("SELECT count(*) FROM player WHERE name LIKE 'A%'").fetchall())
-"""
-
-
-def test_like_pragma_on_a_local_connection_changes_no_result(cluster: Cluster, name: str) -> None:
-    # The pragma changes the built-in function for the rest of the process.
-    arguments = [sys.executable, "-c", LIKE_PROGRAM, cluster.library, cluster.build_uri(name)]
-    assert cluster.run_program(arguments).stdout == "[(1,)]\n"
 
 
 @pytest.mark.parametrize(
@@ -280,18 +258,7 @@ def test_like_with_one_argument_is_an_error_in_a_condition(cluster: Cluster, nam
         db.execute("SELECT * FROM t WHERE like('a%')")
 
 
-@pytest.mark.parametrize(
-    "argument_count",
-    [
-        *[0, 1, 4, 5, 16],
-        pytest.param(
-            17,
-            marks=pytest.mark.xfail(
-                reason="only a call checks this count", raises=AssertionError, strict=True
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("argument_count", [0, 1, 4, 5, 16, 17])
 @pytest.mark.parametrize("encoding", ["UTF-8", "UTF-16be"])
 @pytest.mark.parametrize("sql", ["SELECT * FROM t WHERE {}", "CREATE TABLE u (v CHECK ({}))"])
 def test_like_with_a_wrong_argument_count_does_not_compile(
@@ -305,11 +272,6 @@ def test_like_with_a_wrong_argument_count_does_not_compile(
     assert get_error_name(db, sql.format(f"like({arguments})")) == "SQLITE_ERROR"
 
 
-@pytest.mark.xfail(
-    reason="SQLite expires statements only if a definition is replaced",
-    raises=AssertionError,
-    strict=True,
-)
 def test_like_of_the_application_applies_to_a_cached_statement(cluster: Cluster, name: str) -> None:
     db, sql = connect(cluster.build_uri(name)), "SELECT 'a' LIKE 'A'"
     query_value(db, sql)
@@ -317,11 +279,6 @@ def test_like_of_the_application_applies_to_a_cached_statement(cluster: Cluster,
     assert query_value(db, sql) == 7
 
 
-@pytest.mark.xfail(
-    reason="the extension's definition for that count is the better match",
-    raises=AssertionError,
-    strict=True,
-)
 def test_like_of_the_application_takes_any_argument_count(cluster: Cluster, name: str) -> None:
     db = connect(cluster.build_uri(name))
     db.create_function("like", -1, lambda *_: 7)
@@ -378,7 +335,7 @@ def test_large_statement_journal_is_not_kept_in_memory(cluster: Cluster, name: s
     ],
 )
 @pytest.mark.parametrize("is_stopped", [False, True])
-def test_connection_that_opened_under_a_lock_can_reopen(
+def test_connection_opens_under_a_lock_in_every_encoding(
     cluster: Cluster, name: str, encoding: str, script: str, is_stopped: bool
 ) -> None:
     db = connect(cluster.build_uri(name))
@@ -388,19 +345,15 @@ def test_connection_that_opened_under_a_lock_can_reopen(
     wait_for_durability(db)
     if is_stopped:
         cluster.recover_rows(name, "SELECT 1")
-        wait_until(lambda: get_error_name(db, "SELECT pagegate_ticket()") is not None)
+        wait_until(lambda: get_error_name(db, "SELECT pagegate_flush()") is not None)
     else:
         assert get_error_name(other, "SELECT * FROM v") == "SQLITE_ERROR"
         assert other.execute("SELECT v, name FROM t, sqlite_schema").fetchall() == [("é", "t")]
-    assert get_error_name(other, "SELECT pagegate_reopen(?)", name) is None
+    control = connect(":memory:") if is_stopped else other
+    assert query_value(control, "SELECT pagegate_reopen(?)", name) == is_stopped
+    assert query_value(connect(cluster.build_uri(name)), "SELECT v FROM t") == "é"
 
 
-@pytest.mark.xfail(
-    sqlite3.sqlite_version_info >= (3, 49),
-    reason="the open keeps an empty schema, and this pragma does not check its version",
-    raises=AssertionError,
-    strict=True,
-)
 def test_connection_that_opened_before_the_first_table_finds_its_index(
     cluster: Cluster, name: str
 ) -> None:
@@ -421,12 +374,6 @@ def test_encoding_stays_after_the_last_table_is_dropped(
     assert cluster.recover_rows(name, "SELECT * FROM t, pragma_encoding") == [f"é|{stored}"]
 
 
-@pytest.mark.xfail(
-    sqlite3.sqlite_version_info >= (3, 49),
-    reason="the open has fixed the encoding",
-    raises=pytest.RaisesExc(sqlite3.OperationalError, match="same text encoding"),
-    strict=True,
-)
 @pytest.mark.parametrize("drop", ["", "DROP TABLE old"])
 def test_new_connection_reads_a_restored_backup_of_another_encoding(
     cluster: Cluster, name: str, drop: str
@@ -454,12 +401,6 @@ print(api.sqlite3_errmsg(handle).decode())
 """
 
 
-@pytest.mark.xfail(
-    sqlite3.sqlite_version_info >= (3, 49),
-    reason="sqlite3_open16 changes the encoding after the open has fixed it",
-    raises=pytest.RaisesExc(AssertionError, match="same text encoding"),
-    strict=True,
-)
 def test_open16_reads_a_utf8_database(cluster: Cluster, name: str) -> None:
     arguments = [sys.executable, "-c", OPEN16_PROGRAM, cluster.library, cluster.build_uri(name)]
     message = cluster.run_program(arguments).stdout
@@ -525,7 +466,7 @@ try:
 except sqlite3.Error as error:
     print(error.sqlite_errorname)
 db.execute("COMMIT")
-db.execute("SELECT pagegate_wait(pagegate_ticket())").fetchall()
+db.execute("SELECT pagegate_wait(pagegate_flush())").fetchall()
 """
 
 

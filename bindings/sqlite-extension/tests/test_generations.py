@@ -25,7 +25,7 @@ def get_status(connection: sqlite3.Connection, ticket: str) -> str:
 
 
 def wait_until_stopped(connection: sqlite3.Connection) -> None:
-    wait_until(lambda: get_error_name(connection, "SELECT pagegate_ticket()") is not None)
+    wait_until(lambda: get_error_name(connection, "SELECT pagegate_flush()") is not None)
 
 
 def test_ticket_resolves_only_after_the_store_answers(cluster: Cluster, name: str) -> None:
@@ -34,7 +34,7 @@ def test_ticket_resolves_only_after_the_store_answers(cluster: Cluster, name: st
         db.executescript("CREATE TABLE t (v); INSERT INTO t VALUES (1)")
         reader = connect(cluster.build_uri(name))
         assert query_value(reader, "SELECT v FROM t") == 1
-        ticket = query_value(reader, "SELECT pagegate_ticket()")
+        ticket = query_value(reader, "SELECT pagegate_flush()")
         assert get_status(db, ticket) == get_status(other, ticket) == "pending"
         with pytest.raises(sqlite3.OperationalError, match="timed out"):
             db.execute("SELECT pagegate_wait(?, 50)", [ticket])
@@ -46,48 +46,18 @@ def test_ticket_resolves_only_after_the_store_answers(cluster: Cluster, name: st
     assert list(Path().iterdir()) == []
 
 
-def test_ticket_is_an_error_in_a_write_transaction(cluster: Cluster, name: str) -> None:
+def test_flush_is_an_error_in_a_write_transaction(cluster: Cluster, name: str) -> None:
     db = connect(cluster.build_uri(name))
     db.executescript("CREATE TABLE t (v); BEGIN; SELECT * FROM t")
     wait_for_durability(db)
     db.execute("INSERT INTO t VALUES (1)")
     with pytest.raises(sqlite3.OperationalError, match="open write transaction"):
-        db.execute("SELECT pagegate_ticket()")
+        db.execute("SELECT pagegate_flush()")
     db.execute("COMMIT")
     with pytest.raises(sqlite3.OperationalError, match="open write transaction"):
-        db.execute("INSERT INTO t VALUES (2) RETURNING pagegate_ticket()")
+        db.execute("INSERT INTO t VALUES (2) RETURNING pagegate_flush()")
     wait_for_durability(db)
     assert cluster.recover_rows(name, "SELECT * FROM t") == ["1"]
-
-
-@pytest.mark.parametrize("journal_mode", ["DELETE", "TRUNCATE", "PERSIST", "MEMORY"])
-def test_ticket_is_issued_until_the_first_write_of_a_transaction(
-    cluster: Cluster, name: str, journal_mode: str
-) -> None:
-    db = connect(cluster.build_uri(name))
-    db.executescript(
-        f"""
-        PRAGMA journal_mode = {journal_mode}; CREATE TABLE t (v); INSERT INTO t VALUES (1), (2);
-        CREATE VIRTUAL TABLE words USING fts5 (v, content = '', columnsize = 0)
-        """
-    )
-    # With an open cursor, SQLite keeps the journal of the previous transaction open.
-    cursor = db.cursor()
-    for query in ["SELECT 1 WHERE 0", "SELECT * FROM t"]:
-        cursor.execute(query)
-        for sql in [
-            "PRAGMA user_version = 1",
-            "CREATE TABLE IF NOT EXISTS u (v); PRAGMA application_id = 1",
-            "UPDATE t SET v = v + 1",
-            "INSERT INTO words (rowid, v) VALUES (random(), 'word')",
-        ]:
-            db.execute("BEGIN IMMEDIATE")
-            wait_for_durability(db)
-            assert get_error_name(db, "INSERT INTO t VALUES (pagegate_ticket())") == "SQLITE_ERROR"
-            for statement in sql.split(";"):
-                db.execute(statement)
-            assert get_error_name(db, "SELECT pagegate_ticket()") == "SQLITE_ERROR"
-            db.execute("COMMIT")
 
 
 def test_threads_share_one_generation(cluster: Cluster, name: str) -> None:
@@ -99,7 +69,7 @@ def test_threads_share_one_generation(cluster: Cluster, name: str) -> None:
             db.execute("INSERT INTO log VALUES (?)", [query_value(db, "SELECT count(*) FROM log")])
             db.execute("COMMIT")
         wait_for_durability(db)
-        return str(query_value(db, "SELECT pagegate_ticket()")).split(":")[0]
+        return str(query_value(db, "SELECT pagegate_flush()")).split(":")[0]
 
     with ThreadPoolExecutor(6) as executor:
         assert len(set(executor.map(increment_counter, range(6)))) == 1
@@ -131,7 +101,7 @@ def test_fence_fails_cached_reads_and_writes(
     assert cluster.recover_rows(name, "SELECT * FROM t") == ["1"]
     wait_until_stopped(db)
     assert get_error_name(writer, "COMMIT") == STOPPED
-    for sql in ["SELECT v FROM t", "INSERT INTO t VALUES (3)", "SELECT pagegate_ticket()"]:
+    for sql in ["SELECT v FROM t", "INSERT INTO t VALUES (3)", "SELECT pagegate_flush()"]:
         assert get_error_name(db, sql) == STOPPED
     assert cluster.recover_rows(name, "SELECT * FROM t") == ["1"]
 
@@ -141,14 +111,14 @@ def test_lost_write_fails_the_name_until_reopen(cluster: Cluster, name: str) -> 
     db, control = connect(uri), connect(":memory:")
     db.execute("CREATE TABLE t AS SELECT 'kept' AS v")
     wait_for_durability(db)
-    kept_ticket = query_value(db, "SELECT pagegate_ticket()")
+    kept_ticket = query_value(db, "SELECT pagegate_flush()")
     assert query_value(control, "SELECT pagegate_reopen(?)", name) == 0
     with cluster.inject_fault("partition", "--hosts"):
         db.execute("INSERT INTO t VALUES ('lost')")
-        ticket = query_value(db, "SELECT pagegate_ticket()")
+        ticket = query_value(db, "SELECT pagegate_flush()")
         db.close()
         db = connect(uri)
-        assert query_value(db, "SELECT pagegate_ticket()") == ticket
+        assert query_value(db, "SELECT pagegate_flush()") == ticket
         assert get_error_name(db, "SELECT pagegate_wait(?)", ticket) == STOPPED
     assert get_status(control, ticket) == "failed"
     assert get_error_name(control, "SELECT pagegate_close(?)", name) == STOPPED
@@ -157,10 +127,10 @@ def test_lost_write_fails_the_name_until_reopen(cluster: Cluster, name: str) -> 
             connect(other_uri)
 
     assert query_value(db, "SELECT pagegate_reopen(?)", name) == 1
-    assert get_error_name(db, "SELECT pagegate_ticket()") == STOPPED
+    assert get_error_name(db, "SELECT pagegate_flush()") == STOPPED
     db = connect(uri)
-    generation = query_value(db, "INSERT INTO t VALUES ('later') RETURNING pagegate_generation()")
-    assert query_value(db, "SELECT pagegate_wait(pagegate_ticket(?))", generation) == 1
+    token = query_value(db, "INSERT INTO t VALUES ('later') RETURNING pagegate_generation()")
+    assert query_value(db, "SELECT pagegate_wait(pagegate_ticket(?))", token) == 1
     assert [get_status(control, kept_ticket), get_status(control, ticket)] == ["durable", "lost"]
     with pytest.raises(sqlite3.OperationalError, match="is lost"):
         db.execute("SELECT pagegate_wait(?)", [ticket])
@@ -169,7 +139,7 @@ def test_lost_write_fails_the_name_until_reopen(cluster: Cluster, name: str) -> 
 
 def test_ticket_names_its_database(cluster: Cluster, name: str) -> None:
     db, other = connect(cluster.build_uri(name)), connect(cluster.build_uri(f"{name}-other"))
-    ticket = query_value(db, "SELECT pagegate_ticket()")
+    ticket = query_value(db, "SELECT pagegate_flush()")
     assert query_value(db, "SELECT pagegate_close(?)", name) == 1
     assert get_status(other, ticket) == "expired"
     connect(cluster.build_uri(name))
@@ -191,7 +161,7 @@ def test_reopen_after_a_delete_frees_the_name(cluster: Cluster, name: str) -> No
 def test_close_flushes_and_lets_the_database_move_back(cluster: Cluster, name: str) -> None:
     db = connect(cluster.build_uri(name) + "&epoch=5")
     db.execute("CREATE TABLE t AS SELECT 1 AS v")
-    ticket = query_value(db, "SELECT pagegate_ticket()")
+    ticket = query_value(db, "SELECT pagegate_flush()")
     assert query_value(db, "SELECT pagegate_close(?)", name) == 1
     assert get_error_name(db, "SELECT * FROM t") == STOPPED
     assert cluster.recover_rows(name, "INSERT INTO t VALUES (2); SELECT * FROM t") == ["1", "2"]
@@ -207,14 +177,19 @@ def test_close_flushes_and_lets_the_database_move_back(cluster: Cluster, name: s
     [
         ("SELECT pagegate_wait('text')", "invalid ticket"),
         ("SELECT pagegate_wait(NULL)", "ticket is NULL"),
-        ("SELECT pagegate_wait(pagegate_ticket() || '99')", "later than"),
+        ("SELECT pagegate_wait(pagegate_flush() || '99')", "later than"),
         ("SELECT pagegate_wait('0.1.00000000000000ff:0')", "has expired"),
-        ("SELECT pagegate_wait(pagegate_ticket(), -1)", "timeout_ms"),
-        ("SELECT pagegate_wait(pagegate_ticket(), 'text')", "timeout_ms"),
+        ("SELECT pagegate_wait(pagegate_flush(), -1)", "timeout_ms"),
+        ("SELECT pagegate_wait(pagegate_flush(), 'text')", "timeout_ms"),
         ("SELECT pagegate_status(x'ff')", "not UTF-8"),
         ("SELECT pagegate_reopen('')", "name is empty"),
-        ("SELECT pagegate_ticket(NULL)", "generation is NULL"),
-        ("SELECT pagegate_ticket('text')", "generation"),
+        ("SELECT pagegate_ticket(NULL)", "token is NULL"),
+        ("SELECT pagegate_ticket('text')", "not a result of pagegate_generation"),
+        ("SELECT pagegate_ticket(pagegate_flush())", "not a result of pagegate_generation"),
+        ("SELECT pagegate_ticket(pagegate_flush() || '#1')", "from another process"),
+        ("SELECT pagegate_ticket()", r"pagegate_ticket\(token\).*pagegate_flush\(\)"),
+        ("SELECT pagegate_generation()", "needs an open transaction"),
+        ("SELECT pagegate_wait(pagegate_generation()) FROM sqlite_schema", "is a token"),
     ],
 )
 def test_bad_argument_is_an_error(cluster: Cluster, name: str, sql: str, message: str) -> None:
@@ -222,7 +197,7 @@ def test_bad_argument_is_an_error(cluster: Cluster, name: str, sql: str, message
     db.execute("CREATE TABLE t (v)")
     with pytest.raises(sqlite3.OperationalError, match=message):
         db.execute(sql)
-    assert query_value(db, "SELECT pagegate_wait(pagegate_ticket(), 9223372036854775807)") == 1
+    assert query_value(db, "SELECT pagegate_wait(pagegate_flush(), 9223372036854775807)") == 1
 
 
 @pytest.mark.parametrize(
@@ -277,7 +252,7 @@ def test_reopen_keeps_the_scheduler_epoch(cluster: Cluster, name: str) -> None:
     db = connect(cluster.build_uri(name))
     cluster.recover_rows(name, "SELECT * FROM t")
     wait_until_stopped(db)
-    assert query_value(db, "SELECT pagegate_reopen(?)", name) == 1
+    assert query_value(connect(":memory:"), "SELECT pagegate_reopen(?)", name) == 1
 
 
 @pytest.mark.parametrize(
@@ -310,7 +285,7 @@ def test_open_cursor_serves_no_read_after_its_generation_is_replaced(
     control.executescript("BEGIN; SELECT * FROM t")
     assert query_value(control, sql, name) == 1
     connect(cluster.build_uri(name)).execute("DELETE FROM t")
-    assert get_error_name(cursor.connection, "SELECT v FROM t") == "SQLITE_INTERRUPT"
+    assert get_error_name(cursor.connection, "SELECT v FROM t") == STOPPED
     cursor.close()
     assert get_error_name(cursor.connection, "SELECT v FROM t") == STOPPED
 
@@ -324,7 +299,7 @@ def test_open_cursor_serves_no_read_after_a_stop(cluster: Cluster, name: str, pr
         "SQLITE_MISMATCH" if "''" in pragma else None
     )
     cluster.run_command("sql", name, stdin="DELETE FROM t")
-    wait_until(lambda: get_error_name(cursor.connection, "SELECT pagegate_ticket()") is not None)
+    wait_until(lambda: get_error_name(cursor.connection, "SELECT pagegate_flush()") is not None)
     assert get_error_name(cursor.connection, "SELECT v FROM t") == STOPPED
 
 

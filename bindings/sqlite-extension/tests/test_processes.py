@@ -45,7 +45,7 @@ def test_shell_flushes_at_exit(cluster: Cluster, name: str) -> None:
 SELECT typeof(load_extension('{cluster.library}'));
 PRAGMA journal_mode = WAL;
 CREATE TABLE t AS SELECT randomblob(8000000) AS v;
-SELECT pagegate_ticket();
+SELECT pagegate_flush();
 """
     *lines, ticket = cluster.run_program(["sqlite3", "-bail"], script).stdout.splitlines()
     assert lines == ["null", "delete"]
@@ -59,7 +59,7 @@ def test_shell_survives_disconnects(cluster: Cluster, name: str) -> None:
         f"INSERT INTO t VALUES (randomblob(500000));\n.shell {cluster.binary} fault disconnect\n"
     )
     script = f".load {cluster.library}\n.open file:{name}?vfs=pagegate\nCREATE TABLE t (v);\n"
-    script += steps * 10 + "SELECT pagegate_wait(pagegate_ticket());"
+    script += steps * 10 + "SELECT pagegate_wait(pagegate_flush());"
     assert cluster.run_program(["sqlite3", "-bail"], script).stdout.endswith("1\n")
     assert cluster.recover_rows(name, "SELECT count(*) FROM t") == ["10"]
 
@@ -98,7 +98,7 @@ db.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = OFF; CREATE TA
 for index in range(10**9):
     db.execute("INSERT INTO t VALUES (?), (?)", [2 * index, 2 * index + 1])
     if index == 2000:
-        print(db.execute("SELECT pagegate_wait(pagegate_ticket())").fetchone()[0], flush=True)
+        print(db.execute("SELECT pagegate_wait(pagegate_flush())").fetchone()[0], flush=True)
 """
     arguments = [sys.executable, "-c", PYTHON_PROLOGUE + program, name]
     with subprocess.Popen(arguments, env=cluster.environment, stdout=subprocess.PIPE) as process:
@@ -120,7 +120,7 @@ assert os.wait()[1] == 0
 db = connect()
 db.executescript("BEGIN; INSERT INTO t VALUES ('parent')")
 if os.fork() == 0:
-    for sql in ["SELECT pagegate_ticket()", "COMMIT", "SELECT * FROM t", None]:
+    for sql in ["SELECT pagegate_flush()", "COMMIT", "SELECT * FROM t", None]:
         try:
             db.execute(sql) if sql else connect()
         except sqlite3.OperationalError as error:
@@ -129,7 +129,7 @@ if os.fork() == 0:
     print(sqlite3.connect(":memory:").execute("SELECT 'local'").fetchone()[0])
     sys.exit()
 assert os.wait()[1] == 0
-db.execute("COMMIT").execute("SELECT pagegate_wait(pagegate_ticket())")
+db.execute("COMMIT").execute("SELECT pagegate_wait(pagegate_flush())")
 """
     output = cluster.run_program([sys.executable, "-c", PYTHON_PROLOGUE + program, name]).stdout
     ticket_error, commit_error, read_error, open_error, local_value = output.splitlines()
@@ -150,10 +150,10 @@ def test_example_retries_a_trade_exactly_once(cluster: Cluster, name: str) -> No
     example = REPOSITORY_DIRECTORY / "examples" / "python" / "trade.py"
     outputs = [
         cluster.run_program([sys.executable, example, name, trade_id]).stdout
-        for trade_id in ["first", "first", "second"]
+        for trade_id in ["first", "first", "second", "third", "fourth"]
     ]
-    assert outputs == [f"ada has {gold} gold\n" for gold in [70, 70, 40]]
-    assert cluster.recover_rows(name, "SELECT * FROM player") == ["ada|40", "bob|160"]
+    assert outputs == [f"ada has {gold} gold\n" for gold in [70, 70, 40, 10, "too little"]]
+    assert cluster.recover_rows(name, "SELECT * FROM player") == ["ada|10", "bob|190"]
 
 
 @pytest.mark.parametrize(
@@ -214,6 +214,13 @@ SELECT count(*) FROM (SELECT DISTINCT v FROM t ORDER BY hex(v) LIMIT 4999);
     assert cluster.recover_rows(name, "SELECT count(*) FROM t") == ["5000"]
 
 
+def run_on_sqlite_build(cluster: Cluster, build_name: str, program: str, name: str) -> None:
+    """Runs `program` on one of the builds of install.sh."""
+    directory = Path(os.environ["PAGEGATE_SQLITE_BUILDS"], build_name)
+    arguments = [sys.executable, "-c", PYTHON_PROLOGUE + program, name]
+    cluster.run_program(["env", f"LD_LIBRARY_PATH={directory}", *arguments])
+
+
 def test_debug_build_of_sqlite_passes_its_assertions(cluster: Cluster, name: str) -> None:
     program = """
 db = connect()
@@ -221,43 +228,25 @@ db.executescript("PRAGMA journal_mode = MEMORY; CREATE TABLE t AS VALUES (1), (2
 assert db.execute("SELECT sqlite_compileoption_used('DEBUG')").fetchall() == [(1,)]
 cursor = db.execute("SELECT * FROM t WHERE column1 LIKE '%'")
 db.execute("INSERT INTO t VALUES (3)")
+db = connect()
+cursor.close()
+db.executescript("BEGIN; SELECT pagegate_generation(); INSERT INTO t VALUES (4); COMMIT")
 """
-    directory = Path("debug-sqlite").resolve()
-    cluster.run_program(
-        [PACKAGE_DIRECTORY / "build-bundled-sqlite.sh", directory, "-DSQLITE_DEBUG"]
-    )
-    arguments = [sys.executable, "-c", PYTHON_PROLOGUE + program, name]
-    cluster.run_program(["env", f"LD_LIBRARY_PATH={directory}", *arguments])
-    assert cluster.recover_rows(name, "SELECT count(*) FROM t") == ["3"]
+    run_on_sqlite_build(cluster, "debug", program, name)
+    assert cluster.recover_rows(name, "SELECT count(*) FROM t") == ["4"]
 
 
 def test_build_options_of_sqlite_are_supported(cluster: Cluster, name: str) -> None:
-    options = ["OMIT_COMPILEOPTION_DIAGS", "OMIT_FLAG_PRAGMAS", "MAX_FUNCTION_ARG=8"]
     program = """
 connect().executescript("CREATE TABLE t (v)")
 connect().executescript("PRAGMA journal_mode = MEMORY; INSERT INTO t VALUES (1)")
-"""
-    directory = Path("custom-sqlite").resolve()
-    script = PACKAGE_DIRECTORY / "build-bundled-sqlite.sh"
-    cluster.run_program([script, directory, *(f"-DSQLITE_{it}" for it in options)])
-    arguments = [sys.executable, "-c", PYTHON_PROLOGUE + program, name]
-    cluster.run_program(["env", f"LD_LIBRARY_PATH={directory}", *arguments])
-    assert cluster.recover_rows(name, "SELECT v FROM t") == ["1"]
-
-
-def test_write_cursor_outlives_its_connection_with_api_armor(cluster: Cluster, name: str) -> None:
-    program = """
-assert sqlite3.sqlite_version_info < (3, 55), "only these versions read the private fields"
+# With SQLITE_ENABLE_API_ARMOR, SQLite refuses some calls on a closed connection.
 db = connect()
-db.execute("CREATE TABLE t (v)")
-cursor = db.execute("INSERT INTO t VALUES (1) RETURNING v")
+cursor = db.execute("INSERT INTO t VALUES (2), (3) RETURNING pagegate_generation()")
+token = cursor.fetchone()
 db.close()
 del cursor
+connect().execute("SELECT pagegate_wait(pagegate_ticket(?))", token)
 """
-    source = PACKAGE_DIRECTORY / "node_modules/better-sqlite3/deps/sqlite3/sqlite3.c"
-    library = Path("libsqlite3.so.0").resolve()
-    options = ["-shared", "-fPIC", "-lm", "-DSQLITE_ENABLE_API_ARMOR"]
-    cluster.run_program(["cc", source, "-o", library, *options])
-    arguments = [sys.executable, "-c", PYTHON_PROLOGUE + program, name]
-    cluster.run_program(["env", f"LD_LIBRARY_PATH={library.parent}", *arguments])
-    assert cluster.recover_rows(name, "SELECT v FROM t") == ["1"]
+    run_on_sqlite_build(cluster, "custom", program, name)
+    assert cluster.recover_rows(name, "SELECT v FROM t") == ["1", "2", "3"]

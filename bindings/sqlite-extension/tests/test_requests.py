@@ -3,10 +3,12 @@
 The oracles:
 1. A request that saw no error and whose ticket resolved has its rows in the recovered database.
 2. A request that rolled back, or whose write failed with an error, has no rows there.
-3. The database equals a stock one that ran the same writes, less those that a stop has lost.
+3. The database equals a stock one that ran the writes whose tokens yield tickets, less those that a
+   stop has lost.
 """
 
 import contextlib
+import itertools
 import os
 import random
 import sqlite3
@@ -14,7 +16,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from support import STOPPED, Cluster, connect, get_error_name, query_value
+from support import STOPPED, TOKEN, Cluster, connect, find_ticket, get_error_name, query_value
 
 SEED_COUNT = int(os.environ.get("PAGEGATE_SEED_COUNT", "6"))
 STEP_COUNT = 120
@@ -48,7 +50,9 @@ class Request:
     """A write whose caller has seen no error, and has not taken its ticket yet."""
 
     row_id: int
-    generation: str
+    token: str
+    # Whether the caller has seen the commit succeed, which `pagegate_flush` requires.
+    has_seen_commit: bool
 
 
 class Application:
@@ -57,6 +61,7 @@ class Application:
         self.random = random.Random(seed)
         self.unused_ids = [2000 * n + 2 * k for n in range(100) for k in range(1, 6)]
         self.random.shuffle(self.unused_ids)
+        self.burst_ids = itertools.count(1_000_000, 2)
         self.stock = connect(":memory:")
         self.stock.executescript(SCHEMA)
         cluster.run_command("sql", name, "--create", stdin=SCHEMA)
@@ -65,7 +70,7 @@ class Application:
         self.read_cursors: list[sqlite3.Cursor] = []
         self.requests: list[Request] = []
         self.tickets: list[tuple[int, str]] = []
-        self.generation_tickets: list[tuple[int, str]] = []
+        self.token_tickets: list[tuple[int, str]] = []
         self.absent_ids: set[int] = set()
         self.counts: Counter[str] = Counter()
 
@@ -78,9 +83,12 @@ class Application:
         parent_id = -1 if self.random.random() < 0.06 else None
         return self.unused_ids.pop(), parent_id, self.random.choice([*[0, 100, 5000] * 6, 400_000])
 
-    def record_success(self, parameters: Parameters, generation: str) -> None:
-        self.stock.execute(INSERT, parameters)
-        self.requests.append(Request(parameters[0], generation))
+    def record_commit(self, token: str, writes: list[Parameters]) -> None:
+        if find_ticket(token):
+            self.stock.executemany(INSERT, writes)
+        else:
+            self.absent_ids |= {row_id for row_id, *_ in writes}
+            self.counts["ignored rollback"] += 1
 
     def run_transaction(self, db: sqlite3.Connection) -> None:
         parameters, undone = self.draw_parameters(), self.draw_parameters()
@@ -92,11 +100,12 @@ class Application:
                 db.execute(INSERT, parameters)
             for sql in ["SAVEPOINT s", INSERT, "ROLLBACK TO s"]:
                 db.execute(sql, undone if sql == INSERT else ())
-            generation = query_value(db, "SELECT pagegate_generation()")
+            token = query_value(db, TOKEN)
             if self.random.random() < 0.8:
                 db.execute("COMMIT")
                 self.absent_ids.remove(parameters[0])
-                self.record_success(parameters, generation)
+                self.stock.execute(INSERT, parameters)
+                self.requests.append(Request(parameters[0], token, has_seen_commit=True))
         finally:
             db.rollback()
 
@@ -104,14 +113,18 @@ class Application:
         """Takes the first row, and abandons the statement after any other steps."""
         parameters = self.draw_parameters()
         cursor = db.execute(f"{INSERT} RETURNING pagegate_generation()", parameters)
-        with contextlib.closing(cursor):
-            (generation,) = cursor.fetchone()
-            self.record_success(parameters, generation)
+        (token,), writes = cursor.fetchone(), [parameters]
+        try:
+            self.requests.append(Request(parameters[0], token, has_seen_commit=False))
             if self.random.random() < 0.3:
                 self.take_ticket(db)
             if self.random.random() < 0.3:
                 db.execute(INSERT, parameters := self.draw_parameters())
-                self.record_success(parameters, generation)
+                writes.append(parameters)
+                self.requests.append(Request(parameters[0], token, has_seen_commit=False))
+        finally:
+            cursor.close()
+            self.record_commit(token, writes)
 
     def open_read_cursor(self, db: sqlite3.Connection) -> None:
         self.read_cursors.append(db.execute("SELECT id FROM t"))
@@ -126,9 +139,19 @@ class Application:
     def inject_fault(self, _db: sqlite3.Connection) -> None:
         self.cluster.run_command("fault", self.random.choice(["stall", "drop-acks"]), "100ms")
 
-    def fence_owner(self, _db: sqlite3.Connection) -> None:
-        """The next commits are lost, unless the stop has already arrived."""
-        self.cluster.run_command("sql", self.name, "--create")
+    def fence_owner(self, db: sqlite3.Connection) -> None:
+        """Commits during the fence. Those that follow it are lost."""
+        with ThreadPoolExecutor(1) as executor:
+            fence = executor.submit(self.cluster.run_command, "sql", self.name, "--create")
+            while not fence.done():
+                parameters = (next(self.burst_ids), None, 0)
+                sql = f"{INSERT} RETURNING pagegate_generation()"
+                [(token,), _] = db.execute(sql, parameters).fetchall()
+                self.stock.execute(INSERT, parameters)
+                ticket = query_value(self.control, "SELECT pagegate_ticket(?)", token)
+                self.tickets.append((parameters[0], ticket))
+                self.token_tickets.append((parameters[0], ticket))
+            fence.result()
 
     def take_ticket(self, _db: sqlite3.Connection) -> None:
         """Takes the ticket of a random request on another thread, and on any connection."""
@@ -136,14 +159,15 @@ class Application:
             return
         request = self.requests.pop(self.random.randrange(len(self.requests)))
         db = self.random.choice(self.pool)
-        arguments = self.random.choice([[], [request.generation]])
-        sql = f"SELECT pagegate_ticket({'?' * len(arguments)})"
+        uses_flush = self.random.choice([True, False]) and request.has_seen_commit
+        arguments = [] if uses_flush else [request.token]
+        sql = "SELECT pagegate_flush()" if uses_flush else "SELECT pagegate_ticket(?)"
         with ThreadPoolExecutor(1) as executor, contextlib.suppress(sqlite3.OperationalError):
             ticket = executor.submit(query_value, db, sql, *arguments).result()
             self.tickets.append((request.row_id, ticket))
             if arguments:
-                self.generation_tickets.append((request.row_id, ticket))
-            self.counts["generation ticket" if arguments else "plain ticket"] += 1
+                self.token_tickets.append((request.row_id, ticket))
+            self.counts["token ticket" if arguments else "flush ticket"] += 1
 
     def recover_from_stop(self) -> None:
         if query_value(self.control, "SELECT pagegate_reopen(?)", self.name) == 0:
@@ -185,7 +209,7 @@ class Application:
         durable_ids = {i for i, t in self.tickets if get_error_name(self.control, wait, t) is None}
         lost_ids = {
             row_id
-            for row_id, ticket in self.generation_tickets
+            for row_id, ticket in self.token_tickets
             if query_value(self.control, "SELECT pagegate_status(?)", ticket) == "lost"
         }
         stored_ids = set(map(int, self.cluster.recover_rows(self.name, "SELECT id FROM t")))
@@ -207,5 +231,6 @@ def test_durable_requests_are_in_the_recovered_database(cluster: Cluster, name: 
         application.verify_store()
         counts += application.counts
     print(counts)
-    reached = ["plain ticket", "generation ticket", "lossy stop", "comparison", "durable"]
-    assert [key for key in [*reached, "SQLITE_CONSTRAINT_FOREIGNKEY"] if counts[key] == 0] == []
+    reached = ["flush ticket", "token ticket", "lossy stop", "comparison", "durable"]
+    reached += ["ignored rollback", "SQLITE_CONSTRAINT_FOREIGNKEY"]
+    assert [key for key in reached if counts[key] == 0] == []

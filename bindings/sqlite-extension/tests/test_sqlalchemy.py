@@ -28,9 +28,9 @@ from support import (
 
 T = TypeVar("T")
 
-WAIT_FOR_DURABILITY = text("SELECT pagegate_wait(pagegate_ticket())")
-WAIT_FOR_GENERATION = text("SELECT pagegate_wait(pagegate_ticket(:generation))")
-GET_GENERATION = text("SELECT pagegate_generation()")
+WAIT_FOR_DURABILITY = text("SELECT pagegate_wait(pagegate_flush())")
+WAIT_FOR_TOKEN = text("SELECT pagegate_wait(pagegate_ticket(:token))")
+GET_TOKEN = text("SELECT pagegate_generation()")
 
 # Their fixtures write to the main and to an attached database in one transaction, which is refused.
 SUITE_FILTER = "not SameNamedSchemaTableTest and not TableViaSelectTest"
@@ -64,9 +64,9 @@ def test_pool_cannot_hide_a_lost_write(cluster: Cluster, name: str, pool_class: 
     assert query_value(connect(":memory:"), "SELECT pagegate_reopen(?)", name) == 1
     with engine.begin() as connection:
         connection.execute(text("INSERT INTO t VALUES (100)"))
-        generation = connection.scalar(GET_GENERATION)
+        token = connection.scalar(GET_TOKEN)
     with engine.connect() as connection:
-        assert connection.scalar(WAIT_FOR_GENERATION, {"generation": generation}) == 1
+        assert connection.scalar(WAIT_FOR_TOKEN, {"token": token}) == 1
     rows = cluster.recover_rows(name, "SELECT v FROM t ORDER BY v")
     assert rows == [str(n) for n in range(101)]
 
@@ -89,29 +89,29 @@ def test_reopen_cannot_hide_the_lost_write_of_a_session(cluster: Cluster, name: 
 
     def insert_row(session: Session) -> object:
         session.execute(text("INSERT INTO t VALUES (1)"))
-        generation = session.scalar(GET_GENERATION)
+        token = session.scalar(GET_TOKEN)
         session.commit()
-        return generation
+        return token
 
-    def wait_for_row(generation: object, session: Session) -> object:
-        if generation is None:
+    def wait_for_row(token: object, session: Session) -> object:
+        if token is None:
             return session.scalar(WAIT_FOR_DURABILITY)
-        return session.scalar(WAIT_FOR_GENERATION, {"generation": generation})
+        return session.scalar(WAIT_FOR_TOKEN, {"token": token})
 
     async def run_requests() -> None:
         with cluster.inject_fault("partition", "--hosts"):
-            generations = [await run_step(session, insert_row) for session in sessions]
-            wait_until(lambda: get_error_name(control, "SELECT pagegate_ticket()") is not None)
+            tokens = [await run_step(session, insert_row) for session in sessions]
+            wait_until(lambda: get_error_name(control, "SELECT pagegate_flush()") is not None)
         assert query_value(control, "SELECT pagegate_reopen(?)", name) == 1
         for engine in engines:
             engine.dispose()
         await async_engine.dispose()
-        for session, generation in zip(sessions, generations, strict=True):
-            for argument in [None, None, generation]:
+        for session, token in zip(sessions, tokens, strict=True):
+            for argument in [None, None, token]:
                 with pytest.raises(OperationalError, match="lost"):
                     await run_step(session, partial(wait_for_row, argument))
-            generation = await run_step(session, insert_row)
-            assert await run_step(session, partial(wait_for_row, generation)) == 1
+            token = await run_step(session, insert_row)
+            assert await run_step(session, partial(wait_for_row, token)) == 1
             await run_step(session, Session.close)
         await async_engine.dispose()
 
@@ -150,6 +150,6 @@ def test_dialect_suite_equals_stock_sqlite(cluster: Cluster, name: str, tmp_path
     print(f"{len(passed)} of {len(stock)} tests pass on a local file")
     assert len(passed) > 1000
     assert {test: remote.get(test) for test in passed if remote.get(test) != ""} == {}
-    ticket = query_value(connect(cluster.build_uri(name)), "SELECT pagegate_ticket()")
+    ticket = query_value(connect(cluster.build_uri(name)), "SELECT pagegate_flush()")
     assert int(ticket.split(":")[1]) > 1000, "the suite did not commit to the pagegate database"
     assert cluster.recover_rows(name, "SELECT count(*) FROM sqlite_schema") == ["0"]

@@ -45,7 +45,7 @@ def test_name_that_is_not_encoded_gets_no_ticket(cluster: Cluster, name: str) ->
         connect("file:who?me?vfs=pagegate")
     # SQLite removes the fragment before any VFS or extension sees the URI.
     with pytest.raises(sqlite3.OperationalError, match=r"pagegate_uri.*after a #"):
-        connect("file:lobby#1?vfs=pagegate").execute("SELECT pagegate_ticket()")
+        connect("file:lobby#1?vfs=pagegate").execute("SELECT pagegate_flush()")
 
 
 @pytest.mark.parametrize(
@@ -62,7 +62,7 @@ def test_built_uri_names_the_same_database_in_every_driver(
     with create_engine(f"sqlite:///{uri}&uri=true").connect() as connection:
         connection.execute(text("INSERT INTO t VALUES ('SQLAlchemy')"))
         connection.commit()
-        assert connection.scalar(text("SELECT pagegate_wait(pagegate_ticket())")) == 1
+        assert connection.scalar(text("SELECT pagegate_wait(pagegate_flush())")) == 1
     assert cluster.recover_rows(name, "SELECT v FROM t") == ["sqlite3", "SQLAlchemy"]
 
 
@@ -114,6 +114,6 @@ def test_reopen_keeps_an_epoch_that_the_uri_did_not_state(cluster: Cluster, name
     assert open_in_other_process(cluster, f"{uri}&epoch=5") == ""
     db = connect(uri)
     assert open_in_other_process(cluster, f"{uri}&epoch=6") == ""
-    wait_until(lambda: get_error_name(db, "SELECT pagegate_ticket()") == STOPPED)
+    wait_until(lambda: get_error_name(db, "SELECT pagegate_flush()") == STOPPED)
     with pytest.raises(sqlite3.OperationalError, match="epoch 5 is below"):
-        db.execute("SELECT pagegate_reopen(?)", [name])
+        connect(":memory:").execute("SELECT pagegate_reopen(?)", [name])

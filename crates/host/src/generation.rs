@@ -190,6 +190,11 @@ impl LocalGeneration {
         }
     }
 
+    /// Returns the backlog of the generation's unflushed commits and reservations.
+    pub fn get_backlog_bytes(&self) -> usize {
+        self.writer.account.get_used_bytes()
+    }
+
     /// Reserves `bytes` of backlog, or returns `None` if it is full.
     ///
     /// # Errors

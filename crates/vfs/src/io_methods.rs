@@ -3,25 +3,17 @@
 //! SQLite calls each method with a file that [`open_file`] initialized, from one thread at a time,
 //! and with buffers that are valid for the stated lengths.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::ptr::NonNull;
 
-use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_vfs};
+use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file};
 
-use crate::spill_file::SpillFile;
 use crate::staging::SECTOR_SIZE;
 
 /// A thread keeps the buffer of a journal of up to this size for its next one.
 const MAX_REUSED_JOURNAL_BYTES: usize = 1 << 20;
-
-/// A journal's header has this size, and a page at least this size. Every other access is smaller.
-const MIN_PAGE_BYTES: usize = 512;
-
-/// A statement journal continues in a temporary file from this offset on. Inside a savepoint it can
-/// grow far beyond the size of the database.
-const SPILL_OFFSET: usize = 4 << 20;
 
 thread_local! {
     static SPARE_JOURNAL: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
@@ -60,25 +52,6 @@ pub trait MainFile: Send {
     fn get_pragma_hook(&self, _name: &[u8]) -> Option<Box<dyn FnOnce()>> {
         None
     }
-    /// Follows a RESERVED lock. Returns this file's rollback journal and its statement journal, if
-    /// they are to call the next four methods.
-    fn find_observed_journals(&self) -> [Option<NonNull<sqlite3_file>>; 2] {
-        [None; 2]
-    }
-    /// Returns the VFS in which a large statement journal continues, unless it stays in memory.
-    fn find_spill_vfs(&self) -> Option<NonNull<sqlite3_vfs>> {
-        None
-    }
-    /// Runs before SQLite writes a page to a journal, in order to change it. The position is the
-    /// journal's address and the page's offset in it.
-    fn record_page_change(&mut self, _position: (usize, i64)) {}
-    /// Runs before SQLite reads a page from a journal, in order to restore it.
-    fn record_page_rollback(&mut self, _position: (usize, i64)) {}
-    /// Runs before SQLite changes the first page of the transaction, in every journal mode. An error
-    /// fails that change.
-    fn begin_journal(&mut self) -> c_int {
-        SQLITE_OK
-    }
     /// Any other `xFileControl`.
     ///
     /// # Safety
@@ -98,29 +71,11 @@ pub fn finish_read(buffer: &mut [u8], length: usize) -> c_int {
 ///
 /// A journal is private to its connection and never hot: the writes that it would undo
 /// are only staged, and are dropped with the lock.
-///
-/// The second field is the database file that observes it. A statement journal has the third.
-pub(super) struct MemoryFile(
-    Vec<u8>,
-    Option<NonNull<sqlite3_file>>,
-    Option<OnceCell<Option<SpillFile>>>,
-);
+pub(super) struct MemoryFile(Vec<u8>);
 
 impl MemoryFile {
     pub fn new() -> Self {
-        Self(SPARE_JOURNAL.try_with(Cell::take).unwrap_or_default(), None, None)
-    }
-
-    /// Returns the file that has the bytes at `offset`, unless they are in memory. SQLite reads a
-    /// statement journal in the units in which it has written it, and never asks for its size.
-    fn find_spill_file(&self, offset: usize) -> Option<&SpillFile> {
-        let file = self.2.as_ref().filter(|_| offset >= SPILL_OFFSET)?;
-        // SAFETY: as in `notify_observer`. The observer's VFS stays valid.
-        let open = || unsafe {
-            let Contents::Database(database) = get_contents(self.1?.as_ptr()) else { return None };
-            SpillFile::open(database.find_spill_vfs()?)
-        };
-        file.get_or_init(open).as_ref()
+        Self(SPARE_JOURNAL.try_with(Cell::take).unwrap_or_default())
     }
 
     fn write(&mut self, offset: usize, bytes: &[u8]) {
@@ -128,20 +83,6 @@ impl MemoryFile {
         let (overwritten, appended) = bytes.split_at(bytes.len().min(self.0.len() - offset));
         self.0[offset..][..overwritten.len()].copy_from_slice(overwritten);
         self.0.extend_from_slice(appended);
-    }
-
-    /// Runs `operation` on the observer, if an access of `length` bytes is a page or the header.
-    fn notify_observer(
-        &self,
-        length: usize,
-        operation: impl FnOnce(&mut dyn MainFile) -> c_int,
-    ) -> c_int {
-        let observer = self.1.filter(|_| length >= MIN_PAGE_BYTES);
-        // SAFETY: SQLite closes a journal before its database, and is in no method of that.
-        match observer.map(|it| unsafe { get_contents(it.as_ptr()) }) {
-            Some(Contents::Database(file)) => run_operation(file, operation),
-            _ => SQLITE_OK,
-        }
     }
 }
 
@@ -200,7 +141,7 @@ pub(super) unsafe fn open_file(file: *mut sqlite3_file, contents: Contents) {
 /// every mode, and closes it as usual.
 ///
 /// # Safety
-/// `journal` is the rollback or statement journal of a database of this VFS, whose pager is taking
+/// `journal` is the rollback journal of a database of this VFS, whose pager is taking
 /// its RESERVED lock.
 pub(super) unsafe fn open_journal(journal: *mut sqlite3_file) {
     // SAFETY: the caller's contract. A journal has the size of any file of the VFS.
@@ -251,13 +192,6 @@ unsafe extern "C" fn read_bytes(
     match unsafe { get_contents(file) } {
         Contents::Database(file) => run_operation(file, |file| file.read(offset as u64, buffer)),
         Contents::Memory(memory) => {
-            memory.notify_observer(buffer.len(), |database| {
-                database.record_page_rollback((file.addr(), offset));
-                SQLITE_OK
-            });
-            if let Some(spill_file) = memory.find_spill_file(offset as usize) {
-                return spill_file.read(offset - SPILL_OFFSET as i64, buffer);
-            }
             let source = memory.0.get(offset as usize..).unwrap_or_default();
             let length = source.len().min(buffer.len());
             buffer[..length].copy_from_slice(&source[..length]);
@@ -296,20 +230,6 @@ unsafe extern "C" fn write_bytes(
     match unsafe { get_contents(file) } {
         Contents::Database(file) => run_operation(file, |file| file.write(offset as u64, bytes)),
         Contents::Memory(memory) => {
-            let code = memory.notify_observer(bytes.len(), |database| {
-                // Only a rollback journal has a header. A page follows its number.
-                if offset == 0 {
-                    return database.begin_journal();
-                }
-                database.record_page_change((file.addr(), offset));
-                SQLITE_OK
-            });
-            if code != SQLITE_OK {
-                return code;
-            }
-            if let Some(spill_file) = memory.find_spill_file(offset as usize) {
-                return spill_file.write(offset - SPILL_OFFSET as i64, bytes);
-            }
             memory.write(offset as usize, bytes);
             SQLITE_OK
         }
@@ -350,29 +270,8 @@ unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c
 
 unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: see the module's comment.
-    let Contents::Database(database) = (unsafe { get_contents(file) }) else { return SQLITE_OK };
-    let mut journals = [None; 2];
-    let code = run_operation(database, |database| {
-        let code = database.lock(level);
-        if (code, level) == (SQLITE_OK, ffi::SQLITE_LOCK_RESERVED) {
-            journals = database.find_observed_journals();
-        }
-        code
-    });
-    for (journal, can_spill) in journals.into_iter().zip([false, true]) {
-        let Some(journal) = journal.map(NonNull::as_ptr) else { continue };
-        // SAFETY: this is a journal of `file`, whose pager is taking its RESERVED lock.
-        unsafe {
-            open_journal(journal);
-            if (*journal).pMethods == &raw const IO_METHODS
-                && let Contents::Memory(memory) = get_contents(journal)
-            {
-                memory.1 = NonNull::new(file);
-                memory.2 = can_spill.then(OnceCell::new);
-            }
-        }
-    }
-    code
+    let Contents::Database(file) = (unsafe { get_contents(file) }) else { return SQLITE_OK };
+    run_operation(file, |file| file.lock(level))
 }
 
 unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, level: c_int) -> c_int {

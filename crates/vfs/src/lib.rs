@@ -20,7 +20,6 @@ mod read_ahead;
 #[cfg(test)]
 mod read_ahead_tests;
 mod registration;
-mod spill_file;
 mod staging;
 #[cfg(test)]
 mod staging_tests;

@@ -41,12 +41,6 @@ pub trait Router: Sync {
         path: *const c_char,
         flags: c_int,
     ) -> Option<Box<dyn MainFile>>;
-
-    /// Follows the open of a local database, such as an attached one.
-    ///
-    /// # Safety
-    /// `file` is open, and SQLite has called none of its methods.
-    unsafe fn observe_local_database(&self, _file: *mut sqlite3_file) {}
 }
 
 #[repr(C)]
@@ -137,9 +131,6 @@ unsafe extern "C" fn open_path(
         let key = get_remote_key(path);
         if key.is_none() {
             let code = delegate!(vfs.xOpen(path, file, flags, output_flags));
-            if code == SQLITE_OK && flags & ffi::SQLITE_OPEN_MAIN_DB != 0 {
-                (*vfs.cast::<WrapperVfs>()).router.observe_local_database(file);
-            }
             // A temporary file has no path. It stays in memory if no directory is writable.
             if code == SQLITE_OK || !path.is_null() || !(*file).pMethods.is_null() {
                 return code;

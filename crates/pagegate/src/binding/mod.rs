@@ -15,8 +15,8 @@ pub use pagegate_host::{ProgressObserver, SlowCall, SlowCallObserver, block_on};
 use pagegate_protocol::cpu_cache::AddressRange;
 pub use pagegate_protocol::cpu_cache::prefetch;
 pub use pagegate_vfs::{
-    CallMode, LikeRoutines, MainFile, Router, SqliteHeader, SqliteLibrary, UNSUPPORTED_CODE,
-    build_vfs, decline_mode, define_weak_like, find_first_keyword, finish_read,
+    CallMode, MainFile, Router, SqliteHeader, UNSUPPORTED_CODE, build_vfs, find_first_keyword,
+    finish_read,
 };
 use rusqlite::ffi;
 pub use shared::*;

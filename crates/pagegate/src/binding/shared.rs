@@ -21,7 +21,7 @@ use crate::{
 pub fn load_config(path: &Path) -> Result<HostConfig, Error> {
     let defaults = [("flusher_thread_count", "1"), ("frame_delay", "'1ms'")];
     let mut config = HostConfig::from_file_with_defaults(path, &defaults)?;
-    // The driver's busy timeout decides when a commit is refused.
+    // The driver's busy timeout decides when a write lock is refused.
     config.backlog_policy = BacklogPolicy::Wait;
     Ok(config)
 }
@@ -61,21 +61,9 @@ impl SharedDatabase {
         self.0.get_generation()
     }
 
-    /// As [`Database::committed`](crate::Database::committed).
-    pub fn get_committed(&self) -> u64 {
-        self.0.get_committed()
-    }
-
     /// Returns [`Error::Stopped`] if the generation has stopped or is being closed.
     pub fn check_running(&self) -> Result<(), Error> {
         Ok(self.0.check_running()?)
-    }
-
-    /// Returns a ticket for every commit so far. A [`TicketId`] cannot record that it was issued
-    /// after a stop, so that is an error here.
-    pub fn issue_ticket(&self) -> Result<TicketId, Error> {
-        let ticket = self.get_last_ticket();
-        self.check_running().map(|()| ticket)
     }
 
     /// As [`Database::get_outcome`](crate::Database::get_outcome).
@@ -113,12 +101,7 @@ impl SharedDatabase {
 
     /// Returns the identifier of the newest commit, also after a stop.
     pub fn get_last_ticket(&self) -> TicketId {
-        self.0.get_progress().build_ticket_id(self.get_committed())
-    }
-
-    /// Refuses further commits, flushes the earlier ones, and stops the generation with `reason`.
-    pub fn stop_after_flush(&self, reason: StopReason) {
-        self.0.stop_after_flush(reason);
+        self.0.get_progress().build_ticket_id(self.0.get_committed())
     }
 
     /// Returns the file of a new connection.
