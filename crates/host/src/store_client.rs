@@ -29,6 +29,9 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 /// those that it knows are gone.
 const MAP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The credit that a connection may reach however small the backlog is.
+const MIN_CREDIT_LIMIT_BYTES: usize = 1 << 20;
+
 pub(crate) struct StoreClient {
     pub config: HostConfig,
     pub cluster: Arc<ClusterView>,
@@ -120,6 +123,7 @@ impl StoreClient {
         let thread_count = config.flusher_thread_count;
         let queue_share_bytes = (config.host_backlog_mib << 20) / 8 / thread_count;
         let short_queue_bytes = self.backlog.get_reserve_bytes() / thread_count / REPLICA_COUNT;
+        let max_credit_bytes = (queue_share_bytes / 4).max(MIN_CREDIT_LIMIT_BYTES);
         let defaults = ClientOptions::default();
         FlusherConfig {
             cluster: self.cluster.clone(),
@@ -131,11 +135,14 @@ impl StoreClient {
                 open_timeout: config.open_timeout,
                 durability_timeout: config.durability_timeout,
                 max_records_in_flight: config.max_records_in_flight,
-                bulk_window_bytes: queue_share_bytes / 4,
+                max_credit_bytes,
+                queue_limit_bytes: queue_share_bytes,
                 chunk_bytes: (short_queue_bytes / 2).clamp(PAGE_SIZE, defaults.chunk_bytes),
                 read_window_bytes: defaults.read_window_bytes / thread_count,
+                ..defaults
             },
-            queue_limit_bytes: queue_share_bytes.max(1 << 20),
+            // Records wait for credit, so only other requests to a silent node can reach this.
+            queue_limit_bytes: 4 * max_credit_bytes,
             short_queue_bytes,
             frame_delay: config.frame_delay,
         }

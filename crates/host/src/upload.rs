@@ -142,7 +142,7 @@ async fn wait_for_members(
     let (mut exchange, mut pending_ids) =
         (flusher.start_exchange(), BTreeSet::from(config.members));
     for id in config.members {
-        exchange.send(
+        exchange.send_after_records(
             id,
             Request::Query { database, config_epoch: config.epoch, token: exchange.token },
         );

@@ -57,13 +57,18 @@ pub struct Host {
 #[derive(Default)]
 struct Output {
     requests: Vec<(NodeId, Request)>,
+    /// Credit only decides when a request is sent or repeated, so the network omits these.
+    credit_requests: Vec<(NodeId, u64)>,
     events: Vec<Event>,
     preferred_node: Option<Address>,
 }
 
 impl ClientOutput for Output {
     fn send(&mut self, nodes: &[NodeId], request: &Request) {
-        self.requests.extend(nodes.iter().map(|node| (*node, request.clone())));
+        match *request {
+            Request::GetCredit { sequence } => self.credit_requests.push((nodes[0], sequence)),
+            _ => self.requests.extend(nodes.iter().map(|node| (*node, request.clone()))),
+        }
     }
 
     fn emit(&mut self, _session: SessionId, event: Event) {
@@ -210,9 +215,15 @@ impl Host {
                 client.fetch_pages(id, 1, request, now, output);
             }
             Input::InstallMap(map) => client.install_map(context.maps[map].clone(), now, output),
-            Input::Close => client.close(id, output),
+            Input::Close => client.close(id, now, output),
             Input::Timeout => {
                 session.now += context.scenario.host_clock_step;
+                client.tick(session.now, output);
+                // Every earlier request now counts as lost, and the second tick repeats it.
+                for (node, sequence) in std::mem::take(&mut output.credit_requests) {
+                    let reply = Reply::Credit { sequence, share: 1 };
+                    client.handle_reply(node, reply, session.now, output);
+                }
                 client.tick(session.now, output);
             }
             Input::Reconnect(node) => {

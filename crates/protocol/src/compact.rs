@@ -17,8 +17,10 @@ use crate::{DatabaseId, Generation, PAGE_SIZE, Position, Record, RecordKind, Req
 
 /// Replaces the variant index of a [`Request`].
 const TAG: u8 = 0x7f;
-/// A connection remembers at least this many of its most recently used generations.
-const KNOWN_GENERATION_COUNT: usize = 16384;
+/// A connection remembers at least this many of its most recently used generations. The number doubles,
+/// up to the maximum, whenever a forgotten generation has been used again.
+const MIN_GENERATION_COUNT: usize = 16384;
+const MAX_GENERATION_COUNT: usize = 1 << 20;
 
 /// The integers of an appended batch that both the short `Append` and the WAL's short entry store.
 /// The encoding is a part of the wire format and of the disk format.
@@ -107,6 +109,9 @@ type KnownGenerations = HashMap<u64, (DatabaseId, Generation), foldhash::fast::R
 pub struct RequestDecoder {
     recent: KnownGenerations,
     older: KnownGenerations,
+    /// The generations at which `recent` replaces `older`, unless that is below the minimum.
+    capacity: usize,
+    has_missed: bool,
 }
 
 impl RequestDecoder {
@@ -124,6 +129,7 @@ impl RequestDecoder {
             let patches =
                 patches.ok_or_else(|| DecodeError::new("a patch list exceeds its frame"))?;
             let Some((database, generation)) = self.find_generation(header.nonce) else {
+                self.has_missed |= !self.older.is_empty();
                 return Ok(Decoded::UnknownGeneration { nonce: header.nonce });
             };
             let Header { config_epoch, previous, fields, .. } = header;
@@ -158,8 +164,11 @@ impl RequestDecoder {
     }
 
     fn add_generation(&mut self, database: DatabaseId, generation: Generation) {
-        if self.recent.len() >= KNOWN_GENERATION_COUNT {
-            self.older = std::mem::take(&mut self.recent);
+        if self.recent.len() >= self.capacity.max(MIN_GENERATION_COUNT) {
+            match std::mem::take(&mut self.has_missed) && self.capacity < MAX_GENERATION_COUNT {
+                true => self.capacity = 2 * self.recent.len(),
+                false => self.older = std::mem::take(&mut self.recent),
+            }
         }
         self.recent.insert(generation.nonce, (database, generation));
     }

@@ -16,6 +16,9 @@ use crate::{
     LogState, NodeId, Position, ProcessNonces, Record, Role, ShardConfig, ShardId, TransferPart,
 };
 
+/// The unit of the share in [`Reply::Credit`].
+pub const CREDIT_UNIT_BYTES: usize = 64 << 10;
+
 /// The pages that a read asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PageSelection {
@@ -182,6 +185,11 @@ pub enum Request {
         token: u64,
         request: ChangeRequest,
     },
+    /// From a host: answered by `Credit`, after the replies to the connection's earlier requests,
+    /// except those that read pages. `sequence` rises with each.
+    GetCredit {
+        sequence: u64,
+    },
 }
 
 impl Request {
@@ -255,10 +263,12 @@ pub enum Reply {
         head: Position,
         incarnations: Incarnations,
     },
-    /// The replica lacks a record before the one that it received.
+    /// The replica lacks the records after `head` and before `end_index`. Without that index, it has
+    /// dropped any number of the generation's requests, and now takes them.
     Gap {
         nonce: u64,
         head: Position,
+        end_index: Option<u64>,
     },
     /// The replica has promised a higher generation.
     Fenced {
@@ -360,6 +370,12 @@ pub enum Reply {
         nonce: u64,
         token: u64,
         changes: Box<Changes>,
+    },
+    /// Returns the credit of the requests before `GetCredit`. `share` is the bulk data, in units of
+    /// [`CREDIT_UNIT_BYTES`], that a connection may send before it has measured the node's rate.
+    Credit {
+        sequence: u64,
+        share: u32,
     },
 }
 

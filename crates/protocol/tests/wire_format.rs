@@ -100,6 +100,7 @@ fn build_requests() -> Vec<Request> {
             page: Some(ListPage::After(database)),
         },
         Request::Compare { shard, config_epoch, token, logs: vec![build_log_summary()] },
+        Request::GetCredit { sequence: 30 },
         Request::GetMap { known_version: 25 },
         Request::InstallMap(build_map()),
         Request::ReportSilentNodes(vec![NodeId(12)]),
@@ -192,7 +193,8 @@ fn build_replies() -> Vec<Reply> {
     vec![
         Reply::Changes { nonce, token, changes: Box::new(changes) },
         Reply::Ack { nonce, head: POSITION, incarnations },
-        Reply::Gap { nonce, head: POSITION },
+        Reply::Gap { nonce, head: POSITION, end_index: Some(49) },
+        Reply::Credit { sequence: 50, share: 51 },
         Reply::Fenced { nonce, promised },
         Reply::Conflict { nonce, index: 38 },
         Reply::Promise {

@@ -29,6 +29,7 @@ struct Output {
     frames: [Vec<u8>; 3],
     appended: Vec<(u64, Position)>,
     prepared_nonces: Vec<u64>,
+    credit_sequence: u64,
     progress_count: usize,
 }
 
@@ -42,6 +43,7 @@ impl ClientOutput for Output {
                 self.appended.push((record.generation.nonce, record.get_position()))
             }
             Request::Prepare { generation, .. } => self.prepared_nonces.push(generation.nonce),
+            Request::GetCredit { sequence } => self.credit_sequence = *sequence,
             _ => {}
         }
     }
@@ -56,6 +58,7 @@ fn encode_acks(output: &mut Output) -> Vec<u8> {
     for (nonce, head) in output.appended.drain(..) {
         codec::encode_into(&Reply::Ack { nonce, head, incarnations: INCARNATIONS }, &mut frame);
     }
+    codec::encode_into(&Reply::Credit { sequence: output.credit_sequence, share: 32 }, &mut frame);
     frame
 }
 
@@ -63,6 +66,7 @@ fn deliver_acks(client: &mut Client, frame: &[u8], now: Duration, output: &mut O
     for node in (0..3).map(NodeId) {
         let mut input = frame;
         while client.handle_encoded_acks(node, &mut input, now, output) {}
+        client.handle_reply(node, codec::decode_next(&mut input).unwrap(), now, output);
     }
 }
 

@@ -253,7 +253,7 @@ fn a_full_copy_for_a_recovered_replica_is_paced_until_a_host_uses_the_database()
     assert_eq!(list_paces(&receiver), [true], "the copies ignore the repair rate");
     // One copy is in progress, and the other is queued.
     for LogSummary { database, head: Head { generation, position }, .. } in logs {
-        let (sent_index, durable_index) = (position.index, 0);
+        let (sent_index, durable_index) = (position.index, position.index);
         let request =
             Request::Sync { database, config_epoch: 1, generation, sent_index, durable_index };
         let Receiver { replica, output, now } = &mut receiver;
@@ -268,7 +268,7 @@ fn full_copies_that_a_host_starts_without_a_size_stay_within_the_budget() {
     for number in 0..48 {
         let LogSummary { database, head: Head { generation, position }, .. } =
             build_summary(number, 24 * MIB);
-        let (sent_index, durable_index) = (position.index, 0);
+        let (sent_index, durable_index) = (position.index, position.index);
         let request =
             Request::Sync { database, config_epoch: 1, generation, sent_index, durable_index };
         let Receiver { replica, output, now } = &mut receiver;

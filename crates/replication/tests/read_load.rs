@@ -87,6 +87,7 @@ impl ClientOutput for Network {
                     ));
                     continue;
                 }
+                Request::GetCredit { sequence } => Reply::Credit { sequence: *sequence, share: 32 },
                 Request::Confirm { generation, token, .. } => {
                     self.confirm_requests.push((node, generation.nonce, *token));
                     continue;

@@ -34,6 +34,13 @@ pub enum LinkMode {
     Delay(Duration),
 }
 
+/// A connection has opened or closed, or the silence of an open one has ended or begun.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum LinkChange {
+    Connection { is_up: bool },
+    Silence { is_up: bool },
+}
+
 /// A frame of encoded messages.
 #[derive(Clone)]
 pub struct Envelope {
@@ -125,6 +132,11 @@ impl Network {
         self.clients[connection.0 as usize].is_some()
     }
 
+    pub fn count_connections(&self, node: usize) -> usize {
+        let links = self.links.iter().filter(|((_, to), _)| *to == Endpoint::Node(node));
+        links.filter(|(_, link)| link.connection.is_some()).count()
+    }
+
     pub fn close_connection(&mut self, client: Endpoint, node: usize) {
         let connection = self.get_link(client, Endpoint::Node(node)).connection.take();
         connection.inspect(|(id, _)| self.clients[id.0 as usize] = None);
@@ -183,21 +195,25 @@ impl Simulation {
     }
 
     /// Opens or closes the connection of `client` to `node`. Returns the new state if it changed.
-    pub(crate) fn update_connection(&mut self, client: Endpoint, node: usize) -> Option<bool> {
+    pub(crate) fn update_connection(
+        &mut self,
+        client: Endpoint,
+        node: usize,
+    ) -> Option<LinkChange> {
         let server = &self.nodes[node];
         let link = self.network.links.entry((client, Endpoint::Node(node))).or_default();
         let is_refused = self.now < link.disconnected_until;
         match link.connection {
             Some((_, start_count)) if is_refused || !server.keeps_connection(start_count) => {
                 self.network.close_connection(client, node);
-                Some(false)
+                Some(LinkChange::Connection { is_up: false })
             }
             Some((id, _)) => self.update_silence(id),
             None if !is_refused && server.is_running() => {
                 let id = ConnectionId(self.network.clients.len() as u64);
                 self.network.clients.push(Some(client));
                 link.connection = Some((id, server.start_count));
-                Some(true)
+                Some(LinkChange::Connection { is_up: true })
             }
             None => None,
         }

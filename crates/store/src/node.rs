@@ -1,6 +1,7 @@
 //! The core of a storage node: the replica, its output gate and the background schedules.
 
 mod admission;
+mod credit;
 mod partitions;
 
 use std::collections::BTreeMap;
@@ -36,6 +37,7 @@ pub struct Node {
     options: StorageOptions,
     throttle: Throttle,
     partitions: Box<[Partition; PARTITION_COUNT]>,
+    connection_count: usize,
     durable_map_version: u64,
     deferred_map: Option<Arc<ClusterMap>>,
     /// As measured for the last tick.
@@ -70,6 +72,7 @@ impl Node {
             options,
             throttle: Throttle::default(),
             partitions: Box::default(),
+            connection_count: 0,
             free_disk_bytes: u64::MAX,
             unclaimed_disk_bytes: u64::MAX,
             unwritten_frame_bytes: 0,
@@ -208,6 +211,9 @@ impl Node {
     ) {
         if let Request::InstallMap(map) = request {
             return self.install_map_or_log(map, now);
+        }
+        if let Request::GetCredit { sequence } = request {
+            return self.outbox.send_reply(connection, &self.build_credit_reply(sequence));
         }
         if let Request::Append { record, .. } = &request
             && self.lacks_space_for(record)

@@ -29,7 +29,7 @@ use crate::{FrameReader, FrameWriter, defer_log};
 /// Covers the TCP and TLS handshakes and the greeting.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A client of another wire version retries twice in each second, so its warning is limited.
+/// A client of another wire version or cluster retries twice in each second, so its warning is limited.
 const MISMATCH_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The ciphertext that rustls may hold. A whole frame of a `SendQueue` fits, and is one `writev`.
@@ -54,7 +54,10 @@ enum ConnectCause {
     RejectedCredential(AlertDescription),
     #[error("it {}", describe_protocol_mismatch())]
     ProtocolMismatch,
-    #[error("{0}")]
+    #[error(
+        "{0}; mount a disk of this cluster on that node or empty its data directory; after `pagegate \
+         cluster restore`, deploy the new cluster.toml"
+    )]
     OtherCluster(ClusterMismatch),
     #[error("{0}")]
     Io(io::Error),
@@ -108,6 +111,8 @@ pub struct Connection {
     writer: FrameWriter,
     pub(crate) peer_address: SocketAddr,
     version: WireVersion,
+    /// On a client, the time from the TCP connection to the node's greeting.
+    pub(crate) handshake_duration: Duration,
 }
 
 impl Connection {
@@ -128,6 +133,7 @@ impl Connection {
             writer: FrameWriter::new(write_half, activity, is_accepted),
             peer_address,
             version,
+            handshake_duration: Duration::ZERO,
         })
     }
 
@@ -200,6 +206,7 @@ impl Connector {
             let server_name = ServerName::try_from(format_dns_name(Role::Node(node.id)))
                 .expect("a role is a valid DNS name");
             let stream = connect_tcp(addresses).await?;
+            let start = Instant::now();
             let (address, mut socket) = (stream.peer_addr()?, configure_socket(stream)?);
             socket.get_mut().congestion = Some(CongestionSampler::default());
             let connector = TlsConnector::from(self.config.load_config().await);
@@ -213,6 +220,7 @@ impl Connector {
             written?;
             greetings.receive_greeting(&greeting, self.adopts_cluster_id)?;
             connection.reader.greetings = Some(greetings);
+            connection.handshake_duration = start.elapsed();
             Ok(connection)
         };
         run_handshake(handshake).await.map_err(describe)
@@ -223,7 +231,7 @@ impl Connector {
 #[derive(Clone)]
 pub struct Acceptor {
     config: Arc<ReloadingConfig<ServerConfig>>,
-    /// When a client of another wire version was last logged.
+    /// When a client of another wire version or cluster was last logged.
     last_mismatch: Arc<Mutex<Option<Instant>>>,
     frame_rate: Arc<FrameRate>,
     handshake_rate: Arc<HandshakeRate>,
@@ -252,13 +260,11 @@ impl Acceptor {
         (self.frame_rate.get_frame_count(), self.frame_rate.get_interval())
     }
 
-    fn report_protocol_mismatch(&self, address: SocketAddr) {
+    fn report_mismatch(&self, address: SocketAddr, reason: String) {
         let mut last_mismatch = self.last_mismatch.lock();
         if last_mismatch.is_none_or(|time| time.elapsed() >= MISMATCH_WARNING_INTERVAL) {
             *last_mismatch = Some(Instant::now());
-            defer_log(
-                move || tracing::warn!(%address, "a client {}", describe_protocol_mismatch()),
-            );
+            defer_log(move || tracing::warn!(%address, "a client was refused: {reason}"));
         }
     }
 
@@ -273,7 +279,7 @@ impl Acceptor {
                 self.handshake_rate.measure_handshake(handshake).await.inspect_err(|error| {
                     let cause = error.get_ref().and_then(|inner| inner.downcast_ref());
                     if cause == Some(&rustls::Error::NoApplicationProtocol) {
-                        self.report_protocol_mismatch(address);
+                        self.report_mismatch(address, ConnectCause::ProtocolMismatch.to_string());
                     }
                 })?;
             let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
@@ -287,7 +293,9 @@ impl Acceptor {
             let mut greetings = Greetings::new(self.cluster_id.clone());
             // A client of another cluster gets this greeting too, so that its error names both ids.
             connection.writer.write_frame(&greetings.encode_local_greeting()).await?;
-            greetings.receive_greeting(&connection.reader.expect_frame().await?, false)?;
+            let greeting = connection.reader.expect_frame().await?;
+            let result = greetings.receive_greeting(&greeting, false);
+            result.inspect_err(|error| self.report_mismatch(address, error.to_string()))?;
             connection.reader.greetings = Some(greetings);
             Ok((role, connection))
         })

@@ -1,9 +1,8 @@
 //! An outgoing connection that reconnects by itself.
 //!
-//! A silent connection is reported as down, and its queue is dropped, so that a node that returns
-//! gets current messages. The connection stays open while the link tries to open another. Whichever
-//! works first is used: the old one after a pause of the node, and a new one after a partition, when
-//! the old one is in TCP's backoff.
+//! A silent connection is reported, and keeps its queue. It stays open while the link tries to open
+//! another. Whichever works is used: the old one after a pause of the node, and a new one after a
+//! partition, when the old one is in TCP's backoff.
 
 use std::convert::Infallible;
 use std::io;
@@ -31,10 +30,15 @@ const MAX_REPLACEMENT_DELAY: Duration = Duration::from_secs(8);
 /// What happened on a [`Link`].
 #[derive(Clone, Debug)]
 pub enum LinkEvent {
-    /// A connection is established, and sends are accepted.
+    /// A new connection is established.
     Up,
-    /// The connection ended or is silent, or an attempt failed. Earlier sends may have been lost.
+    /// The connection ended, or an attempt failed. Earlier sends may have been lost, no further reply
+    /// to them arrives, and sends are dropped until `Up`.
     Down(Arc<ConnectError>),
+    /// The node has stopped answering on the open connection. Nothing has been lost. `Resumed` or
+    /// `Down` ends the silence. The event repeats with the error of each failed replacement.
+    Silent(Arc<ConnectError>),
+    Resumed,
     Frame(Bytes),
 }
 
@@ -53,22 +57,10 @@ impl Link {
         queue_limit_bytes: usize,
         on_event: impl FnMut(LinkEvent) + Send + 'static,
     ) -> Self {
-        Self::spawn_with_close_handler(connector, node, queue_limit_bytes, on_event, || ())
-    }
-
-    /// As [`Self::spawn`]. It also calls `on_close` while the link is down, once no further reply to
-    /// an earlier send can arrive. [`LinkEvent::Down`] alone does not mean that.
-    pub fn spawn_with_close_handler(
-        connector: Connector,
-        node: NodeInfo,
-        queue_limit_bytes: usize,
-        on_event: impl FnMut(LinkEvent) + Send + 'static,
-        on_close: impl FnMut() + Send + 'static,
-    ) -> Self {
         let queue = SendQueue::new(queue_limit_bytes);
         let on_event = Mutex::new(Box::new(on_event) as _);
         let driver = Driver { connector, node, queue: queue.clone(), on_event };
-        let task = tokio::spawn(driver.maintain_connection(on_close));
+        let task = tokio::spawn(driver.maintain_connection());
         Self { queue, task }
     }
 
@@ -142,14 +134,14 @@ impl Driver {
     }
 
     fn report_down(&self, error: ConnectError) {
-        self.queue.suspend();
+        self.queue.discard();
         self.emit(LinkEvent::Down(Arc::new(error)));
     }
 
-    async fn maintain_connection(self, mut on_close: impl FnMut()) {
+    async fn maintain_connection(self) {
         let mut backoff = Backoff(MIN_BACKOFF);
         let mut silences = SilenceHistory::default();
-        let mut connection = self.connect_with_retries(&mut backoff).await;
+        let mut connection = self.reconnect(&mut backoff).await;
         loop {
             let connected_at = Instant::now();
             self.report_up();
@@ -157,39 +149,53 @@ impl Driver {
             let (reader, writer) = connection.into_split();
             let activity = reader.activity.clone();
             let result = tokio::select! {
-                Err(error) = self.receive_frames(reader) => Err(error),
+                // Silence is judged only after the pending input has been read.
+                biased;
                 result = self.queue.write_to(writer) => {
                     result.and(Err(io::Error::other("the send queue was closed")))
                 }
+                Err(error) = self.receive_frames(reader) => Err(error),
                 replacement = self.replace_when_silent(address, &activity, &mut silences) => {
                     Ok(replacement)
                 }
             };
             connection = match result {
                 Ok(replacement) => {
-                    on_close();
+                    self.report_down(self.build_silence_error());
                     replacement
                 }
                 Err(error) => {
                     self.report_down(ConnectError::new(&self.node, error));
-                    on_close();
                     // A node that accepts and closes at once is retried like one that refuses.
                     if connected_at.elapsed() > MAX_BACKOFF {
                         backoff = Backoff(MIN_BACKOFF);
                     }
                     backoff.wait(Instant::now()).await;
-                    self.connect_with_retries(&mut backoff).await
+                    self.reconnect(&mut backoff).await
                 }
             };
         }
     }
 
-    async fn connect_with_retries(&self, backoff: &mut Backoff) -> Connection {
+    fn build_silence_error(&self) -> ConnectError {
+        let error = io::Error::new(io::ErrorKind::TimedOut, "it sent nothing for 500 ms");
+        ConnectError::new(&self.node, error)
+    }
+
+    async fn reconnect(&self, backoff: &mut Backoff) -> Connection {
+        self.connect_with_retries(backoff, |error| self.report_down(error)).await
+    }
+
+    async fn connect_with_retries(
+        &self,
+        backoff: &mut Backoff,
+        report: impl Fn(ConnectError),
+    ) -> Connection {
         loop {
             let attempt_start = Instant::now();
             match self.connector.connect(&self.node).await {
                 Ok(connection) => return connection,
-                Err(error) => self.report_down(error),
+                Err(error) => report(error),
             }
             backoff.wait(attempt_start).await;
         }
@@ -214,15 +220,19 @@ impl Driver {
     ) -> Connection {
         loop {
             let next_input = activity.wait_for_silence().await;
-            let error = io::Error::new(io::ErrorKind::TimedOut, "it sent nothing for 500 ms");
-            self.report_down(ConnectError::new(&self.node, error));
+            let report_silence = |error| self.emit(LinkEvent::Silent(Arc::new(error)));
+            report_silence(self.build_silence_error());
             let delay = silences.start_silence(Instant::now());
             let connect = async {
                 if !delay.is_zero() {
                     let recovery = self.connector.path_probes.wait_for_recovery(address);
                     _ = tokio::time::timeout(delay, recovery).await;
                 }
-                self.connect_with_retries(&mut Backoff(MIN_BACKOFF)).await
+                let mut backoff = Backoff(MIN_BACKOFF);
+                let connection = self.connect_with_retries(&mut backoff, report_silence).await;
+                // A slow node may serve the handshake first, and the old connection within as long.
+                tokio::time::sleep(connection.handshake_duration).await;
+                connection
             };
             let replacement = tokio::select! {
                 biased;
@@ -232,7 +242,7 @@ impl Driver {
             silences.end_time = Some(Instant::now());
             match replacement {
                 Some(connection) => return connection,
-                None => self.report_up(),
+                None => self.emit(LinkEvent::Resumed),
             }
         }
     }

@@ -36,8 +36,6 @@ struct State {
     /// Includes the frame that is being written.
     queued_bytes: usize,
     is_closed: bool,
-    /// Whether pushes are dropped because the connection is silent.
-    is_suspended: bool,
 }
 
 impl SendQueue {
@@ -63,7 +61,7 @@ impl SendQueue {
         let mut state = self.0.state.lock();
         let was_empty = state.frames.is_empty();
         let is_full = !was_empty && state.queued_bytes + messages.len() > self.0.limit_bytes;
-        if state.is_closed || state.is_suspended || is_full {
+        if state.is_closed || is_full {
             return false;
         }
         if !messages.is_empty() {
@@ -127,22 +125,13 @@ impl SendQueue {
     }
 
     /// Closes the queue and frees its contents. No `write_to` is running.
-    fn discard(&self) {
+    pub(crate) fn discard(&self) {
         *self.0.state.lock() = State { is_closed: true, ..State::default() };
-    }
-
-    /// Drops the frames whose write has not begun, and all pushes until [`Self::reopen`].
-    pub(crate) fn suspend(&self) {
-        let mut state = self.0.state.lock();
-        let frames = std::mem::take(&mut state.frames);
-        state.queued_bytes -= frames.iter().map(Vec::len).sum::<usize>();
-        state.is_suspended = true;
     }
 
     /// Accepts pushes again.
     pub(crate) fn reopen(&self) {
-        let mut state = self.0.state.lock();
-        (state.is_closed, state.is_suspended) = (false, false);
+        self.0.state.lock().is_closed = false;
     }
 }
 

@@ -62,6 +62,11 @@ pub(super) enum Command {
         node: NodeId,
         request: Box<Request>,
     },
+    /// As `Send`, after the durable records that wait for `node`.
+    SendAfterRecords {
+        node: NodeId,
+        request: Box<Request>,
+    },
     /// Routes the replies with `token` to `sender`, or ends that route.
     Route {
         token: u64,

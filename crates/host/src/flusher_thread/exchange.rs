@@ -33,6 +33,11 @@ impl Exchange {
         self.flusher.submit(Command::Send { node, request: Box::new(request) });
     }
 
+    /// As [`Self::send`], after the durable records that wait for `node` because it is slow.
+    pub fn send_after_records(&self, node: NodeId, request: Request) {
+        self.flusher.submit(Command::SendAfterRecords { node, request: Box::new(request) });
+    }
+
     pub async fn receive(&mut self) -> Result<(NodeId, Reply), Error> {
         self.replies.recv().await.ok_or(Error::Stopped(StopReason::FlusherFailed))
     }

@@ -18,10 +18,6 @@ use crate::backlog::HostBacklog;
 /// A frame of this size is queued without waiting for the end of the flusher thread's iteration.
 const MAX_FRAME_BYTES: usize = 128 << 10;
 
-/// The frames of a connection that wait for the backlog, outside of it. One database may always have
-/// 32 KiB in flight, which exceeds a short queue of a small backlog.
-const MAX_WAITING_BYTES: usize = 64 << 10;
-
 /// A node that leaves its log connection's requests unanswered for this long is unresponsive. With
 /// a longer round trip all nodes are, and none is preferred.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(50);
@@ -90,43 +86,46 @@ struct QueueBudget {
     backlog: Arc<HostBacklog>,
     short_queue_bytes: usize,
     charged_bytes: usize,
+    /// Whether any channel may have frames that wait for space.
+    has_waiting_frames: bool,
 }
 
 impl QueueBudget {
+    fn try_charge(&mut self, bytes: usize, is_short: bool) -> bool {
+        let is_charged = self.backlog.try_charge_queue(bytes, is_short);
+        self.charged_bytes += if is_charged { bytes } else { 0 };
+        is_charged
+    }
+
     /// Passes `frame` to `link` and returns true, unless the backlog has no space for it.
     fn try_send_frame(&mut self, link: &Link, frame: &[u8]) -> bool {
         let queued_bytes = link.get_queued_bytes();
         let is_short = queued_bytes == 0
             || queued_bytes + frame.len() <= self.short_queue_bytes
                 && self.backlog.can_short_queues_grow();
-        let is_charged = self.backlog.try_charge_queue(frame.len(), is_short);
-        if is_charged {
-            self.charged_bytes += frame.len();
+        // A frame that does not fit beside an empty queue may never fit, and waiting frees nothing.
+        let is_sent = self.try_charge(frame.len(), is_short) || queued_bytes == 0;
+        if is_sent {
             link.send(frame);
         }
-        is_charged
+        is_sent
     }
 }
 
 impl Channel {
-    /// Queues the frame. Without space in the backlog a few frames wait for the queue to drain.
-    /// Others are dropped, and the protocol resends what is still needed.
+    /// Queues the frame. Without space in the backlog it waits for the queue to drain, and the client
+    /// sends no further record meanwhile.
     fn flush(&mut self, budget: &mut QueueBudget) {
         let Self { link, frame, waiting_frames, .. } = self;
-        // A frame that does not fit beside an empty queue may never fit.
-        let mut send_or_discard =
-            |frame: &[u8]| budget.try_send_frame(link, frame) || link.get_queued_bytes() == 0;
-        while waiting_frames.pop_front_if(|frame| send_or_discard(frame)).is_some() {}
-        if frame.is_empty() {
-            return;
+        while waiting_frames.pop_front_if(|frame| budget.try_send_frame(link, frame)).is_some() {}
+        if !frame.is_empty() {
+            self.unanswered_since.get_or_insert_with(Instant::now);
+            if !(waiting_frames.is_empty() && budget.try_send_frame(link, frame)) {
+                waiting_frames.push_back(frame.clone());
+            }
+            frame.clear();
         }
-        self.unanswered_since.get_or_insert_with(Instant::now);
-        if !(waiting_frames.is_empty() && send_or_discard(frame))
-            && waiting_frames.iter().map(Vec::len).sum::<usize>() + frame.len() <= MAX_WAITING_BYTES
-        {
-            waiting_frames.push_back(frame.clone());
-        }
-        frame.clear();
+        budget.has_waiting_frames |= !waiting_frames.is_empty();
     }
 }
 
@@ -145,7 +144,12 @@ impl Links {
             cluster,
             connector,
             bulk_runtime,
-            budget: QueueBudget { backlog, short_queue_bytes, charged_bytes: 0 },
+            budget: QueueBudget {
+                backlog,
+                short_queue_bytes,
+                charged_bytes: 0,
+                has_waiting_frames: false,
+            },
             queue_limit_bytes,
             frame_limit_bytes: (short_queue_bytes / 2).min(MAX_FRAME_BYTES),
             events,
@@ -157,11 +161,30 @@ impl Links {
     /// Encodes `request` once and appends it to the frame of each of `nodes`.
     pub fn send(&mut self, nodes: &[NodeId], request: &Request) {
         self.encoded_request.clear();
-        // A record for one node is a resend, possibly because that node lacks the short form's context.
-        match nodes {
-            [_] => codec::encode_into(request, &mut self.encoded_request),
-            _ => compact::encode_compact(request, &mut self.encoded_request),
-        }
+        compact::encode_compact(request, &mut self.encoded_request);
+        self.send_encoded(nodes, request);
+    }
+
+    /// As [`Self::send`], for a node that may lack the context of the short form.
+    pub fn send_in_full_form(&mut self, node: NodeId, request: &Request) {
+        self.encoded_request.clear();
+        codec::encode_into(request, &mut self.encoded_request);
+        self.send_encoded(&[node], request);
+    }
+
+    /// Returns false while frames for `node` wait for space in the backlog.
+    #[inline]
+    pub fn accepts_records(&self, node: NodeId) -> bool {
+        !self.budget.has_waiting_frames
+            || self.nodes.get(&node).is_none_or(|entry| entry.channels[0].waiting_frames.is_empty())
+    }
+
+    /// Charges the backlog for a durable record that the client keeps for a slow node.
+    pub fn reserve_queue_bytes(&mut self, bytes: usize) -> bool {
+        self.budget.try_charge(bytes, false)
+    }
+
+    fn send_encoded(&mut self, nodes: &[NodeId], request: &Request) {
         for &node in nodes {
             let entry = match self.nodes.entry(node) {
                 Entry::Occupied(entry) => entry.into_mut(),
@@ -198,14 +221,16 @@ impl Links {
 
     pub fn record_event(&mut self, node: NodeId, is_bulk: bool, event: &LinkEvent) {
         if !is_bulk && !matches!(event, LinkEvent::Frame(_)) {
-            self.cluster.record_link(node, matches!(event, LinkEvent::Up));
+            self.cluster.record_link(node, matches!(event, LinkEvent::Up | LinkEvent::Resumed));
         }
         if let Some(entry) = self.nodes.get_mut(&node) {
             let channel = &mut entry.channels[usize::from(is_bulk)];
             channel.unanswered_since = None;
             match event {
-                LinkEvent::Up => channel.error = None,
-                LinkEvent::Down(error) => channel.error = Some(error.clone()),
+                LinkEvent::Up | LinkEvent::Resumed => channel.error = None,
+                LinkEvent::Down(error) | LinkEvent::Silent(error) => {
+                    channel.error = Some(error.clone())
+                }
                 LinkEvent::Frame(_) => {}
             }
         }
@@ -263,23 +288,26 @@ impl Links {
         self.send(&moved_nodes, &Request::GetMap { known_version: map.version });
     }
 
-    /// Frees the budget of what has been written or dropped, then queues every frame.
-    pub fn flush(&mut self) {
+    /// Frees the budget of what has been written or dropped, then queues every frame. The client's own
+    /// queues hold `client_bytes`.
+    pub fn flush(&mut self, client_bytes: usize) {
         if self.has_charged_bytes() {
             let channels = self.nodes.values().flat_map(|entry| &entry.channels);
-            let queued_bytes = channels.map(|channel| channel.link.get_queued_bytes()).sum();
-            let charged_bytes = std::mem::replace(&mut self.budget.charged_bytes, queued_bytes);
-            self.budget.backlog.release_queue(charged_bytes - queued_bytes);
+            let link_bytes: usize = channels.map(|channel| channel.link.get_queued_bytes()).sum();
+            let freed_bytes = self.budget.charged_bytes.saturating_sub(link_bytes + client_bytes);
+            self.budget.charged_bytes -= freed_bytes;
+            self.budget.backlog.release_queue(freed_bytes);
         }
+        self.budget.has_waiting_frames = false;
         self.nodes
             .values_mut()
             .flat_map(|entry| &mut entry.channels)
             .for_each(|channel| channel.flush(&mut self.budget));
     }
 
-    /// Returns whether a later [`Self::flush`] has budget to free.
+    /// Returns whether a later [`Self::flush`] has budget to free, or frames to queue.
     pub fn has_charged_bytes(&self) -> bool {
-        self.budget.charged_bytes > 0
+        self.budget.charged_bytes > 0 || self.budget.has_waiting_frames
     }
 }
 

@@ -126,9 +126,11 @@ async fn window_that_exceeds_a_short_queue_waits_for_space_instead_of_being_drop
         links.send(&[NodeId(0)], &build_query(1));
         expected_bytes += links.encoded_request.len();
     }
-    links.flush();
+    links.flush(0);
     assert!(links.budget.charged_bytes <= links.budget.short_queue_bytes);
+    assert!(!links.accepts_records(NodeId(0)) && links.accepts_records(NodeId(1)));
     drop(account);
-    links.flush();
+    links.flush(0);
     assert_eq!(links.budget.charged_bytes, expected_bytes);
+    assert!(links.accepts_records(NodeId(0)));
 }

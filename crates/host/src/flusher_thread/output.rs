@@ -134,6 +134,19 @@ impl ClientOutput for Output {
         self.links.send(nodes, request);
     }
 
+    fn resend(&mut self, node: NodeId, request: &Request) {
+        self.links.send_in_full_form(node, request);
+    }
+
+    #[inline]
+    fn accepts_records(&self, node: NodeId) -> bool {
+        self.links.accepts_records(node)
+    }
+
+    fn reserve_queue_bytes(&mut self, bytes: usize) -> bool {
+        self.links.reserve_queue_bytes(bytes)
+    }
+
     fn is_responsive(&self, node: NodeId) -> bool {
         self.links.is_responsive(node)
     }

@@ -90,7 +90,7 @@ impl Worker {
             }
             let has_commits = !batch.patch_bytes.is_empty();
             self.handle_batch(&mut batch);
-            self.output.links.flush();
+            self.flush_links();
             // The links write, the runtime polls the sockets, and the links read.
             tokio::task::yield_now().await;
             self.output.sampler.record_sent_commits();
@@ -101,7 +101,7 @@ impl Worker {
                 next_tick_time = iteration_time + TICK_INTERVAL;
             }
             self.output.wake_tasks();
-            self.output.links.flush();
+            self.flush_links();
             self.output.report_slow_calls(&self.client, None);
             if has_commits || self.client.needs_flush() {
                 self.handle_events_until(iteration_time + self.frame_delay, &mut timer).await;
@@ -110,6 +110,10 @@ impl Worker {
                 self.park(needs_tick.then_some(next_tick_time)).await;
             }
         }
+    }
+
+    fn flush_links(&mut self) {
+        self.output.links.flush(self.client.count_queued_bytes());
     }
 
     fn handle_queued_events(&mut self) {
@@ -131,7 +135,7 @@ impl Worker {
             self.handle_event(event);
             self.handle_queued_events();
             self.output.wake_tasks();
-            self.output.links.flush();
+            self.flush_links();
         }
     }
 
@@ -228,10 +232,13 @@ impl Worker {
                 client.close_cleanly(session, now, output);
             }
             Command::Close { session, responder: None } => {
-                client.close(session, output);
+                client.close(session, now, output);
                 output.stop_session(session, StopReason::Closed);
             }
             Command::Send { node, request } => output.links.send(&[node], &request),
+            Command::SendAfterRecords { node, request } => {
+                client.send_after_records(node, *request, now, output)
+            }
             Command::Route { token, sender: Some(sender) } => {
                 drop(self.routes.insert(token, sender))
             }
@@ -262,14 +269,14 @@ impl Worker {
         self.output.links.record_event(node, is_bulk, &event);
         let is_up = match event {
             LinkEvent::Frame(frame) => return self.handle_frame(node, &frame, now),
-            LinkEvent::Up => true,
-            LinkEvent::Down(_) => {
+            LinkEvent::Up | LinkEvent::Resumed => true,
+            LinkEvent::Down(_) | LinkEvent::Silent(_) => {
                 self.output.sampler.metrics.connection_error_count.inc();
                 false
             }
         };
         *self.flusher.link_errors.lock() = self.output.links.list_errors();
-        if is_bulk {
+        if is_bulk || matches!(event, LinkEvent::Silent(_) | LinkEvent::Resumed) {
             self.client.handle_read_link(node, is_up, now, &mut self.output);
         } else {
             self.client.handle_link(node, is_up, now, &mut self.output);

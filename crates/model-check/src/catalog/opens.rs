@@ -187,7 +187,7 @@ fn build_retries() -> Scenario {
     (scenario.budget.host_timeout_count, scenario.budget.reconnect_count) = (1, 1);
     scenario.goals = branch_goals![
         "open: start record timed out",
-        "flusher: probe sent",
+        "flusher: head requested after a loss",
         "flusher: record resent",
         "model: ticket resolved",
     ];

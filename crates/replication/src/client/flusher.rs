@@ -1,46 +1,43 @@
-//! One generation's outgoing log: seals commits into records, sends them and counts the
-//! acknowledgements.
+//! One generation's outgoing log: seals commits into records, passes them to the stream of each
+//! replica, and counts the acknowledgements.
 //!
 //! Invariants:
-//! 1. `queue` is a hash chain, and a record in it never changes.
-//! 2. `flushed` advances only to an index that a crash-consistent quorum of one configuration epoch
-//!    acknowledged in this generation. The first record is the start record, so nothing older is
+//! 1. A record becomes durable only once a crash-consistent quorum of one configuration epoch has
+//!    acknowledged it in this generation. The first record is the start record, so nothing older is
 //!    counted without it.
-//! 3. The charges of `queue` and `unsealed`, plus the bytes released, equal the commits' charges.
+//! 2. The charges of `pending` and `unsealed`, plus the bytes released, equal the commits' charges.
+//! 3. While a record is pending, another is sealed only for replicas that can take it. Commits
+//!    that wait are merged, so a slow quorum gets fewer records.
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{
-    Generation, Incarnations, Position, Record, RecordKind, Request, SLOT_COUNT,
+    Ack, Generation, NodeId, Position, Record, RecordKind, Request, SLOT_COUNT, SessionId,
 };
 
-use super::read_scheduler::ReadScheduler;
+use super::credit::TrafficClass;
+use super::pending::{PendingRecord, PendingRecords};
 use super::route::Route;
+use super::stream::Stream;
 use super::unsealed::{Batch, UnsealedCommits};
-use super::{ClientOptions, ClientOutput, StopReason};
+use super::window::Window;
+use super::{ClientOutput, StopReason};
 use crate::Votes;
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
-/// How long records may stay unacknowledged before the replicas are asked what they hold.
-const PROBE_INTERVAL: Duration = Duration::from_millis(250);
-/// The least time between two resends to one replica.
-const RESEND_INTERVAL: Duration = Duration::from_millis(200);
 /// How long an idle flusher waits before it declares its durable head, which lets replicas fold it.
 const DECLARE_DELAY: Duration = Duration::from_secs(1);
-/// The bytes in flight below which a database is exempt from the shared bulk window.
+/// The pending bytes of a database beyond which its records are bulk data.
 const SMALL_WINDOW_BYTES: usize = 32 << 10;
-/// The most bytes that one database has in flight. If a node or its link is slower than the sender,
-/// all of them queue ahead of the other databases' records. It allows 80 MiB/s at 25 ms.
-const MAX_WINDOW_BYTES: usize = 2 << 20;
 /// A commit of more than this many chunks is a batch of its own.
 const MAX_COPIED_CHUNK_COUNT: usize = 4;
-/// The bytes beyond the small window that a database sends between two flushes. Other databases'
-/// records queue behind them, on the host and in each node's WAL.
+/// The bulk data that a database seals between two flushes. Other databases' records queue behind
+/// it, on the host and in each node's WAL.
 const BURST_BYTES: usize = 128 << 10;
+/// What a database sends in one turn, while others wait for the same credit.
+const TURN_BYTES: usize = 32 << 10;
 
 /// How long a close record may stay unacknowledged after the last commit has become durable.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -54,69 +51,43 @@ enum Phase {
     Closed(Position),
 }
 
-/// The flow control that all sessions of a client share.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Window {
-    pub options: ClientOptions,
-    pub in_flight_bytes: usize,
-    pub reads: ReadScheduler,
-}
-
-impl Window {
-    pub fn new(options: ClientOptions) -> Self {
-        Self { options, in_flight_bytes: 0, reads: ReadScheduler::default() }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct QueuedRecord {
-    record: Record,
-    charge: usize,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Flusher {
-    route: Route,
-    generation: Generation,
     unsealed: UnsealedCommits,
     committed_sequence: u64,
     /// The file size after the last commit.
     file_size: u64,
     phase: Phase,
-    /// The sealed records that are not yet durable. The first `sent_count` are in flight.
-    /// Only the start record is ever queued before it is sent.
-    queue: VecDeque<QueuedRecord>,
-    sent_count: usize,
-    in_flight_bytes: usize,
-    /// The last durable record of this generation; index 0 until the start record is durable.
-    flushed: Position,
+    pending: PendingRecords,
+    /// By slot of the route.
+    streams: [Stream; SLOT_COUNT],
     flushed_sequence: u64,
     declared_index: u64,
     released_bytes: usize,
-    /// Whether the last [`Self::send_records`] stopped at `BURST_BYTES` with its window open.
+    /// Whether the last [`Self::send_records`] stopped at `BURST_BYTES`.
     pub is_paced: bool,
     /// What counts towards `BURST_BYTES`. Acknowledgements do not reset it, because they arrive in
     /// groups and would release the whole window at once.
     burst_bytes: usize,
     acknowledged: Votes<u64>,
     last_progress: Duration,
-    next_probe: Duration,
-    next_resend: [Duration; SLOT_COUNT],
+    /// The time since `last_progress` in which a record waited for a node that returned credit.
+    credit_wait: Duration,
 }
 
 impl Flusher {
     /// Creates the flusher of `start`'s generation. [`Self::send_records`] sends `start`.
-    pub fn new(route: Route, start: Record, now: Duration) -> Self {
+    pub fn new(route: Route, start: Record, window: &mut Window, now: Duration) -> Self {
+        let mut streams = <[Stream; SLOT_COUNT]>::default();
+        for (stream, node) in streams.iter_mut().zip(route.get_nodes()) {
+            *stream = Stream::new(window.get_connection_index(*node), start.get_position().index);
+        }
         Self {
-            route,
-            generation: start.generation,
             unsealed: UnsealedCommits::default(),
             committed_sequence: start.commit_sequence,
             file_size: start.file_size,
             phase: Phase::Running,
-            sent_count: 0,
-            in_flight_bytes: 0,
-            flushed: Position::default(),
+            streams,
             flushed_sequence: start.commit_sequence,
             declared_index: 0,
             released_bytes: 0,
@@ -124,18 +95,17 @@ impl Flusher {
             burst_bytes: 0,
             acknowledged: route.create_votes(),
             last_progress: now,
-            next_probe: now + PROBE_INTERVAL,
-            next_resend: [Duration::ZERO; SLOT_COUNT],
-            queue: VecDeque::from([QueuedRecord { record: start, charge: 0 }]),
+            credit_wait: Duration::ZERO,
+            pending: PendingRecords::new(route, start),
         }
     }
 
     pub fn get_generation(&self) -> Generation {
-        self.generation
+        self.pending.generation
     }
 
     pub fn get_flushed(&self) -> Position {
-        self.flushed
+        self.pending.get_flushed()
     }
 
     pub fn get_committed_sequence(&self) -> u64 {
@@ -146,18 +116,17 @@ impl Flusher {
         self.flushed_sequence
     }
 
-    pub fn get_in_flight_bytes(&self) -> usize {
-        self.in_flight_bytes
+    pub fn get_sealed_index(&self) -> u64 {
+        self.pending.get_last().0.index
+    }
+
+    fn count_slots(&self) -> usize {
+        self.pending.route.get_nodes().len()
     }
 
     /// Returns whether the replica in `slot` is known to hold everything that is flushed.
     pub fn is_current(&self, slot: usize) -> bool {
-        self.acknowledged.get_current(slot).is_some_and(|index| *index >= self.flushed.index)
-    }
-
-    /// Returns whether the replica in `slot` has yet to acknowledge a record that was sent.
-    pub fn is_behind(&self, slot: usize) -> bool {
-        self.lacks_ack(slot, self.get_sent_index())
+        !self.lacks_ack(slot, self.get_flushed().index)
     }
 
     /// Returns whether the replica in `slot` has yet to acknowledge the record at `index`.
@@ -165,12 +134,24 @@ impl Flusher {
         self.acknowledged.get_current(slot).is_none_or(|acknowledged| *acknowledged < index)
     }
 
+    /// Returns whether the replica in `slot` has yet to acknowledge a record, and has given no reason.
+    pub fn awaits_ack(&self, slot: usize, window: &Window, now: Duration) -> bool {
+        let (stream, connections) = (&self.streams[slot], &window.connections);
+        let connection = &connections[stream.connection];
+        self.lacks_ack(slot, self.get_sealed_index())
+            && !(stream.is_lagging() && connection.is_open && !connection.credits.is_overdue(now))
+    }
+
     fn has_pending(&self) -> bool {
-        !self.queue.is_empty() || !self.unsealed.is_empty() || self.phase == Phase::Closing
+        !self.pending.is_empty() || self.has_unsealed()
+    }
+
+    fn has_unsealed(&self) -> bool {
+        !self.unsealed.is_empty() || self.phase == Phase::Closing
     }
 
     pub fn is_idle(&self) -> bool {
-        !self.has_pending() && self.declared_index == self.flushed.index
+        !self.has_pending() && self.declared_index == self.get_flushed().index
     }
 
     /// Returns the backlog bytes released since the last call.
@@ -217,21 +198,17 @@ impl Flusher {
     /// As [`Self::find_close_position`], once that record is durable or has timed out.
     pub fn find_completed_close(&self, now: Duration) -> Option<Position> {
         self.find_close_position()
-            .filter(|_| self.queue.is_empty() || self.has_timed_out(CLOSE_TIMEOUT, now))
+            .filter(|_| self.pending.is_empty() || self.has_timed_out(CLOSE_TIMEOUT, now))
     }
 
-    /// Loads both ends of the queue, and the buffer of the next commit, into the CPU's cache.
+    /// Loads the pending records' ends, and the buffer of the next commit, into the CPU's cache.
     pub fn prefetch_records(&self) {
-        if let (Some(first), Some(last)) = (self.queue.front(), self.queue.back()) {
-            AddressRange::from_value(first).prefetch();
-            AddressRange::from_value(last).extend(0, size_of::<QueuedRecord>()).prefetch();
-        }
+        self.pending.prefetch();
         self.unsealed.prefetch_buffer();
     }
 
     fn record_progress(&mut self, now: Duration) {
-        self.last_progress = now;
-        self.next_probe = now + PROBE_INTERVAL;
+        (self.last_progress, self.credit_wait) = (now, Duration::ZERO);
     }
 
     /// Allows the next `BURST_BYTES`.
@@ -239,133 +216,128 @@ impl Flusher {
         self.burst_bytes = 0;
     }
 
-    /// Seals and sends as much as the window allows, up to `BURST_BYTES`.
-    pub fn send_records(&mut self, window: &mut Window, output: &mut impl ClientOutput) {
-        self.is_paced = false;
-        while self.is_window_open(window) {
-            let next = match self.queue.remove(self.sent_count) {
-                Some(start) => start,
-                None if self.unsealed.is_empty() => match self.phase {
-                    Phase::Closing => self.seal_close_record(),
-                    _ => return,
-                },
-                None if self.burst_bytes >= BURST_BYTES => {
-                    self.is_paced = true;
-                    return;
-                }
-                None => self.seal_record(window.options.chunk_bytes),
-            };
-            self.send_record(next, window, output);
-        }
-    }
-
-    /// Sends the successor of the records in flight, and appends it to `queue`.
-    fn send_record(
+    /// Sends and seals as much as the connections' credit allows, up to `BURST_BYTES`. `turn_slot`
+    /// is the slot whose connection has given this session a turn.
+    pub fn send_records(
         &mut self,
-        QueuedRecord { record, charge }: QueuedRecord,
+        turn_slot: Option<usize>,
         window: &mut Window,
+        now: Duration,
         output: &mut impl ClientOutput,
     ) {
-        debug_assert_eq!(self.sent_count, self.queue.len());
-        self.in_flight_bytes += record.patches.len();
-        window.in_flight_bytes += record.patches.len();
-        if self.in_flight_bytes > SMALL_WINDOW_BYTES {
-            self.burst_bytes += record.patches.len();
+        let (mut turn_bytes, slot_count) = ([0; SLOT_COUNT], self.count_slots());
+        if let Some(slot) = turn_slot {
+            self.streams[slot].start_turn();
+            turn_bytes[slot] = TURN_BYTES;
         }
+        for (stream, turn_bytes) in self.streams[..slot_count].iter_mut().zip(&mut turn_bytes) {
+            if stream.has_unsent(&self.pending) {
+                let connection = &mut window.connections[stream.connection];
+                stream.send_unsent(&self.pending, connection, turn_bytes, now, output);
+            }
+        }
+        self.is_paced = false;
+        while self.has_unsealed()
+            && self.pending.count_records() < window.options.max_records_in_flight.max(1)
+        {
+            self.is_paced = self.burst_bytes >= BURST_BYTES;
+            if self.is_paced || !self.send_next_record(&mut turn_bytes, window, now, output) {
+                return;
+            }
+        }
+    }
+
+    /// Seals a record and sends it to the replicas that are ready, unless too few are. Returns
+    /// whether it did. The other streams wait for their turns in both cases.
+    #[inline]
+    fn send_next_record(
+        &mut self,
+        turn_bytes: &mut [usize; SLOT_COUNT],
+        Window { connections, options, .. }: &mut Window,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) -> bool {
+        let pending_bytes = self.pending.count_patch_bytes() + self.unsealed.count_next_bytes();
+        let is_bulk = pending_bytes > SMALL_WINDOW_BYTES;
+        let class = if is_bulk { TrafficClass::Bulk } else { TrafficClass::Commit };
+        let (mut ready, mut nodes) = ([0; SLOT_COUNT], [NodeId(0); SLOT_COUNT]);
+        let (mut ready_count, mut vote_count, slot_count) = (0, 0, self.count_slots());
+        for (slot, stream) in self.streams[..slot_count].iter_mut().enumerate() {
+            let (connection, has_turn) =
+                (&mut connections[stream.connection], turn_bytes[slot] > 0);
+            if stream.is_ready((&self.pending, class), connection, has_turn, output) {
+                (ready[ready_count], nodes[ready_count]) = (slot, connection.node);
+                ready_count += 1;
+                // The turns of two busy connections never coincide, so one suffices.
+                vote_count += usize::from(stream.is_current()) * (1 + usize::from(has_turn));
+            } else {
+                let id = SessionId::from_nonce(self.pending.generation.nonce);
+                stream.wait_for_turn(class, id, connection);
+            }
+        }
+        if vote_count < 2 && !self.pending.is_empty() {
+            count_branch("flusher: commits wait for a quorum's credit");
+            return false;
+        }
+        let (record, charge) = self.seal_record(options.chunk_bytes);
+        let patch_bytes = record.patches.len();
         // The record moves through the request, because the first clone of its patches allocates.
-        let request = self.build_append(record);
-        output.send(self.route.get_nodes(), &request);
+        let request = self.pending.build_append(record);
+        if ready_count > 0 {
+            output.send(&nodes[..ready_count], &request);
+        }
         let Request::Append { record, .. } = request else { unreachable!("built above") };
-        self.queue.push_back(QueuedRecord { record, charge });
-        self.sent_count += 1;
-        self.declared_index = self.flushed.index;
+        self.pending.push(PendingRecord { record, charge, class });
+        for &slot in &ready[..ready_count] {
+            self.streams[slot].record_send(now);
+            connections[self.streams[slot].connection].record_send(class, patch_bytes, now, output);
+            turn_bytes[slot] = turn_bytes[slot].saturating_sub(patch_bytes);
+        }
+        self.burst_bytes += if is_bulk { patch_bytes } else { 0 };
+        self.declared_index = self.get_flushed().index;
+        true
     }
 
-    fn is_window_open(&self, window: &Window) -> bool {
-        let bulk_bytes = window.options.bulk_window_bytes;
-        self.sent_count == 0
-            || self.sent_count < window.options.max_records_in_flight
-                && (self.in_flight_bytes < SMALL_WINDOW_BYTES
-                    || self.in_flight_bytes < MAX_WINDOW_BYTES.min(bulk_bytes / 4)
-                        && window.in_flight_bytes < bulk_bytes)
-    }
-
-    /// Seals the next unsealed batch, or the next chunk of a large one, as the successor of `queue`.
-    fn seal_record(&mut self, chunk_bytes: usize) -> QueuedRecord {
+    /// Seals the next unsealed batch, the next chunk of a large one, or the close record. Also
+    /// returns its charge.
+    fn seal_record(&mut self, chunk_bytes: usize) -> (Record, usize) {
+        let ((previous, sequence), generation) = (self.pending.get_last(), self.pending.generation);
+        if self.unsealed.is_empty() {
+            assert_eq!(sequence, self.committed_sequence, "a close record precedes a commit");
+            let (kind, patches) = (RecordKind::Close, Bytes::new());
+            let record =
+                Record::seal(generation, previous, kind, sequence, self.file_size, patches);
+            self.phase = Phase::Closed(record.get_position());
+            return (record, 0);
+        }
         let (kind, Batch { patches, file_size, commit_count, charge }) =
             self.unsealed.take_record(chunk_bytes);
-        let (previous, previous_sequence) = self.get_last_sealed();
-        let sequence = previous_sequence + commit_count as u64;
+        let sequence = sequence + commit_count as u64;
         debug_assert_eq!(sequence == self.committed_sequence, self.unsealed.is_empty());
-        let record = Record::seal(self.generation, previous, kind, sequence, file_size, patches);
-        QueuedRecord { record, charge }
+        (Record::seal(generation, previous, kind, sequence, file_size, patches), charge)
     }
 
-    fn seal_close_record(&mut self) -> QueuedRecord {
-        let (previous, sequence) = self.get_last_sealed();
-        assert_eq!(sequence, self.committed_sequence, "a close record precedes a commit");
-        let (kind, patches) = (RecordKind::Close, Bytes::new());
-        let record =
-            Record::seal(self.generation, previous, kind, sequence, self.file_size, patches);
-        self.phase = Phase::Closed(record.get_position());
-        QueuedRecord { record, charge: 0 }
-    }
-
-    /// Returns the position and the commit sequence of the last sealed record.
-    fn get_last_sealed(&self) -> (Position, u64) {
-        match self.queue.back() {
-            Some(last) => (last.record.get_position(), last.record.commit_sequence),
-            None => (self.flushed, self.flushed_sequence),
-        }
-    }
-
-    fn build_append(&self, record: Record) -> Request {
-        let (database, config_epoch) = (self.route.database, self.route.get_config_epoch());
-        Request::Append { database, config_epoch, record, durable_index: self.flushed.index }
-    }
-
-    pub fn get_sent_index(&self) -> u64 {
-        match self.queue.front() {
-            Some(first) => first.record.previous.index + self.sent_count as u64,
-            None => self.flushed.index,
-        }
-    }
-
-    fn build_sync(&self) -> Request {
-        Request::Sync {
-            database: self.route.database,
-            config_epoch: self.route.get_config_epoch(),
-            generation: self.generation,
-            sent_index: self.get_sent_index(),
-            durable_index: self.flushed.index,
-        }
-    }
-
-    /// Returns the record in flight at `index`.
-    fn find_sent(&self, index: u64) -> Option<&Record> {
-        let offset = index.checked_sub(self.queue.front()?.record.get_position().index)?;
-        (offset < self.sent_count as u64).then(|| &self.queue[offset as usize].record)
-    }
-
-    /// Counts an acknowledgement. Returns whether `flushed` advanced.
+    /// Counts an acknowledgement. Returns whether a record has become durable.
     pub fn handle_ack(
         &mut self,
         slot: usize,
-        head: Position,
-        incarnations: Incarnations,
+        &Ack { head, incarnations, .. }: &Ack,
         window: &mut Window,
         now: Duration,
+        output: &mut impl ClientOutput,
     ) -> Result<bool, StopReason> {
-        let is_consistent = match self.find_sent(head.index) {
-            Some(record) => record.hash == head.hash,
-            None => head.index < self.flushed.index || head == self.flushed,
+        let flushed = self.get_flushed();
+        let is_consistent = match self.pending.find(head.index) {
+            Some(pending) => pending.record.hash == head.hash,
+            None => head.index < flushed.index || head == flushed,
         };
         if !is_consistent {
-            let node = self.route.get_nodes()[slot];
+            let node = self.pending.route.get_nodes()[slot];
             return Err(StopReason::Contradiction { node, index: head.index });
         }
+        self.streams[slot].handle_ack(head);
         self.acknowledged.merge(slot, head.index, incarnations, |old, new| *old = new.max(*old));
-        if head.index <= self.flushed.index {
+        if head.index <= flushed.index {
             return Ok(false);
         }
         let quorums = self.acknowledged.iter_quorums();
@@ -375,94 +347,131 @@ impl Flusher {
         if has_bug(Bug::ResolveAtOneAck) {
             durable_index = Some(head.index);
         }
-        let Some(durable_index) = durable_index.filter(|index| *index > self.flushed.index) else {
+        let Some(durable_index) = durable_index.filter(|index| *index > flushed.index) else {
             return Ok(false);
         };
-        while self.flushed.index < durable_index {
-            let QueuedRecord { record, charge } =
-                self.queue.pop_front().expect("acknowledged records are in flight");
-            self.sent_count -= 1;
-            self.in_flight_bytes -= record.patches.len();
-            window.in_flight_bytes -= record.patches.len();
-            self.released_bytes += charge;
-            self.flushed = record.get_position();
-            self.flushed_sequence = record.commit_sequence;
+        let slot_count = self.count_slots();
+        for index in self.pending.get_first_index()..=durable_index {
+            let durable = self.pending.pop();
+            self.released_bytes += durable.charge;
+            self.flushed_sequence = durable.record.commit_sequence;
+            for stream in self.streams[..slot_count].iter_mut().filter(|it| it.lacks_record(index))
+            {
+                let connection = &mut window.connections[stream.connection];
+                stream.queue_durable((&self.pending, &durable), connection, now, output);
+            }
         }
         self.record_progress(now);
         Ok(true)
     }
 
-    /// Resends to `slot` the records in flight that follow its `head`. The replica obtains the
-    /// records that are already freed from its peers.
+    /// Handles `Reply::Gap`. [`Self::send_records`] then sends what the replica in `slot` lacks.
     pub fn handle_gap(
         &mut self,
         slot: usize,
-        head: Position,
+        gap: (Position, Option<u64>),
+        window: &mut Window,
         now: Duration,
         output: &mut impl ClientOutput,
     ) {
-        if now < self.next_resend[slot] {
-            return;
-        }
-        self.next_resend[slot] = now + RESEND_INTERVAL;
-        if self.sent_count == 0 && head == Position::default() {
-            // The connection may not know the generation, and no resend would introduce it.
-            return self.route.send_to_slot(slot, &self.build_sync(), output);
-        }
-        let is_held = self.find_sent(head.index).is_some_and(|record| record.hash == head.hash);
-        for QueuedRecord { record, .. } in self.queue.iter().take(self.sent_count) {
-            if is_held && record.previous.index < head.index {
-                continue;
-            }
-            count_branch("flusher: record resent");
-            let mut record = record.clone();
-            if has_bug(Bug::ResendDifferentBytes) {
-                let Record { generation, previous, kind, commit_sequence, file_size, .. } = record;
-                let patches = Bytes::new();
-                record =
-                    Record::seal(generation, previous, kind, commit_sequence, file_size, patches);
-            }
-            self.route.send_to_slot(slot, &self.build_append(record), output);
-        }
+        let stream = &mut self.streams[slot];
+        let connection = &mut window.connections[stream.connection];
+        stream.handle_gap(gap, &self.pending, connection, now, output);
     }
 
-    /// Asks a reconnected replica what it holds. It also learns where to send a fence notice.
-    pub fn handle_reconnect(&mut self, slot: usize, output: &mut impl ClientOutput) {
-        self.next_resend[slot] = Duration::ZERO;
-        self.route.send_to_slot(slot, &self.build_sync(), output);
+    /// Records that the replica in `slot` has dropped a record.
+    pub fn handle_refusal(&mut self, slot: usize) {
+        self.streams[slot].handle_refusal();
+    }
+
+    /// Handles the end of the connection of `slot`, or a new one, whose replica is asked for its head.
+    pub fn restart_stream(
+        &mut self,
+        slot: usize,
+        window: &mut Window,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) {
+        let index = window.get_connection_index(self.pending.route.get_nodes()[slot]);
+        self.streams[slot] = Stream::new(index, self.pending.get_end_index());
+        self.streams[slot].request_head(&self.pending, &mut window.connections[index], now, output);
+        if !window.connections[index].is_open {
+            self.streams.iter_mut().for_each(Stream::stop_withholding);
+        }
     }
 
     /// Asks the nodes of a later configuration epoch what they hold.
-    pub fn change_route(&mut self, route: Route, output: &mut impl ClientOutput) {
-        self.route = route;
-        self.acknowledged = route.create_votes();
-        self.next_resend = Default::default();
-        output.send(route.get_nodes(), &self.build_sync());
-    }
-
-    /// Tells the replicas the durable head, unless they already know it.
-    pub fn declare_durable(&mut self, output: &mut impl ClientOutput) {
-        if self.declared_index < self.flushed.index {
-            self.declared_index = self.flushed.index;
-            output.send(self.route.get_nodes(), &self.build_sync());
+    pub fn change_route(
+        &mut self,
+        route: Route,
+        window: &mut Window,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) {
+        let (previous, streams) = (self.pending.route, std::mem::take(&mut self.streams));
+        (self.pending.route, self.acknowledged) = (route, route.create_votes());
+        for (slot, node) in route.get_nodes().iter().enumerate() {
+            let Some(previous_slot) = previous.find_slot(*node) else {
+                self.restart_stream(slot, window, now, output);
+                continue;
+            };
+            self.streams[slot] = streams[previous_slot].clone();
+            let connection = window.get_connection(*node);
+            self.streams[slot].request_head(&self.pending, connection, now, output);
         }
     }
 
-    /// Returns whether commits are pending and none has progressed for `timeout`.
-    pub fn has_timed_out(&self, timeout: Duration, now: Duration) -> bool {
-        self.has_pending() && now.saturating_sub(self.last_progress) >= timeout
+    /// Tells the replicas the durable head, unless they already know it.
+    pub fn declare_durable(
+        &mut self,
+        window: &mut Window,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) {
+        if self.declared_index < self.get_flushed().index {
+            self.declared_index = self.get_flushed().index;
+            for stream in &self.streams[..self.count_slots()] {
+                let connection = &mut window.connections[stream.connection];
+                stream.declare_durable(&self.pending, connection, now, output);
+            }
+        }
     }
 
-    pub fn tick(&mut self, now: Duration, output: &mut impl ClientOutput) {
+    /// Returns whether commits are pending and none has progressed for `duration`.
+    pub fn is_stalled(&self, duration: Duration, now: Duration) -> bool {
+        self.has_pending() && now.saturating_sub(self.last_progress) >= duration
+    }
+
+    /// As [`Self::is_stalled`], without the wait for the credit of a node that makes progress.
+    pub fn has_timed_out(&self, timeout: Duration, now: Duration) -> bool {
+        self.is_stalled(timeout.saturating_add(self.credit_wait), now)
+    }
+
+    pub fn tick(&mut self, window: &mut Window, now: Duration, output: &mut impl ClientOutput) {
         self.start_burst();
         if !self.has_pending() {
             if now >= self.last_progress + DECLARE_DELAY {
-                self.declare_durable(output);
+                self.declare_durable(window, now, output);
             }
-        } else if now >= self.next_probe {
-            count_branch("flusher: probe sent");
-            self.next_probe = now + PROBE_INTERVAL;
-            self.route.send_where(|slot| self.is_behind(slot), &self.build_sync(), output);
+            return;
+        }
+        for slot in 0..self.count_slots() {
+            let connection = &mut window.connections[self.streams[slot].connection];
+            if !self.is_stalled(connection.credits.get_timeout(), now)
+                || !self.lacks_ack(slot, self.get_sealed_index())
+            {
+                continue;
+            }
+            let stream = &mut self.streams[slot];
+            if stream.is_waiting_for_credit(&self.pending)
+                && let Some(time) = connection.credits.get_last_reply_time()
+            {
+                self.credit_wait = self.credit_wait.max(time.saturating_sub(self.last_progress));
+            }
+            stream.detect_loss(&self.pending, connection, now, output);
+            if !stream.is_withheld() {
+                self.streams.iter_mut().for_each(Stream::stop_withholding);
+            }
         }
     }
 }

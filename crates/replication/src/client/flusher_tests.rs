@@ -1,15 +1,17 @@
-use pagegate_protocol::{ClusterMap, DatabaseName, NodeId, NodeInfo, PAGE_SIZE, SessionId, patch};
+use pagegate_protocol::{ClusterMap, DatabaseName, Incarnations, NodeInfo, PAGE_SIZE, patch};
 
 use super::*;
-use crate::client::Event;
+use crate::client::{ClientOptions, Event};
 
-/// The position and the patch length of each record that was sent.
+/// The position and the patch length of each record that was sent to node 0.
 #[derive(Default)]
 struct SentRecords(Vec<(Position, usize)>);
 
 impl ClientOutput for SentRecords {
-    fn send(&mut self, _nodes: &[NodeId], request: &Request) {
-        if let Request::Append { record, .. } = request {
+    fn send(&mut self, nodes: &[NodeId], request: &Request) {
+        if let Request::Append { record, .. } = request
+            && nodes.contains(&NodeId(0))
+        {
             self.0.push((record.get_position(), record.patches.len()));
         }
     }
@@ -29,9 +31,13 @@ fn group_of_acknowledgements_releases_one_burst() {
     let route = Route::new(&map, name.to_id());
     let kind = RecordKind::new_start(name, true);
     let start = Record::seal(Generation::default(), Position::default(), kind, 0, 0, Bytes::new());
-    let mut flusher = Flusher::new(route, start, Duration::ZERO);
-    let options = ClientOptions { bulk_window_bytes: 64 << 20, ..ClientOptions::default() };
-    let mut window = Window::new(options);
+    let options = ClientOptions {
+        credit_unit_bytes: 8 << 20,
+        max_records_in_flight: 32,
+        ..Default::default()
+    };
+    let (mut window, now) = (Window::new(options), Duration::ZERO);
+    let mut flusher = Flusher::new(route, start, &mut window, now);
     let (page_count, mut patches) = (2048, Vec::new());
     for page_index in 0..page_count {
         patch::encode_difference(page_index, None, &[1; PAGE_SIZE], &mut patches);
@@ -40,11 +46,10 @@ fn group_of_acknowledgements_releases_one_burst() {
     flusher.add_commit(patches.into(), file_size, &window, Duration::ZERO);
 
     let mut first_window = SentRecords::default();
-    while flusher.is_window_open(&window) {
+    while flusher.pending.count_records() < 32 {
         flusher.start_burst();
-        flusher.send_records(&mut window, &mut first_window);
+        flusher.send_records(None, &mut window, now, &mut first_window);
     }
-    assert!((MAX_WINDOW_BYTES..MAX_WINDOW_BYTES + BURST_BYTES).contains(&window.in_flight_bytes));
 
     let mut released = SentRecords::default();
     let incarnations =
@@ -52,10 +57,11 @@ fn group_of_acknowledgements_releases_one_burst() {
     flusher.start_burst();
     for (head, _) in first_window.0 {
         for slot in 0..2 {
-            flusher.handle_ack(slot, head, incarnations, &mut window, Duration::ZERO).unwrap();
+            let ack = Ack { nonce: 0, head, incarnations };
+            flusher.handle_ack(slot, &ack, &mut window, now, &mut released).unwrap();
         }
         assert_eq!(flusher.get_flushed(), head);
-        flusher.send_records(&mut window, &mut released);
+        flusher.send_records(None, &mut window, now, &mut released);
     }
     let released_bytes: usize = released.0.iter().map(|(_, length)| length).sum();
     assert!((BURST_BYTES..2 * BURST_BYTES).contains(&released_bytes), "{released_bytes}");

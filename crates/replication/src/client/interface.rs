@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::{
-    Ack, Changes, ClusterMap, DatabaseName, FetchedPage, Generation, LogState, NodeId, Position,
-    Request, SessionId,
+    Ack, CREDIT_UNIT_BYTES, Changes, ClusterMap, DatabaseName, FetchedPage, Generation, LogState,
+    NodeId, Position, Request, SessionId,
 };
 
 use crate::page_copy::CopyVersion;
@@ -35,8 +35,12 @@ pub struct ClientOptions {
     /// The records that one database may have in flight. Later commits wait and are merged.
     /// A value of 1 is the plain output-gate design; see `journal/host-options.md`.
     pub max_records_in_flight: usize,
-    /// The bytes of large batches that all sessions together may have in flight.
-    pub bulk_window_bytes: usize,
+    /// The unit of a node's grants of credit. Only a simulation of smaller machines changes it.
+    pub credit_unit_bytes: usize,
+    /// The most that a connection may have unanswered, of small commits and of bulk data each.
+    pub max_credit_bytes: usize,
+    /// The durable records that may wait for one slow node. It copies further ones from its peers.
+    pub queue_limit_bytes: usize,
     /// The size at which a batch is split into chunks.
     pub chunk_bytes: usize,
     /// The bytes of page reads that all sessions together may have in flight.
@@ -49,7 +53,9 @@ impl Default for ClientOptions {
             open_timeout: Duration::from_secs(30),
             durability_timeout: Duration::from_secs(30),
             max_records_in_flight: 96,
-            bulk_window_bytes: 8 << 20,
+            credit_unit_bytes: CREDIT_UNIT_BYTES,
+            max_credit_bytes: 32 << 20,
+            queue_limit_bytes: 128 << 20,
             chunk_bytes: 64 << 10,
             read_window_bytes: 32 << 20,
         }
@@ -210,8 +216,24 @@ pub enum Event {
 
 /// Receives the outputs of a [`Client`](super::Client).
 pub trait ClientOutput {
-    /// Sends `request` to each of `nodes`. It may be dropped, for example if a queue is full.
+    /// Sends `request` to each of `nodes`. It may be lost, normally only with its connection.
     fn send(&mut self, nodes: &[NodeId], request: &Request);
+
+    /// As [`Self::send`], for a record that `node` has reported missing. Its connection may not know
+    /// the record's generation.
+    fn resend(&mut self, node: NodeId, request: &Request) {
+        self.send(&[node], request);
+    }
+
+    /// Returns false while the host has no memory for more unwritten records to `node`.
+    fn accepts_records(&self, _node: NodeId) -> bool {
+        true
+    }
+
+    /// Returns whether the host has memory for `bytes` more of `Client::count_queued_bytes`.
+    fn reserve_queue_bytes(&mut self, _bytes: usize) -> bool {
+        true
+    }
 
     fn emit(&mut self, session: SessionId, event: Event);
 

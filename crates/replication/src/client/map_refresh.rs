@@ -47,6 +47,12 @@ impl Client {
         self.earlier_epochs.configs.record_configs(&self.map, &map);
         self.map = map.clone();
         self.map_refresh.next_request = Duration::ZERO;
+        for index in self.window.connections.iter_indexes() {
+            let connection = &mut self.window.connections[index];
+            if map.get_node(connection.node).is_none() {
+                connection.reset(true, now);
+            }
+        }
         for id in self.sessions.keys().copied().collect::<Vec<_>>() {
             self.update(id, output, |session, window, output| {
                 let route = Route::new(&map, session.get_database());

@@ -1,28 +1,34 @@
 //! The host's side of the fenced log, for any number of databases.
 
+mod connections;
+mod credit;
 mod earlier_epochs;
 mod flusher;
 mod interface;
 mod map_refresh;
 mod open_read;
 mod opener;
+mod pending;
 mod read_scheduler;
 mod reads;
 mod route;
 mod session;
 mod silent_nodes;
+mod stream;
 mod unsealed;
+mod window;
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_protocol::{Ack, ClusterMap, NodeId, Position, Reply, SessionId, cpu_cache};
+use pagegate_protocol::{Ack, ClusterMap, NodeId, Position, Reply, Request, SessionId, cpu_cache};
 
+use self::connections::ConnectionIndex;
 pub use self::earlier_epochs::EarlierConfigs;
 use self::earlier_epochs::EarlierEpochs;
-use self::flusher::{Flusher, Window};
+use self::flusher::Flusher;
 pub use self::interface::*;
 use self::map_refresh::MapRefresh;
 use self::opener::Opener;
@@ -31,6 +37,7 @@ pub(crate) use self::reads::verify_pages;
 use self::route::Route;
 use self::session::{Flow, Session};
 use self::silent_nodes::SilentNodes;
+use self::window::Window;
 use crate::instrumentation::{Bug, has_bug};
 use crate::sorted_map::SortedMap;
 
@@ -89,7 +96,6 @@ impl Client {
             }
             Flow::Break(event) => {
                 if !has_bug(Bug::ResolveAfterStop) {
-                    session.discard_flusher(&mut self.window);
                     self.sessions.remove(&id);
                 }
                 output.emit(id, event);
@@ -104,6 +110,38 @@ impl Client {
                 session.send_read(read, window, now, output)
             });
         }
+    }
+
+    /// Gives the credit of a connection to what waits for it.
+    fn send_waiting(
+        &mut self,
+        index: ConnectionIndex,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) {
+        let node = self.window.connections[index].node;
+        while let Some(id) = self.window.connections[index].pop_turn(now, output) {
+            self.update(id, output, |session, window, output| {
+                session.take_turn(node, window, now, output)
+            });
+        }
+    }
+
+    /// Sends `request`, which belongs to no session, after the durable records that wait for `node`.
+    pub fn send_after_records(
+        &mut self,
+        node: NodeId,
+        request: Request,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) {
+        let connection = self.window.get_connection(node);
+        connection.send_in_order(request, &mut connection.get_end_position(), now, output);
+    }
+
+    /// Returns the memory of the durable records that wait for slow nodes.
+    pub fn count_queued_bytes(&self) -> usize {
+        self.window.connections.count_queued_bytes()
     }
 
     /// Loads the state that commits and acknowledgements of `ids` will use into the CPU's cache.
@@ -229,12 +267,11 @@ impl Client {
     }
 
     /// Declares the durable head and ends the session at once, without an event.
-    pub fn close(&mut self, id: SessionId, output: &mut impl ClientOutput) {
+    pub fn close(&mut self, id: SessionId, now: Duration, output: &mut impl ClientOutput) {
         let Some(mut session) = self.sessions.remove(&id) else { return };
         if let Some(flusher) = session.get_flusher_mut() {
-            flusher.declare_durable(output);
+            flusher.declare_durable(&mut self.window, now, output);
         }
-        session.discard_flusher(&mut self.window);
     }
 
     /// Handles the acknowledgements at the front of `input`, up to [`PREFETCH_COUNT`], and advances
@@ -310,6 +347,12 @@ impl Client {
             return match reply {
                 Reply::MapVersion(version) => self.handle_map_version(node, version, now, output),
                 Reply::Map(map) => self.install_map(map, now, output),
+                Reply::Credit { sequence, share } => {
+                    let index = self.window.get_connection_index(node);
+                    let credits = &mut self.window.connections[index].credits;
+                    credits.handle_reply(sequence, share, now);
+                    self.send_waiting(index, now, output);
+                }
                 _ => {}
             };
         };
@@ -323,7 +366,6 @@ impl Client {
                 self.window.reads.record_reply(node, nonce, None, now);
                 self.silent_nodes.record_answer(node);
             }
-            Reply::Gap { .. } => self.silent_nodes.record_gap(node),
             _ => {}
         }
         if let Reply::Ack { head, incarnations, .. } = reply {
@@ -337,7 +379,8 @@ impl Client {
         self.send_reads(now, output);
     }
 
-    /// Reports that the connection to `node` came up or went down, which speeds up retries.
+    /// Reports a new connection to `node`, or that none is open. Either may have lost any request
+    /// and reply so far. A connection that is only silent has lost none.
     pub fn handle_link(
         &mut self,
         node: NodeId,
@@ -345,15 +388,22 @@ impl Client {
         now: Duration,
         output: &mut impl ClientOutput,
     ) {
-        for id in self.sessions.keys().copied().collect::<Vec<_>>() {
-            self.update(id, output, |session, window, output| {
-                session.handle_link(node, is_up, window, now, output)
-            });
+        let connection = self.window.get_connection(node);
+        if is_up || connection.is_open {
+            connection.reset(is_up, now);
+            let is_affected =
+                |id: &SessionId| self.sessions[id].get_route().find_slot(node).is_some();
+            for id in self.sessions.keys().copied().filter(is_affected).collect::<Vec<_>>() {
+                self.update(id, output, |session, window, output| {
+                    session.handle_link(node, is_up, window, now, output)
+                });
+            }
         }
         self.handle_read_link(node, is_up, now, output);
     }
 
-    /// As [`Self::handle_link`], for a connection that carries only page reads.
+    /// As [`Self::handle_link`], for a connection that carries only page reads, and for the start
+    /// and the end of any connection's silence.
     pub fn handle_read_link(
         &mut self,
         node: NodeId,
@@ -383,6 +433,10 @@ impl Client {
         }
         stalled_ids.into_iter().for_each(|id| self.select_epoch_after_stall(id, now, output));
         self.earlier_epochs.remove_expired(now);
+        for index in self.window.connections.iter_indexes() {
+            self.send_waiting(index, now, output);
+            self.window.connections[index].tick(now, output);
+        }
         self.window.reads.tick(now, output);
         self.send_reads(now, output);
         self.report_silent_nodes(now, output);
@@ -390,7 +444,9 @@ impl Client {
 
     /// Returns whether nothing needs a tick.
     pub fn is_idle(&self) -> bool {
-        self.active.is_empty() && self.window.reads.is_idle()
+        self.active.is_empty()
+            && self.window.reads.is_idle()
+            && !self.window.connections.has_waiters()
     }
 
     /// Iterates over the sessions that need ticks, which include all with pending commits.
@@ -411,9 +467,9 @@ impl Client {
         self.sessions.get(&id)?.get_flusher().map(Flusher::get_committed_sequence)
     }
 
-    /// Returns the index of the last record that an open session has sent.
+    /// Returns the index of the last record that an open session has sealed.
     pub fn get_sent_index(&self, id: SessionId) -> Option<u64> {
-        self.sessions.get(&id)?.get_flusher().map(Flusher::get_sent_index)
+        self.sessions.get(&id)?.get_flusher().map(Flusher::get_sealed_index)
     }
 
     /// Iterates over the replicas of an open session that have not acknowledged record `index`.

@@ -12,6 +12,7 @@ use pagegate_protocol::{
 use super::open_read::OpenRead;
 use super::read_scheduler::{ReadId, ReadScheduler};
 use super::route::Route;
+use super::window::{SendTimes, Window};
 use super::{ClientOutput, Event, OpenError, OpenMode, OpenRequest, Opened, ReadPriority};
 use crate::Votes;
 use crate::instrumentation::{Bug, count_branch, has_bug};
@@ -20,7 +21,6 @@ use crate::replica::are_foundings_different;
 /// The token of the read of hot pages. The tokens of other reads are the caller's.
 pub(super) const HOT_PAGES_TOKEN: u64 = u64::MAX;
 
-const PREPARE_INTERVAL: Duration = Duration::from_millis(200);
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(24);
 /// The attempts that follow a rejection at once. Later ones back off, to let a rival finish.
@@ -56,7 +56,9 @@ pub(super) struct PromiseVote {
 enum Phase {
     Preparing {
         votes: Box<Votes<PromiseVote>>,
-        next_send: Duration,
+        send_times: SendTimes,
+        /// The end of this attempt's backoff.
+        first_send: Duration,
     },
     Starting {
         result: Result<Box<Opened>, OpenError>,
@@ -126,7 +128,8 @@ impl Opener {
             avoided: None,
             phase: Phase::Preparing {
                 votes: Box::new(route.create_votes()),
-                next_send: Duration::ZERO,
+                send_times: SendTimes::default(),
+                first_send: Duration::ZERO,
             },
             attempt_deadline: now + get_attempt_timeout(generation),
             deadline: now.saturating_add(timeout),
@@ -139,10 +142,15 @@ impl Opener {
         self.generation
     }
 
-    /// Sends `Prepare` to each replica whose promise is missing.
-    pub fn send_prepare(&mut self, now: Duration, output: &mut impl ClientOutput) {
-        let Phase::Preparing { votes, next_send } = &mut self.phase else { return };
-        *next_send = now + PREPARE_INTERVAL;
+    /// Sends `Prepare` to each replica whose promise is missing. With `window`, the request may be a
+    /// repetition, and goes only to the replicas that have answered or lost the previous one.
+    fn send_prepare(
+        &mut self,
+        window: Option<&mut Window>,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) {
+        let Phase::Preparing { votes, send_times, .. } = &mut self.phase else { return };
         let request = Request::Prepare {
             database: self.route.database,
             config_epoch: self.route.get_config_epoch(),
@@ -153,7 +161,11 @@ impl Opener {
         let is_repeated = self.avoided.is_some_and(|(_, end)| now >= end);
         let is_missing =
             |slot| is_repeated || votes.get_current(slot).is_none_or(|vote| !vote.is_promised);
-        self.route.send_where(is_missing, &request, output);
+        let is_due = match window {
+            Some(window) => send_times.find_due_slots(&self.route, is_missing, window, now),
+            None => std::array::from_fn(is_missing),
+        };
+        send_times.send_request((&self.route, &request), |slot| is_due[slot], now, output);
     }
 
     /// Continues with the nodes of a later configuration epoch. An adopted log stays adopted,
@@ -163,7 +175,7 @@ impl Opener {
         match &mut self.phase {
             Phase::Preparing { votes, .. } => {
                 **votes = route.create_votes();
-                self.send_prepare(now, output);
+                self.send_prepare(None, now, output);
             }
             Phase::Starting { read, .. } => {
                 read.take_if(|read| {
@@ -237,7 +249,7 @@ impl Opener {
         }
         if has_disagreement && std::mem::take(&mut self.only_if_exists) {
             count_branch("open: replicas disagree on existence");
-            self.send_prepare(now, output);
+            self.send_prepare(None, now, output);
         }
         OpenStep::Wait
     }
@@ -414,16 +426,24 @@ impl Opener {
             nonce: SessionId::from_nonce(self.generation.nonce).to_nonce(self.attempt),
         };
         self.attempt_deadline = now + get_attempt_timeout(self.generation);
-        let next_send = now + Duration::from_millis(jitter_ms);
-        self.phase = Phase::Preparing { votes: Box::new(self.route.create_votes()), next_send };
+        self.phase = Phase::Preparing {
+            votes: Box::new(self.route.create_votes()),
+            send_times: SendTimes::default(),
+            first_send: now + Duration::from_millis(jitter_ms),
+        };
         if self.attempt < IMMEDIATE_ATTEMPT_COUNT {
-            self.send_prepare(now, output);
+            self.send_prepare(None, now, output);
         }
         OpenStep::Restart
     }
 
     /// Retries and times out an open whose start record is not yet durable.
-    pub fn tick(&mut self, now: Duration, output: &mut impl ClientOutput) -> OpenStep {
+    pub fn tick(
+        &mut self,
+        window: &mut Window,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) -> OpenStep {
         if now >= self.deadline {
             return OpenStep::Finish(Event::OpenFailed(OpenError::Timeout(self.describe_wait())));
         }
@@ -440,8 +460,8 @@ impl Opener {
             };
             return self.retry_above(self.generation, now, output);
         }
-        if matches!(self.phase, Phase::Preparing { next_send, .. } if now >= next_send) {
-            self.send_prepare(now, output);
+        if matches!(self.phase, Phase::Preparing { first_send, .. } if now >= first_send) {
+            self.send_prepare(Some(window), now, output);
         }
         OpenStep::Wait
     }

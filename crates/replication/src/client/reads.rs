@@ -7,15 +7,13 @@ use pagegate_protocol::{
     FetchedPage, Incarnations, PAGE_SIZE, PageSelection, Request, compute_checksum,
 };
 
-use super::flusher::{Flusher, Window};
-use super::read_scheduler::{ReadId, ReadScheduler};
+use super::flusher::Flusher;
+use super::read_scheduler::ReadId;
 use super::route::Route;
+use super::window::{SendTimes, Window};
 use super::{ClientOutput, Event, ReadRequest, TICK_INTERVAL};
 use crate::Votes;
 use crate::instrumentation::count_branch;
-
-/// The interval at which a confirmation is sent again.
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns whether every page has the right length and the checksum that its writer computed.
 pub(crate) fn verify_pages(pages: &[FetchedPage]) -> bool {
@@ -41,7 +39,7 @@ struct Confirmation {
     shared_tokens: Vec<u64>,
     /// `None` until the request is sent in the route's epoch.
     votes: Option<Votes<()>>,
-    next_send: Duration,
+    send_times: SendTimes,
     deadline: Duration,
 }
 
@@ -69,9 +67,9 @@ impl Reads {
         if let Some((_, next)) = self.confirmations.get_mut(1) {
             return next.shared_tokens.push(token);
         }
-        let (shared_tokens, votes, next_send) = Default::default();
+        let (shared_tokens, votes, send_times) = Default::default();
         self.confirmations
-            .push((token, Confirmation { shared_tokens, votes, next_send, deadline }));
+            .push((token, Confirmation { shared_tokens, votes, send_times, deadline }));
     }
 
     /// Forgets what refers to slots, after a change of the route. Any node answers a page read.
@@ -80,7 +78,7 @@ impl Reads {
             read.refusal_mask = 0;
         }
         for (_, confirmation) in &mut self.confirmations {
-            (confirmation.votes, confirmation.next_send) = (None, Duration::ZERO);
+            (confirmation.votes, confirmation.send_times) = Default::default();
         }
     }
 
@@ -89,7 +87,7 @@ impl Reads {
         &mut self,
         route: &Route,
         flusher: &Flusher,
-        scheduler: &mut ReadScheduler,
+        window: &mut Window,
         now: Duration,
         output: &mut impl ClientOutput,
     ) {
@@ -99,17 +97,22 @@ impl Reads {
             if flusher.get_flushed_sequence() >= read.request.min_flushed
                 && read.enqueue_time.take_if(|time| now >= *time).is_some()
             {
-                scheduler.enqueue(ReadId { nonce: generation.nonce, token }, read.request.priority);
+                window
+                    .reads
+                    .enqueue(ReadId { nonce: generation.nonce, token }, read.request.priority);
             }
         }
-        if let Some(&mut (token, ref mut confirmation)) = self.confirmations.first_mut()
-            && now >= confirmation.next_send
-        {
-            confirmation.next_send = now + RETRY_INTERVAL;
+        if let Some(&mut (token, ref mut confirmation)) = self.confirmations.first_mut() {
             let votes = confirmation.votes.get_or_insert_with(|| route.create_votes());
             let is_missing = |slot| votes.get_current(slot).is_none();
             let request = Request::Confirm { database, config_epoch, generation, token };
-            route.send_where(is_missing, &request, output);
+            let is_due = confirmation.send_times.find_due_slots(route, is_missing, window, now);
+            confirmation.send_times.send_request(
+                (route, &request),
+                |slot| is_due[slot],
+                now,
+                output,
+            );
         }
     }
 

@@ -46,16 +46,4 @@ impl Route {
     pub fn send_to_slot(&self, slot: usize, request: &Request, output: &mut impl ClientOutput) {
         output.send(&self.nodes[slot..=slot], request);
     }
-
-    /// Sends `request` to each slot for which `is_selected` holds.
-    pub fn send_where(
-        &self,
-        is_selected: impl Fn(usize) -> bool,
-        request: &Request,
-        output: &mut impl ClientOutput,
-    ) {
-        for slot in (0..self.get_nodes().len()).filter(|slot| is_selected(*slot)) {
-            self.send_to_slot(slot, request, output);
-        }
-    }
 }

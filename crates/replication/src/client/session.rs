@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use pagegate_protocol::{Ack, DatabaseId, Generation, NodeId, Reply, SessionId};
 
-use super::flusher::{Flusher, Window};
+use super::flusher::Flusher;
 use super::map_refresh::STALL_INTERVAL;
 use super::opener::{HOT_PAGES_TOKEN, OpenStep, Opener, PromiseVote};
 use super::read_scheduler::ReadId;
 use super::reads::{Reads, verify_pages};
 use super::route::Route;
+use super::window::Window;
 use super::{ClientOutput, Event, StopReason};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
@@ -72,7 +73,7 @@ impl Session {
         let is_waiting = self.opener.is_some() || !self.reads.is_empty();
         self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(now));
         self.waiting_since.is_some_and(|start| now >= start + STALL_INTERVAL)
-            || self.get_flusher().is_some_and(|flusher| flusher.has_timed_out(STALL_INTERVAL, now))
+            || self.get_flusher().is_some_and(|flusher| flusher.is_stalled(STALL_INTERVAL, now))
     }
 
     /// Continues in another configuration epoch. The votes that have not formed a quorum are
@@ -93,7 +94,7 @@ impl Session {
             opener.change_route(route, now, output);
         }
         if let Some(flusher) = &mut self.flusher {
-            flusher.change_route(route, output);
+            flusher.change_route(route, window, now, output);
         }
         self.reads.restart_requests();
         self.advance(false, window, now, output)
@@ -107,11 +108,18 @@ impl Session {
         }
     }
 
-    /// Returns the flusher's share of `window`.
-    pub fn discard_flusher(&mut self, window: &mut Window) {
-        if let Some(flusher) = self.flusher.take() {
-            window.in_flight_bytes -= flusher.get_in_flight_bytes();
+    /// Uses the credit that the connection to `node` offers.
+    pub fn take_turn(
+        &mut self,
+        node: NodeId,
+        window: &mut Window,
+        now: Duration,
+        output: &mut impl ClientOutput,
+    ) -> Flow {
+        if let (Some(flusher), Some(slot)) = (&mut self.flusher, self.route.find_slot(node)) {
+            flusher.send_records(Some(slot), window, now, output);
         }
+        Flow::Continue(())
     }
 
     /// Sends what is ready and reports progress. `has_advanced` is whether `flushed` moved.
@@ -123,7 +131,7 @@ impl Session {
         output: &mut impl ClientOutput,
     ) -> Flow {
         let Some(flusher) = &mut self.flusher else { return Flow::Continue(()) };
-        flusher.send_records(window, output);
+        flusher.send_records(None, window, now, output);
         if let Some(opener) = &mut self.opener {
             if flusher.get_flushed().index == 0 && !has_bug(Bug::SkipStartRecordQuorum) {
                 return Flow::Continue(());
@@ -137,11 +145,11 @@ impl Session {
             output.emit(self.id, Event::Progress { flushed, released_bytes });
         }
         if let Some(position) = flusher.find_completed_close(now) {
-            flusher.declare_durable(output);
+            flusher.declare_durable(window, now, output);
             return Flow::Break(Event::Closed(position));
         }
         if !self.reads.is_empty() {
-            self.reads.send_due(&self.route, flusher, &mut window.reads, now, output);
+            self.reads.send_due(&self.route, flusher, window, now, output);
         }
         Flow::Continue(())
     }
@@ -155,10 +163,10 @@ impl Session {
     ) -> Flow {
         match step {
             OpenStep::Wait => {}
-            OpenStep::Restart => self.discard_flusher(window),
+            OpenStep::Restart => self.flusher = None,
             OpenStep::Start(record) => {
                 self.opener.iter().for_each(|opener| opener.enqueue_hot_read(&mut window.reads));
-                self.flusher = Some(Flusher::new(self.route, record, now));
+                self.flusher = Some(Flusher::new(self.route, record, window, now));
                 return self.advance(false, window, now, output);
             }
             OpenStep::Finish(event @ Event::Opened(_)) => {
@@ -203,7 +211,7 @@ impl Session {
         let (Some(flusher), Some(slot)) = (flusher, self.route.find_slot(node)) else {
             return Flow::Continue(());
         };
-        match flusher.handle_ack(slot, ack.head, ack.incarnations, window, now) {
+        match flusher.handle_ack(slot, ack, window, now, output) {
             Ok(false) => Flow::Continue(()),
             Ok(true) => self.advance(true, window, now, output),
             Err(reason) => {
@@ -227,8 +235,8 @@ impl Session {
             return Flow::Continue(());
         };
         match (reply, &mut self.opener, &mut self.flusher) {
-            (Reply::Gap { head, .. }, _, Some(flusher)) => {
-                flusher.handle_gap(slot, head, now, output)
+            (Reply::Gap { head, end_index, .. }, _, Some(flusher)) => {
+                flusher.handle_gap(slot, (head, end_index), window, now, output)
             }
             (Reply::Fenced { promised, .. }, ..) if promised > generation => {
                 count_branch("session: fenced");
@@ -273,7 +281,10 @@ impl Session {
                 let events = self.reads.handle_confirmed(slot, token, incarnations);
                 events.into_iter().flatten().for_each(|event| output.emit(self.id, event));
             }
-            (Reply::Unavailable { token, reason, .. }, ..) => {
+            (Reply::Unavailable { token, reason, .. }, _, flusher) => {
+                if let Some(flusher) = flusher.as_mut().filter(|_| token == 0) {
+                    flusher.handle_refusal(slot);
+                }
                 self.handle_failure(node, slot, Some(token), &reason);
             }
             _ => {}
@@ -325,8 +336,9 @@ impl Session {
         let Some(slot) = self.route.find_slot(node) else { return Flow::Continue(()) };
         if !is_up {
             self.handle_failure(node, slot, None, "the connection is down");
-        } else if let Some(flusher) = &mut self.flusher {
-            flusher.handle_reconnect(slot, output);
+        }
+        if let Some(flusher) = &mut self.flusher {
+            flusher.restart_stream(slot, window, now, output);
         }
         self.advance(false, window, now, output)
     }
@@ -340,7 +352,7 @@ impl Session {
         let is_started =
             self.flusher.as_ref().is_some_and(|flusher| flusher.get_flushed().index > 0);
         if let Some(opener) = self.opener.as_mut().filter(|_| !is_started) {
-            let step = opener.tick(now, output);
+            let step = opener.tick(window, now, output);
             self.apply_step(step, window, now, output)?;
         }
         if let Some(opener) = self.opener.as_mut().filter(|_| is_started) {
@@ -350,15 +362,15 @@ impl Session {
                 }
             }
         }
+        if let Some(flusher) = &mut self.flusher {
+            flusher.tick(window, now, output);
+        }
         let timeout = window.options.durability_timeout;
         if self.get_flusher().is_some_and(|flusher| flusher.has_timed_out(timeout, now))
             || self.reads.has_expired_confirmation(now)
         {
             count_branch("session: durability timeout");
             return self.stop(StopReason::DurabilityTimeout);
-        }
-        if let Some(flusher) = &mut self.flusher {
-            flusher.tick(now, output);
         }
         for event in self.reads.remove_expired(now) {
             output.emit(self.id, event);

@@ -18,8 +18,6 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct SilentNodes {
     /// The nodes that owed an acknowledgement at the last check, and have sent none since.
     awaited: BTreeSet<NodeId>,
-    /// The nodes that have reported a gap since the last check, and no acknowledgement after it.
-    gap_senders: BTreeSet<NodeId>,
     last_check: Duration,
 }
 
@@ -28,11 +26,6 @@ impl SilentNodes {
     #[inline]
     pub fn record_answer(&mut self, node: NodeId) {
         self.awaited.remove(&node);
-        self.gap_senders.remove(&node);
-    }
-
-    pub fn record_gap(&mut self, node: NodeId) {
-        self.gap_senders.insert(node);
     }
 }
 
@@ -53,19 +46,15 @@ impl Client {
                 continue;
             };
             let members = &route.get_nodes()[..REPLICA_COUNT];
-            // Records that follow no member's log, as after an accepted loss, are no fault of a node.
-            if members.iter().all(|node| self.silent_nodes.gap_senders.contains(node)) {
-                continue;
-            }
-            for (_, node) in members.iter().enumerate().filter(|(slot, _)| flusher.is_behind(*slot))
-            {
+            let is_awaited = |(slot, _): &(usize, _)| flusher.awaits_ack(*slot, &self.window, now);
+            for (_, node) in members.iter().enumerate().filter(is_awaited) {
                 owing.insert(*node);
                 if self.silent_nodes.awaited.contains(node) && silent.insert(*node) {
                     recipients.extend(members.iter().filter(|member| *member != node));
                 }
             }
         }
-        self.silent_nodes = SilentNodes { awaited: owing, last_check: now, ..Default::default() };
+        self.silent_nodes = SilentNodes { awaited: owing, last_check: now };
         if !silent.is_empty() {
             count_branch("client: silent nodes reported");
             let request = Request::ReportSilentNodes(Vec::from_iter(silent));

@@ -44,6 +44,11 @@ impl UnsealedCommits {
         self.commit_count == 0 && self.closed.is_empty()
     }
 
+    /// Returns the length of the oldest batch's patches.
+    pub fn count_next_bytes(&self) -> usize {
+        self.closed.front().map_or(self.patches.len(), |batch| batch.patches.len())
+    }
+
     pub fn prefetch_buffer(&self) {
         AddressRange::from_value(&self.patches[self.patches.len()..]).extend(0, 64).prefetch();
     }

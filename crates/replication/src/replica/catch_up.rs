@@ -12,7 +12,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use pagegate_protocol::{
-    DatabaseId, NodeId, Rank, Record, RecordKind, Transfer, TransferAssembler,
+    DatabaseId, Generation, NodeId, Rank, Record, RecordKind, Transfer, TransferAssembler,
 };
 
 use super::copy_sources::CopySources;
@@ -115,6 +115,12 @@ impl CatchUp {
     /// Returns whether only comparisons found the lag, so that no host waits for the copy.
     pub fn is_unused(&self) -> bool {
         self.append_deadline.is_some()
+    }
+
+    /// Returns the index of the oldest buffered record, if it is of `generation`.
+    pub fn find_buffered_index(&self, generation: Generation) -> Option<u64> {
+        let (record, _) = self.buffer.values().next()?;
+        (record.generation == generation).then(|| record.get_position().index)
     }
 
     /// Returns whether the oldest buffered record is a batch, so that its generation has started.

@@ -23,8 +23,8 @@ const DAMAGED: &str = "its pages are damaged and await repair from a peer";
 type Refusal = String;
 
 impl Replica {
-    /// Handles a request that `role` is permitted to send. `InstallMap`, admin and controller
-    /// requests are the caller's.
+    /// Handles a request that `role` is permitted to send. `InstallMap`, `GetCredit`, admin and
+    /// controller requests are the caller's.
     pub fn handle_request(
         &mut self,
         connection: ConnectionId,
@@ -103,7 +103,10 @@ impl Replica {
                 return output.send_reply(connection, &Reply::MapVersion(self.map.version));
             }
             Request::ReportSilentNodes(ids) => return self.handle_silent_nodes_report(ids),
-            Request::InstallMap(_) | Request::Admin { .. } | Request::Controller { .. } => return,
+            Request::InstallMap(_)
+            | Request::GetCredit { .. }
+            | Request::Admin { .. }
+            | Request::Controller { .. } => return,
         };
         if let Err(reason) = result {
             output.send_reply(connection, &Reply::Unavailable { nonce, token, reason });
@@ -179,7 +182,24 @@ impl Replica {
         shard.is_some_and(|shard| shard.loss.is_history_checked())
     }
 
-    /// A shard that does not vote yet ignores hosts, because its logs may be of another history.
+    /// Notes a request of `generation` that its shard cannot handle before it votes, because its logs
+    /// may be of another history. The host is told once, and again when the shard votes.
+    fn defer_owner(
+        &mut self,
+        connection: ConnectionId,
+        id: DatabaseId,
+        generation: Generation,
+    ) -> Result<(), Refusal> {
+        let shard_id = self.map.get_shard(id);
+        let shard = self.shards.get_mut(&shard_id).expect("the caller found the shard");
+        let highest = shard.deferred_owners.entry((id, connection)).or_default();
+        if generation <= *highest {
+            return Ok(());
+        }
+        *highest = generation;
+        self.require_shard_vote(shard_id).map(drop)
+    }
+
     fn append(
         &mut self,
         connection: ConnectionId,
@@ -198,7 +218,7 @@ impl Replica {
             return Ok(());
         }
         if vote.is_none() {
-            return Ok(());
+            return self.defer_owner(connection, id, generation);
         }
         if record.kind.is_boundary()
             && self.shards[&self.map.get_shard(id)].is_foreign_record(&record)
@@ -229,9 +249,10 @@ impl Replica {
             }
             Placement::Gap => {
                 count_branch("replica: gap");
+                let end_index = Some(record.get_position().index);
                 if self.pulls.buffer_record(database, record, durable_index, now) {
-                    let head = database.log.get_head().position;
-                    output.send_reply(connection, &Reply::Gap { nonce: generation.nonce, head });
+                    let (nonce, head) = (generation.nonce, database.log.get_head().position);
+                    output.send_reply(connection, &Reply::Gap { nonce, head, end_index });
                 }
                 self.start_pulls(now, output);
             }
@@ -251,11 +272,7 @@ impl Replica {
     ) -> Result<(), Refusal> {
         let vote = self.find_vote(id)?;
         if vote.is_none() {
-            // An idle owner sends one `Sync` for each connection.
-            let shard = self.shards.get_mut(&self.map.get_shard(id)).expect("found above");
-            let highest = shard.deferred_owners.entry((id, connection)).or_default();
-            *highest = generation.max(*highest);
-            return Ok(());
+            return self.defer_owner(connection, id, generation);
         }
         let database = Self::get_or_insert(&mut self.databases, id);
         if !database.check_fence(connection, generation, output) {
@@ -267,15 +284,21 @@ impl Replica {
         database.acknowledge(vote, output);
         let head = database.log.get_head();
         if head.get_rank() < (generation, sent_index) {
-            let gap = Reply::Gap { nonce: generation.nonce, head: head.position };
+            let buffered =
+                database.catch_up.as_ref().and_then(|it| it.find_buffered_index(generation));
+            let end_index = buffered.or(sent_index.checked_add(1));
+            let gap = Reply::Gap { nonce: generation.nonce, head: head.position, end_index };
             output.send_reply(connection, &gap);
-            self.pulls.add_urgent_target(database, (generation, sent_index), now);
+        }
+        // The host sends the records that are not yet durable again.
+        if durable_index > 0 && head.get_rank() < (generation, durable_index) {
+            self.pulls.add_urgent_target(database, (generation, durable_index), now);
             self.start_pulls(now, output);
         }
         Ok(())
     }
 
-    /// Fences or registers each owner whose `Sync` arrived before shard `id` voted.
+    /// Fences or registers each owner whose requests shard `id` dropped before it voted.
     pub(super) fn register_deferred_owners(
         &mut self,
         id: ShardId,
@@ -286,6 +309,8 @@ impl Replica {
             let database = Self::get_or_insert(&mut self.databases, id);
             if database.check_fence(connection, generation, output) {
                 database.set_owner(connection, generation);
+                let (nonce, head) = (generation.nonce, database.log.get_head().position);
+                output.send_reply(connection, &Reply::Gap { nonce, head, end_index: None });
             }
         }
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use pagegate_replication::replica::ConnectionId;
 
 use super::stream::Connection;
+use crate::network::LinkChange;
 use crate::{Endpoint, Simulation};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -65,7 +66,7 @@ impl Simulation {
         connections.map(|connection| connection.requests.queue.queued_bytes).sum()
     }
 
-    /// Queues `messages` on the open connection `id`, unless it is silent or its queue is full.
+    /// Queues `messages` on the open connection `id`, unless its queue is full.
     pub(crate) fn queue_requests(
         &mut self,
         (client, node): (Endpoint, usize),
@@ -93,9 +94,7 @@ impl Simulation {
                 Connection { client, node, start_count, requests, replies, activity }
             });
         let queue = &mut requests.queue;
-        if !activity.is_silent
-            && (queue.is_empty() || queue.queued_bytes + messages.len() <= limit_bytes)
-        {
+        if queue.is_empty() || queue.queued_bytes + messages.len() <= limit_bytes {
             activity.unanswered_since.get_or_insert(self.now);
             queue.push_messages(messages, costs.frame_bytes);
         }
@@ -135,21 +134,21 @@ impl Simulation {
 
     /// Returns whether the open connection `id` is up, if that has changed. After a pause of its node
     /// a silent one continues, and after a partition it is replaced.
-    pub(crate) fn update_silence(&mut self, id: ConnectionId) -> Option<bool> {
+    pub(crate) fn update_silence(&mut self, id: ConnectionId) -> Option<LinkChange> {
         let Connection { client, node, .. } = *self.resources.connections.get(&id)?;
         let server = Endpoint::Node(node);
         let is_cut = self.is_link_cut(client, server) || self.is_link_cut(server, client);
-        let Connection { requests, replies, activity, .. } =
-            self.resources.connections.get_mut(&id)?;
+        let Connection { replies, activity, .. } = self.resources.connections.get_mut(&id)?;
         if activity.is_in_backoff && !is_cut {
             self.network.close_connection(client, node);
-            return Some(false);
+            return Some(LinkChange::Connection { is_up: false });
         }
         let is_silent = !replies.has_unread_frames()
             && activity.unanswered_since.is_some_and(|time| self.now >= time + SILENCE_TIMEOUT);
         if is_silent {
-            (requests.queue, activity.is_in_backoff) = (SendQueue::default(), is_cut);
+            activity.is_in_backoff = is_cut;
         }
-        (std::mem::replace(&mut activity.is_silent, is_silent) != is_silent).then_some(!is_silent)
+        (std::mem::replace(&mut activity.is_silent, is_silent) != is_silent)
+            .then_some(LinkChange::Silence { is_up: !is_silent })
     }
 }

@@ -20,6 +20,7 @@ use self::export::Export;
 use self::prefetch::Prefetch;
 pub use self::session::{Session, SessionState};
 use crate::contents::Contents;
+use crate::network::LinkChange;
 use crate::{Endpoint, Envelope, Simulation, Write};
 
 pub(crate) struct Host {
@@ -117,10 +118,11 @@ impl Simulation {
 
     pub(crate) fn tick_host(&mut self, host: usize) {
         for node in 0..self.nodes.len() {
-            if let Some(is_up) = self.update_connection(Endpoint::Host(host), node) {
+            if let Some(change) = self.update_connection(Endpoint::Host(host), node) {
                 let node = NodeId(node as u32);
-                self.update_client(host, |client, now, out| {
-                    client.handle_link(node, is_up, now, out)
+                self.update_client(host, |client, now, out| match change {
+                    LinkChange::Connection { is_up } => client.handle_link(node, is_up, now, out),
+                    LinkChange::Silence { is_up } => client.handle_read_link(node, is_up, now, out),
                 });
             }
         }
@@ -135,7 +137,7 @@ impl Simulation {
         let Endpoint::Node(node) = envelope.from else { unreachable!("only nodes send replies") };
         for reply in envelope.decode_replies() {
             if reply.get_nonce().is_some_and(|nonce| nonce != 0)
-                || matches!(reply, Reply::Map(_) | Reply::MapVersion(_))
+                || matches!(reply, Reply::Map(_) | Reply::MapVersion(_) | Reply::Credit { .. })
             {
                 let node = NodeId(node as u32);
                 self.update_client(host, |client, now, out| {
@@ -278,7 +280,7 @@ impl Simulation {
                 .cached_files
                 .insert(session.database, (head.hash, session.get_contents().clone()));
         }
-        self.update_client(host, |client, _, out| client.close(id, out));
+        self.update_client(host, |client, now, out| client.close(id, now, out));
         self.end_session(id, SessionState::Closed);
     }
 

@@ -19,6 +19,7 @@ use pagegate_store::{
 use self::audit::LogMarks;
 pub(crate) use self::disk_work::DiskWork;
 use self::incarnations::IncarnationHistory;
+use crate::network::LinkChange;
 use crate::random::Distributions;
 use crate::simulation::Event;
 use crate::{Endpoint, Envelope, SimulatedDisk, Simulation, Termination};
@@ -312,13 +313,21 @@ impl Simulation {
         self.nodes[node].has_had_space_limit |= free_bytes < 1 << 30;
         let map = self.get_process(node).node.get_map().clone();
         for peer in map.nodes.iter().map(|peer| peer.id.0 as usize).filter(|peer| *peer != node) {
-            if let Some(is_up) = self.update_connection(Endpoint::Node(node), peer) {
+            if let Some(change) = self.update_connection(Endpoint::Node(node), peer) {
+                let (LinkChange::Connection { is_up } | LinkChange::Silence { is_up }) = change;
                 self.update_node(node, |core, now| {
-                    core.handle_link(NodeId(peer as u32), is_up, now)
+                    core.handle_link(NodeId(peer as u32), is_up, now);
+                    if let LinkChange::Connection { is_up: false } = change {
+                        core.handle_closed_connection(NodeId(peer as u32), now);
+                    }
                 });
             }
         }
-        self.update_node(node, |core, now| core.tick(free_bytes, now));
+        let connection_count = self.network.count_connections(node);
+        self.update_node(node, |core, now| {
+            core.set_connection_count(connection_count);
+            core.tick(free_bytes, now)
+        });
     }
 
     pub(crate) fn deliver_to_node(&mut self, node: usize, envelope: Envelope) {

@@ -8,8 +8,8 @@ use rayon::prelude::*;
 
 use crate::membership_safety::*;
 use crate::{
-    exports, fault_matrix, histories, idle_tails, losses, membership, page_store, prefetches,
-    restarts,
+    exports, fault_matrix, flow_control, histories, idle_tails, losses, membership, page_store,
+    prefetches, restarts,
 };
 
 const MAX_SEED_COUNT: u64 = 5000;
@@ -50,6 +50,18 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
             ("stale page", Some(prefetches::a_copy_never_ends_within_a_batch))
         }
         Bug::ResendDifferentBytes => ("resend differs", None),
+        Bug::IgnoreLostReply => {
+            ("no progress", Some(flow_control::only_a_lost_record_is_sent_again))
+        }
+        Bug::SendWithoutCredit => {
+            ("excess traffic", Some(flow_control::a_stalled_node_receives_no_more_than_its_credit))
+        }
+        Bug::ExchangeBeforeSettlement => {
+            ("excess traffic", Some(flow_control::a_stalled_node_receives_no_request_twice))
+        }
+        Bug::WithholdFromQuorum => {
+            ("no progress", Some(flow_control::a_withheld_node_gets_the_records_that_need_its_vote))
+        }
         Bug::AssumeCleanClose => ("wrong outcome", None),
         Bug::MergeFirstPageOnly => {
             (LOST_WRITE, Some(restarts::an_empty_disk_recovers_every_page_of_a_summary))

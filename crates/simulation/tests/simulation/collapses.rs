@@ -86,9 +86,7 @@ fn few_rooms_recover_from_a_stall_under_their_load() {
     run_stall(100);
 }
 
-/// An expected failure: each room probes and resends its whole window, whatever the queue holds.
 #[test]
-#[should_panic(expected = "collapse")]
 fn many_rooms_recover_from_a_stall_under_their_load() {
     run_stall(400);
 }
@@ -118,9 +116,7 @@ fn a_slow_node_carries_a_quorum() {
     run_slow_quorum(false);
 }
 
-/// An expected failure: each room needs its own copy, which competes with the others' resends.
 #[test]
-#[should_panic(expected = "collapse")]
 fn a_slow_node_that_has_lagged_carries_a_quorum() {
     run_slow_quorum(true);
 }

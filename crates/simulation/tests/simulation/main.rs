@@ -13,6 +13,7 @@ mod exports;
 mod fault_matrix;
 mod fencing;
 mod first_starts;
+mod flow_control;
 mod flushing;
 mod histories;
 mod idle_tails;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use pagegate_engine::Outbox;
 use pagegate_protocol::{DatabaseId, Request, Role};
-use pagegate_replication::replica::{ConnectionId, LogPartition};
+use pagegate_replication::replica::{ConnectionId, LogPartition, ReplicaOutput};
 use parking_lot::Mutex;
 
 use super::Node;
@@ -75,8 +75,12 @@ impl Node {
         let mut logs = slot.take().expect("the partitions are lent");
         logs.prefetch_logs(requests);
         let mut remainder = requests.drain(..);
-        let declined = remainder.find_map(|request| {
-            self.replica.handle_in_partition(&mut logs, connection, request, outbox)
+        let declined = remainder.find_map(|request| match request {
+            Request::GetCredit { sequence } => {
+                outbox.send_reply(connection, &self.build_credit_reply(sequence));
+                None
+            }
+            _ => self.replica.handle_in_partition(&mut logs, connection, request, outbox),
         });
         let remainder: Vec<_> = declined.into_iter().chain(remainder).collect();
         requests.extend(remainder);

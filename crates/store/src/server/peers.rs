@@ -53,14 +53,19 @@ fn connect_peers<'a>(
     // The lock holds back the requests that follow a link's first event until the link is listed.
     let mut links = server.peers.write();
     for info in peers {
-        let (peer, server, owner) = (info.id, server.clone(), server.clone());
-        let handle_close =
-            move || owner.update_node(|node, now| node.handle_closed_connection(peer, now));
+        let (peer, server) = (info.id, server.clone());
         let handle_event = move |event| match event {
-            LinkEvent::Up => server.update_node(|node, now| node.handle_link(peer, true, now)),
-            LinkEvent::Down(error) => {
+            LinkEvent::Up | LinkEvent::Resumed => {
+                server.update_node(|node, now| node.handle_link(peer, true, now))
+            }
+            LinkEvent::Down(ref error) | LinkEvent::Silent(ref error) => {
                 tracing::debug!(%peer, %error, "the link to a peer is down");
-                server.update_node(|node, now| node.handle_link(peer, false, now));
+                server.update_node(|node, now| {
+                    node.handle_link(peer, false, now);
+                    if let LinkEvent::Down(_) = event {
+                        node.handle_closed_connection(peer, now);
+                    }
+                });
             }
             LinkEvent::Frame(_) if server.faults.is_partitioned(Role::Node(peer)) => {}
             LinkEvent::Frame(frame) => {
@@ -86,13 +91,7 @@ fn connect_peers<'a>(
         };
         links.insert(
             peer,
-            Link::spawn_with_close_handler(
-                connector.clone(),
-                info.clone(),
-                PEER_QUEUE_BYTES,
-                handle_event,
-                handle_close,
-            ),
+            Link::spawn(connector.clone(), info.clone(), PEER_QUEUE_BYTES, handle_event),
         );
     }
 }

@@ -52,7 +52,7 @@ pub(super) async fn read_requests(
             let (mut is_commit, mut max_length) = (true, MAX_BATCH_LENGTH);
             match decoded.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))? {
                 Decoded::UnknownGeneration { nonce } => {
-                    send_reply(Reply::Gap { nonce, head: Position::default() })
+                    send_reply(Reply::Gap { nonce, head: Position::default(), end_index: None })
                 }
                 Decoded::Request(request) => {
                     is_commit = is_on_commit_path(role, &request);

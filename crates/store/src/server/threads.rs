@@ -70,6 +70,7 @@ fn run_ticks(server: &Server, reserve_bytes: u64) -> Result<(), StorageError> {
         server.replies.update_total();
         let (map_version, shard_count) = server.update_node(|node, now| {
             node.set_drops_acks(server.faults.drops_acks());
+            node.set_connection_count(server.replies.count_connections());
             node.tick(free_disk_bytes, now);
             *server.urgency.lock() = node.get_urgency();
             if node.take_successor_report() {

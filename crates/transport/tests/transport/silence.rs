@@ -1,8 +1,5 @@
 //! Connections and files that stop responding without an error.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use pagegate_protocol::Role;
@@ -35,72 +32,31 @@ async fn a_silent_connection_is_replaced_while_it_is_still_open() {
     assert!(matches!(receive_event(&mut events).await, LinkEvent::Up));
     assert!(link.send(b"lost"));
     assert!(
-        matches!(receive_event(&mut events).await, LinkEvent::Down(error) if !error.is_permanent())
+        matches!(receive_event(&mut events).await, LinkEvent::Silent(error) if !error.is_permanent())
     );
     let (_, mut reader, _writer) = server.accept_connection().await.unwrap();
+    assert!(matches!(receive_event(&mut events).await, LinkEvent::Down(_)));
     assert!(matches!(receive_event(&mut events).await, LinkEvent::Up));
     assert!(link.send(b"resent"));
     assert_eq!(reader.read_frame().await.unwrap().unwrap(), &b"resent"[..]);
 }
 
 #[tokio::test]
-async fn a_paused_node_keeps_its_connection_and_gets_no_stale_queue() {
+async fn a_paused_node_keeps_its_connection_and_its_queue() {
     let (link, mut events, server, _authority) = start_link().await;
     let (_, mut reader, mut writer) = server.accept_connection().await.unwrap();
     assert!(matches!(receive_event(&mut events).await, LinkEvent::Up));
     let (message, sent_count) = (vec![0; 256 << 10], 200);
     (0..sent_count).for_each(|_| assert!(link.send(&message)));
-    assert!(matches!(receive_event(&mut events).await, LinkEvent::Down(_)));
-    assert!(link.get_queued_bytes() <= message.len());
+    assert!(matches!(receive_event(&mut events).await, LinkEvent::Silent(_)));
+    assert!(link.send(b"last"));
 
     writer.write_frame(&[]).await.unwrap();
-    assert!(matches!(receive_event(&mut events).await, LinkEvent::Up));
-    assert!(link.send(b"current"));
-    let mut stale_count = 0;
-    while reader.read_frame().await.unwrap().unwrap() != b"current"[..] {
-        stale_count += 1;
+    assert!(matches!(receive_event(&mut events).await, LinkEvent::Resumed));
+    for _ in 0..sent_count {
+        assert_eq!(reader.read_frame().await.unwrap().unwrap(), message);
     }
-    assert!(stale_count < sent_count, "only the kernel's buffers remain");
-}
-
-#[tokio::test]
-async fn a_link_reports_a_closed_or_replaced_connection_but_no_pause() {
-    let authority = TestAuthority::generate();
-    let server = authority.start_server(NODE_0).await;
-    let (sender, mut events) = unbounded_channel();
-    let close_count = Arc::new(AtomicUsize::new(0));
-    let counter = close_count.clone();
-    let link = Link::spawn_with_close_handler(
-        authority.load_connector(Role::Host),
-        server.node.clone(),
-        1024,
-        move |event| drop(sender.send(event)),
-        move || _ = counter.fetch_add(1, SeqCst),
-    );
-    let mut wait_for_state = async |is_up: bool| {
-        while matches!(receive_event(&mut events).await, LinkEvent::Up) != is_up {}
-        close_count.load(SeqCst)
-    };
-    // The link abandons its attempt at a replacement when a pause ends.
-    let accept_connection = async || loop {
-        if let Ok(connection) = server.accept_connection().await {
-            break connection;
-        }
-    };
-    let (_, _reader, mut writer) = accept_connection().await;
-    wait_for_state(true).await;
-    assert!(link.send(b"delayed"));
-    wait_for_state(false).await;
-    writer.write_frame(&[]).await.unwrap();
-    assert_eq!(wait_for_state(true).await, 0);
-
-    assert!(link.send(b"lost"));
-    let replacement = accept_connection().await;
-    assert_eq!(wait_for_state(true).await, 1);
-
-    drop(replacement);
-    let _next = accept_connection().await;
-    assert_eq!(wait_for_state(true).await, 2);
+    assert_eq!(reader.read_frame().await.unwrap().unwrap(), &b"last"[..]);
 }
 
 #[tokio::test]
@@ -108,9 +64,9 @@ async fn repeated_silences_spare_a_slow_node_and_do_not_delay_the_end_of_a_parti
     let (link, mut events, server, _authority) = start_link().await;
     let (_, _reader, mut writer) = server.accept_connection().await.unwrap();
     let mut start_silence = async || {
-        assert!(matches!(receive_event(&mut events).await, LinkEvent::Up));
+        assert!(matches!(receive_event(&mut events).await, LinkEvent::Up | LinkEvent::Resumed));
         assert!(link.send(b"request"));
-        assert!(matches!(receive_event(&mut events).await, LinkEvent::Down(_)));
+        assert!(matches!(receive_event(&mut events).await, LinkEvent::Silent(_)));
     };
     // The seventh silence delays its replacement by 8 s.
     for _ in 0..6 {
