@@ -1,5 +1,10 @@
-//! Stands in for the controller: one history of cluster maps, which reaches the nodes late and in
-//! any order. It completes a replacement by the production rule, on a status of any age.
+//! One history of cluster maps, which reaches the nodes late and in any order.
+//!
+//! Safety may not depend on the planner, so the random controller of this file begins and aborts any
+//! replacement. It completes one by the production rule, on a status of any age. Under load,
+//! [`leader`] runs the production planner instead.
+
+mod leader;
 
 use std::sync::Arc;
 
@@ -7,6 +12,7 @@ use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::{ClusterMap, MapError, NodeId, Replacement, ShardId};
 use pagegate_replication::instrumentation::count_branch;
 
+pub(crate) use self::leader::Leader;
 use crate::Simulation;
 use crate::random::Distributions;
 

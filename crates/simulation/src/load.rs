@@ -1,7 +1,7 @@
 //! An open-loop load on every database, and the latency of its tickets.
 
 use std::collections::VecDeque;
-use std::ops::RangeBounds;
+use std::ops::{Range, RangeBounds};
 use std::time::Duration;
 
 use pagegate_protocol::SessionId;
@@ -12,6 +12,8 @@ use crate::{Endpoint, SessionState, Simulation, Write};
 
 /// The opens that [`Simulation::open_rooms`] runs at once.
 const OPEN_CONCURRENCY: usize = 256;
+/// The amount by which a p99 may exceed that before a fault.
+const LATENCY_TOLERANCE: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Outcome {
@@ -166,8 +168,40 @@ impl Simulation {
         summary
     }
 
+    /// Checks that no ticket has failed so far, and that none of `arrivals` has waited over `limit`.
+    pub fn check_tickets(&self, arrivals: impl RangeBounds<Duration>, limit: Duration) {
+        let (total, summary) = (self.summarize_tickets(..), self.summarize_tickets(arrivals));
+        assert!(summary.ticket_count > 0, "the interval has no ticket");
+        assert!(total.failed_count == 0, "collapse: tickets failed: {total:?}");
+        assert!(
+            summary.max_latency <= limit,
+            "collapse: tickets waited over {limit:?}: {summary:?}"
+        );
+    }
+
+    /// Returns whether the p99 of `interval` is within [`LATENCY_TOLERANCE`] of that of `baseline`.
+    pub fn has_baseline_latency(
+        &self,
+        interval: Range<Duration>,
+        baseline: Range<Duration>,
+    ) -> bool {
+        let [later, earlier] =
+            [interval, baseline].map(|it| self.summarize_tickets(it).p99_latency);
+        later <= earlier + LATENCY_TOLERANCE
+    }
+
+    /// Ends the load, the planner and the faults, and checks the replicas against what hosts wrote.
+    pub fn check_contents(&mut self) {
+        (self.load.commits_per_s, self.resources.leader) = (0, None);
+        self.end_faults();
+        self.finish_replacements();
+        self.wait_until_drained();
+        self.wait_until_complete();
+        self.check_replica_contents();
+    }
+
     /// Runs for `duration`, and returns that interval for [`Self::summarize_tickets`].
-    pub fn run_interval(&mut self, duration: Duration) -> std::ops::Range<Duration> {
+    pub fn run_interval(&mut self, duration: Duration) -> Range<Duration> {
         let start = self.now;
         self.run_for(duration);
         start..self.now

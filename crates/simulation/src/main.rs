@@ -27,6 +27,10 @@ struct Arguments {
     /// Runs the workload without faults.
     #[arg(long)]
     no_faults: bool,
+    /// Runs a steady load on machines of limited speed, with the planner and one fault, and also
+    /// checks the latency of tickets. Such a seed takes about 30 times as long.
+    #[arg(long)]
+    load: bool,
     /// Enables a deliberate bug, such as SkipFence.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Bug>,
@@ -37,7 +41,7 @@ fn parse_bug(name: &str) -> Result<Bug, String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, trace, no_faults, bug } = Arguments::parse();
+    let Arguments { seed, count, trace, no_faults, load, bug } = Arguments::parse();
     if !IS_INSTRUMENTED {
         eprintln!("the simulation needs debug assertions; build it with --profile simulation");
         return ExitCode::FAILURE;
@@ -50,7 +54,7 @@ fn main() -> ExitCode {
         // The report has each message, and the replay of one seed shows its source location.
         std::panic::set_hook(Box::new(|_| ()));
     }
-    let options = RunOptions { bug, is_fault_free: no_faults, is_traced: trace };
+    let options = RunOptions { bug, is_fault_free: no_faults, is_traced: trace, has_load: load };
     let progress = if count > 1 { ProgressBar::new(count) } else { ProgressBar::hidden() };
     let start = Instant::now();
     let report = run_seeds(seed..end_seed, options, |report| {

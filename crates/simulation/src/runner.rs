@@ -1,5 +1,7 @@
 //! Runs seeds, and sums what they reached.
 
+mod load_seed;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
@@ -16,6 +18,8 @@ pub struct RunOptions {
     pub bug: Option<Bug>,
     pub is_fault_free: bool,
     pub is_traced: bool,
+    /// Selects the seeds that check progress under load, and not those that check safety alone.
+    pub has_load: bool,
 }
 
 /// A failed check or a panic of the production code.
@@ -37,6 +41,7 @@ impl fmt::Display for Failure {
         if let Some(bug) = options.bug {
             write!(formatter, " --bug {bug:?}")?;
         }
+        write!(formatter, "{}", if options.has_load { " --load" } else { "" })?;
         write!(formatter, "{}", if options.is_fault_free { " --no-faults" } else { "" })
     }
 }
@@ -87,7 +92,8 @@ impl fmt::Display for Report {
 
 /// Runs one seed on the current thread.
 pub fn run_seed(seed: u64, options: RunOptions) -> Report {
-    let mut profile = Profile::from_seed(seed);
+    let mut profile =
+        if options.has_load { load_seed::draw_profile(seed) } else { Profile::from_seed(seed) };
     if options.is_fault_free {
         profile.remove_faults();
     }
@@ -98,8 +104,12 @@ pub fn run_seed(seed: u64, options: RunOptions) -> Report {
     take_branch_counts();
     let result = catch_unwind(AssertUnwindSafe(|| {
         let mut simulation = Simulation::new(profile, seed, options.is_traced);
-        simulation.run_random_steps();
-        simulation.check_recovery();
+        if options.has_load {
+            simulation.run_load_seed(options.is_fault_free);
+        } else {
+            simulation.run_random_steps();
+            simulation.check_recovery();
+        }
         (simulation.get_time(), simulation.get_digest())
     }));
     set_bug(None);

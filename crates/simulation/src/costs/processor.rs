@@ -56,6 +56,13 @@ impl Simulation {
         self.get_machine(endpoint).processor.throttle = throttle;
     }
 
+    /// Returns when `endpoint` will have ended its current work, and can compute.
+    pub(crate) fn get_idle_time(&mut self, endpoint: Endpoint) -> Duration {
+        let now = self.now;
+        let Processor { throttle, busy_until, .. } = self.get_machine(endpoint).processor;
+        throttle.compute_end_time(busy_until.max(now), Duration::ZERO)
+    }
+
     /// Keeps `endpoint` busy for `work` more. Its queued frames leave afterwards.
     pub(crate) fn charge_cpu(&mut self, endpoint: Endpoint, work: Duration) {
         let now = self.now;
@@ -105,6 +112,9 @@ impl Simulation {
         if let Event::Tick(_) = event {
             self.get_machine(endpoint).processor.has_queued_tick = false;
             self.tick_links(endpoint);
+            if let Endpoint::Node(node) = endpoint {
+                self.tick_leader(node);
+            }
         }
         self.run_event(event);
         self.wake_processor(endpoint);

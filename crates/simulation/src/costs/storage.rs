@@ -19,12 +19,20 @@ pub(super) struct Storage {
     pub slowdown_factor: Option<u32>,
     /// For the WAL, and then for each [`JobClass`].
     busy_until: [Duration; 4],
+    wal_write_start: Duration,
 }
 
 impl Simulation {
     /// Makes each disk operation of `node` take `factor` times as long, until it is set again.
     pub fn set_disk_slowdown(&mut self, node: usize, factor: u32) {
         self.get_machine(Endpoint::Node(node)).storage.slowdown_factor = Some(factor);
+    }
+
+    /// Returns how long the WAL write of `node` that is in progress has lasted.
+    pub(crate) fn get_wal_wait(&mut self, node: usize) -> Duration {
+        let now = self.now;
+        let storage = &self.get_machine(Endpoint::Node(node)).storage;
+        if now < storage.busy_until[0] { now - storage.wal_write_start } else { Duration::ZERO }
     }
 
     /// Queues the operations on the disk of `node` since the last call in `lane`. Returns the time
@@ -41,6 +49,9 @@ impl Simulation {
         let disk_time = compute_transfer_time(usage.byte_count, costs.disk_bytes_per_s)
             + costs.fsync_time * usage.fsync_count;
         let machine = self.get_machine(Endpoint::Node(node));
+        if let DiskLane::Wal = lane {
+            machine.storage.wal_write_start = now;
+        }
         let busy_until = &mut machine.storage.busy_until[index];
         *busy_until = machine.processor.throttle.compute_end_time(now.max(*busy_until), cpu_time)
             + disk_time * machine.storage.slowdown_factor.unwrap_or(1);

@@ -117,7 +117,7 @@ impl Simulation {
         (can_write, has_input && is_reading)
     }
 
-    pub(super) fn is_link_cut(&self, from: Endpoint, to: Endpoint) -> bool {
+    pub(crate) fn is_link_cut(&self, from: Endpoint, to: Endpoint) -> bool {
         matches!(self.network.get_mode(from, to, self.now), LinkMode::Drop | LinkMode::Hold)
     }
 
