@@ -8,16 +8,14 @@ use std::time::Duration;
 
 use pagegate_replication::client::OpenMode;
 use pagegate_simulation::Endpoint::Node;
-use pagegate_simulation::{
-    Profile, SessionState, Simulation, Termination, Throttle, TicketSummary, Write,
-};
+use pagegate_simulation::{Profile, SessionState, Simulation, Termination, Throttle, Write};
 
 use crate::support::{A, B, C};
 
 const SECOND: Duration = Duration::from_secs(1);
 const PAGE_BYTES: u64 = 4096;
 
-pub fn start_rooms(profile: Profile, page_count: u32) -> Simulation {
+fn start_rooms(profile: Profile, page_count: u32) -> Simulation {
     let mut simulation = Simulation::new(profile, 0, std::env::var_os("TRACE").is_some());
     simulation.wait_until_complete();
     simulation.open_rooms(page_count);
@@ -25,45 +23,13 @@ pub fn start_rooms(profile: Profile, page_count: u32) -> Simulation {
 }
 
 /// Runs for `duration_s`, and prints the tickets of each fifth of it.
-pub fn run_phase(simulation: &mut Simulation, name: &str, duration_s: u32) -> Range<Duration> {
+fn run_phase(simulation: &mut Simulation, name: &str, duration_s: u32) -> Range<Duration> {
     let start = simulation.get_time();
     for _ in 0..5 {
         let interval = simulation.run_interval(duration_s * SECOND / 5);
         println!("{name} {interval:.1?}: {:.0?}", simulation.summarize_tickets(interval.clone()));
     }
     start..simulation.get_time()
-}
-
-/// Checks that no ticket has failed so far, and that none of `interval` has waited over `limit`.
-pub fn assert_progress(simulation: &Simulation, interval: Range<Duration>, limit: Duration) {
-    let (total, summary) =
-        (simulation.summarize_tickets(..), simulation.summarize_tickets(interval));
-    assert!(summary.ticket_count > 0, "the interval has no ticket");
-    assert!(total.failed_count == 0, "collapse: tickets failed: {total:?}");
-    assert!(summary.max_latency <= limit, "collapse: tickets waited over {limit:?}: {summary:?}");
-}
-
-/// Checks that the p99 of `interval` is at most 10 ms above that of `baseline`.
-pub fn assert_baseline_latency(
-    simulation: &Simulation,
-    interval: Range<Duration>,
-    baseline: Range<Duration>,
-) {
-    let [later, earlier]: [TicketSummary; 2] =
-        [interval, baseline].map(|interval| simulation.summarize_tickets(interval));
-    assert!(
-        later.p99_latency <= earlier.p99_latency + Duration::from_millis(10),
-        "collapse: the latency has not returned to {earlier:?}: {later:?}"
-    );
-}
-
-/// Ends the load and the faults, and checks every replica against what the host wrote.
-pub fn check_contents(mut simulation: Simulation) {
-    simulation.set_load(0, Write::Small);
-    simulation.end_faults();
-    simulation.wait_until_drained();
-    simulation.wait_until_complete();
-    simulation.check_replica_contents();
 }
 
 /// Stands for 50,000 commits/s on 100 times `room_count` rooms. All nodes stall for 15 s.
@@ -76,9 +42,9 @@ fn run_stall(room_count: usize) {
     run_phase(&mut simulation, "stalled", 15);
     run_phase(&mut simulation, "draining", 15);
     let drained = run_phase(&mut simulation, "drained", 3);
-    assert_progress(&simulation, drained.clone(), SECOND);
-    assert_baseline_latency(&simulation, drained, baseline);
-    check_contents(simulation);
+    simulation.check_tickets(drained.clone(), SECOND);
+    assert!(simulation.has_baseline_latency(drained, baseline), "collapse: the latency stays high");
+    simulation.check_contents();
 }
 
 #[test]
@@ -101,14 +67,14 @@ fn run_slow_quorum(has_lagged: bool) {
         simulation.set_throttle(Node(A), Throttle::from_milliseconds(8, 200));
     }
     let lagging = run_phase(&mut simulation, "lagging", 25);
-    assert_progress(&simulation, lagging, SECOND);
+    simulation.check_tickets(lagging, SECOND);
     simulation.set_throttle(Node(A), Throttle::from_milliseconds(14, 200));
     simulation.stop_node(B, Termination::Crash);
     simulation.set_load(200, Write::Small);
     run_phase(&mut simulation, "catching up", 30);
     let current = run_phase(&mut simulation, "current", 10);
-    assert_progress(&simulation, current, SECOND);
-    check_contents(simulation);
+    simulation.check_tickets(current, SECOND);
+    simulation.check_contents();
 }
 
 #[test]
@@ -133,8 +99,8 @@ fn run_second_failure(room_count: usize) {
     simulation.run_for(SECOND / 2);
     simulation.stop_node(B, Termination::Crash);
     let second_failure = run_phase(&mut simulation, "second node down", 3);
-    assert_progress(&simulation, second_failure, SECOND);
-    check_contents(simulation);
+    simulation.check_tickets(second_failure, SECOND);
+    simulation.check_contents();
 }
 
 #[test]
@@ -177,7 +143,7 @@ fn run_copies(throttle: Throttle) {
     println!("is_complete {is_complete} after {duration:?}, with traffic {traffic:.2}");
     assert!(is_complete, "collapse: the copies are incomplete, with traffic {traffic:.2}");
     assert!(traffic <= 1.25, "collapse: the node has received {traffic:.2} times the data");
-    check_contents(simulation);
+    simulation.check_contents();
 }
 
 #[test]
@@ -240,7 +206,7 @@ fn run_imports(concurrency: usize) {
     let traffic = received_bytes.iter().sum::<u64>() as f64 / (3 * data_bytes) as f64;
     println!("{:?}, traffic {traffic:.2}", simulation.get_time() - start);
     assert!(traffic <= 2.0, "collapse: the nodes have received {traffic:.2} times the data");
-    check_contents(simulation);
+    simulation.check_contents();
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod fencing;
 mod first_starts;
 mod flow_control;
 mod flushing;
+mod gray_nodes;
 mod histories;
 mod idle_tails;
 mod losses;
