@@ -39,8 +39,8 @@ fn build_gated(sequence: u64, ids: &[WriteId]) -> Response {
     Response::Gated { sequence, snapshot: build_snapshot(ids) }
 }
 
-fn build_setting(is_case_sensitive: bool) -> Response {
-    let snapshot = Snapshot { is_case_sensitive: Some(is_case_sensitive), ..build_snapshot(&[10]) };
+fn build_setting(is_setting_on: bool) -> Response {
+    let snapshot = Snapshot { is_setting_on: Some(is_setting_on), ..build_snapshot(&[10]) };
     Response::Gated { sequence: 1, snapshot }
 }
 
@@ -183,9 +183,10 @@ fn build_correct_history() -> History {
     let exported = Response::Exported(build_snapshot(&[9]));
     history.add_call("export of import", None, Request::Export, exported);
     history.add_open("fourth", FOURTH, 1, &[10]);
-    let (fourth, configure) = (Some("fourth"), Request::Configure { is_case_sensitive: true });
-    history.add_call("configure", fourth, configure, build_setting(true));
-    history.add_call("configured read", fourth, Request::Read, build_setting(true));
+    let (fourth, configure) = (Some("fourth"), Request::Configure { is_setting_on: true });
+    let refusal = Failure::Unexpected("the call ended with PRAGMA recursive_triggers".into());
+    history.add_call("configure", fourth, configure, Response::Failed(refusal));
+    history.add_call("configured read", fourth, Request::Read, build_setting(false));
     history.add_write("fourth", 11, build_gated(2, &[10]));
     history.add_burst(
         "burst",
@@ -284,7 +285,8 @@ const MUTATIONS: &[Mutation] = &[
         let snapshot = Snapshot { run_count: Some(2), ..build_snapshot(&[1, 2]) };
         h.set_response("own read", Response::Gated { sequence: 2, snapshot });
     }),
-    (Promise::ConnectionSetting, |h| h.set_response("configured read", build_setting(false))),
+    (Promise::ConnectionSetting, |h| h.set_response("configured read", build_setting(true))),
+    (Promise::ConnectionSetting, |h| h.set_response("configure", build_setting(true))),
     // The setting of another handle shows on a shared connection.
     (Promise::ConnectionSetting, |h| h.set_response("fourth read", build_setting(true))),
     (Promise::BoundedBacklog, |h| h.0.backlog_samples.push((5, 4))),

@@ -48,8 +48,7 @@ const SCHEMA_PROBES: &[&str] = &[
 /// The columns or the error of each probe, and the rows that triggers have written.
 type Observation = (Vec<Result<Vec<String>, String>>, String);
 
-/// Compiles the probes, and fires the triggers. It is no function of a `Connection`, because a closure
-/// that dereferences its `Transaction` to one makes that connection private.
+/// Compiles the probes, and fires the triggers. A `Connection` and a `Transaction` have no common trait.
 macro_rules! observe_connection {
     ($connection:expr) => {{
         let list_columns = |sql: &&str| {
@@ -82,8 +81,7 @@ struct Plan {
 impl Plan {
     fn generate(random: &mut StdRng) -> Self {
         let (is_autocommit, is_undone) = (random.random_bool(0.6), random.random_bool(0.7));
-        // An undone `execute` that has committed a temporary object may stop its generation.
-        let changes_connection = !(is_autocommit && is_undone) && random.random_bool(0.5);
+        let changes_connection = random.random_bool(0.4);
         let choices = if changes_connection { CONNECTION_CHANGES } else { SCHEMA_CHANGES };
         let length = random.random_range(1..3);
         let script = (0..length).map(|_| *choices.choose(random).unwrap()).collect();
@@ -129,10 +127,16 @@ impl Room {
             false => self.database.transaction(closure),
         };
         let gated = await_with_timeout("a call", call).await.expect(context);
+        // A call that ends with a temporary object fails.
+        let keeps_object = !is_undone && plan.script[0].contains("TEMP");
         let actual = match gated.into_value_without_durability() {
             Ok(results) | Err(Abort::Requested(results)) => results,
+            Err(Abort::Failed(error)) if keeps_object => {
+                return assert!(error.to_string().contains("temporary"), "{context}: {error}");
+            }
             Err(Abort::Failed(error)) => panic!("{context}: {error}"),
         };
+        assert!(!keeps_object, "{context}");
         self.model.execute_batch("BEGIN").unwrap();
         let expected = run_script(&plan.script, |sql| self.model.execute_batch(sql));
         assert_eq!(actual, expected, "{context}");
@@ -161,7 +165,7 @@ async fn temporary_and_undone_schema_changes_reach_no_later_call() {
     let mut random = StdRng::seed_from_u64(seed);
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;
-    // A database that has changed its schema or connection leaves its pool, so each round has new ones.
+    // A database that has changed its schema leaves its pool, so each round has new ones.
     for round_index in 0..ROUND_COUNT {
         let mut rooms = Vec::new();
         for index in 0..DATABASE_COUNT {

@@ -98,22 +98,12 @@ pub enum Error {
     #[error("invalid ticket: {0}")]
     InvalidTicket(String),
     /// The ticket has neither survived nor been lost as a whole, so repeating its calls is not safe.
-    #[error(
-        "only a part of ticket {0} has taken effect: some of a barrier's calls, or a commit to an \
-         attached file"
-    )]
+    #[error("only some of the calls of ticket {0} have taken effect")]
     PartlyApplied(Box<TicketId>),
-    /// A script has failed after it had committed to an attached file. The database has nothing of it,
-    /// and the generation stops.
-    #[error(
-        "the call failed after its commit to an attached file, which keeps that change: {cause}"
-    )]
-    FailedAfterFileCommit {
-        /// Its outcome is [`Self::PartlyApplied`].
-        ticket: Box<TicketId>,
-        /// The script's last SQL error, or the library's.
-        cause: String,
-    },
+    /// No call returns it.
+    #[doc(hidden)]
+    #[error("the call failed after its commit to an attached file")]
+    FailedAfterFileCommit {},
     /// The configuration is unreadable or invalid.
     #[error("{0}")]
     Config(String),

@@ -70,8 +70,13 @@ impl Host {
         &self.local_files.directory
     }
 
+    /// Returns [`StopReason::Forked`] in a child process, where the runtime has no threads.
+    pub fn check_not_forked(&self) -> Result<(), StopReason> {
+        self.context.store.process.check_not_forked()
+    }
+
     fn get_store(&self) -> Result<&Arc<StoreClient>, StopReason> {
-        self.context.store.process.check_not_forked().map(|()| &self.context.store)
+        self.check_not_forked().map(|()| &self.context.store)
     }
 
     /// Starts a generation, which fences every earlier one. A drain fails the open.

@@ -18,7 +18,6 @@ pub struct TicketId {
     /// What the ticket says about its call.
     pub kind: TicketKind,
     /// The earliest commit of the ticket's calls, if that can survive although the ticket does not.
-    /// It is 0 if one of them has committed to an attached file.
     pub first_sequence: Option<u64>,
 }
 

@@ -26,8 +26,7 @@ pub enum CallError<E> {
     /// this generation may accept it again.
     #[error(transparent)]
     NotApplied(Error),
-    /// The call committed locally, and the generation stopped before that was durable. Or a script
-    /// failed after it had committed to an attached file.
+    /// The call committed locally, and the generation stopped before that was durable.
     #[error("the outcome of commit {ticket} is unknown: {reason}")]
     Unknown {
         /// For the next generation's [`get_outcome`](crate::Database::get_outcome).
@@ -41,9 +40,9 @@ impl<E: Into<Error>> From<CallError<E>> for Error {
     fn from(error: CallError<E>) -> Self {
         match error {
             CallError::RolledBack(error) => match error.into() {
-                error @ (Self::Unknown { .. }
-                | Self::MapFailed(_)
-                | Self::FailedAfterFileCommit { .. }) => Self::Nested(Box::new(error)),
+                error @ (Self::Unknown { .. } | Self::MapFailed(_)) => {
+                    Self::Nested(Box::new(error))
+                }
                 error => error,
             },
             CallError::MapFailed(error) => Self::MapFailed(Box::new(error.into())),
@@ -145,9 +144,6 @@ impl<T, E> CallResult<T, E> {
     pub fn into_durable(self) -> Result<T, CallError<E>> {
         let mut gated = self.into_local().map_err(|error| match error {
             Error::Unknown { ticket, reason } => CallError::Unknown { ticket: *ticket, reason },
-            Error::FailedAfterFileCommit { ticket, .. } => {
-                CallError::Unknown { ticket: *ticket, reason: StopReason::ConnectionStateLost }
-            }
             error => CallError::NotApplied(error),
         })?;
         let Poll::Ready(flush) = gated.poll_release(&mut Context::from_waker(Waker::noop())) else {

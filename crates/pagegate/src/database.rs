@@ -27,7 +27,7 @@ pub struct Database {
 }
 
 impl Database {
-    /// Reads the schema and runs the connection's setup, so that their errors fail the open.
+    /// Reads the schema, so that the first call need not wait for its pages.
     pub(crate) async fn open(queue: Arc<CallQueue>) -> Result<Self, Error> {
         let database = Self { queue };
         match database.execute(|_| Ok::<_, Error>(())).await {
@@ -108,8 +108,8 @@ impl Database {
 
     /// As [`Self::transaction`], for SQL that cannot run inside one: `VACUUM`, some pragmas, and
     /// scripts with their own `BEGIN`. All that the closure commits becomes one commit if it returns
-    /// `Ok` and leaves no transaction open, and is discarded otherwise. If the connection then cannot
-    /// be restored, the generation stops with [`StopReason::ConnectionStateLost`].
+    /// `Ok` and leaves no transaction open, and is discarded otherwise. It may change pragmas and create
+    /// temporary objects, but fails unless it has undone that when it ends.
     pub fn execute<T: Send + 'static, E: From<rusqlite::Error> + Send + 'static>(
         &self,
         closure: impl FnOnce(&Transaction<'_>) -> Result<T, E> + Send + 'static,
@@ -122,8 +122,7 @@ impl Database {
     ///
     /// If it needs a page from the store, the statement fails, the transaction is rolled back, and
     /// **the closure runs again** after the fetch; only its last run counts. A long statement
-    /// occupies the caller's thread. Dropping the future leaves nothing applied. On a connection
-    /// with state from earlier calls, a miss that could not be undone blocks the thread instead.
+    /// occupies the caller's thread. Dropping the future leaves nothing applied.
     ///
     /// # Errors
     /// The reason for which the library did not apply the call.
@@ -182,8 +181,7 @@ impl Database {
     /// # Errors
     /// [`Error::InvalidTicket`] for a ticket from the future or an undetermined one, and
     /// [`Error::Stopped`] for a failed ticket of this generation: only the next can answer for it.
-    /// [`Error::PartlyApplied`] if only some of a barrier's calls are lost, or if a lost call has
-    /// committed to an attached file.
+    /// [`Error::PartlyApplied`] if only some of a barrier's calls are lost.
     pub fn get_outcome(&self, ticket: TicketId) -> Result<Outcome, Error> {
         self.queue.generation.get_outcome(ticket)
     }

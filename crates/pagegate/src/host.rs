@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use pagegate_host::{DatabaseInfo, DatabaseStatus, Error, HostConfig, HostStatistics};
 use pagegate_protocol::DatabaseName;
+use pagegate_vfs::SqlConnection;
 
 use crate::database::Database;
 use crate::files;
@@ -61,14 +62,22 @@ impl Host {
     ///
     /// # Errors
     /// [`Error::InvalidName`], [`Error::NotFound`], [`Error::StaleEpoch`], [`Error::Unavailable`]
-    /// after `open_timeout`, and [`Error::Stopped`] if a rival open fences this one at once.
+    /// after `open_timeout`, and [`Error::Stopped`] if a rival open fences this one at once. An
+    /// error of the connection setup precedes the fence.
     pub async fn open_with(
         &self,
         name: &str,
         settings: impl Into<OpenSettings>,
     ) -> Result<Database, Error> {
         let OpenSettings { options, setup } = settings.into();
-        let generation = self.inner.open(name.parse()?, options.create, options.epoch).await?;
+        let name = name.parse()?;
+        if let Some(setup) = setup.clone().filter(|setup| !setup.is_validated()) {
+            self.inner.check_not_forked()?;
+            let host = self.inner.clone();
+            let validate = move || SqlConnection::open(host.get_config(), Some(&setup)).map(drop);
+            self.inner.get_runtime().run_blocking(validate).await?;
+        }
+        let generation = self.inner.open(name, options.create, options.epoch).await?;
         Database::open(CallQueue::new(generation, self.context.clone(), setup)).await
     }
 

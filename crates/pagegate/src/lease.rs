@@ -25,7 +25,9 @@ use tokio::sync::oneshot;
 use crate::gated::Gated;
 use crate::queue::{CallQueue, Continuation, Turn};
 use crate::reentrancy::run_as_closure;
-use crate::ticket::{FILE_COMMIT_SEQUENCE, Ticket, Verdict};
+use crate::ticket::{Ticket, Verdict};
+
+const NOT_RUNNING: &str = "the call has not begun, or has ended";
 
 /// The end of a call: its ticket, and the SQL error for which its commit failed, if any.
 pub(crate) type CallEnd = (rusqlite::Result<()>, Ticket);
@@ -36,21 +38,34 @@ pub(crate) enum CommitStep {
     Waiting(PendingCommit),
 }
 
+/// How far a call has come. It only advances, except that a rollback returns to `NotApplied`.
+enum LeaseState {
+    /// The call has not begun, or has been rolled back.
+    NotApplied,
+    Running(Box<SqlConnection>),
+    /// SQLite has committed, and the commit waits for the backlog.
+    Unpublished,
+    Applied,
+    /// The turn has passed to the next call.
+    Ended,
+}
+
+/// Whether the lease keeps the database's pages on this host.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pinning {
+    None,
+    Pinned,
+    /// The pages of a slow cache disk count as local too.
+    PinnedAfterFetch,
+}
+
 /// The exclusive right to run SQL on a database, for one call. Later calls wait until it has ended.
 /// Dropping it rolls the call back.
 pub struct Lease {
-    /// Set from `begin` until the commit or the rollback.
-    connection: Option<Box<SqlConnection>>,
+    state: LeaseState,
+    pinning: Pinning,
     pub(crate) miss_policy: MissPolicy,
-    pub(crate) is_repeatable: bool,
     is_required: bool,
-    is_pinned: bool,
-    accepts_slow_disk: bool,
-    has_unpublished_commit: bool,
-    /// The call has committed to an attached file, so no result may say that nothing was applied.
-    has_file_commit: bool,
-    /// Whether the call has been applied, or its failure has been accounted for.
-    is_settled: bool,
     /// Taken by the commit, or at the end.
     timing: Option<CallTiming>,
     turn: Turn,
@@ -61,18 +76,20 @@ impl Lease {
     pub(crate) fn new(turn: Turn, mut timing: CallTiming) -> Self {
         timing.start_turn();
         Self {
-            connection: None,
+            state: LeaseState::NotApplied,
+            pinning: Pinning::None,
             miss_policy: MissPolicy::Block,
-            is_repeatable: false,
             is_required: false,
-            is_pinned: false,
-            accepts_slow_disk: false,
-            has_unpublished_commit: false,
-            has_file_commit: false,
-            is_settled: false,
             timing: Some(timing),
             turn,
         }
+    }
+
+    /// Gives this call and all later ones of the database one connection, on which pragmas, temporary
+    /// objects, attachments and `changes()` last. If a failed call has to close it, the later ones fail.
+    pub fn start_session(&mut self) {
+        assert!(matches!(self.state, LeaseState::NotApplied), "the call has begun already");
+        self.turn.connections.start_session();
     }
 
     pub(crate) fn get_generation(&self) -> &Arc<LocalGeneration> {
@@ -103,7 +120,8 @@ impl Lease {
 
     /// Keeps the pages that are on this host there until the lease ends.
     pub(crate) fn pin_pages(&mut self) {
-        if !std::mem::replace(&mut self.is_pinned, true) {
+        if self.pinning == Pinning::None {
+            self.pinning = Pinning::Pinned;
             self.get_generation().cache.lock().pin();
         }
     }
@@ -113,7 +131,8 @@ impl Lease {
     pub fn pin_if_local(&mut self) -> bool {
         self.pin_pages();
         let mut cache = self.get_generation().cache.lock();
-        cache.find_absent_page().is_none() && (self.accepts_slow_disk || !cache.is_disk_suspended())
+        cache.find_absent_page().is_none()
+            && (self.pinning == Pinning::PinnedAfterFetch || !cache.is_disk_suspended())
     }
 
     /// Fetches every page that is not on this host, and keeps them as [`Self::pin_if_local`] does.
@@ -123,7 +142,7 @@ impl Lease {
     /// arrive stops the generation.
     pub async fn make_local(&mut self) -> Result<(), Error> {
         self.pin_pages();
-        self.accepts_slow_disk = true;
+        self.pinning = Pinning::PinnedAfterFetch;
         let generation = self.get_generation().clone();
         let initial_loss_count = generation.cache.lock().loss_count;
         let fetch = async move { generation.fetch_all_pages().await };
@@ -144,24 +163,36 @@ impl Lease {
 
     #[inline]
     pub(crate) fn try_begin(&mut self, mode: CallMode) -> Result<(), Failure> {
-        assert!(self.connection.is_none(), "the call has begun already");
+        assert!(matches!(self.state, LeaseState::NotApplied), "the call has begun already");
         let Turn { queue, connections, .. } = &mut self.turn;
         let CallQueue { generation, context, setup, .. } = &**queue;
         generation.check_running()?;
         generation.mark_used();
         let mut connection =
             connections.acquire(generation, self.miss_policy, setup.as_ref(), &context.pools)?;
-        if let Err(failure) = connection.begin(mode, self.is_repeatable, connections.row_counts) {
+        if let Err(failure) = connection.begin(mode, connections.row_counts) {
             drop(connection.roll_back());
             connections.release(connection);
             return Err(failure);
         }
-        self.connection = Some(connection);
+        self.state = LeaseState::Running(connection);
         Ok(())
     }
 
-    fn get_connection(&self) -> &SqlConnection {
-        self.connection.as_ref().expect("the call has begun, and has not ended")
+    fn find_connection(&self) -> Option<&SqlConnection> {
+        match &self.state {
+            LeaseState::Running(connection) => Some(connection),
+            _ => None,
+        }
+    }
+
+    /// Leaves the state `Running`.
+    #[inline]
+    fn take_connection(&mut self) -> Box<SqlConnection> {
+        match std::mem::replace(&mut self.state, LeaseState::NotApplied) {
+            LeaseState::Running(connection) => connection,
+            _ => panic!("{NOT_RUNNING}"),
+        }
     }
 
     /// Runs statements of the call. A page miss blocks the thread.
@@ -170,7 +201,7 @@ impl Lease {
     /// Unless [`Self::begin`] has succeeded.
     #[inline]
     pub fn run<R>(&mut self, run_statements: impl FnOnce(&Transaction<'_>) -> R) -> R {
-        run_statements(&self.get_connection().get_transaction())
+        run_statements(&self.find_connection().expect(NOT_RUNNING).get_transaction())
     }
 
     /// As [`Self::run`], for an application's closure, whose panic it catches.
@@ -185,11 +216,11 @@ impl Lease {
 
     /// Returns whether SQLite has an open transaction.
     pub fn is_in_transaction(&self) -> bool {
-        self.connection.as_ref().is_some_and(|it| !it.get_transaction().is_autocommit())
+        self.find_connection().is_some_and(|it| !it.get_transaction().is_autocommit())
     }
 
     pub(crate) fn get_last_error(&self) -> Option<String> {
-        self.connection.as_ref()?.get_last_error()
+        self.find_connection()?.get_last_error()
     }
 
     /// Commits the call. The future is ready at once, unless the backlog is full. Dropping it does
@@ -211,21 +242,21 @@ impl Lease {
 
     #[inline]
     pub(crate) fn try_commit(&mut self) -> Result<CommitStep, Failure> {
-        let mut connection = self.connection.take().expect("the call has begun");
-        let result = connection.commit();
-        self.has_file_commit = connection.has_file_commit();
-        let step = result.and_then(|result| match result {
+        let mut connection = self.take_connection();
+        let step = connection.commit().and_then(|result| match result {
             Ok(Some(commit)) if commit.is_reserved() => {
                 let end = self.publish(commit)?;
                 connection.record_published();
                 Ok(CommitStep::Ended(end))
             }
-            Ok(Some(commit)) => Ok(CommitStep::Waiting(commit)),
+            Ok(Some(commit)) => {
+                self.state = LeaseState::Unpublished;
+                Ok(CommitStep::Waiting(commit))
+            }
             Ok(None) => {
-                self.is_settled = true;
+                self.state = LeaseState::Applied;
                 Ok(CommitStep::Ended((Ok(()), self.issue_ticket(Verdict::Prefix))))
             }
-            Err(error) if self.has_file_commit => Err(error.into()),
             Err(error) => {
                 Ok(CommitStep::Ended((Err(error), self.issue_ticket(Verdict::RolledBack))))
             }
@@ -238,7 +269,7 @@ impl Lease {
     fn publish(&mut self, commit: PendingCommit) -> Result<CallEnd, StopReason> {
         let timing = self.timing.take().expect("a call commits once");
         commit.publish(self.get_generation(), timing)?;
-        (self.is_settled, self.has_unpublished_commit) = (true, false);
+        self.state = LeaseState::Applied;
         Ok((Ok(()), self.issue_ticket(Verdict::Commit)))
     }
 
@@ -248,7 +279,6 @@ impl Lease {
         &mut self,
         mut commit: PendingCommit,
     ) -> Result<CallEnd, Error> {
-        self.has_unpublished_commit = true;
         wait_for_backlog(&self.turn.queue.generation, &mut commit).await?;
         Ok(self.publish(commit)?)
     }
@@ -256,11 +286,10 @@ impl Lease {
     /// Publishes `commit` once the backlog has space, and calls `finish`, on a library thread.
     #[cold]
     pub(crate) fn publish_later(
-        mut self,
+        self,
         mut commit: PendingCommit,
         finish: impl FnOnce(Self, Result<CallEnd, Error>) + Send + 'static,
     ) {
-        self.has_unpublished_commit = true;
         let generation = self.get_generation().clone();
         let runtime = generation.get_runtime().handle.clone();
         runtime.spawn(async move {
@@ -283,16 +312,11 @@ impl Lease {
     }
 
     pub(crate) fn try_roll_back(&mut self) -> Result<Ticket, Failure> {
-        if let Some(mut connection) = self.connection.take() {
-            let sql_error = connection.has_file_commit().then(|| connection.get_last_error());
+        if self.find_connection().is_some() {
+            let mut connection = self.take_connection();
             let result = connection.roll_back();
-            self.has_file_commit = connection.has_file_commit();
             self.release_connection(connection);
             result?;
-            if self.has_file_commit {
-                let cause = sql_error.flatten().unwrap_or_else(|| "its closure failed".into());
-                return Err(self.report_file_commit(cause).into());
-            }
         }
         Ok(self.issue_ticket(Verdict::RolledBack))
     }
@@ -301,40 +325,21 @@ impl Lease {
     fn release_connection(&mut self, connection: Box<SqlConnection>) {
         let Turn { queue, connections, .. } = &mut self.turn;
         connections.row_counts = connection.get_row_counts();
-        connections.has_file_commit |= self.has_file_commit;
         connections.release(connection);
         // A call that outlasts `idle_timeout` has loaded pages since the database was trimmed.
         queue.generation.mark_used();
     }
 
     fn issue_ticket(&self, verdict: Verdict) -> Ticket {
-        let commits = self.get_generation().issue_ticket();
-        if !self.has_file_commit {
-            return Ticket::new(commits, verdict);
-        }
-        let verdict = if matches!(verdict, Verdict::Prefix) { Verdict::Commit } else { verdict };
-        Ticket::new(commits, verdict).with_first_sequence(FILE_COMMIT_SEQUENCE)
-    }
-
-    /// Returns the error of a call that has failed with `cause` after a commit to an attached file.
-    /// It is logged too, because a `CallError` has no place for `cause`.
-    #[cold]
-    fn report_file_commit(&self, cause: String) -> Error {
-        let ticket = self.issue_ticket(Verdict::RolledBack).id().into();
-        let error = Error::FailedAfterFileCommit { ticket, cause };
-        let (name, message) = (self.get_generation().get_name().clone(), error.to_string());
-        pagegate_host::defer_log(move || tracing::warn!(database = name.as_str(), "{message}"));
-        error
+        Ticket::new(self.get_generation().issue_ticket(), verdict)
     }
 
     /// An admitted call runs or the generation stops, so a page that does not arrive stops it.
     pub(crate) fn convert_failure(&self, failure: Failure) -> Error {
-        let error = match failure.into_error() {
+        match failure.into_error() {
             Error::Unavailable(reason) => stop_for_timeout(self.get_generation(), &reason),
-            error @ Error::FailedAfterFileCommit { .. } => return error,
             error => error,
-        };
-        if self.has_file_commit { self.report_file_commit(error.to_string()) } else { error }
+        }
     }
 
     /// Continues the call on a library thread, where it may block.
@@ -354,31 +359,29 @@ impl Lease {
     /// Ends the call and its turn, unless they have ended.
     #[inline]
     pub(crate) fn end(&mut self) -> Continuation {
-        if self.connection.is_some()
-            && let Err(failure) = self.try_roll_back()
-        {
-            self.convert_failure(failure);
+        match self.state {
+            LeaseState::Ended => return Continuation::default(),
+            LeaseState::Running(_) => {
+                drop(self.try_roll_back().map_err(|it| self.convert_failure(it)))
+            }
+            LeaseState::Unpublished => self.turn.connections.discard_commit(),
+            LeaseState::NotApplied | LeaseState::Applied => {}
         }
+        let state = std::mem::replace(&mut self.state, LeaseState::Ended);
         let generation = &self.turn.queue.generation;
         if let Some(timing) = self.timing.take() {
             generation.end_timing(timing);
         }
-        if std::mem::take(&mut self.has_unpublished_commit) {
-            self.turn.connections.discard_commit();
-        }
-        if std::mem::take(&mut self.is_pinned) {
+        if self.pinning != Pinning::None {
             generation.cache.lock().unpin();
         }
-        if !std::mem::replace(&mut self.is_settled, true) {
+        if !matches!(state, LeaseState::Applied) {
             if self.is_required {
                 generation.stop_after_flush(StopReason::RequiredCallFailed);
             }
             if generation.check_running().is_err() {
                 generation.record_abandoned_call();
             }
-        }
-        if self.turn.connections.has_lost_state && generation.check_running().is_ok() {
-            generation.stop_after_flush(StopReason::ConnectionStateLost);
         }
         self.turn.end()
     }

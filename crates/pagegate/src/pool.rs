@@ -4,12 +4,15 @@
 //! CPU's cache by its next transaction, and a thread's have not; see `journal/connection-pool.md`.
 
 use std::collections::HashMap;
+use std::hash::Hash;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use crossbeam_utils::CachePadded;
-use pagegate_host::{LocalGeneration, StopReason, get_lane_index};
-use pagegate_vfs::{ConnectionSetup, Failure, MissPolicy, RowCounts, SchemaKey, SqlConnection};
+use pagegate_host::{Error, LocalGeneration, get_lane_index};
+use pagegate_vfs::{
+    ConnectionSetup, Failure, MissPolicy, Reuse, RowCounts, SchemaFamily, SchemaKey, SqlConnection,
+};
 use parking_lot::Mutex;
 
 /// A pool keeps at most this many idle connections.
@@ -27,24 +30,44 @@ thread_local! {
 
 /// The pools of a host. Each lives as long as a database uses it.
 #[derive(Default)]
-pub(crate) struct ConnectionPools(Mutex<HashMap<Arc<SchemaKey>, Weak<ConnectionPool>>>);
+pub(crate) struct ConnectionPools(Mutex<PoolIndex>);
+
+#[derive(Default)]
+struct PoolIndex {
+    by_key: HashMap<Arc<SchemaKey>, Weak<ConnectionPool>>,
+    /// The pool that a database of each family has joined last.
+    by_family: HashMap<SchemaFamily, Weak<ConnectionPool>>,
+}
+
+fn insert_pool<K: Eq + Hash>(
+    pools: &mut HashMap<K, Weak<ConnectionPool>>,
+    key: K,
+    pool: &Arc<ConnectionPool>,
+) {
+    // A scan before each growth of the table takes constant time for each insertion.
+    if pools.len() == pools.capacity() {
+        pools.retain(|_, pool| pool.strong_count() > 0);
+        pools.reserve(pools.len());
+    }
+    pools.insert(key, Arc::downgrade(pool));
+}
 
 impl ConnectionPools {
     fn get_or_create(&self, key: SchemaKey) -> Arc<ConnectionPool> {
-        let mut pools = self.0.lock();
-        pools.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            // A scan before each growth of the table takes constant time for each insertion.
-            if pools.len() == pools.capacity() {
-                pools.retain(|_, pool| pool.strong_count() > 0);
-                let live_count = pools.len();
-                pools.reserve(live_count);
-            }
+        let mut index = self.0.lock();
+        let pool = index.by_key.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             let slots = std::iter::repeat_with(Default::default).take(SLOT_COUNT).collect();
-            let key = Arc::new(key);
-            let pool = Arc::new(ConnectionPool { key: key.clone(), slots });
-            pools.insert(key, Arc::downgrade(&pool));
+            let pool = Arc::new(ConnectionPool { key: Arc::new(key), slots });
+            insert_pool(&mut index.by_key, pool.key.clone(), &pool);
             pool
-        })
+        });
+        insert_pool(&mut index.by_family, pool.key.family.clone(), &pool);
+        pool
+    }
+
+    /// Returns the pool to which a database of `family` most likely belongs.
+    fn find_candidate(&self, family: &SchemaFamily) -> Option<Arc<ConnectionPool>> {
+        self.0.lock().by_family.get(family)?.upgrade()
     }
 }
 
@@ -80,23 +103,30 @@ enum Sharing {
     Unknown,
     Pool(Arc<ConnectionPool>),
     Unshared,
+    /// One connection serves every call, and keeps their state.
+    Session,
+    /// The session's connection had state, and has been closed.
+    LostSession,
 }
 
 /// Where one database's connections come from. It belongs to the call that has the turn.
 #[derive(Default)]
 pub(crate) struct ConnectionSource {
-    /// The connection of the last call, unless that went to the pool.
+    /// The connection of the last call, unless that went to the pool or was closed.
     kept: Option<Box<SqlConnection>>,
     sharing: Sharing,
     pub row_counts: RowCounts,
-    /// A connection has been closed that a new one cannot replace, so the generation must stop.
-    pub has_lost_state: bool,
-    /// A call has committed to an attached file since the last barrier.
-    pub has_file_commit: bool,
 }
 
 impl ConnectionSource {
-    /// Returns a connection that is bound to `generation`.
+    /// Gives all later calls one connection, which keeps their state.
+    pub fn start_session(&mut self) {
+        if !matches!(self.sharing, Sharing::Session | Sharing::LostSession) {
+            (self.kept, self.sharing) = (None, Sharing::Session);
+        }
+    }
+
+    /// Returns a connection that is bound to `generation`, and has its schema.
     #[inline]
     pub fn acquire(
         &mut self,
@@ -105,36 +135,68 @@ impl ConnectionSource {
         setup: Option<&ConnectionSetup>,
         pools: &ConnectionPools,
     ) -> Result<Box<SqlConnection>, Failure> {
-        if self.has_lost_state {
-            return Err(StopReason::ConnectionStateLost.into());
-        }
         let idle = self.kept.take().or_else(|| match &self.sharing {
             Sharing::Pool(pool) => pool.take_connection(),
             _ => None,
         });
-        let mut connection = match idle {
-            Some(mut connection) => {
-                connection.bind(generation, miss_policy);
-                connection
-            }
-            None => SqlConnection::open(generation, miss_policy, setup)?,
+        let (mut connection, candidate) = match idle {
+            Some(connection) => (connection, None),
+            None => self.borrow_or_open(generation, setup, pools)?,
         };
-        if let Err(failure) = self.prepare_sharing(&mut connection, setup, pools) {
+        connection.bind(generation, miss_policy);
+        if let Err(failure) = self.prepare_connection(&connection, candidate, setup, pools) {
             self.release(connection);
             return Err(failure);
         }
         Ok(connection)
     }
 
+    /// Returns a new connection, or one of another database together with its pool.
+    #[cold]
+    fn borrow_or_open(
+        &self,
+        generation: &LocalGeneration,
+        setup: Option<&ConnectionSetup>,
+        pools: &ConnectionPools,
+    ) -> Result<(Box<SqlConnection>, Option<Arc<ConnectionPool>>), Error> {
+        match self.sharing {
+            Sharing::LostSession => {
+                return Err(Error::Unsupported(
+                    "a statement of a session whose pragmas, temporary objects or attachments were \
+                     discarded with a failed call",
+                ));
+            }
+            Sharing::Unknown
+                if let Some(family) = SchemaFamily::find(generation, setup)
+                    && let Some(pool) = pools.find_candidate(&family)
+                    && let Some(connection) = pool.take_connection() =>
+            {
+                return Ok((connection, Some(pool)));
+            }
+            _ => {}
+        }
+        let mut connection = SqlConnection::open(generation.get_config(), setup)?;
+        if matches!(self.sharing, Sharing::Session) {
+            connection.start_session();
+        }
+        Ok((connection, None))
+    }
+
     #[inline]
-    fn prepare_sharing(
+    fn prepare_connection(
         &mut self,
-        connection: &mut SqlConnection,
+        connection: &SqlConnection,
+        candidate: Option<Arc<ConnectionPool>>,
         setup: Option<&ConnectionSetup>,
         pools: &ConnectionPools,
     ) -> Result<(), Failure> {
+        if let Some(pool) = candidate
+            && connection.verify_schema_key(&pool.key)?
+        {
+            self.sharing = Sharing::Pool(pool);
+        }
         connection.load_schema()?;
-        if matches!(self.sharing, Sharing::Unknown) && !connection.is_private() {
+        if matches!(self.sharing, Sharing::Unknown) {
             let key = connection.read_schema_key(setup)?;
             self.sharing =
                 key.map_or(Sharing::Unshared, |key| Sharing::Pool(pools.get_or_create(key)));
@@ -147,38 +209,37 @@ impl ConnectionSource {
 
     #[inline]
     pub fn release(&mut self, mut connection: Box<SqlConnection>) {
-        connection.unbind();
-        if connection.has_changed_schema() {
-            self.sharing = Sharing::Unknown;
-        }
-        if !connection.is_reusable() {
-            self.has_lost_state |= !connection.is_replaceable();
-            return;
-        }
-        if connection.is_private() {
-            self.sharing = Sharing::Unshared;
-        }
-        // A pool's only database keeps its connection, and with it SQLite's cache.
-        match &self.sharing {
-            Sharing::Pool(pool) if Arc::strong_count(pool) > 1 => {
+        match (connection.unbind(), &self.sharing) {
+            (Reuse::Never | Reuse::Failed, _) => return self.close_connection(&connection),
+            (Reuse::NewKey, Sharing::Pool(_) | Sharing::Unshared) => {
+                self.sharing = Sharing::Unknown
+            }
+            // A pool's only database keeps its connection, and with it SQLite's cache.
+            (Reuse::SameKey, Sharing::Pool(pool)) if Arc::strong_count(pool) > 1 => {
                 connection.set_shared(true);
-                pool.return_connection(connection);
+                return pool.return_connection(connection);
             }
-            _ => {
-                connection.set_shared(false);
-                self.kept = Some(connection);
-            }
+            _ => {}
         }
+        connection.set_shared(false);
+        self.kept = Some(connection);
+    }
+
+    /// Records that `connection`, whose call may have changed the schema, serves no further call.
+    #[cold]
+    fn close_connection(&mut self, connection: &SqlConnection) {
+        self.sharing = match self.sharing {
+            Sharing::Session if connection.has_session_state() => Sharing::LostSession,
+            Sharing::Session => Sharing::Session,
+            _ => Sharing::Unknown,
+        };
     }
 
     /// Drops what the connection has derived from a commit that was never published.
     /// One that went to the pool has derived nothing but cached pages, which count as stale.
     pub fn discard_commit(&mut self) {
-        let Some(connection) = &mut self.kept else { return };
-        connection.discard_commit();
-        if !connection.is_reusable() {
-            self.has_lost_state |= !connection.is_replaceable();
-            (self.kept, self.sharing) = (None, Sharing::Unknown);
+        if let Some(connection) = self.kept.take() {
+            self.close_connection(&connection);
         }
     }
 

@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 
 use crate::pool::{ConnectionPools, ConnectionSource};
 use crate::queue_delay::{AdmissionTime, QueueDelay};
-use crate::ticket::{BarrierGroup, BarrierResolver, FILE_COMMIT_SEQUENCE, Ticket, Verdict};
+use crate::ticket::{BarrierGroup, BarrierResolver, Ticket, Verdict};
 
 /// Each database may queue this many calls, whatever the others do.
 const RESERVED_CALL_COUNT: usize = 64;
@@ -315,9 +315,6 @@ impl CallQueue {
         failures: CoveredFailures,
     ) -> Ticket {
         let commits = self.generation.issue_ticket();
-        if std::mem::take(&mut state.connections.has_file_commit) {
-            state.first_sequence = FILE_COMMIT_SEQUENCE;
-        }
         if kind == BarrierKind::Ticket {
             state.ticket_sequence = Some(commits.get_id().sequence);
         }
@@ -462,7 +459,6 @@ impl Turn {
         // A result can outlive its database for long, and keeps the queue alive.
         if state.call_count == 0 && state.close_reason.is_some() {
             let connections = std::mem::take(&mut state.connections);
-            state.connections.has_file_commit = connections.has_file_commit;
             drop(state);
             drop(connections);
         }

@@ -1,8 +1,7 @@
 //! Runs a closure on its caller's thread. After a page miss it is rolled back, and runs again once
 //! the page has arrived, so that the thread never waits for the store.
 //!
-//! A miss closes the connection, because SQLite may have ignored it. A private connection must stay
-//! open, so it is restored instead, or blocks at a miss that it could not undo.
+//! A miss closes the connection, because SQLite may have ignored it.
 
 use std::panic::resume_unwind;
 use std::sync::Arc;
@@ -36,7 +35,7 @@ pub(crate) async fn run_repeatable<T, E: From<rusqlite::Error>>(
         Some(turn) => Lease::new(turn, CallTiming::start_call()),
         None => LeaseRequest::new(queue).await?,
     };
-    (lease.is_repeatable, lease.miss_policy) = (true, MissPolicy::Fail);
+    lease.miss_policy = MissPolicy::Fail;
     let (mut miss_count, mut lossy_run_count, mut loss_count) = (0, 0, None);
     let row_counts = *lease.get_row_counts();
     let (value, step) = loop {

@@ -14,9 +14,6 @@ use crate::reentrancy::check_not_in_closure;
 
 const NO_FIRST_SEQUENCE: u64 = u64::MAX;
 
-/// The first sequence of calls that have committed to an attached file, which no loss undoes.
-pub(crate) const FILE_COMMIT_SEQUENCE: u64 = 0;
-
 /// What a ticket reports once the commits that it covers are durable.
 #[derive(Clone, Debug)]
 pub(crate) enum Verdict {

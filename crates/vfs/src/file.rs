@@ -91,14 +91,8 @@ impl DatabaseFile {
         self.binding = Some(Binding { generation, miss_policy });
     }
 
-    /// Makes every further miss of this binding wait for its page.
-    pub(crate) fn block_at_misses(&mut self) {
-        self.binding.iter_mut().for_each(|binding| binding.miss_policy = MissPolicy::Block);
-    }
-
-    /// Makes SQLite drop its cached pages when it next takes a lock.
-    pub(crate) fn invalidate_cache(&mut self) {
-        self.change_counter.cached_commit = None;
+    pub(crate) fn is_bound(&self) -> bool {
+        self.binding.is_some()
     }
 
     /// Discards the staged writes, and releases the generation.
@@ -370,11 +364,6 @@ impl DatabaseFile {
     /// Returns whether a transaction has been confirmed since the last [`Self::take_commit`].
     pub fn has_confirmed_writes(&self) -> bool {
         self.staging.as_ref().is_some_and(|staging| staging.is_confirmed())
-    }
-
-    /// As [`Self::has_confirmed_writes`], if the committed file is empty.
-    pub(crate) fn has_confirmed_first_write(&self) -> bool {
-        self.staging.as_ref().is_some_and(|it| it.is_confirmed() && it.committed_size == 0)
     }
 
     /// Returns whether the staged writes change the schema, or a header field that SQLite caches.

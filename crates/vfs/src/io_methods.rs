@@ -346,7 +346,7 @@ fn is_unsupported_mode(name: &[u8], value: &[u8]) -> bool {
 
 /// Turns a pragma that selects the mode `value` into a query. SQLite answers a mode that it does not
 /// know with the current one, as it answers a mode that it cannot enter.
-pub fn decline_mode(value: &mut [u8]) {
+fn decline_mode(value: &mut [u8]) {
     value.fill(b'?');
 }
 

@@ -8,12 +8,8 @@ mod change_counter;
 mod commit;
 mod connection;
 mod file;
-mod function_definition;
 mod header;
 mod io_methods;
-mod like;
-#[cfg(test)]
-mod like_tests;
 mod locks;
 mod page_predictor;
 mod read_ahead;
@@ -26,13 +22,12 @@ mod staging_tests;
 
 pub use commit::PendingCommit;
 pub use connection::{
-    CallMode, ConnectionSetup, RowCounts, SchemaKey, SqlConnection, Statement, Transaction,
-    find_first_keyword, initialize_sqlite,
+    CallMode, ConnectionSetup, Reuse, RowCounts, SchemaFamily, SchemaKey, SqlConnection, Statement,
+    Transaction, initialize_sqlite,
 };
 pub use file::{DatabaseFile, Failure, MissPolicy};
 pub use header::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};
-pub use io_methods::{MainFile, decline_mode, finish_read};
-pub use like::{LikeRoutines, SqliteLibrary, define_weak_like};
+pub use io_methods::{MainFile, finish_read};
 pub use locks::LockTable;
 pub use read_ahead::fetch_with_read_ahead;
 pub use registration::{Router, UNSUPPORTED_CODE, build_vfs};

@@ -160,8 +160,8 @@ pub struct Snapshot {
     pub digests: [Option<u64>; TABLE_COUNT],
     /// The first complaint of `integrity_check`, which runs when every table is read.
     pub integrity_error: Option<String>,
-    /// The connection's `case_sensitive_like` at the end of the call, if the call tested it.
-    pub is_case_sensitive: Option<bool>,
+    /// The connection's `recursive_triggers` at the end of the call, if the call tested it.
+    pub is_setting_on: Option<bool>,
     /// How often the call's body began, if the binding promises to run it once.
     pub run_count: Option<u32>,
     /// The last burst that applied a call, if this call is a read.

@@ -151,12 +151,12 @@ impl Handle {
         }
     }
 
-    pub async fn configure_connection(&mut self, is_case_sensitive: bool) {
+    pub async fn configure_connection(&mut self, is_setting_on: bool) {
         let dialect = self.client.get_dialect();
         if dialect.has_calls && self.has_schema {
-            let script = Script::from_setting(is_case_sensitive, dialect);
+            let script = Script::from_setting(is_setting_on, dialect);
             let command = Command::Read { handle: self.open_index, script };
-            self.run_call(Request::Configure { is_case_sensitive }, command, NO_TABLES).await;
+            self.run_call(Request::Configure { is_setting_on }, command, NO_TABLES).await;
         }
     }
 

@@ -47,9 +47,9 @@ pub enum Request {
     },
     /// Takes a ticket outside of any call, and waits for it.
     Barrier,
-    /// Sets `case_sensitive_like`.
+    /// Sets `recursive_triggers`.
     Configure {
-        is_case_sensitive: bool,
+        is_setting_on: bool,
     },
     Vacuum,
     Read,

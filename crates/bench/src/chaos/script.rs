@@ -30,8 +30,8 @@ const BURST_SQL: &str = "
     INSERT INTO burst VALUES (0, ?1, ?2) ON CONFLICT DO UPDATE
     SET first_write_id = ?1, applied_mask = iif(first_write_id = ?1, applied_mask, 0) | ?2";
 
-const CASE_SENSITIVE: &str = "case-sensitive";
-const CASE_INSENSITIVE: &str = "case-insensitive";
+const SETTING_ON: &str = "setting-on";
+const SETTING_OFF: &str = "setting-off";
 
 /// Groups of statements that leave the contents as they were, unless one is undone only in part.
 const INEFFECTIVE_STATEMENTS: [&[(Mode, &str)]; 4] = [
@@ -181,16 +181,18 @@ impl Script {
         self
     }
 
-    pub fn from_setting(is_case_sensitive: bool, dialect: Dialect) -> Self {
+    pub fn from_setting(is_setting_on: bool, dialect: Dialect) -> Self {
         let mut script = Self::default();
-        script.add_statement(format!("PRAGMA case_sensitive_like = {is_case_sensitive}"), []);
+        script.add_statement(format!("PRAGMA recursive_triggers = {is_setting_on}"), []);
         script.with_setting_query(dialect)
     }
 
-    /// Appends a query whose result depends on the connection's `case_sensitive_like`.
+    /// Appends a query whose result depends on the connection's `recursive_triggers`.
     pub fn with_setting_query(mut self, dialect: Dialect) -> Self {
         if dialect.has_calls {
-            let sql = format!("SELECT iif('a' LIKE 'A', '{CASE_INSENSITIVE}', '{CASE_SENSITIVE}')");
+            let sql = format!(
+                "SELECT iif(recursive_triggers, '{SETTING_ON}', '{SETTING_OFF}') FROM pragma_recursive_triggers"
+            );
             self.add_statement(sql, []);
         }
         self
@@ -208,10 +210,6 @@ impl Script {
         let sql = format!("SELECT '{BURST_LABEL}', first_write_id, applied_mask FROM burst");
         script.add_statement(sql, []);
         script
-    }
-
-    pub fn has_pragma(&self) -> bool {
-        self.statements.iter().any(|statement| statement.sql.starts_with("PRAGMA"))
     }
 
     pub fn has_abandoned_statement(&self) -> bool {
@@ -284,9 +282,9 @@ fn convert_value(value: ValueRef<'_>) -> Value {
 impl ScriptResult {
     /// `selection` is that of the script, or empty for a write.
     pub fn into_snapshot(self, selection: [bool; TABLE_COUNT]) -> Snapshot {
-        let is_case_sensitive = match self.results.last().and_then(|rows| rows.first()?.first()) {
-            Some(Value::Text(text)) if text == CASE_SENSITIVE => Some(true),
-            Some(Value::Text(text)) if text == CASE_INSENSITIVE => Some(false),
+        let is_setting_on = match self.results.last().and_then(|rows| rows.first()?.first()) {
+            Some(Value::Text(text)) if text == SETTING_ON => Some(true),
+            Some(Value::Text(text)) if text == SETTING_OFF => Some(false),
             _ => None,
         };
         let last_burst = self.results.iter().find_map(|rows| match rows.first()?[..] {
@@ -299,7 +297,7 @@ impl ScriptResult {
         });
         let (state, run_count) = (self.state, self.run_count);
         let mut snapshot =
-            Snapshot { state, is_case_sensitive, run_count, last_burst, ..Snapshot::default() };
+            Snapshot { state, is_setting_on, run_count, last_burst, ..Snapshot::default() };
         if snapshot.state == EMPTY_STATE {
             return snapshot;
         }

@@ -60,13 +60,11 @@ async fn unfinished_write_transaction_is_an_error_and_prints_nothing() {
 #[tokio::test]
 async fn failed_release_prints_no_row_and_names_its_cause() {
     let cluster = TestCluster::start().await;
-    let input = format!(
-        "CREATE TABLE t(x); ATTACH {:?} AS audit;
-        SAVEPOINT s; INSERT INTO t VALUES (1) RETURNING x; CREATE TABLE audit.u(x); RELEASE s;",
-        cluster.get_scratch_path("audit.db")
-    );
-    let command = cluster.build_command(&["sql", "room", "--create"]).with_input(&input);
-    assert_eq!(command.expect_failure("two databases").await, "");
+    let input = "PRAGMA foreign_keys = ON; CREATE TABLE parent (id INTEGER PRIMARY KEY);
+        CREATE TABLE t (x REFERENCES parent DEFERRABLE INITIALLY DEFERRED);
+        SAVEPOINT s; INSERT INTO t VALUES (1) RETURNING x; RELEASE s;";
+    let command = cluster.build_command(&["sql", "room", "--create"]).with_input(input);
+    assert_eq!(command.expect_failure("FOREIGN KEY").await, "");
     assert_eq!(cluster.run_sql("room", "SELECT count(*) FROM t").await, "0\n");
 }
 
@@ -85,15 +83,19 @@ async fn input_may_end_in_a_transaction_that_set_a_pragma() {
 }
 
 #[tokio::test]
-async fn transaction_on_two_attached_files_names_its_cause() {
+async fn attached_file_is_read_only() {
     let cluster = TestCluster::start().await;
-    let [first_path, second_path] = ["a.db", "b.db"].map(|name| cluster.get_scratch_path(name));
-    let input = format!(
-        "ATTACH {first_path:?} AS a; ATTACH {second_path:?} AS b;
-        BEGIN; CREATE TABLE a.t(x); CREATE TABLE b.t(x); COMMIT;"
-    );
-    let command = cluster.build_command(&["sql", "room", "--create"]).with_input(&input);
-    command.expect_failure("two databases").await;
+    let path = cluster.get_scratch_path("old.db");
+    let file = pagegate::rusqlite::Connection::open(&path).unwrap();
+    file.execute_batch("CREATE TABLE t AS SELECT 7 AS x").unwrap();
+    let run_input =
+        |input: String| cluster.build_command(&["sql", "room", "--create"]).with_input(input);
+    run_input(format!("ATTACH {path:?} AS old;")).expect_failure("mode=ro").await;
+    let attach = format!("ATTACH 'file:{}?mode=ro' AS old;", path.display());
+    run_input(format!("{attach} DELETE FROM old.t;")).expect_failure("readonly").await;
+    let copy =
+        "BEGIN IMMEDIATE; CREATE TABLE copy AS SELECT * FROM old.t; COMMIT; SELECT x FROM copy;";
+    assert_eq!(run_input(format!("{attach} {copy}")).expect_success().await, "7\n");
 }
 
 #[tokio::test]
@@ -218,12 +220,13 @@ async fn closed_standard_output_is_an_error_without_a_panic() {
     shell.wait_for_exit().await.assert_failure("cannot write to standard output");
 }
 
-/// An expected failure: the statement takes the write lock of both databases.
+/// The shell makes a call of each statement outside a transaction.
 #[tokio::test]
-#[should_panic(expected = "a transaction that writes to two databases is not supported")]
-async fn begin_immediate_succeeds_beside_a_writable_attached_file() {
+async fn defer_foreign_keys_lasts_until_the_next_transaction() {
     let cluster = TestCluster::start().await;
-    let path = cluster.get_scratch_path("other.db");
-    let input = format!("ATTACH {path:?} AS other; BEGIN IMMEDIATE; CREATE TABLE t (x); COMMIT;");
-    cluster.run_sql("room", &input).await;
+    let input = "PRAGMA foreign_keys = ON; CREATE TABLE team (id PRIMARY KEY);
+        CREATE TABLE player (team REFERENCES team); PRAGMA defer_foreign_keys = ON;
+        BEGIN; INSERT INTO player VALUES (1); INSERT INTO team VALUES (1); COMMIT;
+        PRAGMA defer_foreign_keys;";
+    assert_eq!(cluster.run_sql("room", input).await, "0\n");
 }

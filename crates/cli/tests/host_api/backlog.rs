@@ -40,9 +40,9 @@ async fn refused_commits_leave_no_trace_in_any_journal_or_locking_mode() {
             let pragmas = format!(
                 "PRAGMA locking_mode = {locking_mode}; PRAGMA journal_mode = {journal_mode}"
             );
-            try_sql(&mut db, &pragmas).await.unwrap().into_value_without_durability().unwrap();
             let grow = "INSERT INTO item (payload) VALUES (x''), (zeroblob(900000))";
             for sql in [SHORTEN_ROW, "UPDATE item SET payload = x''", grow, "DROP TABLE item"] {
+                let sql = &format!("{pragmas}; {sql}");
                 let errors = [
                     try_sql(&mut db, sql).await.unwrap_err(),
                     submit_sql(&db, sql).await.unwrap_err(),
@@ -53,8 +53,8 @@ async fn refused_commits_leave_no_trace_in_any_journal_or_locking_mode() {
                 refusal_count += 3;
             }
             for pragma in ["", "PRAGMA page_size = 1024"] {
-                try_sql(&mut db, pragma).await.unwrap().into_value_without_durability().unwrap();
-                assert!(matches!(try_sql(&mut db, "VACUUM").await, Err(Error::Refused)));
+                let result = try_sql(&mut db, &format!("{pragmas}; {pragma}; VACUUM")).await;
+                assert!(matches!(result, Err(Error::Refused)), "{result:?}");
                 refusal_count += 1;
             }
         }
@@ -69,23 +69,25 @@ async fn refused_commits_leave_no_trace_in_any_journal_or_locking_mode() {
     assert_store_matches(&cluster, db).await;
 }
 
-/// SQLite does not report the page size that the next `VACUUM` will use, so it cannot be restored.
 #[tokio::test(flavor = "multi_thread")]
 async fn refused_change_of_the_page_size_leaves_no_trace() {
     let cluster = TestCluster::start().await;
     let refuse = |config: &mut HostConfig| config.backlog_policy = BacklogPolicy::Refuse;
     let (host, mut db) = open_with_full_backlog(&cluster, refuse).await;
     let committed = db.committed();
-    for reason in [None, Some(StopReason::ConnectionStateLost)] {
+    for _ in 0..2 {
         assert!(matches!(
             try_sql(&mut db, "PRAGMA page_size = 1024; VACUUM").await,
             Err(Error::Refused)
         ));
-        assert_eq!(db.get_stop_reason(), reason);
+        assert_eq!(db.get_stop_reason(), None);
         drop(try_sql(&mut db, "PRAGMA journal_mode = DELETE").await);
     }
     cluster.inject_fault(None, Fault::Clear).await;
-    db.stopped().await;
+    db.ticket().await.unwrap();
+    assert_eq!(db.committed(), committed);
+    run_durably(&mut db, "VACUUM").await;
+    let committed = db.committed();
     let mut db = host.open("room").await.unwrap();
     assert_eq!(
         (db.committed(), query_value::<i64>(&mut db, "PRAGMA page_size").await),

@@ -5,8 +5,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use pagegate::rusqlite::{self, Connection};
-use pagegate::{Database, Host};
+use pagegate::{Database, Host, Transaction, rusqlite};
 use pagegate_protocol::PAGE_SIZE;
 use pagegate_protocol::admin::Fault;
 use tokio::task::JoinSet;
@@ -24,7 +23,7 @@ const ROOM_PAGE_COUNT: usize = 310;
 const MAX_CACHED_BYTES: usize = (1 << 20) + (4 * ROOM_COUNT + ROOM_PAGE_COUNT) * PAGE_SIZE;
 
 /// Reads every leaf of `item`, and returns the row count.
-fn scan_items(connection: &Connection) -> rusqlite::Result<i64> {
+fn scan_items(connection: &Transaction<'_>) -> rusqlite::Result<i64> {
     connection.query_row("SELECT sum(length(payload) = 1000) FROM item", [], |row| row.get(0))
 }
 
@@ -42,16 +41,16 @@ async fn scan_and_commit(host: Host, name: String, is_repeatable: bool) -> (Data
     let mut db = host.open(&name).await.unwrap();
     let peak_bytes = std::sync::Arc::new(AtomicUsize::new(0));
     let shared_peak_bytes = peak_bytes.clone();
-    let run_statements = move |connection: &Connection| {
+    let run_statements = move |connection: &Transaction<'_>| {
         let row_count = scan_items(connection);
         shared_peak_bytes.fetch_max(host.get_statistics().cached_bytes, Relaxed);
         connection.execute("INSERT INTO scan VALUES (?)", [row_count?])
     };
     if is_repeatable {
-        let gated = db.repeatable_transaction(|tx| run_statements(tx)).await;
+        let gated = db.repeatable_transaction(run_statements).await;
         gated.unwrap().durable().await.unwrap().unwrap();
     } else {
-        db.transaction(move |tx| run_statements(tx)).durable().await.unwrap();
+        db.transaction(run_statements).durable().await.unwrap();
     }
     (db, peak_bytes.load(Relaxed))
 }
@@ -122,7 +121,7 @@ async fn rooms_with_few_cached_pages_fetch_little_more_than_they_read() {
     assert!(lookup_page_count <= 2 * SMALL_ROOM_COUNT * LOOKUP_COUNT, "{lookup_page_count} pages");
 
     let initial_count = count_fetched();
-    let row_count = rooms[0].execute(|tx| scan_items(tx)).durable().await.unwrap();
+    let row_count = rooms[0].execute(scan_items).durable().await.unwrap();
     let scan_page_count = count_fetched() - initial_count;
     assert_eq!(row_count, ROOM_ROW_COUNT as i64);
     assert!(scan_page_count <= 2 * ROOM_PAGE_COUNT, "{scan_page_count} pages");
@@ -142,7 +141,6 @@ fn truncate_local_files(directory: &Path) {
 async fn create_room_with_lost_pages(
     cluster: &TestCluster,
     prefetch_mib_per_s: usize,
-    is_private: bool,
 ) -> (Host, Database, Items) {
     let directory = cluster.get_scratch_path("cache");
     let host = cluster
@@ -154,12 +152,7 @@ async fn create_room_with_lost_pages(
         .await;
     let mut db = host.open_or_create("room").await.unwrap();
     run_durably(&mut db, &build_seed_sql(5000)).await;
-    let items = match is_private {
-        true => load_items(&mut db).await,
-        false => {
-            db.execute(|tx| crate::read_items(tx.get_shared_connection())).durable().await.unwrap()
-        }
-    };
+    let items = load_items(&mut db).await;
     wait_until("the idle room is trimmed", async || host.get_statistics().cached_bytes == 0).await;
     truncate_local_files(&directory.canonicalize().unwrap());
     (host, db, items)
@@ -167,14 +160,8 @@ async fn create_room_with_lost_pages(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_local_pages_are_fetched_in_few_round_trips() {
-    for is_private in [false, true] {
-        check_round_trips(is_private).await;
-    }
-}
-
-async fn check_round_trips(is_private: bool) {
     let cluster = TestCluster::start().await;
-    let (host, mut db, items) = create_room_with_lost_pages(&cluster, 0, is_private).await;
+    let (host, mut db, items) = create_room_with_lost_pages(&cluster, 0).await;
     // A miss ends a run, so each further run is one round trip. A call that falls back to blocking
     // has no further run, but then fetches during its last one.
     let (run_count, blocking_page_count) = (AtomicUsize::new(0), AtomicUsize::new(0));
@@ -194,21 +181,15 @@ async fn check_round_trips(is_private: bool) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_local_pages_delay_no_other_room() {
-    for is_private in [false, true] {
-        check_other_rooms_commit(is_private).await;
-    }
-}
-
-async fn check_other_rooms_commit(is_private: bool) {
     let cluster = TestCluster::start().await;
-    let (host, db, _) = create_room_with_lost_pages(&cluster, 0, is_private).await;
+    let (host, db, _) = create_room_with_lost_pages(&cluster, 0).await;
     let mut others = Vec::new();
     // Enough rooms that some share the scan's lane.
     for index in 0..32 {
         others.push(host.open_or_create(&format!("other/{index}")).await.unwrap());
     }
     cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
-    let call = db.transaction(|tx| scan_items(tx));
+    let call = db.transaction(scan_items);
     for other in &mut others {
         let commit = crate::try_sql(other, "CREATE TABLE note (id)");
         let gated = await_with_timeout("another room's commit", commit).await.unwrap();
@@ -221,14 +202,8 @@ async fn check_other_rooms_commit(is_private: bool) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_local_pages_are_copied_again_in_the_background() {
-    for is_private in [false, true] {
-        check_background_copy(is_private).await;
-    }
-}
-
-async fn check_background_copy(is_private: bool) {
     let cluster = TestCluster::start().await;
-    let (host, mut db, items) = create_room_with_lost_pages(&cluster, 64, is_private).await;
+    let (host, mut db, items) = create_room_with_lost_pages(&cluster, 64).await;
     let page_count = query_value::<i64>(&mut db, "PRAGMA page_count").await as u64;
     let is_local = async || {
         let mut lease = pagegate::binding::request_lease(&db).await.unwrap();
@@ -237,6 +212,10 @@ async fn check_background_copy(is_private: bool) {
     wait_until("the background copy is complete", is_local).await;
 
     cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
-    let gated = await_with_timeout("a local read", db.execute(|tx| crate::read_items(tx))).await;
+    let gated = await_with_timeout(
+        "a local read",
+        db.execute(|tx| crate::read_items(crate::support::get_connection(tx))),
+    )
+    .await;
     assert!(gated.unwrap().into_value_without_durability().unwrap() == items);
 }

@@ -1,16 +1,14 @@
-//! A call that fails, misses a page or is cancelled leaves nothing behind, or the generation stops.
+//! A call that fails, misses a page or is cancelled leaves nothing behind, and stops no generation.
 
-use std::ptr::null_mut;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use pagegate::rusqlite::config::DbConfig;
 use pagegate::rusqlite::functions::FunctionFlags;
-use pagegate::rusqlite::{self, ffi};
+use pagegate::rusqlite::{self, MAIN_DB};
 use pagegate::{
-    BacklogPolicy, CallError, ConnectionSetup, Database, Error, Host, OpenOptions, Outcome,
-    StopReason, Transaction,
+    CallError, ConnectionSetup, Database, Error, Host, OpenOptions, StopReason, Transaction,
 };
 use pagegate_protocol::admin::Fault;
 use rand::rngs::StdRng;
@@ -20,11 +18,8 @@ use rand::{RngExt, SeedableRng};
 use crate::support::{TestCluster, UNTIL_CLEARED, await_with_timeout, wait_until};
 use crate::{build_seed_sql, query_value, run_durably, submit_sql, try_sql};
 
-/// Gives the connection state that a new one would lack.
-const MAKE_PRIVATE: &str = "PRAGMA recursive_triggers = ON";
-const STAGING_SCHEMA: &str =
-    "CREATE TABLE item (value); CREATE TEMP TABLE staged (value); INSERT INTO staged VALUES (5)";
-const MOVE_STAGED_ROWS: &str = "INSERT INTO item SELECT value FROM staged; DELETE FROM staged";
+const MOVE_STAGED_ROWS: &str = "CREATE TEMP TABLE staged AS SELECT 5 AS value;
+    INSERT INTO item SELECT value FROM staged; DROP TABLE staged";
 
 async fn create_database(host: &Host, name: &str, sql: &str) -> Database {
     let mut db = host.open_or_create(name).await.unwrap();
@@ -37,12 +32,6 @@ async fn run_failing_script(db: &mut Database, sql: &str) {
     let gated = try_sql(db, &format!("{sql}; SELECT absent")).await.unwrap();
     let error = gated.durable().await.unwrap().unwrap_err();
     assert!(error.to_string().contains("absent"), "{sql}: {error}");
-}
-
-async fn assert_state_lost(db: &Database, context: &str) {
-    let result = submit_sql(db, "SELECT 1").await;
-    let is_expected = matches!(result, Err(Error::Stopped(StopReason::ConnectionStateLost)));
-    assert!(is_expected, "{context}: {result:?}");
 }
 
 /// `ALTER TABLE` reloads the schema, ignores a failed read of `sqlite_stat1`, and rewrites the rows
@@ -61,7 +50,7 @@ async fn miss_that_sqlite_ignores_leaves_no_change_for_the_next_run() {
         (config.page_cache_mib, config.local_file_limit_mib) = (1, 0);
     });
     let host = host.await;
-    for (name, preparation) in [("shared", ""), ("private", MAKE_PRIVATE)] {
+    for (name, preparation) in [("shared", ""), ("own", "CREATE VIRTUAL TABLE note USING fts4")] {
         drop(create_database(&first_host, name, schema).await);
         let mut db = host.open(name).await.unwrap();
         run_durably(&mut db, preparation).await;
@@ -82,29 +71,26 @@ async fn read_after_a_miss_fails() {
     let cluster = TestCluster::start().await;
     drop(create_database(&cluster.connect_host().await, "room", &build_seed_sql(3000)).await);
     let scan = |tx: &Transaction<'_>| tx.query_row("SELECT max(payload) FROM item", [], |_| Ok(()));
-    for is_private in [false, true] {
-        let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
-        let mut db = host.open("room").await.unwrap();
-        run_durably(&mut db, if is_private { "CREATE TEMP TABLE note (id)" } else { "" }).await;
-        let miss_count = AtomicUsize::new(0);
-        let call = db.repeatable_transaction(|tx| {
-            let fetched_page_count = host.get_statistics().fetched_page_count;
-            let result = scan(tx);
-            if result.is_err() {
-                miss_count.fetch_add(1, Relaxed);
-                let retry = tx.query_row("SELECT count(*) FROM sqlite_schema", [], |_| Ok(()));
-                miss_count.fetch_add(1000 * usize::from(retry.is_ok()), Relaxed);
-            }
-            result.map(|()| host.get_statistics().fetched_page_count - fetched_page_count)
-        });
-        assert_eq!(call.await.unwrap().durable().await.unwrap(), Ok(0), "the call blocked");
-        assert!((1..1000).contains(&miss_count.load(Relaxed)), "{is_private}: {miss_count:?}");
-    }
+    let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
+    let mut db = host.open("room").await.unwrap();
+    let miss_count = AtomicUsize::new(0);
+    let call = db.repeatable_transaction(|tx| {
+        let fetched_page_count = host.get_statistics().fetched_page_count;
+        let result = scan(tx);
+        if result.is_err() {
+            miss_count.fetch_add(1, Relaxed);
+            let retry = tx.query_row("SELECT count(*) FROM sqlite_schema", [], |_| Ok(()));
+            miss_count.fetch_add(1000 * usize::from(retry.is_ok()), Relaxed);
+        }
+        result.map(|()| host.get_statistics().fetched_page_count - fetched_page_count)
+    });
+    assert_eq!(call.await.unwrap().durable().await.unwrap(), Ok(0), "the call blocked");
+    assert!((1..1000).contains(&miss_count.load(Relaxed)), "{miss_count:?}");
 }
 
-/// Runs `sql` on a private connection of a cold room, and again after some of its pages were dropped.
+/// Runs `sql` on a cold room, and again after some of its pages were dropped.
 /// Returns the largest numbers of pages that were fetched for a call, and while its last run lasted.
-async fn count_private_fetches(sql: &str) -> (u64, u64) {
+async fn count_fetches(sql: &str) -> (u64, u64) {
     let cluster = TestCluster::start().await;
     drop(create_database(&cluster.connect_host().await, "room", &build_seed_sql(3000)).await);
     let host = cluster.connect_host_with(|config| {
@@ -113,7 +99,6 @@ async fn count_private_fetches(sql: &str) -> (u64, u64) {
     });
     let host = host.await;
     let mut db = host.open("room").await.unwrap();
-    run_durably(&mut db, MAKE_PRIVATE).await;
     let count_fetched = || host.get_statistics().fetched_page_count;
     let mut run_query = async || {
         let initial_count = count_fetched();
@@ -132,71 +117,55 @@ async fn count_private_fetches(sql: &str) -> (u64, u64) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn private_connection_fetches_only_the_pages_that_it_needs() {
-    let (page_count, _) = count_private_fetches("SELECT payload FROM item WHERE id = 2000").await;
+async fn repeatable_transaction_fetches_only_the_pages_that_it_needs() {
+    let (page_count, _) = count_fetches("SELECT payload FROM item WHERE id = 2000").await;
     assert!(page_count < 100, "{page_count} pages");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn private_connection_never_blocks_a_repeatable_transaction() {
-    let (_, page_count) = count_private_fetches("SELECT max(payload) FROM item").await;
+async fn repeatable_transaction_never_blocks() {
+    let (_, page_count) = count_fetches("SELECT max(payload) FROM item").await;
     assert_eq!(page_count, 0, "the call blocked its caller's thread");
 }
 
 /// The function ignores its failed read, as some of SQLite's own code does. That has rolled the
 /// transaction back, so the outer statement changes a cached page without a journal.
 #[tokio::test(flavor = "multi_thread")]
-async fn write_behind_an_ignored_miss_is_applied_once_on_a_private_connection() {
+async fn write_behind_an_ignored_miss_is_applied_once() {
     let cluster = TestCluster::start().await;
     let schema =
         format!("{}; CREATE TABLE total AS SELECT 0 AS n, 0 AS bytes", build_seed_sql(3000));
     drop(create_database(&cluster.connect_host().await, "room", &schema).await);
-    for (table, preparation) in [
-        ("main.total", ""),
-        ("temp.total", "CREATE TEMP TABLE total AS SELECT 0 AS n, 0 AS bytes"),
-        (
-            "other.total",
-            "ATTACH '' AS other; CREATE TABLE other.total AS SELECT 0 AS n, 0 AS bytes",
-        ),
-    ] {
-        let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
-        let mut db = host.open("room").await.unwrap();
-        let call = db.execute(|tx| {
-            tx.create_scalar_function("scan_items", 0, FunctionFlags::SQLITE_UTF8, |context| {
-                // SAFETY: the connection is used only on this thread, and during this call.
-                let connection = unsafe { context.get_connection() }?;
-                Ok(connection.query_row("SELECT max(payload) FROM item", [], |_| Ok(())).is_ok())
-            })?;
-            tx.execute_batch(preparation)
-        });
-        call.durable().await.unwrap();
-        let query = format!("SELECT n FROM {table}");
-        assert_eq!(query_value::<i64>(&mut db, &query).await, 0);
-        // The blob makes SQLite spill pages to the file.
-        let sql = format!(
-            "UPDATE {table} SET n = n + 1, bytes = zeroblob(900000)
-             FROM (SELECT scan_items() AS result LIMIT 9) WHERE result >= 0"
-        );
-        let gated = db.repeatable_transaction(|tx| tx.execute(&sql, [])).await.unwrap();
-        assert_eq!(gated.durable().await.unwrap(), Ok(1));
-        assert_eq!(query_value::<i64>(&mut db, &query).await, 1, "{table}");
-    }
+    let setup = ConnectionSetup::new(|connection| {
+        connection.create_scalar_function("scan_items", 0, FunctionFlags::SQLITE_UTF8, |context| {
+            // SAFETY: the connection is used only on this thread, and during this call.
+            let connection = unsafe { context.get_connection() }?;
+            Ok(connection.query_row("SELECT max(payload) FROM item", [], |_| Ok(())).is_ok())
+        })
+    });
+    let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
+    let mut db = host.open_with("room", OpenOptions::new().connection_setup(&setup)).await.unwrap();
+    assert_eq!(query_value::<i64>(&mut db, "SELECT n FROM total").await, 0);
+    // The blob makes SQLite spill pages to the file.
+    let sql = "UPDATE total SET n = n + 1, bytes = zeroblob(900000)
+               FROM (SELECT scan_items() AS result LIMIT 9) WHERE result >= 0";
+    let gated = db.repeatable_transaction(|tx| tx.execute(sql, [])).await.unwrap();
+    assert_eq!(gated.durable().await.unwrap(), Ok(1));
+    assert_eq!(query_value::<i64>(&mut db, "SELECT n FROM total").await, 1);
 }
 
-/// A known issue: SQLite could ignore a failed read there, and then change `temp` without a journal.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the call blocked its caller's thread")]
 async fn miss_beside_a_temporary_write_never_blocks() {
     let cluster = TestCluster::start().await;
     drop(create_database(&cluster.connect_host().await, "room", &build_seed_sql(3000)).await);
     let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
     let mut db = host.open("room").await.unwrap();
-    run_durably(&mut db, "CREATE TEMP TABLE staged (value)").await;
     let call = db.repeatable_transaction(|tx| {
         let initial_count = host.get_statistics().fetched_page_count;
-        tx.execute("INSERT INTO staged VALUES (1)", [])?;
+        tx.execute_batch("CREATE TEMP TABLE staged (value); INSERT INTO staged VALUES (1)")?;
         let scan = || tx.query_row("SELECT max(payload) FROM item", [], |_| Ok(()));
         tx.query_row("SELECT value FROM staged", [], |_| scan())?;
+        tx.execute_batch("DROP TABLE staged")?;
         Ok::<_, rusqlite::Error>(host.get_statistics().fetched_page_count - initial_count)
     });
     let page_count = call.await.unwrap().durable().await.unwrap().unwrap();
@@ -205,35 +174,35 @@ async fn miss_beside_a_temporary_write_never_blocks() {
 
 /// Each closure would see its own change in a second run.
 #[tokio::test(flavor = "multi_thread")]
-async fn rerun_on_a_private_connection_starts_with_the_settings_of_the_first_run() {
-    type Change = fn(&Transaction<'_>) -> rusqlite::Result<()>;
-    let changes: [Change; 4] = [
-        |tx| tx.execute_batch("PRAGMA query_only = ON"),
-        |tx| tx.execute_batch("PRAGMA case_sensitive_like = ON"),
-        |tx| tx.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false).map(drop),
-        |tx| tx.execute_batch("UPDATE staged SET value = value + 1"),
+async fn rerun_starts_with_the_settings_of_the_first_run() {
+    let changes = [
+        ["PRAGMA query_only = ON", "PRAGMA query_only = OFF"],
+        ["PRAGMA defer_foreign_keys = ON", ""],
+        ["CREATE TEMP TABLE staged (value)", "DROP TABLE staged"],
     ];
-    let query = "SELECT format('%d %d %d %d', query_only, defer_foreign_keys, 'a' LIKE 'A', value)
-        FROM pragma_query_only, pragma_defer_foreign_keys, staged";
+    let query = "SELECT query_only + defer_foreign_keys + (SELECT count(*) FROM temp.sqlite_schema)
+        FROM pragma_query_only, pragma_defer_foreign_keys";
     let cluster = TestCluster::start().await;
     drop(create_database(&cluster.connect_host().await, "room", &build_seed_sql(3000)).await);
-    for (index, is_after_miss) in (0..changes.len()).flat_map(|it| [(it, false), (it, true)]) {
+    for ([change, undo], is_after_miss) in
+        changes.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let host = cluster.connect_host_with(|config| config.prefetch_mib_per_s = 0).await;
         let mut db = host.open("room").await.unwrap();
-        let sql = "CREATE TEMP TABLE staged AS SELECT 5 AS value; PRAGMA defer_foreign_keys = ON";
-        run_durably(&mut db, sql).await;
         let call = db.repeatable_transaction(|tx| {
-            let settings: String = tx.query_row(query, [], |row| row.get(0))?;
-            let has_triggers = tx.db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER)?;
+            let change_count: i64 = tx.query_row(query, [], |row| row.get(0))?;
             let scan = || tx.query_row("SELECT max(payload) FROM item", [], |_| Ok(()));
             match is_after_miss {
-                true => scan().and(changes[index](tx))?,
-                false => changes[index](tx).and(scan())?,
+                true => scan().and(tx.execute_batch(change))?,
+                false => tx.execute_batch(change).and(scan())?,
             }
-            Ok::<_, rusqlite::Error>((settings, has_triggers))
+            tx.execute_batch(undo).map(|()| change_count)
         });
-        let result = call.await.unwrap().durable().await.unwrap();
-        assert_eq!(result, Ok(("0 1 1 5".into(), true)), "change {index}, {is_after_miss}");
+        assert_eq!(
+            call.await.unwrap().durable().await.unwrap(),
+            Ok(0),
+            "{change}, {is_after_miss}"
+        );
     }
 }
 
@@ -274,14 +243,9 @@ async fn rollback_behind_an_open_blob_or_pragma_fails_the_call() {
         INSERT INTO player VALUES (1, 100, zeroblob(4));
         CREATE TABLE dropped AS SELECT zeroblob(50000); DROP TABLE dropped";
     let insertions: [fn(&Transaction<'_>) -> rusqlite::Result<usize>; 2] = [
-        // SAFETY: the connection is open, and the handle is closed once.
-        |tx| unsafe {
-            let [schema, table, column] = [c"main", c"player", c"image"].map(|it| it.as_ptr());
-            let mut blob = null_mut();
-            ffi::sqlite3_blob_open(tx.handle(), schema, table, column, 1, 1, &raw mut blob);
-            let result = tx.execute(INSERT_ORPHAN, []);
-            ffi::sqlite3_blob_close(blob);
-            result
+        |tx| {
+            let _blob = tx.blob_open(MAIN_DB, "player", "image", 1, false)?;
+            tx.execute(INSERT_ORPHAN, [])
         },
         |tx| {
             let mut statement = tx.prepare("PRAGMA incremental_vacuum")?;
@@ -305,7 +269,7 @@ async fn rollback_behind_an_open_blob_or_pragma_fails_the_call() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn failed_script_leaves_nothing_in_a_connection_without_earlier_state() {
+async fn failed_script_leaves_nothing_in_the_connection() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;
     let setup = ConnectionSetup::new(|connection| {
@@ -313,14 +277,16 @@ async fn failed_script_leaves_nothing_in_a_connection_without_earlier_state() {
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_TRUSTED_SCHEMA, false).map(drop)
     });
     let schema = "CREATE TABLE item (name); CREATE INDEX bot ON item (name) WHERE name LIKE 'bot%'";
+    let path = cluster.get_scratch_path("other.db");
+    rusqlite::Connection::open(&path).unwrap().execute_batch("CREATE TABLE note (id)").unwrap();
+    let attach = format!("ATTACH 'file:{}?mode=ro' AS other", path.display());
     let cases = [
         ("PRAGMA secure_delete = OFF", "PRAGMA secure_delete"),
         ("PRAGMA automatic_index = OFF", "PRAGMA automatic_index"),
         ("PRAGMA defer_foreign_keys = ON", "PRAGMA defer_foreign_keys"),
         ("PRAGMA trusted_schema = OFF", "PRAGMA trusted_schema"),
-        ("PRAGMA case_sensitive_like = ON; CREATE TABLE guild (id)", "SELECT count(*) FROM item"),
         ("CREATE TEMP TABLE staged (value)", "SELECT count(*) FROM temp.sqlite_schema"),
-        ("ATTACH '' AS other", "SELECT count(*) FROM pragma_database_list WHERE seq > 1"),
+        (&attach, "SELECT count(*) FROM pragma_database_list WHERE seq > 1"),
     ];
     for (script, query) in cases {
         let settings = OpenOptions::new().create().connection_setup(&setup);
@@ -328,6 +294,8 @@ async fn failed_script_leaves_nothing_in_a_connection_without_earlier_state() {
         run_durably(&mut db, schema).await;
         let expected = query_value::<i64>(&mut db, query).await;
         run_failing_script(&mut db, script).await;
+        assert_eq!(query_value::<i64>(&mut db, query).await, expected, "{script}");
+        submit_sql(&db, &format!("{script}; SELECT absent")).durable().await.unwrap_err();
         assert_eq!(query_value::<i64>(&mut db, query).await, expected, "{script}");
     }
 }
@@ -342,216 +310,22 @@ async fn failed_first_call_does_not_fix_the_layout() {
     submit_sql(&db, "CREATE TABLE item (id); SELECT absent").durable().await.unwrap_err();
     run_durably(&mut db, "PRAGMA page_size = 8192; CREATE TABLE item (id)").await;
     assert_eq!(query_value::<i64>(&mut db, "PRAGMA page_size").await, 8192);
-
-    let mut db = create_database(&host, "private", MAKE_PRIVATE).await;
-    run_failing_script(&mut db, "CREATE TABLE item (id)").await;
-    assert_state_lost(&db, "the first commit").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn failed_script_keeps_earlier_state_or_stops_the_generation() {
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host().await;
-    let schema = format!(
-        "{STAGING_SCHEMA}; ATTACH '' AS other; CREATE TABLE other.note (id);
-         CREATE TEMP TRIGGER copy AFTER INSERT ON main.item BEGIN SELECT 1; END"
-    );
-    let mut db = create_database(&host, "restored", &schema).await;
-    let query = "SELECT format('%d %d %d %d', automatic_index, trusted_schema,
-            (SELECT count(*) FROM staged), (SELECT count(*) FROM pragma_database_list))
-        FROM pragma_automatic_index, pragma_trusted_schema";
-    let distrust =
-        |tx: &Transaction<'_>| tx.set_db_config(DbConfig::SQLITE_DBCONFIG_TRUSTED_SCHEMA, false);
-    db.execute(distrust).durable().await.unwrap();
-    run_durably(&mut db, "DETACH other").await;
-    for script in [
-        "PRAGMA automatic_index = OFF; PRAGMA trusted_schema = ON",
-        "INSERT INTO item SELECT value FROM staged; VACUUM",
-        "BEGIN IMMEDIATE; INSERT INTO item VALUES (1); COMMIT",
-        &format!("BEGIN; {MOVE_STAGED_ROWS}"),
-        "DELETE FROM staged WHERE value = 0",
-        "ATTACH '' AS first; ATTACH '' AS \"se'cond\"; ATTACH '' AS third; DETACH first",
-        "ATTACH '/absent/archive.db' AS archive",
-        "DETACH absent",
-    ] {
-        run_failing_script(&mut db, script).await;
-        assert_eq!(query_value::<String>(&mut db, query).await, "1 0 1 2", "{script}");
-    }
-    for (index, script) in [
-        MOVE_STAGED_ROWS,
-        "UPDATE staged SET value = 6",
-        "ALTER TABLE item RENAME TO renamed",
-        "INSERT INTO note VALUES (1)",
-        "DETACH other",
-        "DETACH 'oth' || 'er'; ATTACH '' AS other",
-        "PRAGMA secure_delete = ON",
-        "PRAGMA case_sensitive_like = ON",
-    ]
-    .into_iter()
-    .enumerate()
-    {
-        let mut db = create_database(&host, &index.to_string(), &schema).await;
-        run_failing_script(&mut db, script).await;
-        assert_state_lost(&db, script).await;
-        let mut db = host.open(&index.to_string()).await.unwrap();
-        assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM item").await, 0);
-    }
-}
-
-/// `BEGIN IMMEDIATE` writes the first page of an empty `temp`.
-#[tokio::test(flavor = "multi_thread")]
-async fn failed_script_does_not_stop_for_a_temporary_table_that_was_rolled_back() {
-    let cluster = TestCluster::start().await;
-    let mut db =
-        create_database(&cluster.connect_host().await, "room", "CREATE TABLE item (id)").await;
-    submit_sql(&db, "CREATE TEMP TABLE staged (id); SELECT absent").durable().await.unwrap_err();
-    run_failing_script(&mut db, "BEGIN IMMEDIATE; INSERT INTO item VALUES (1); COMMIT").await;
-    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM item").await, 0);
-}
-
-/// The journal of `temp` stays open after a transaction that has spilled it to a file.
-#[tokio::test(flavor = "multi_thread")]
-async fn failed_script_after_a_large_temporary_write_stops_only_for_its_own() {
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host().await;
-    for name in ["temp", "other"] {
-        let schema = format!(
-            "ATTACH '' AS other; CREATE TABLE {name}.staged AS SELECT randomblob(900000) AS value;
-             UPDATE staged SET value = randomblob(length(value))"
-        );
-        let mut db = create_database(&host, name, &schema).await;
-        run_failing_script(&mut db, "DELETE FROM staged WHERE value = 0").await;
-        assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM staged").await, 1);
-        run_failing_script(&mut db, "INSERT INTO staged VALUES (1)").await;
-        assert_state_lost(&db, name).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn failed_script_that_commits_after_a_large_temporary_write_is_undone() {
-    let cluster = TestCluster::start().await;
-    let schema = format!(
-        "{STAGING_SCHEMA}; INSERT INTO staged VALUES (randomblob(900000));
-         UPDATE staged SET value = randomblob(length(value))"
-    );
-    let mut db = create_database(&cluster.connect_host().await, "room", &schema).await;
-    run_failing_script(&mut db, "BEGIN IMMEDIATE; INSERT INTO item VALUES (1); COMMIT").await;
-    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM item").await, 0);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn failed_script_that_set_a_header_field_of_temp_stops_the_generation() {
-    let cluster = TestCluster::start().await;
-    let mut db = create_database(&cluster.connect_host().await, "room", MAKE_PRIVATE).await;
-    run_failing_script(&mut db, "PRAGMA temp.user_version = 4").await;
-    assert_state_lost(&db, "user_version").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn failed_script_stops_only_if_it_has_changed_a_wal_file() {
-    check_scripts_beside_wal_file(&[
-        ("INSERT INTO item VALUES (zeroblob(3000000))", false),
-        ("INSERT INTO staged VALUES (1); INSERT INTO item VALUES (zeroblob(3000000))", true),
-        ("", false),
-        ("INSERT INTO item VALUES (1)", false),
-        ("BEGIN IMMEDIATE; COMMIT", false),
-        ("BEGIN; INSERT INTO staged VALUES (1)", false),
-        ("INSERT INTO staged VALUES (1)", true),
-        ("INSERT INTO staged VALUES (1); DELETE FROM staged WHERE value = 0", true),
-        ("INSERT INTO staged VALUES (1); DETACH local; ATTACH '' AS local", true),
-        ("CREATE TABLE local.other (value)", true),
-        ("PRAGMA local.user_version = 1", true),
-    ])
-    .await;
-}
-
-/// A known issue: SQLite counts the pages that it spills together with those that it commits.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the report of a commit to the file is wrong")]
-async fn failed_script_does_not_stop_for_an_uncommitted_spill_to_a_wal_file() {
-    let sql = "BEGIN; INSERT INTO staged VALUES (zeroblob(8000000))";
-    check_scripts_beside_wal_file(&[(sql, false)]).await;
-}
-
-/// A known issue: that count covers only the current schemas.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the report of a commit to the file is wrong")]
-async fn failed_script_does_not_stop_for_an_unchanged_wal_file_after_attach() {
-    let sql = format!("ATTACH '' AS other; {NO_CHANGE}");
-    check_scripts_beside_wal_file(&[(&sql, false)]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the report of a commit to the file is wrong")]
-async fn failed_script_does_not_stop_for_an_unchanged_wal_file_after_vacuum() {
-    let sql = format!("VACUUM INTO ':memory:'; {NO_CHANGE}");
-    check_scripts_beside_wal_file(&[(&sql, false)]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the report of a commit to the file is wrong")]
-async fn failed_script_does_not_stop_for_an_unchanged_wal_file_after_a_rolled_back_spill() {
-    let sql = format!("BEGIN; INSERT INTO item VALUES (zeroblob(3000000)); ROLLBACK; {NO_CHANGE}");
-    check_scripts_beside_wal_file(&[(&sql, false)]).await;
-}
-
-const NO_CHANGE: &str = "DELETE FROM staged WHERE value = 0";
-
-/// Each case is a part of a script that fails, and whether it changes the attached file.
-async fn check_scripts_beside_wal_file(cases: &[(&str, bool)]) {
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host().await;
-    for (index, &(sql, changes_file)) in cases.iter().enumerate() {
-        let schema = format!(
-            "ATTACH '{}' AS local; PRAGMA local.journal_mode = WAL; CREATE TABLE local.staged (value)",
-            cluster.get_scratch_path(format!("{index}.db")).display()
-        );
-        let mut db = host.open_or_create(&index.to_string()).await.unwrap();
-        run_durably(&mut db, &schema).await;
-        run_durably(&mut db, "CREATE TABLE item (value)").await;
-        let result = try_sql(&mut db, &format!("{NO_CHANGE}; {sql}; SELECT absent")).await;
-        let is_reported = matches!(result, Err(Error::FailedAfterFileCommit { .. }));
-        assert_eq!(is_reported, changes_file, "the report of a commit to the file is wrong: {sql}");
-        assert_eq!(db.get_stop_reason().is_some(), changes_file, "{sql}");
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn script_cannot_commit_to_an_attached_file_unnoticed() {
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host().await;
-    let attach = format!("ATTACH '{}' AS local", cluster.get_scratch_path("local.db").display());
-    let schema = format!(
-        "{attach}; CREATE TABLE local.staged (value); INSERT INTO staged VALUES (5);
-         CREATE TABLE item (value)"
-    );
-    let mut db = create_database(&host, "room", &schema).await;
-    let result = try_sql(&mut db, &format!("{MOVE_STAGED_ROWS}; SELECT absent")).await;
-    assert!(matches!(result, Err(Error::Unsupported(_))), "{result:?}");
-    run_failing_script(&mut db, "DELETE FROM staged WHERE value = 0").await;
-    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM staged").await, 1);
-
-    let mut db = host.open("room").await.unwrap();
-    let result = try_sql(&mut db, &format!("{attach}; DELETE FROM staged; SELECT absent")).await;
-    let error = result.unwrap_err();
-    let has_cause = error.to_string().contains("absent");
-    assert!(has_cause && matches!(error, Error::FailedAfterFileCommit { .. }), "{error}");
-    assert_state_lost(&db, "a commit to a file").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn cancelled_commit_of_a_temporary_table_stops_the_generation() {
+async fn cancelled_commit_leaves_nothing_and_stops_no_generation() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host_with(|config| config.database_backlog_mib = 1).await;
-    let mut db = create_database(&host, "room", STAGING_SCHEMA).await;
+    let mut db = create_database(&host, "room", "CREATE TABLE item (value)").await;
     cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
     let large = submit_sql(&db, "INSERT INTO item VALUES (randomblob(2000000))").await.unwrap();
-    for (sql, stops) in [("INSERT INTO item VALUES (1)", false), (MOVE_STAGED_ROWS, true)] {
+    for sql in ["INSERT INTO item VALUES (1)", MOVE_STAGED_ROWS, "DROP TABLE item"] {
         assert!(db.repeatable_transaction(|tx| tx.execute_batch(sql)).now_or_never().is_none());
-        assert_eq!(db.get_stop_reason(), stops.then_some(StopReason::ConnectionStateLost));
+        assert_eq!(db.get_stop_reason(), None);
     }
     cluster.inject_fault(None, Fault::Clear).await;
     large.durable().await.unwrap().unwrap();
+    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM item").await, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -624,103 +398,4 @@ async fn random_misses_in_virtual_tables_leave_the_rows_of_stock_sqlite() {
         query_value::<String>(&mut first_host.open("room").await.unwrap(), query).await,
         expected
     );
-}
-
-/// SQLite cannot undo a commit to a file, so a program must not be told to repeat the call.
-#[tokio::test(flavor = "multi_thread")]
-async fn failed_script_changes_no_attached_file_or_reports_it() {
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host().await;
-    let endings = [
-        ("COMMIT; SELECT absent", true),
-        ("COMMIT; DETACH local; SELECT absent", true),
-        ("COMMIT; BEGIN; CREATE TABLE item (id)", true),
-        ("COMMIT; CREATE TABLE item (id); INSERT INTO local.note VALUES (1)", true),
-        ("SELECT absent", false),
-        ("CREATE TABLE item (id); COMMIT", false),
-    ];
-    for (index, (ending, keeps_change)) in endings.into_iter().enumerate() {
-        let (name, path) = (index.to_string(), cluster.get_scratch_path(format!("{index}.db")));
-        let db = host.open_or_create(&name).await.unwrap();
-        let script = format!(
-            "ATTACH '{}' AS local; BEGIN; CREATE TABLE local.note (id); {ending}",
-            path.display()
-        );
-        let result = db.execute(move |tx| tx.execute_batch(&script)).durable().await;
-        let file = rusqlite::Connection::open(path).unwrap();
-        assert_eq!(file.prepare("SELECT id FROM note").is_ok(), keeps_change, "{ending}");
-        let barrier = db.ticket();
-        let mut next = host.open(&name).await.unwrap();
-        assert_eq!(query_value::<i64>(&mut next, "SELECT count(*) FROM sqlite_schema").await, 0);
-        match result.unwrap_err() {
-            CallError::Unknown { ticket, .. } if keeps_change => {
-                for id in [ticket, barrier.id()] {
-                    let outcome = next.get_outcome(id);
-                    assert!(!matches!(outcome, Ok(Outcome::Lost)), "{ending}: {id}");
-                }
-                assert!(matches!(next.get_outcome(ticket), Err(Error::PartlyApplied(_))));
-            }
-            CallError::RolledBack(_) | CallError::NotApplied(_) if !keeps_change => {}
-            error => panic!("{ending}: {error:?}"),
-        }
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn call_that_has_committed_to_an_attached_file_is_never_lost() {
-    let mut cluster = TestCluster::start().await;
-    let timeout = Duration::from_secs(5);
-    let host = cluster.connect_host_with(|config| config.durability_timeout = timeout).await;
-    let schema = format!(
-        "ATTACH '{}' AS local; CREATE TABLE local.note (id); CREATE TABLE item (id)",
-        cluster.get_scratch_path("local.db").display()
-    );
-    let db = create_database(&host, "room", &schema).await;
-    db.ticket().await.unwrap();
-    (0..3).for_each(|index| cluster.kill_node(index).unwrap());
-    let script = "INSERT INTO note VALUES (1); INSERT INTO item VALUES (1)";
-    let calls =
-        [db.execute(|tx| tx.execute_batch(script)), submit_sql(&db, "INSERT INTO note VALUES (2)")];
-    let barrier = db.ticket();
-    let mut ids = Vec::new();
-    for call in calls {
-        let result = call.durable().await;
-        let Err(CallError::Unknown { ticket, .. }) = result else { panic!("{result:?}") };
-        ids.push(ticket);
-    }
-    (0..3).for_each(|index| cluster.start_node(index).unwrap());
-    let next = cluster.connect_host().await.open("room").await.unwrap();
-    for id in ids.into_iter().chain([barrier.id()]) {
-        assert!(matches!(next.get_outcome(id), Err(Error::PartlyApplied(_))), "{id}");
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn failed_transaction_keeps_no_attachment() {
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host_with(|config| {
-        (config.database_backlog_mib, config.backlog_policy) = (1, BacklogPolicy::Refuse);
-    });
-    let host = host.await;
-    let sql = "ATTACH '' AS other; INSERT INTO item SELECT count(*) FROM other.sqlite_schema";
-    for (name, preparation) in [("shared", ""), ("private", "ATTACH '' AS earlier")] {
-        let schema = format!("CREATE TABLE item (value); {preparation}");
-        let mut db = create_database(&host, name, &schema).await;
-        let result = submit_sql(&db, &format!("{sql}; SELECT absent")).durable().await;
-        assert!(matches!(result, Err(CallError::RolledBack(_))), "{result:?}");
-        cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
-        let large = submit_sql(&db, "INSERT INTO item VALUES (randomblob(2000000))").await.unwrap();
-        let result = submit_sql(&db, sql).await;
-        assert!(matches!(result, Err(Error::Refused)), "{result:?}");
-        cluster.inject_fault(None, Fault::Clear).await;
-        large.durable().await.unwrap().unwrap();
-        submit_sql(&db, sql).durable().await.unwrap();
-        let query = "SELECT count(*) FROM pragma_database_list WHERE seq > 1";
-        assert_eq!(query_value::<i64>(&mut db, query).await, 1 + i64::from(name == "private"));
-
-        let sql = "DETACH other; ATTACH '' AS replacement; ATTACH '' AS other; SELECT absent";
-        submit_sql(&db, sql).durable().await.unwrap_err();
-        let query = "SELECT count(*) FROM pragma_database_list WHERE seq > 1 AND name != 'earlier'";
-        assert_eq!(query_value::<i64>(&mut db, query).await, 0);
-    }
 }

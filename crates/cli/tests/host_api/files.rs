@@ -245,7 +245,7 @@ async fn import_is_refused_when_the_backlog_stays_full() {
     let open = || SharedDatabase::open(&host, "other".parse().unwrap(), options).unwrap();
     let mut file = tokio::task::block_in_place(open).open_file();
     file.write(4096, &vec![1; 512 << 10]).unwrap();
-    file.sync(false, || false).unwrap();
+    file.check_commit(false).unwrap();
 
     let result = await_with_timeout("the import", host.import(&path, "room")).await;
     assert!(matches!(result, Err(Error::Refused)), "{result:?}");
@@ -417,7 +417,7 @@ async fn import_that_reached_one_replica_does_not_make_its_name_exist() {
         let open = || SharedDatabase::open(&importer, "other".parse().unwrap(), options).unwrap();
         let mut file = tokio::task::block_in_place(open).open_file();
         file.write(4096, &vec![1; 6900 << 10]).unwrap();
-        file.sync(false, || false).unwrap();
+        file.check_commit(false).unwrap();
         drop(crate::submit_sql(&quiet_databases[0], &build_seed_sql(1000)));
         tokio::time::sleep(Duration::from_secs(round)).await;
         let cut_off = async {

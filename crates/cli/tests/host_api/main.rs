@@ -78,7 +78,7 @@ fn read_items(connection: &Connection) -> rusqlite::Result<Items> {
 }
 
 async fn load_items(db: &mut Database) -> Items {
-    db.execute(|tx| read_items(tx)).durable().await.unwrap()
+    db.execute(|tx| read_items(support::get_connection(tx))).durable().await.unwrap()
 }
 
 /// Closes `db`, and asserts that a host without local state reads the same rows.

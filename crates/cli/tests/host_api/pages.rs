@@ -80,7 +80,7 @@ async fn execute_does_not_repeat_what_it_has_committed() {
         open_cold(&cluster, 5000, |config| config.prefetch_mib_per_s = 0).await;
     run_durably(
         &mut db,
-        "CREATE TEMP TABLE note (id); DELETE FROM item WHERE id BETWEEN 1000 AND 1999",
+        "CREATE TEMP TABLE note (id); DELETE FROM item WHERE id BETWEEN 1000 AND 1999; DROP TABLE note",
     )
     .await;
     run_durably(&mut db, "INSERT INTO item VALUES (0, NULL); DELETE FROM item WHERE id < 1000")
@@ -171,7 +171,9 @@ async fn database_is_trimmed_after_a_call_that_outlasts_the_idle_timeout() {
     lease.make_local().await.unwrap();
     lease.begin(pagegate::binding::CallMode::Transaction).unwrap();
     wait_until("the database is trimmed during the call", is_trimmed).await;
-    assert!(lease.run(|tx| crate::read_items(tx)).unwrap() == items);
+    assert!(
+        lease.run(|tx| crate::read_items(crate::support::get_connection(tx))).unwrap() == items
+    );
     drop(lease);
     wait_until("the database is trimmed after the call", is_trimmed).await;
 }

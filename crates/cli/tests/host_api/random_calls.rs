@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use pagegate::rusqlite::{self, Connection};
-use pagegate::{BacklogPolicy, Database, Error, Host, StopReason, Transaction};
+use pagegate::{BacklogPolicy, Database, Error, Host, Transaction};
 use pagegate_protocol::admin::Fault;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -27,13 +27,16 @@ const SCHEMA: &str = "
     INSERT INTO note SELECT padding FROM item; INSERT INTO region SELECT id, gold, gold + 1 FROM item;
     ANALYZE";
 
-/// What each kind of room runs after an open. All but the first give it a connection of its own.
-const PREPARATIONS: [&str; 4] = [
-    "",
-    "PRAGMA recursive_triggers = ON",
-    "CREATE TEMP TABLE staged (value); INSERT INTO staged VALUES (0);
-     CREATE TEMP TRIGGER copy AFTER UPDATE ON main.item BEGIN UPDATE staged SET value = value + 1; END",
-    "ATTACH '' AS other; CREATE TABLE other.staged (value); INSERT INTO staged VALUES (0)",
+/// The first and the last statement of each call, for each kind of room.
+const FRAMES: [[&str; 2]; 4] = [
+    ["SELECT 1", "SELECT 1"],
+    ["PRAGMA recursive_triggers = ON", "PRAGMA recursive_triggers = OFF"],
+    [
+        "CREATE TEMP TABLE staged (value); INSERT INTO staged VALUES (0);
+         CREATE TEMP TRIGGER copy AFTER UPDATE ON main.item BEGIN UPDATE staged SET value = value + 1; END",
+        "INSERT INTO log SELECT value FROM staged; DROP TRIGGER copy; DROP TABLE staged",
+    ],
+    ["CREATE TEMP TABLE staged AS SELECT 0 AS value", "DROP TABLE staged"],
 ];
 
 /// `KEY` is a number below 97. None fails, unless it misses a page.
@@ -60,9 +63,8 @@ const STAGING_STATEMENTS: &[&str] = &[
 ];
 
 const CONNECTION_QUERY: &str = "SELECT format('%d %d %d %s', query_only, ignore_check_constraints,
-        recursive_triggers, (SELECT group_concat(name) FROM pragma_database_list WHERE seq > 1))
+        recursive_triggers, (SELECT group_concat(name) FROM temp.sqlite_schema))
     FROM pragma_query_only, pragma_ignore_check_constraints, pragma_recursive_triggers";
-const STAGING_QUERY: &str = "SELECT format('%d', value) FROM staged";
 const LOG_QUERY: &str = "SELECT format('%s', group_concat(value)) FROM log";
 const CONTENT_QUERY: &str = "SELECT format('%s %d %d %d %d', integrity_check,
         (SELECT sum(id * gold) FROM item), (SELECT sum(length(body)) FROM old('word1')),
@@ -87,7 +89,8 @@ struct Plan {
 }
 
 impl Plan {
-    fn generate(random: &mut StdRng, has_staging: bool, would_wait: bool) -> Self {
+    fn generate(random: &mut StdRng, frame: [&str; 2], would_wait: bool) -> Self {
+        let has_staging = frame[0].contains("staged");
         let timeout_ms = if would_wait { 100 } else { random.random_range(0..4) };
         let cancelled = Form::Cancelled(Duration::from_millis(timeout_ms));
         let forms =
@@ -103,14 +106,14 @@ impl Plan {
         }
         let (first, last) = match random.random_range(0..6) {
             0 => ("PRAGMA ignore_check_constraints = ON", "PRAGMA ignore_check_constraints = OFF"),
-            1 if form == Form::Execute => ("SELECT 1", "PRAGMA recursive_triggers = OFF"),
-            2 if returns_error && matches!(form, Form::Transaction | Form::Execute) => {
-                ("ATTACH '' AS added", "SELECT 1")
+            1 if returns_error => {
+                ("PRAGMA reverse_unordered_selects = ON", "PRAGMA query_only = ON")
             }
             _ => ("SELECT 1", "SELECT 1"),
         };
         statements.insert(random.random_range(0..statements.len()), first.into());
-        statements.push(last.into());
+        statements.insert(0, frame[0].into());
+        statements.extend([frame[1].into(), last.into()]);
         Self { form, statements, ignores_errors: random.random(), returns_error }
     }
 
@@ -130,7 +133,7 @@ struct Room {
     db: Database,
     model: Connection,
     model_path: PathBuf,
-    preparation: &'static str,
+    frame: [&'static str; 2],
     /// The number of statements that have failed, which only a miss causes.
     miss_count: Arc<AtomicUsize>,
     /// The number of calls that were refused or cancelled.
@@ -138,25 +141,18 @@ struct Room {
 }
 
 impl Room {
-    async fn open(host: &Host, name: &str, model_path: PathBuf, preparation: &'static str) -> Self {
-        let (mut db, model) =
-            (host.open(name).await.unwrap(), Connection::open(&model_path).unwrap());
-        run_durably(&mut db, preparation).await;
-        model.execute_batch(&format!("PRAGMA synchronous = OFF; {preparation}")).unwrap();
-        Self { db, model, model_path, preparation, miss_count: Arc::default(), rejected_count: 0 }
+    async fn open(host: &Host, name: &str, model_path: PathBuf, frame: [&'static str; 2]) -> Self {
+        let (db, model) = (host.open(name).await.unwrap(), Connection::open(&model_path).unwrap());
+        model.execute_batch("PRAGMA synchronous = OFF").unwrap();
+        Self { db, model, model_path, frame, miss_count: Arc::default(), rejected_count: 0 }
     }
 
     async fn reopen(&mut self, host: &Host) {
-        // After a stop this fails, once the earlier commits are durable.
-        drop(self.db.ticket().await);
+        self.db.ticket().await.unwrap();
         let path = self.model_path.clone();
         let Self { db, model, .. } =
-            Self::open(host, self.db.name().as_str(), path, self.preparation).await;
+            Self::open(host, self.db.name().as_str(), path, self.frame).await;
         (self.db, self.model) = (db, model);
-    }
-
-    fn has_staging(&self) -> bool {
-        self.preparation.contains("staged")
     }
 
     /// Returns whether the call was applied.
@@ -171,12 +167,7 @@ impl Room {
                 tokio::time::timeout(timeout, self.db.repeatable_transaction(closure)).await.ok()
             }
         };
-        let may_write_two_databases = self.preparation.contains("ATTACH");
-        let is_refused = |result: &Result<_, Error>| match result {
-            Err(Error::Unsupported(_)) => may_write_two_databases && plan.form != Form::Execute,
-            result => matches!(result, Err(Error::Refused)),
-        };
-        let Some(result) = result.filter(|it| !is_refused(it)) else {
+        let Some(result) = result.filter(|it| !matches!(it, Err(Error::Refused))) else {
             self.rejected_count += 1;
             return false;
         };
@@ -188,42 +179,21 @@ impl Room {
         result.is_ok()
     }
 
-    /// Returns whether `plan` changes `staged`, by a transaction of the model that is rolled back.
-    fn changes_staging(&self, plan: &Plan) -> bool {
-        let transaction = self.model.unchecked_transaction().unwrap();
-        let initial_value = query_model(&transaction, STAGING_QUERY);
-        transaction.execute_batch(&plan.statements.join(";")).unwrap();
-        query_model(&transaction, STAGING_QUERY) != initial_value
-    }
-
     async fn compare_query(&mut self, query: &str, plan: Option<&Plan>) {
         let actual = query_value::<String>(&mut self.db, query).await;
         assert_eq!(actual, query_model(&self.model, query), "{:?} after {plan:#?}", self.db);
     }
 
-    /// Runs `call_count` calls, or fewer if the generation stops.
     async fn run_calls(&mut self, random: &mut StdRng, call_count: usize, would_wait: bool) {
         for _ in 0..call_count {
-            let plan = Plan::generate(random, self.has_staging(), would_wait);
+            let plan = Plan::generate(random, self.frame, would_wait);
             let is_applied = await_with_timeout("a call", self.run_call(&plan)).await;
-            if let Some(reason) = self.db.get_stop_reason() {
-                // SQLite had committed the change of `staged` when the call was given up.
-                let may_stop = !is_applied
-                    && matches!(plan.form, Form::Execute | Form::Cancelled(_))
-                    && self.has_staging()
-                    && self.changes_staging(&plan);
-                assert!(
-                    may_stop && reason == StopReason::ConnectionStateLost,
-                    "{reason}: {plan:#?}"
-                );
-                return;
-            }
+            assert_eq!(self.db.get_stop_reason(), None, "{plan:#?}");
             if is_applied {
                 self.model.execute_batch(&plan.statements.join(";")).unwrap();
             }
-            let staging_query = self.has_staging().then_some(STAGING_QUERY);
             let content_query = random.random_ratio(1, 16).then_some(CONTENT_QUERY);
-            let queries = [Some(CONNECTION_QUERY), Some(LOG_QUERY), staging_query, content_query];
+            let queries = [Some(CONNECTION_QUERY), Some(LOG_QUERY), content_query];
             for query in queries.into_iter().flatten() {
                 self.compare_query(query, Some(&plan)).await;
             }
@@ -250,14 +220,14 @@ async fn run_random_calls(backlog_policy: BacklogPolicy, seed: u64, reconnects: 
     // An evicted page of a commit that is not durable could not be fetched while the backlog is full.
     let (small_host, large_host) = (connect_host(1).await, connect_host(64).await);
     let mut rooms = Vec::new();
-    for (index, preparation) in PREPARATIONS.into_iter().enumerate() {
+    for (index, frame) in FRAMES.into_iter().enumerate() {
         let (name, path) = (index.to_string(), cluster.get_scratch_path(format!("{index}.db")));
         run_durably(&mut first_host.open_or_create(&name).await.unwrap(), SCHEMA).await;
         Connection::open(&path)
             .unwrap()
             .execute_batch(&format!("BEGIN; {SCHEMA}; COMMIT"))
             .unwrap();
-        rooms.push(Room::open(&first_host, &name, path, preparation).await);
+        rooms.push(Room::open(&first_host, &name, path, frame).await);
     }
     for (host, has_full_backlog) in
         [(&small_host, false), (&large_host, true), (&small_host, false)]
@@ -288,8 +258,8 @@ async fn run_random_calls(backlog_policy: BacklogPolicy, seed: u64, reconnects: 
             // The host then repeats its whole backlog at once.
             cluster.inject_fault(None, Fault::Disconnect).await;
         }
-        // The connection of a room that has not stopped must also serve calls that succeed.
-        for room in rooms.iter_mut().filter(|it| it.db.get_stop_reason().is_none()) {
+        // Each connection must also serve calls that succeed.
+        for room in &mut rooms {
             room.db.ticket().await.unwrap();
             room.run_calls(&mut random, 4, false).await;
         }

@@ -76,7 +76,6 @@ async fn write_that_fails_after_returning_its_row_is_an_error() {
     let read_item = |row: &rusqlite::Row<'_>| row.get::<_, i64>(0);
     let calls = [
         db.execute(move |tx| tx.query_row(sql, [], read_item)),
-        db.execute(move |tx| rusqlite::Connection::query_row(tx, sql, [], read_item)),
         db.transaction(move |tx| tx.query_row(sql, [], read_item)),
     ];
     for call in calls {
@@ -88,41 +87,15 @@ async fn write_that_fails_after_returning_its_row_is_an_error() {
 
 /// Some accepted versions of rusqlite have safe methods that do this on a `&Connection`.
 #[tokio::test(flavor = "multi_thread")]
-async fn closure_that_replaces_a_transaction_hook_is_not_applied() {
-    use rusqlite::ffi::{sqlite3_commit_hook, sqlite3_rollback_hook};
-    let cluster = TestCluster::start().await;
-    let (_host, mut db) = create_room(&cluster).await;
-    let insert_orphan = |tx: &pagegate::Transaction<'_>| {
-        tx.query_row("INSERT INTO owner VALUES (7) RETURNING item", [], |row| row.get::<_, i64>(0))
-    };
-    for is_commit_hook in [false, true] {
-        let call = db.execute(move |tx| {
-            // SAFETY: the connection is open.
-            unsafe {
-                match is_commit_hook {
-                    true => sqlite3_commit_hook(tx.handle(), None, std::ptr::null_mut()),
-                    false => sqlite3_rollback_hook(tx.handle(), None, std::ptr::null_mut()),
-                }
-            };
-            tx.execute(INSERT_ROW, []).and_then(|_| insert_orphan(tx))
-        });
-        let result = call.durable().await;
-        assert!(matches!(result, Err(CallError::NotApplied(Error::Unsupported(_)))), "{result:?}");
-        let result = db.execute(insert_orphan).durable().await;
-        assert!(matches!(result, Err(CallError::RolledBack(_))), "{result:?}");
-    }
-    assert_eq!(query_value::<i64>(&mut db, COUNT_ROWS).await, 0);
-}
-
-/// As above, for the other hooks, and in the setup too.
-#[tokio::test(flavor = "multi_thread")]
-async fn replaced_hook_is_an_error_or_ends_with_its_call() {
+async fn setup_that_replaces_a_hook_fails_the_open() {
     use std::ptr::null_mut;
 
     use rusqlite::ffi;
-    let removals: [fn(&rusqlite::Connection); 3] = [
+    let removals: [fn(&rusqlite::Connection); 4] = [
         // SAFETY: the connection is open.
         |it| _ = unsafe { ffi::sqlite3_set_authorizer(it.handle(), None, null_mut()) },
+        // SAFETY: as above.
+        |it| _ = unsafe { ffi::sqlite3_rollback_hook(it.handle(), None, null_mut()) },
         // SAFETY: as above.
         |it| _ = unsafe { ffi::sqlite3_commit_hook(it.handle(), None, null_mut()) },
         // SAFETY: as above.
@@ -138,9 +111,6 @@ async fn replaced_hook_is_an_error_or_ends_with_its_call() {
         let setup = pagegate::ConnectionSetup::new(remove_hook);
         let open = host.open_with("other", OpenOptions::new().create().connection_setup(&setup));
         assert!(matches!(open.await, Err(Error::Unsupported(_))), "{index}");
-        let result = db.transaction(move |tx| remove_hook(tx)).durable().await;
-        let is_refused = matches!(result, Err(CallError::NotApplied(Error::Unsupported(_))));
-        assert!(if index < 2 { is_refused } else { result.is_ok() }, "{index}: {result:?}");
     }
     let error = submit_sql(&db, "COMMIT").durable().await.unwrap_err();
     assert!(error.to_string().contains("savepoint"), "{error}");

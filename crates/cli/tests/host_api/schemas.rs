@@ -17,7 +17,7 @@ async fn handled_error_leaves_no_stale_full_text_index() {
         INSERT INTO chat VALUES ('hello first')";
     let search = "SELECT count(*) FROM chat('hello')";
     for failing_sql in [
-        "ATTACH 'missing-directory/archive.db' AS archive",
+        "ATTACH 'file:missing-directory/archive.db?mode=ro' AS archive",
         "ALTER TABLE player ADD COLUMN level CHECK (missing_column > 0)",
     ] {
         for commits in [false, true] {
@@ -63,10 +63,12 @@ async fn full_text_option_that_was_rolled_back_has_no_effect() {
 async fn update_of_the_schema_table_takes_effect_with_the_next_call() {
     let cluster = TestCluster::start().await;
     let mut db = cluster.connect_host().await.open_or_create("room").await.unwrap();
-    run_durably(&mut db, "CREATE TABLE player (gold); PRAGMA writable_schema = ON").await;
+    run_durably(&mut db, "CREATE TABLE player (gold)").await;
     for minimum in [0, 10] {
         let sql = format!(
-            "UPDATE sqlite_schema SET sql = 'CREATE TABLE player (gold CHECK (gold >= {minimum}))'"
+            "PRAGMA writable_schema = ON;
+             UPDATE sqlite_schema SET sql = 'CREATE TABLE player (gold CHECK (gold >= {minimum}))';
+             PRAGMA writable_schema = OFF"
         );
         run_durably(&mut db, &sql).await;
         let insert = format!("INSERT INTO player VALUES ({minimum} - 1)");
@@ -156,59 +158,14 @@ async fn index_with_like_is_maintained_only_with_the_default_like() {
     assert_insert_fails(&db).await;
 
     let mut db = host.open("room").await.unwrap();
-    run_durably(&mut db, "PRAGMA case_sensitive_like = ON").await;
-    assert_insert_fails(&db).await;
-    for sql in [
-        "PRAGMA case_sensitive_like = OFF",
-        "CREATE TABLE guild (id)",
-        "INSERT INTO player VALUES ('BOT')",
-    ] {
-        run_durably(&mut db, sql).await;
+    for value in ["ON", "OFF"] {
+        let sql =
+            format!("PRAGMA case_sensitive_like = {value}; INSERT INTO player VALUES ('BOT')");
+        let error = submit_sql(&db, &sql).durable().await.unwrap_err();
+        assert!(error.to_string().contains("ConnectionSetup"), "{error}");
     }
+    run_durably(&mut db, "INSERT INTO player VALUES ('BOT')").await;
     assert_eq!(query_value::<String>(&mut db, "PRAGMA integrity_check").await, "ok");
-}
-
-/// With `writable_schema`, SQLite skips an index that it cannot parse, and a write then misses it.
-#[tokio::test(flavor = "multi_thread")]
-async fn writable_schema_corrupts_no_index_with_like() {
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host().await;
-    let schema = "CREATE TABLE player (name); CREATE TABLE item (name);
-        CREATE INDEX bot ON player (name) WHERE name LIKE 'bot%'";
-    let repair = "UNLOCK; DELETE FROM sqlite_schema WHERE name = 'broken'";
-    let break_schema = "UNLOCK; UPDATE sqlite_schema SET sql = 'CREATE TABLE' WHERE name = 'item'";
-    // Each bar ends a call.
-    let cases = [
-        ("UNLOCK; ON; WRITE".to_owned(), false),
-        ("ON; WRITE; UNLOCK".to_owned(), false),
-        ("UNLOCK | ON | WRITE".to_owned(), false),
-        ("UNLOCK | OFF | WRITE".to_owned(), false),
-        ("UNLOCK; ON | PRAGMA writable_schema = 0; WRITE".to_owned(), false),
-        ("ON | UNLOCK; WRITE".to_owned(), false),
-        ("UNLOCK | WRITE".to_owned(), true),
-        ("DROP INDEX bot | UNLOCK; ON | WRITE".to_owned(), true),
-        (format!("ON | {repair}"), true),
-        (format!("{break_schema} | WRITE"), true),
-        (format!("{break_schema} | ON | WRITE"), false),
-        (format!("DROP INDEX bot; ON | {break_schema} | WRITE"), false),
-    ];
-    for (index, (script, is_applied)) in cases.into_iter().enumerate() {
-        let mut db = host.open_or_create(&index.to_string()).await.unwrap();
-        run_durably(&mut db, schema).await;
-        let sql = script
-            .replace("ON", "PRAGMA case_sensitive_like = 1")
-            .replace("OFF", "PRAGMA case_sensitive_like = 0")
-            .replace("UNLOCK", "PRAGMA writable_schema = 1")
-            .replace("WRITE", "INSERT INTO player VALUES ('BOT')");
-        let mut result = Ok(());
-        for call in sql.split('|') {
-            result.unwrap();
-            result = submit_sql(&db, call).durable().await.map(drop);
-        }
-        assert_eq!(result.is_ok(), is_applied, "{script}: {result:?}");
-        let cause = if script.contains("UPDATE") { "schema (item)" } else { "non-deterministic" };
-        assert!(result.err().is_none_or(|it| it.to_string().contains(cause)));
-    }
 }
 
 /// SQLite fixes a connection's encoding only at a row of the schema.
@@ -229,93 +186,24 @@ async fn encoding_stays_after_the_last_table_is_dropped() {
     }
 }
 
-/// `VACUUM` turns `writable_schema` on for its own statements.
-#[tokio::test(flavor = "multi_thread")]
-async fn vacuum_succeeds_after_case_sensitive_like_is_turned_off() {
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host().await;
-    let mut db = host.open_or_create("room").await.unwrap();
-    run_durably(&mut db, "CREATE TABLE player (name); CREATE INDEX bot ON player (name LIKE 'b%')")
-        .await;
-    run_durably(&mut db, "PRAGMA case_sensitive_like = OFF; VACUUM").await;
-}
-
 /// With this pragma, `sqlite3_exec` calls its callback without a row for an empty result.
 #[tokio::test(flavor = "multi_thread")]
 async fn empty_result_callbacks_crash_no_query_of_the_library() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;
     let mut db = host.open_or_create("room").await.unwrap();
-    run_durably(&mut db, "PRAGMA empty_result_callbacks = ON; PRAGMA optimize").await;
-    let schema = "CREATE TABLE player (name); CREATE INDEX bot ON player (name LIKE 'bot%')";
-    run_durably(&mut db, schema).await;
-    run_durably(&mut db, "PRAGMA case_sensitive_like = ON").await;
-    run_durably(&mut db, "PRAGMA case_sensitive_like = OFF").await;
-    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM player").await, 0);
+    let sql =
+        "PRAGMA empty_result_callbacks = ON; PRAGMA optimize; PRAGMA empty_result_callbacks = 0";
+    run_durably(&mut db, sql).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn call_that_changes_case_sensitive_like_corrupts_no_index() {
-    const INDEX: &str = "CREATE INDEX bot ON player (name) WHERE name LIKE 'bot%'";
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host().await;
-    let cases = [
-        (INDEX, "ON; INSERT INTO player VALUES ('BOT')", false),
-        (INDEX, "ON; DELETE FROM player WHERE name > ''; OFF", false),
-        (INDEX, "ON; REINDEX; OFF", false),
-        (INDEX, "ON; SELECT * FROM player; OFF; INSERT INTO player VALUES ('BOT')", true),
-        (INDEX, "OFF; INSERT INTO player VALUES ('BOT')", true),
-        (INDEX, "ON; DROP INDEX bot; INSERT INTO player VALUES ('BOT')", true),
-        ("CREATE VIRTUAL TABLE note USING fts5(body)", "ON; INSERT INTO note VALUES ('a')", true),
-    ];
-    for (index, (schema, script, is_applied)) in cases.into_iter().enumerate() {
-        for is_transaction in [false, true] {
-            let name = format!("{index}/{is_transaction}");
-            let mut db = host.open_or_create(&name).await.unwrap();
-            let table = "CREATE TABLE player (name); INSERT INTO player VALUES ('BOT')";
-            run_durably(&mut db, &format!("{table}; {schema}")).await;
-            let pragma = |value| format!("PRAGMA case_sensitive_like = {value}");
-            let sql = script.replacen("ON", &pragma("ON"), 1).replace("OFF", &pragma("OFF"));
-            let result = match is_transaction {
-                true => db.transaction(move |tx| tx.execute_batch(&sql)).durable().await,
-                false => submit_sql(&db, &sql).durable().await,
-            };
-            assert_eq!(result.is_ok(), is_applied, "{script}: {result:?}");
-            assert!(result.err().is_none_or(|it| it.to_string().contains("non-deterministic")));
-            run_durably(&mut db, &pragma("OFF")).await;
-            assert_eq!(query_value::<String>(&mut db, "PRAGMA integrity_check").await, "ok");
-        }
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn index_with_like_works_whenever_case_sensitive_like_is_off() {
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host().await;
-    let mut db = host.open_or_create("room").await.unwrap();
-    let schema =
-        "CREATE TABLE player (name); CREATE INDEX bot ON player (name) WHERE name LIKE 'bot%'";
-    run_durably(&mut db, schema).await;
-    let toggle = |connection: &rusqlite::Connection| {
-        connection.pragma_update(None, "case_sensitive_like", true)?;
-        connection.pragma_update(None, "case_sensitive_like", false)
-    };
-    db.execute(move |tx| toggle(tx)).durable().await.unwrap();
-    run_durably(&mut db, "INSERT INTO player VALUES ('BOT')").await;
-    let settings = OpenOptions::new().connection_setup(&ConnectionSetup::new(toggle));
-    let mut db = host.open_with("room", settings).await.unwrap();
-    assert_eq!(query_value::<String>(&mut db, "PRAGMA integrity_check").await, "ok");
-}
-
-/// The shell makes a call of each statement outside a transaction.
 #[tokio::test(flavor = "multi_thread")]
 async fn defer_foreign_keys_lasts_until_the_next_transaction_of_the_application() {
     let cluster = TestCluster::start().await;
     let mut db = cluster.connect_host().await.open_or_create("room").await.unwrap();
     for sql in [
         "CREATE TABLE team (id PRIMARY KEY); CREATE TABLE player (team REFERENCES team)",
-        "PRAGMA defer_foreign_keys = ON",
-        "BEGIN; INSERT INTO player VALUES (1); INSERT INTO team VALUES (1); COMMIT",
+        "PRAGMA defer_foreign_keys = ON; BEGIN; INSERT INTO player VALUES (1); INSERT INTO team VALUES (1); COMMIT",
     ] {
         run_durably(&mut db, sql).await;
     }

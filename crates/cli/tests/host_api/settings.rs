@@ -1,4 +1,4 @@
-//! A connection's settings apply to its own database, and to no other.
+//! A declared setting applies to its own database, and no other state outlives a call.
 
 use pagegate::rusqlite::functions::FunctionFlags;
 use pagegate::rusqlite::{self, Connection};
@@ -19,7 +19,7 @@ const SCHEMA: &str = "
 type Configure = fn(&Connection) -> rusqlite::Result<()>;
 
 /// Each setting changes the result of its script, whose last statement is a query.
-const CASES: [(Configure, &str, &str); 8] = [
+const CASES: [(Configure, &str, &str); 7] = [
     (
         |it| it.execute_batch("PRAGMA foreign_keys = OFF"),
         "DELETE FROM team",
@@ -36,13 +36,6 @@ const CASES: [(Configure, &str, &str); 8] = [
         |it| it.execute_batch("PRAGMA max_page_count = 8"),
         "INSERT INTO counter VALUES (zeroblob(100000))",
         "SELECT 1",
-    ),
-    (
-        |it| {
-            it.execute_batch("CREATE TEMP TRIGGER keep AFTER DELETE ON member BEGIN INSERT INTO counter VALUES (9); END")
-        },
-        "DELETE FROM member",
-        "SELECT count(*) FROM counter",
     ),
     (
         |it| {
@@ -93,15 +86,14 @@ async fn setting_applies_to_its_database_only() {
         let default = run_on_stock_sqlite(|_| Ok(()), script, query);
         assert_ne!(expected, default, "{script}");
         let mut databases = Vec::new();
-        for kind in ["closure", "setup", "second setup", "default"] {
+        for kind in ["setup", "second setup", "default"] {
             databases.push(create_database(&host, &format!("{index}/{kind}")).await);
         }
-        databases[0].execute(move |tx| configure(tx)).durable().await.unwrap();
         let settings = OpenOptions::new().connection_setup(&ConnectionSetup::new(configure));
-        for db in &mut databases[1..3] {
+        for db in &mut databases[..2] {
             *db = host.open_with(db.name().as_str(), settings.clone()).await.unwrap();
         }
-        for (db, expected) in databases.iter().zip([expected, expected, expected, default]) {
+        for (db, expected) in databases.iter().zip([expected, expected, default]) {
             assert_eq!(run_case(db, script, query).await, expected, "{db:?}: {script}");
         }
     }
@@ -118,50 +110,6 @@ async fn setup_may_define_like_for_any_number_of_arguments() {
     assert_eq!(query_value::<i64>(&mut db, "SELECT 'a' LIKE 'b'").await, 7);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn like_of_a_closure_is_used_or_refused() {
-    const QUERY: &str = "SELECT 'a' LIKE 'b'";
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host().await;
-    let (utf8, utf16) = (FunctionFlags::SQLITE_UTF8, FunctionFlags::SQLITE_UTF16);
-    for (index, (encoding, argument_count, flags, is_used)) in [
-        ("UTF-8", 2, utf8, true),
-        ("UTF-8", -1, utf8, false),
-        ("UTF-8", 2, utf16, false),
-        // This is `SQLITE_ANY`.
-        ("UTF-8", 2, utf8 | utf16, true),
-        ("UTF-16", 2, utf8, true),
-        ("UTF-16", 2, utf16, true),
-        ("UTF-16", -1, utf16, false),
-    ]
-    .into_iter()
-    .enumerate()
-    {
-        let mut db = host.open_or_create(&index.to_string()).await.unwrap();
-        run_durably(&mut db, &format!("PRAGMA encoding = '{encoding}'; {SCHEMA}")).await;
-        // As on stock SQLite, only the usual override applies to a statement that is cached already.
-        if (argument_count, flags.bits()) == (2, utf8.bits()) {
-            assert_eq!(query_value::<i64>(&mut db, QUERY).await, 0);
-        }
-        let committed = db.committed();
-        let call = db.transaction(move |tx| {
-            tx.create_scalar_function("like", argument_count, flags, |_| Ok(7))?;
-            tx.execute("INSERT INTO counter VALUES (100)", [])?;
-            tx.query_row(QUERY, [], |row| row.get::<_, i64>(0))
-        });
-        match call.await {
-            Ok(gated) if is_used => assert_eq!(gated.durable().await.unwrap(), Ok(7)),
-            Err(Error::Unsupported(_)) if !is_used => {}
-            result => panic!("case {index}: {result:?}"),
-        }
-        assert_eq!(db.committed(), committed + u64::from(is_used));
-        // A refused definition fails no later call.
-        let call =
-            db.execute(|tx| Connection::query_row(tx, QUERY, [], |row| row.get::<_, i64>(0)));
-        assert_eq!(call.durable().await.unwrap(), if is_used { 7 } else { 0 }, "case {index}");
-    }
-}
-
 fn define_math_overrides(connection: &Connection) -> rusqlite::Result<()> {
     let flags = FunctionFlags::SQLITE_DETERMINISTIC;
     connection.create_scalar_function("LOG", -1, flags | FunctionFlags::SQLITE_UTF8, |_| Ok(1))?;
@@ -171,7 +119,7 @@ fn define_math_overrides(connection: &Connection) -> rusqlite::Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn math_function_of_the_application_is_used_or_refused() {
+async fn math_function_of_the_setup_is_used() {
     const QUERY: &str =
         "SELECT format('%d %d %d %d %d', log(100), log(2, 8), median(5), mod(9, 5), sqrt(49))";
     let cluster = TestCluster::start().await;
@@ -181,108 +129,115 @@ async fn math_function_of_the_application_is_used_or_refused() {
     let mut db = host.open_with("setup", options).await.unwrap();
     assert_eq!(query_value::<String>(&mut db, QUERY).await, "1 1 2 3 7");
 
-    let mut db = create_database(&host, "closure").await;
-    let flags = FunctionFlags::SQLITE_UTF8;
-    let result =
-        db.transaction(move |tx| tx.create_scalar_function("median", -1, flags, |_| Ok(2))).await;
-    assert!(matches!(result, Err(Error::Unsupported(_))), "{result:?}");
+    let mut db = create_database(&host, "default").await;
     assert_eq!(query_value::<String>(&mut db, QUERY).await, "2 3 5 4 7");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn utf16_function_of_a_closure_is_used_or_refused() {
+async fn call_that_ends_with_connection_state_fails_and_names_the_remedy() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;
-    let (utf8, little_endian) = (FunctionFlags::SQLITE_UTF8, FunctionFlags::SQLITE_UTF16LE);
-    let (big_endian, any) = (FunctionFlags::SQLITE_UTF16BE, utf8 | FunctionFlags::SQLITE_UTF16);
-    // A SQLite with math functions gets none from the library, and prefers every definition.
-    let is_built_in =
-        |sql: &str| Connection::open_in_memory().unwrap().prepare(sql).map(drop).is_ok();
-    let cases: [(_, &[_], _); 9] = [
-        ("UTF-8", &[(2, little_endian)], false),
-        ("UTF-8", &[(2, big_endian)], false),
-        ("UTF-8", &[(2, little_endian), (2, big_endian)], false),
-        ("UTF-8", &[(-1, big_endian)], false),
-        ("UTF-8", &[(2, any)], true),
-        ("UTF-8", &[(2, little_endian), (2, utf8)], true),
-        ("UTF-16le", &[(2, little_endian)], true),
-        ("UTF-16le", &[(2, big_endian)], true),
-        ("UTF-16le", &[(-1, little_endian)], false),
+    let mut databases =
+        [create_database(&host, "first").await, create_database(&host, "second").await];
+    let attach = format!("ATTACH '{}' AS other", create_catalog(&cluster));
+    let cases = [
+        ("PRAGMA recursive_triggers = ON", "ConnectionSetup"),
+        ("EXPLAIN PRAGMA recursive_triggers = ON", "ConnectionSetup"),
+        ("PRAGMA foreign_keys = OFF", "declare it"),
+        ("PRAGMA cache_size = 7", "ConnectionSetup"),
+        ("PRAGMA temp.user_version = 4", "ConnectionSetup"),
+        ("PRAGMA default_cache_size = 7", "ConnectionSetup"),
+        ("PRAGMA page_size = 512", "VACUUM"),
+        ("PRAGMA auto_vacuum = FULL", "VACUUM"),
+        ("CREATE TEMP TABLE team (id)", "temporary table team"),
+        ("CREATE TABLE temp.team (id)", "temporary table team"),
+        ("CREATE TEMP VIEW team AS SELECT 1 WHERE 0", "temporary view team"),
+        (
+            "CREATE TEMP TRIGGER keep AFTER DELETE ON member BEGIN SELECT 1; END",
+            "temporary trigger",
+        ),
+        ("CREATE VIRTUAL TABLE temp.words USING fts5(body)", "temporary table words"),
+        (&attach, "ConnectionSetup"),
     ];
-    for (index, (encoding, definitions, is_used)) in cases.into_iter().enumerate() {
-        for (name, default) in [("mod", 0.0), ("percentile", 9.0), ("like", 0.0)] {
-            let (query, definitions) = (format!("SELECT {name}(9, 3)"), definitions.to_vec());
-            let is_used = is_used || name != "like" && is_built_in(&query);
-            let mut db = host.open_or_create(&format!("{name}/{index}")).await.unwrap();
-            run_durably(&mut db, &format!("PRAGMA encoding = '{encoding}'; {SCHEMA}")).await;
-            let (committed, first_query) = (db.committed(), query.clone());
-            let call = db.transaction(move |tx| {
-                for &(argument_count, flags) in &definitions {
-                    tx.create_scalar_function(name, argument_count, flags, |_| Ok(7.0))?;
-                }
-                tx.execute("INSERT INTO counter VALUES (100)", [])?;
-                tx.query_row(&first_query, [], |row| row.get::<_, f64>(0))
-            });
-            match call.durable().await.map_err(Error::from) {
-                Ok(7.0) if is_used => {}
-                Err(Error::Unsupported(_)) if !is_used => {}
-                result => panic!("{name}, case {index}: {result:?}"),
-            }
-            assert_eq!(db.committed(), committed + u64::from(is_used));
-            // A refused definition fails no later call.
-            let call = db.execute(move |tx| {
-                Connection::query_row(tx, &query, [], |row| row.get::<_, f64>(0))
-            });
-            let expected = if is_used { 7.0 } else { default };
-            assert_eq!(call.durable().await.unwrap(), expected, "{name}, case {index}");
+    let query = "SELECT format('%d %d %d %d %d', recursive_triggers, foreign_keys,
+            (SELECT count(*) FROM team), (SELECT count(*) FROM counter),
+            (SELECT count(*) FROM pragma_database_list WHERE seq > 1))
+        FROM pragma_recursive_triggers, pragma_foreign_keys";
+    for ((sql, remedy), is_script) in cases.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let sql = sql.to_owned();
+        let context = format!("{sql}, {is_script}");
+        let run = move |tx: &pagegate::Transaction<'_>| {
+            tx.execute("INSERT INTO counter VALUES (9)", [])?;
+            tx.prepare_cached(&sql)?.exists([])
+        };
+        let call =
+            if is_script { databases[0].execute(run) } else { databases[0].transaction(run) };
+        let error = call.durable().await.expect_err(&context);
+        assert!(error.to_string().contains(remedy), "{context}: {error}");
+        for db in &mut databases {
+            assert_eq!(query_value::<String>(db, query).await, "0 1 1 0 0", "{context}");
         }
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn hidden_utf16_math_function_fails_the_later_calls_that_need_it() {
+async fn layout_that_no_table_stores_fails_its_call() {
+    let cluster = TestCluster::start().await;
+    let mut db = cluster.connect_host().await.open_or_create("room").await.unwrap();
+    for sql in ["PRAGMA page_size = 512", "PRAGMA encoding = 'UTF-16le'"] {
+        let error = db.execute(|tx| tx.execute_batch(sql)).durable().await.unwrap_err();
+        assert!(error.to_string().contains("first table"), "{error}");
+    }
+    let defaults = "PRAGMA page_size = 4096; PRAGMA encoding = 'UTF-8'; PRAGMA auto_vacuum = NONE;
+        PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA busy_timeout = 100";
+    for sql in [defaults, SCHEMA, defaults] {
+        run_durably(&mut db, sql).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn migration_may_use_pragmas_temporary_tables_and_a_read_only_file() {
     let cluster = TestCluster::start().await;
     let mut db = create_database(&cluster.connect_host().await, "room").await;
-    run_durably(&mut db, "CREATE TABLE point (x, cell AS (mod(x, 5)) STORED)").await;
-    let flags = FunctionFlags::SQLITE_UTF16 | FunctionFlags::SQLITE_DETERMINISTIC;
-    let call = db.transaction(move |tx| tx.create_scalar_function("mod", 2, flags, |_| Ok(3.0)));
-    call.durable().await.unwrap();
-    for uses_raw_connection in [false, false, true, false] {
-        let call = db.transaction(move |tx| {
-            let sql = "INSERT INTO point VALUES (9) RETURNING cell";
-            match uses_raw_connection {
-                true => Connection::query_row(tx, sql, [], |row| row.get::<_, f64>(0)),
-                false => tx.query_row(sql, [], |row| row.get(0)),
-            }
-        });
-        match call.durable().await.map_err(Error::from) {
-            Err(Error::Unsupported(_)) => {
-                assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM point").await, 0);
-            }
-            result => assert_eq!(result.unwrap(), 3.0),
-        }
-    }
+    let script = format!(
+        "PRAGMA foreign_keys = OFF; ATTACH '{}' AS catalog; BEGIN;
+         CREATE TEMP TABLE saved (id INTEGER PRIMARY KEY AUTOINCREMENT, name);
+         INSERT INTO saved SELECT * FROM team; DROP TABLE team;
+         CREATE TABLE team (id INTEGER PRIMARY KEY, name, price);
+         INSERT INTO team SELECT * FROM saved, catalog.price; DROP TABLE saved;
+         COMMIT; DETACH catalog; PRAGMA foreign_keys = ON",
+        create_catalog(&cluster)
+    );
+    run_durably(&mut db, &script).await;
+    let query = "SELECT price FROM member JOIN team ON team = id";
+    assert_eq!(query_value::<i64>(&mut db, query).await, 7);
+    run_durably(&mut db, "DELETE FROM team").await;
+    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM member").await, 0);
+}
+
+/// Returns the read-only URI of a file with the table `price`.
+fn create_catalog(cluster: &TestCluster) -> String {
+    let path = cluster.get_scratch_path("catalog.db");
+    Connection::open(&path).unwrap().execute_batch("CREATE TABLE price AS SELECT 7 AS n").unwrap();
+    format!("file:{}?mode=ro", path.display())
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn pragma_in_a_statement_applies_to_its_database_only() {
+async fn declared_attachment_is_read_only_and_checked_at_each_open() {
     let cluster = TestCluster::start().await;
-    let host = cluster.connect_host().await;
-    let (mut first, mut second) =
-        (create_database(&host, "first").await, create_database(&host, "second").await);
-    let sql = "PRAGMA recursive_triggers = ON; CREATE TEMP TABLE team (id); ATTACH '' AS other;\
-        CREATE TABLE temp.team (id); EXPLAIN PRAGMA recursive_triggers = ON";
-    for statement in sql.split(';') {
-        let mut db = create_database(&host, statement).await;
-        let run = move |tx: &pagegate::Transaction<'_>| tx.prepare(statement)?.exists([]);
-        db.transaction(run).durable().await.unwrap();
-        let sql = "SELECT recursive_triggers + 1 - (SELECT count(*) FROM team)
-            + (SELECT count(*) FROM pragma_database_list WHERE name = 'other')
-            FROM pragma_recursive_triggers";
-        for (db, expected) in [(&mut first, 0), (&mut db, 1), (&mut second, 0)] {
-            assert_eq!(query_value::<i64>(db, sql).await, expected, "{statement}");
-        }
+    let (host, uri) = (cluster.connect_host().await, create_catalog(&cluster));
+    let setup = ConnectionSetup::new(move |it| it.execute("ATTACH ? AS catalog", [&uri]).map(drop));
+    let options = OpenOptions::new().create().connection_setup(&setup);
+    let mut db = host.open_with("room", options.clone()).await.unwrap();
+    run_durably(&mut db, "BEGIN IMMEDIATE; CREATE TABLE copy AS SELECT n FROM price; COMMIT").await;
+    for (sql, cause) in [("DELETE FROM price", "readonly"), ("DETACH catalog", "DETACH")] {
+        let error = db.execute(|tx| tx.execute_batch(sql)).durable().await.unwrap_err();
+        assert!(error.to_string().contains(cause), "{error}");
     }
+    assert_eq!(query_value::<i64>(&mut db, "SELECT copy.n + price.n FROM copy, price").await, 14);
+    std::fs::remove_file(cluster.get_scratch_path("catalog.db")).unwrap();
+    assert!(matches!(host.open_with("room", options).await, Err(Error::Sql(_))));
+    db.confirm_ownership().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -309,38 +264,40 @@ async fn pragma_that_sqlite_would_ignore_is_an_error() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn setup_that_fails_or_writes_fails_the_open() {
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host().await;
-    let open = async |configure: Configure| {
-        let options =
-            OpenOptions::new().create().connection_setup(&ConnectionSetup::new(configure));
-        host.open_with("room", options).await
-    };
-    assert!(matches!(open(|it| it.execute_batch("SELECT missing")).await, Err(Error::Sql(_))));
-    let invalid: [Configure; 3] = [
-        |it| it.execute_batch("CREATE TABLE item (id)"),
-        |it| it.execute_batch("BEGIN"),
-        |_| panic!("expected by the test"),
-    ];
-    for configure in invalid {
-        assert!(matches!(open(configure).await, Err(Error::Config(_))));
-    }
-    let db = open(|it| it.pragma_update(None, "journal_mode", "WAL")).await.unwrap();
-    assert_eq!(db.committed(), 0);
-}
-
-/// A known issue: a setup may read the database, so it runs only once the generation has started.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the failed open has fenced the owner")]
 async fn open_that_its_setup_fails_fences_nobody() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;
     let db = create_database(&host, "room").await;
-    let setup = ConnectionSetup::new(|it| it.execute_batch("CREATE TABLE item (id)"));
-    let result = host.open_with("room", OpenOptions::new().connection_setup(&setup)).await;
-    assert!(matches!(result, Err(Error::Config(_))), "{result:?}");
+    let invalid: [(Configure, bool); 12] = [
+        (|it| it.execute_batch("SELECT missing"), true),
+        (|it| it.execute_batch("SELECT count(*) FROM counter"), true),
+        (|it| it.execute_batch("CREATE TABLE item (id)"), false),
+        (|it| it.execute_batch("CREATE TEMP TABLE item (id)"), false),
+        (|it| it.execute_batch("BEGIN"), false),
+        (|it| it.execute_batch("PRAGMA optimize"), false),
+        (|it| it.execute_batch("PRAGMA auto_vacuum = FULL"), false),
+        (|it| it.execute_batch("SELECT name FROM sqlite_schema"), false),
+        (|it| it.execute_batch("PRAGMA user_version").or(Ok(())), false),
+        (|it| it.execute_batch("ATTACH '' AS other"), false),
+        (|it| it.execute("ATTACH ? AS other", [":memory:"]).map(drop), false),
+        (|_| panic!("expected by the test"), false),
+    ];
+    for (index, (configure, is_sql_error)) in invalid.into_iter().enumerate() {
+        let setup = ConnectionSetup::new(configure);
+        for name in ["room", "absent"] {
+            let options = OpenOptions::new().create().epoch(9).connection_setup(&setup);
+            match host.open_with(name, options).await {
+                Err(Error::Sql(_)) if is_sql_error => {}
+                Err(Error::Config(_)) if !is_sql_error => {}
+                result => panic!("setup {index}: {result:?}"),
+            }
+        }
+    }
     db.confirm_ownership().await.expect("the failed open has fenced the owner");
+    assert!(matches!(host.open("absent").await, Err(Error::NotFound(_))));
+    let setup = ConnectionSetup::new(|it| it.pragma_update(None, "journal_mode", "WAL"));
+    let options = OpenOptions::new().epoch(1).connection_setup(&setup);
+    assert_eq!(host.open_with("room", options).await.unwrap().committed(), db.committed());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -349,20 +306,14 @@ async fn row_counts_belong_to_their_database() {
     let host = cluster.connect_host().await;
     let (first, second) =
         (create_database(&host, "first").await, create_database(&host, "second").await);
-    for uses_raw_connection in [false, true] {
+    for _ in 0..2 {
         submit_sql(&first, "INSERT INTO counter VALUES (7), (8), (9)").durable().await.unwrap();
         let counts = second.transaction(move |tx| {
             let sql = "DROP TABLE IF EXISTS absent";
-            let row_count = match uses_raw_connection {
-                true => Connection::execute(tx, sql, [])?,
-                false => tx.execute(sql, [])?,
-            };
+            let row_count = tx.execute(sql, [])?;
             let sql = "SELECT changes(), total_changes(), last_insert_rowid()";
             let counts: (i64, i64, i64) = tx.query_row(sql, [], |row| row.try_into())?;
-            let total_changes = match uses_raw_connection {
-                true => Connection::total_changes(tx),
-                false => tx.total_changes(),
-            };
+            let total_changes = tx.total_changes();
             Ok::<_, rusqlite::Error>((row_count, total_changes, counts))
         });
         assert_eq!(counts.durable().await.unwrap(), (0, 2, (0, 2, 1)));
@@ -372,35 +323,14 @@ async fn row_counts_belong_to_their_database() {
 #[tokio::test(flavor = "multi_thread")]
 async fn failed_script_restores_the_flags_that_it_changed() {
     let cluster = TestCluster::start().await;
-    let mut db = create_database(&cluster.connect_host().await, "room").await;
-    run_durably(&mut db, "PRAGMA recursive_triggers = ON").await;
+    let host = cluster.connect_host().await;
+    drop(create_database(&host, "room").await);
+    let setup = ConnectionSetup::new(|it| it.execute_batch("PRAGMA recursive_triggers = ON"));
+    let mut db = host.open_with("room", OpenOptions::new().connection_setup(&setup)).await.unwrap();
     let script = "PRAGMA foreign_keys = OFF; PRAGMA recursive_triggers = 0; BEGIN; SELECT missing";
     db.execute(|tx| tx.execute_batch(script)).durable().await.unwrap_err();
     submit_sql(&db, "INSERT INTO member VALUES (99)").durable().await.unwrap_err();
     assert_eq!(query_value::<i64>(&mut db, "PRAGMA recursive_triggers").await, 1);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn setup_that_reads_its_database_configures_no_other() {
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host().await;
-    for query in ["SELECT count(*) FROM counter", "PRAGMA user_version"] {
-        let setup = ConnectionSetup::new(move |connection| {
-            let is_frozen: bool = connection.query_row(query, [], |row| row.get(0))?;
-            connection.pragma_update(None, "query_only", is_frozen)
-        });
-        let mut databases = Vec::new();
-        for sql in ["", "INSERT INTO counter VALUES (9); PRAGMA user_version = 1"] {
-            let name = format!("{query}/{}", databases.len());
-            run_durably(&mut create_database(&host, &name).await, sql).await;
-            let settings = OpenOptions::new().connection_setup(&setup);
-            databases.push(host.open_with(&name, settings).await.unwrap());
-        }
-        for index in [0, 1, 1, 0, 0, 1, 0] {
-            let is_frozen = query_value::<i64>(&mut databases[index], "PRAGMA query_only").await;
-            assert_eq!(is_frozen, index as i64, "{query}");
-        }
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -434,20 +364,4 @@ async fn rerun_starts_without_the_flags_of_its_abandoned_run() {
         let initial_values = initial_values.into_inner().unwrap();
         assert!(initial_values.len() > 1 && !initial_values.contains(&true), "{initial_values:?}");
     }
-}
-
-/// An expected failure: SQLite expires no statement for a function that shadows a built-in one.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the cached statement has used the previous function")]
-async fn query_row_uses_a_function_that_a_closure_has_defined_since_its_last_run() {
-    let cluster = TestCluster::start().await;
-    let db = create_database(&cluster.connect_host().await, "room").await;
-    let call = db.transaction(|tx| {
-        let query = || tx.query_row("SELECT max(1, 2)", [], |row| row.get::<_, i64>(0));
-        let previous = query()?;
-        tx.create_scalar_function("max", 2, FunctionFlags::SQLITE_UTF8, |_| Ok(7))?;
-        Ok::<_, rusqlite::Error>((previous, query()?))
-    });
-    let results = call.durable().await.unwrap();
-    assert_eq!(results, (2, 7), "the cached statement has used the previous function");
 }

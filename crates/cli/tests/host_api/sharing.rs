@@ -2,6 +2,8 @@
 //! `repeatable_transaction`, so that consecutive calls run on one thread and get one connection.
 
 use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -92,7 +94,6 @@ async fn databases_share_a_connection_only_if_it_keeps_nothing_that_differs() {
     let mut databases = Vec::new();
     for (sql, is_shared) in cases {
         for _ in 0..2 {
-            // A pragma keeps the connection of its generation private.
             let name = databases.len().to_string();
             drop(create_database(&host, &name, &sql).await);
             databases.push(host.open(&name).await.unwrap());
@@ -294,6 +295,44 @@ async fn changed_statistics_stay_with_their_database() {
     let before = count_connection_uses(&mut first).await;
     count_connection_uses(&mut second).await;
     assert_eq!(count_connection_uses(&mut first).await, before + 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_takes_a_pooled_connection_and_checks_its_schema() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let connection_count = Arc::new(AtomicUsize::new(0));
+    let counter = connection_count.clone();
+    let setup = pagegate::ConnectionSetup::new(move |_| {
+        counter.fetch_add(1, Relaxed);
+        Ok(())
+    });
+    // All schemas have one cookie. The fourth differs in a column, and the fifth in its statistics.
+    let cases = [("a", 2), ("a", 2), ("a", 2), ("b", 2), ("a", 900), ("a", 2), ("a", 2)];
+    for (index, (column, row_count)) in cases.into_iter().enumerate() {
+        let sql = format!(
+            "CREATE TABLE item ({column}, c); CREATE INDEX first ON item ({column});
+             CREATE INDEX second ON item (c); ANALYZE; INSERT INTO sqlite_stat1
+             VALUES ('item', 'first', '900 {row_count}'), ('item', 'second', '900 90')"
+        );
+        create_database(&host, &index.to_string(), &sql).await.close().await.unwrap();
+    }
+    let mut databases = Vec::new();
+    for (index, (column, row_count)) in cases.into_iter().enumerate() {
+        let initial_count = connection_count.load(Relaxed);
+        let options = pagegate::OpenOptions::new().connection_setup(&setup);
+        let mut db = host.open_with(&index.to_string(), options).await.unwrap();
+        let is_shared = rusqlite::version_number() >= 3_046_000;
+        if is_shared && [2, 3, 6].contains(&index) {
+            assert_eq!(connection_count.load(Relaxed), initial_count, "database {index}");
+        }
+        let query = format!("EXPLAIN QUERY PLAN SELECT * FROM item WHERE {column} = 1 AND c = 1");
+        let plan =
+            run_pooled(&mut db, |tx| tx.query_one(&query, [], |row| row.get::<_, String>(3)));
+        let plan = plan.await.unwrap();
+        assert!(plan.contains(if row_count == 2 { "first" } else { "second" }), "{index}: {plan}");
+        databases.push(db);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

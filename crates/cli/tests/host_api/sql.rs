@@ -1,5 +1,4 @@
-use pagegate::rusqlite::{self, Connection};
-use pagegate::{Database, Error};
+use pagegate::{ConnectionSetup, Database, Error, OpenOptions, Transaction, rusqlite};
 
 use crate::support::TestCluster;
 use crate::{assert_store_matches, build_seed_sql, query_value, run_durably, try_sql};
@@ -19,7 +18,7 @@ async fn statement_after_an_ignored_rollback_cannot_commit() {
     let cluster = TestCluster::start().await;
     let mut db = open_seeded(&cluster, 1).await;
     let committed = db.committed();
-    let ignore_errors = |connection: &Connection, statements: &[&str]| {
+    let ignore_errors = |connection: &Transaction<'_>, statements: &[&str]| {
         statements.iter().for_each(|sql| drop(connection.execute_batch(sql)));
         Ok::<_, rusqlite::Error>(())
     };
@@ -85,14 +84,17 @@ async fn commits_are_captured_in_every_supported_mode() {
     {
         for journal_mode in ["MEMORY", "DELETE", "TRUNCATE", "PERSIST"] {
             let name = format!("{locking_mode}/{journal_mode}");
-            let mut db = host.open_or_create(&name).await.unwrap();
             let pragmas = format!(
-                "PRAGMA page_size = {page_size}; PRAGMA auto_vacuum = FULL; PRAGMA cache_size = 10;
+                "PRAGMA page_size = {page_size}; PRAGMA cache_size = 10;
                  PRAGMA locking_mode = {locking_mode}; PRAGMA journal_mode = {journal_mode};
-                 PRAGMA synchronous = {synchronous}; {}",
-                build_seed_sql(500)
+                 PRAGMA synchronous = {synchronous}"
             );
-            run_durably(&mut db, &pragmas).await;
+            let setup = ConnectionSetup::new(move |connection| connection.execute_batch(&pragmas));
+            let options = OpenOptions::new().create().connection_setup(&setup);
+            let mut db = host.open_with(&name, options).await.unwrap();
+            run_durably(&mut db, &format!("PRAGMA auto_vacuum = FULL; {}", build_seed_sql(500)))
+                .await;
+            assert_eq!(query_value::<i64>(&mut db, "PRAGMA page_size").await, page_size);
             let committed = db.committed();
             let spill = "UPDATE item SET payload = randomblob(3000)";
             run_durably(&mut db, &format!("BEGIN; {spill}; ROLLBACK; BEGIN IMMEDIATE; COMMIT"))
@@ -119,7 +121,7 @@ async fn commits_are_captured_in_every_supported_mode() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn unsafe_modes_and_writes_to_two_databases_are_refused() {
+async fn unsafe_modes_and_writable_attachments_are_refused() {
     let cluster = TestCluster::start().await;
     let mut db = open_seeded(&cluster, 1).await;
     for mode in ["WAL", "'wal'", "w", "OFF", "o"] {
@@ -127,20 +129,13 @@ async fn unsafe_modes_and_writes_to_two_databases_are_refused() {
         assert_eq!(query_value::<String>(&mut db, &sql).await, "memory");
     }
     let path = cluster.get_scratch_path("attached.db");
-    run_durably(
-        &mut db,
-        &format!("ATTACH '{}' AS local; CREATE TABLE local.note (id)", path.display()),
-    )
-    .await;
-    let gated = db
-        .transaction(|tx| tx.execute_batch(&format!("{INSERT_ROW}; INSERT INTO note VALUES (1)")));
-    assert!(matches!(gated.await, Err(Error::Unsupported(_))));
-
-    run_durably(&mut db, &format!("BEGIN; CREATE TEMP TABLE scratch (id); {INSERT_ROW}; COMMIT"))
-        .await;
-    assert_eq!(query_value::<i64>(&mut db, "SELECT count(*) FROM note").await, 0);
-    assert_eq!(query_value::<i64>(&mut db, COUNT_ROWS).await, 2);
-    assert!(path.exists());
+    for target in [&format!("'{}'", path.display()), "''", "':memory:'", "'file:x' || '?mode=ro'"] {
+        let gated = try_sql(&mut db, &format!("{INSERT_ROW}; ATTACH {target} AS local")).await;
+        let error = gated.unwrap().into_value_without_durability().unwrap_err();
+        assert!(error.to_string().contains("mode=ro"), "{error}");
+    }
+    assert_eq!(query_value::<i64>(&mut db, COUNT_ROWS).await, 1);
+    assert!(!path.exists());
     assert_store_matches(&cluster, db).await;
 }
 
@@ -157,7 +152,7 @@ async fn commit_with_an_encrypted_header_is_refused() {
         let mut page = [0x5a; 4096];
         page[..length].copy_from_slice(&plaintext[..length]);
         file.write(0, &page).unwrap();
-        let result = file.sync(false, || false);
+        let result = file.check_commit(false);
         assert!(matches!(result, Err(Error::Unsupported(_))), "{length}: {result:?}");
     }
 }

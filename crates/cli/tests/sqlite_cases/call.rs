@@ -6,14 +6,12 @@ use std::sync::{Arc, Mutex};
 use pagegate::rusqlite;
 use pagegate::{Call, CallError, Database, Transaction};
 
-use crate::script::{Observer, Outcome, Statement, run_on_connection, run_on_transaction};
+use crate::script::{Observer, Outcome, Statement, run_on_transaction};
 
 /// The method of `Database` that runs a script.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Form {
     Transaction,
-    /// `transaction`, with a closure that takes the `rusqlite` connection.
-    RawTransaction,
     Required,
     Repeatable,
     Execute,
@@ -100,10 +98,8 @@ impl Runs {
     }
 
     fn run_closure(&self, plan: &Plan, transaction: &Transaction<'_>) -> rusqlite::Result<()> {
-        let outcomes = plan.run_body(|statements, observe| match plan.form {
-            Form::RawTransaction => run_on_connection(transaction, statements, observe),
-            _ => run_on_transaction(transaction, statements, observe),
-        });
+        let outcomes = plan
+            .run_body(|statements, observe| run_on_transaction(transaction, statements, observe));
         self.0.lock().unwrap().push(outcomes);
         if plan.returns_error { Err(rusqlite::Error::InvalidQuery) } else { Ok(()) }
     }
@@ -119,7 +115,7 @@ pub async fn submit_plan(
     let (owned_plan, runs) = (plan.clone(), runs.clone());
     let closure = move |transaction: &Transaction<'_>| runs.run_closure(&owned_plan, transaction);
     Ok(match plan.form {
-        Form::Transaction | Form::RawTransaction => database.transaction(closure),
+        Form::Transaction => database.transaction(closure),
         Form::Required => database.required_transaction(closure),
         Form::Execute => database.execute(closure),
         Form::Repeatable => database.repeatable_transaction(closure).await?.into(),

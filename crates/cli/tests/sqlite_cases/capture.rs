@@ -26,13 +26,13 @@ async fn every_combination_of_modes_is_captured_or_declined() {
         for journal_mode in ["DELETE", "TRUNCATE", "PERSIST", "MEMORY", "WAL", "OFF"] {
             for synchronous in ["OFF", "NORMAL", "FULL", "EXTRA"] {
                 let name = format!("{locking_mode}/{journal_mode}/{synchronous}");
-                let mut room = ModeledDatabase::create(&host, &name).await;
                 let pragmas = format!(
                     "PRAGMA locking_mode = {locking_mode}; PRAGMA synchronous = {synchronous};
-                     PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = {journal_mode}"
+                     PRAGMA journal_mode = {journal_mode}"
                 );
+                let mut room = ModeledDatabase::create_with_pragmas(&host, &name, &pragmas).await;
                 let call = room.database.execute(move |it| {
-                    it.execute_batch(&pragmas)?;
+                    it.execute_batch("PRAGMA auto_vacuum = FULL")?;
                     it.query_one("PRAGMA journal_mode", [], |row| row.get::<_, String>(0))
                 });
                 let actual_mode = call.durable().await.unwrap();
@@ -52,8 +52,9 @@ async fn every_combination_of_modes_is_captured_or_declined() {
 #[tokio::test(flavor = "multi_thread")]
 async fn rolled_back_spill_into_free_pages_is_not_shipped() {
     let cluster = TestCluster::start().await;
-    let mut room = ModeledDatabase::create(&cluster.connect_host().await, "room").await;
-    room.run_durably("PRAGMA cache_size = 10; PRAGMA secure_delete = OFF").await;
+    let pragmas = "PRAGMA cache_size = 10; PRAGMA secure_delete = OFF";
+    let mut room =
+        ModeledDatabase::create_with_pragmas(&cluster.connect_host().await, "room", pragmas).await;
     room.run_durably(&build_insert_sql(1, 300, 3000, 'a')).await;
     room.run_durably("DELETE FROM item WHERE id > 5").await;
     let (before, spill) =
@@ -76,9 +77,10 @@ async fn rolled_back_spill_into_free_pages_is_not_shipped() {
 #[tokio::test(flavor = "multi_thread")]
 async fn pages_that_were_never_written_read_as_zeros() {
     let cluster = TestCluster::start().await;
-    let mut room = ModeledDatabase::create(&cluster.connect_host().await, "room").await;
+    let pragmas = "PRAGMA cache_size = 1000; PRAGMA secure_delete = OFF";
+    let mut room =
+        ModeledDatabase::create_with_pragmas(&cluster.connect_host().await, "room", pragmas).await;
     let insert = build_insert_sql(1, 200, 3500, 'a');
-    room.run_durably("PRAGMA cache_size = 1000; PRAGMA secure_delete = OFF").await;
     room.run_durably(&format!("BEGIN; {insert} DELETE FROM item; COMMIT")).await;
     let bytes = export_bytes(&cluster, "room").await;
     let hole_count = bytes.chunks(4096).filter(|page| page.iter().all(|byte| *byte == 0)).count();
@@ -86,7 +88,8 @@ async fn pages_that_were_never_written_read_as_zeros() {
     assert!(hole_count >= 198, "{hole_count}");
 
     let mut room = room.move_to(&cluster.connect_host_with(disable_caches).await).await;
-    room.run_durably(&format!("PRAGMA secure_delete = ON; {insert}")).await;
+    room.run_durably(&format!("PRAGMA secure_delete = ON; {insert} PRAGMA secure_delete = OFF"))
+        .await;
     room.assert_stored_contents(&cluster).await;
 }
 
@@ -101,17 +104,19 @@ async fn no_old_page_reappears_after_growing_shrinking_and_growing_in_a_stall() 
             config.max_records_in_flight = max_records_in_flight;
         });
         let name = max_records_in_flight.to_string();
-        let mut room = ModeledDatabase::create(&host.await, &name).await;
-        room.run_durably("PRAGMA auto_vacuum = INCREMENTAL; PRAGMA secure_delete = OFF").await;
+        let pragmas = "PRAGMA secure_delete = OFF";
+        let mut room = ModeledDatabase::create_with_pragmas(&host.await, &name, pragmas).await;
+        room.run_durably("PRAGMA auto_vacuum = INCREMENTAL").await;
         cluster.inject_fault(None, Fault::Stall(UNTIL_CLEARED)).await;
         let old_rows = "WITH RECURSIVE series(i) AS (SELECT 6 UNION ALL SELECT i + 1 FROM series LIMIT 55)
             INSERT INTO item SELECT i, zeroblob(1 << 19) || printf('%.*c', 1 << 14, 'x') || zeroblob(1 << 19) FROM series";
         for sql in [
             &build_insert_sql(1, 5, 1 << 20, 'a'),
             old_rows,
-            "DELETE FROM item WHERE id > 5; VACUUM; PRAGMA cache_size = 10000",
+            "DELETE FROM item WHERE id > 5; VACUUM",
             &format!(
-                "BEGIN; {} DELETE FROM item WHERE id > 6; COMMIT",
+                "PRAGMA cache_size = 10000; BEGIN; {} DELETE FROM item WHERE id > 6; COMMIT;
+                 PRAGMA cache_size = -256",
                 build_insert_sql(6, 20, 1 << 20, 'b')
             ),
         ] {
@@ -201,20 +206,6 @@ async fn conflict_rollback_after_an_rtree_write_does_not_stop_the_generation() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn attach_and_detach_are_not_repeated_after_a_page_miss() {
-    let cluster = TestCluster::start().await;
-    let host = cluster.connect_host_with(disable_caches).await;
-    let mut room = ModeledDatabase::create(&host, "room").await;
-    room.run_durably(&build_insert_sql(1, 2000, 3000, 'a')).await;
-    for sql in ["ATTACH '' AS scratch", "DETACH scratch", "ATTACH ':memory:' AS scratch"] {
-        let fetched_page_count = host.get_statistics().fetched_page_count;
-        room.run_durably(&format!("{sql}; UPDATE item SET payload = payload || 'b'")).await;
-        assert!(host.get_statistics().fetched_page_count > fetched_page_count);
-    }
-    room.assert_stored_contents(&cluster).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn page_miss_while_a_virtual_table_connects_leaves_no_schema_change() {
     let cluster = TestCluster::start().await;
     let mut room = ModeledDatabase::create(&cluster.connect_host().await, "room").await;
@@ -231,22 +222,20 @@ async fn page_miss_while_a_virtual_table_connects_leaves_no_schema_change() {
 async fn temporary_data_and_paths_stay_local() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host().await;
-    let mut room = ModeledDatabase::create(&host, "room").await;
+    let pragmas = "PRAGMA temp_store = FILE; PRAGMA cache_size = 10; PRAGMA temp.cache_size = 10";
+    let mut room = ModeledDatabase::create_with_pragmas(&host, "room", pragmas).await;
     room.run_durably(&build_insert_sql(1, 2000, 3000, 'a')).await;
     let committed = room.database.committed();
-    let [copy, attached] = ["copy.db", "attached.db"].map(|name| cluster.get_scratch_path(name));
+    let copy = cluster.get_scratch_path("copy.db");
     let sql = format!(
-        "PRAGMA temp_store = FILE; PRAGMA cache_size = 10; PRAGMA temp.cache_size = 10;
-         CREATE TEMP TABLE sorted AS SELECT * FROM item ORDER BY payload DESC;
-         VACUUM INTO '{}'; ATTACH '{}' AS local; CREATE TABLE local.item AS SELECT * FROM sorted",
-        copy.display(),
-        attached.display()
+        "CREATE TEMP TABLE sorted AS SELECT * FROM item ORDER BY payload DESC;
+         VACUUM INTO '{}'; DROP TABLE sorted",
+        copy.display()
     );
     room.database.execute(move |it| it.execute_batch(&sql)).durable().await.unwrap();
     assert_eq!((room.database.committed(), host.list().await.unwrap().len()), (committed, 1));
     let copied = read_contents(&Connection::open(copy).unwrap()).unwrap();
     assert_eq!(copied, read_contents(&room.model).unwrap());
-    assert!(attached.metadata().unwrap().len() > 6_000_000);
     room.assert_stored_contents(&cluster).await;
 }
 

@@ -39,21 +39,29 @@ async fn transaction_control_is_denied_even_if_the_statement_is_cached() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn refused_transaction_changes_no_temporary_table() {
+async fn refused_script_is_retryable() {
     let cluster = TestCluster::start().await;
     let host = cluster.connect_host_with(|config| {
         (config.database_backlog_mib, config.backlog_policy) = (1, BacklogPolicy::Refuse);
     });
     let mut room = ModeledDatabase::create(&host.await, "room").await;
     room.run_durably(&build_insert_sql(1, 1, 10, 'a')).await;
-    room.run_durably("CREATE TEMP TABLE pending (amount); INSERT INTO pending VALUES (5)").await;
-    room.fill_backlog(&cluster).await;
-    let sql = "INSERT INTO item SELECT NULL, amount FROM pending; DELETE FROM pending";
-    let result = room.database.transaction(|it| it.execute_batch(sql)).durable().await;
-    assert!(matches!(result, Err(CallError::NotApplied(Error::Refused))), "{result:?}");
-    cluster.inject_fault(None, Fault::Clear).await;
-    room.database.ticket().await.unwrap();
-    room.run_durably(sql).await;
+    for sql in [
+        "CREATE TEMP TABLE pending AS SELECT 5 AS amount;
+         INSERT INTO item SELECT NULL, amount FROM pending; DROP TABLE pending",
+        "PRAGMA page_size = 1024; VACUUM",
+        "PRAGMA foreign_keys = OFF; DELETE FROM item WHERE id = 1; VACUUM; PRAGMA foreign_keys = ON",
+    ] {
+        room.run_durably("DELETE FROM item WHERE id = -1").await;
+        room.run_durably("VACUUM").await;
+        room.fill_backlog(&cluster).await;
+        let result = room.try_sql(sql).await;
+        assert!(matches!(result, Err(Error::Refused)), "{result:?}");
+        cluster.inject_fault(None, Fault::Clear).await;
+        room.database.ticket().await.unwrap();
+        room.assert_local_contents().await;
+        room.run_durably(sql).await;
+    }
     room.assert_stored_contents(&cluster).await;
 }
 
@@ -157,8 +165,10 @@ async fn temporary_trigger_and_undone_schema_change_stay_with_their_database() {
         rooms.push(room);
     }
     let sql =
-        "CREATE TEMP TRIGGER note AFTER INSERT ON item BEGIN INSERT INTO audit VALUES (0); END";
-    rooms[0].run_durably(sql).await;
+        "CREATE TEMP TRIGGER note AFTER INSERT ON item BEGIN INSERT INTO audit VALUES (0); END;
+               INSERT INTO item VALUES (3)";
+    rooms[0].database.execute(|it| it.execute_batch(sql)).durable().await.unwrap_err();
+    rooms[0].run_durably(&format!("{sql}; DROP TRIGGER note")).await;
     let call = rooms[1]
         .database
         .execute(|it| it.execute_batch("CREATE TABLE extra (id); DROP TABLE absent"));
@@ -207,13 +217,4 @@ async fn like_pragma_during_a_statement_is_denied_and_changes_no_other_database(
     assert_eq!(count_matches("after").await, 1);
     let message = result.unwrap_err().to_string();
     assert!(message.contains("case_sensitive_like while a statement is running"), "{message}");
-
-    // The second execution comes from the statement cache.
-    for _ in 0..2 {
-        let call = database.transaction(|it| {
-            it.execute(PRAGMA, [])?;
-            it.query_one("SELECT 'a' LIKE 'A'", [], |row| row.get::<_, bool>(0))
-        });
-        assert!(!call.durable().await.unwrap());
-    }
 }

@@ -104,7 +104,7 @@ impl<'a> Run<'a> {
     }
 
     async fn run_statement(&mut self, statement: Statement) {
-        self.room.run_statement(self.get_host(), statement).await;
+        self.room.run_script(self.get_host(), vec![statement]).await;
     }
 
     fn generate_plans(&mut self) -> Vec<Plan> {
@@ -170,15 +170,8 @@ impl<'a> Run<'a> {
     }
 
     async fn change_layout(&mut self, statement: Statement) {
-        self.run_statement(statement).await;
-        let query = "PRAGMA max_page_count";
-        let limit: u32 = self.room.model.connection.query_row(query, [], |row| row.get(0)).unwrap();
-        self.run_statement(Statement::new("VACUUM")).await;
-        // Smaller pages can exceed the limit. SQLite then raises it whenever it rereads the file's
-        // size, as after a refusal. Setting it again raises it on both sides.
-        if limit < 1_000_000 {
-            self.run_statement(Statement::new(format!("{query} = {limit}"))).await;
-        }
+        self.room.run_script(self.get_host(), vec![statement, Statement::new("VACUUM")]).await;
+        self.room.reopen_model();
     }
 
     async fn run_step(&mut self) {
@@ -210,8 +203,8 @@ async fn run_single_database(fixture: &Fixture, seed: u64) -> Vec<Case> {
     let room = Room::create(&fixture.cluster, &fixture.hosts[host_index], &name, setup_index).await;
     let mut run =
         Run { fixture, generator: Generator::new(seed), room, host_index, keeps_structure: false };
-    for statement in run.generator.generate_schema() {
-        run.run_statement(statement).await;
+    for script in run.generator.generate_schema() {
+        run.room.run_script(run.get_host(), script).await;
     }
     for _ in 0..STEP_COUNT {
         run.run_step().await;
@@ -264,12 +257,12 @@ async fn run_sharing_databases(fixture: &Fixture, seed: u64, thread_index: u64) 
             "PRAGMA auto_vacuum",
             "PRAGMA encoding",
         ]);
-        let statement = Statement { sql: statement.sql.replace("TEMP", ""), ..statement };
         (is_shareable || seed % 5 == 4).then_some(statement)
     };
-    for statement in common.generate_schema().into_iter().filter_map(select_statement) {
+    for script in common.generate_schema() {
+        let script: Vec<_> = script.into_iter().filter_map(select_statement).collect();
         for run in &mut runs {
-            run.run_statement(statement.clone()).await;
+            run.room.run_script(run.get_host(), script.clone()).await;
         }
     }
     for _ in 0..STEP_COUNT / 2 {

@@ -12,7 +12,7 @@ const SCHEMA_STATEMENTS: &[&str] = &[
     "CREATE TABLE t0 (id INTEGER PRIMARY KEY {|AUTOINCREMENT}, number, payload)",
     "CREATE TABLE t1 (id INTEGER PRIMARY KEY, number, payload) {|WITHOUT ROWID}",
     "CREATE TABLE t2 (id INTEGER PRIMARY KEY, number {|UNIQUE|CHECK (number % 7)}, payload)",
-    "CREATE {|TEMP} TABLE t3 (id INTEGER PRIMARY KEY, number, payload)",
+    "CREATE TABLE t3 (id INTEGER PRIMARY KEY, number, payload)",
     "CREATE VIRTUAL TABLE search USING fts5(body {|, prefix = 2|, tokenize = trigram})",
     "CREATE TABLE link (id REFERENCES t0 {ON DELETE CASCADE|DEFERRABLE INITIALLY DEFERRED})",
     "CREATE TABLE audit (id INTEGER PRIMARY KEY AUTOINCREMENT, length)",
@@ -60,8 +60,8 @@ const DATA_STATEMENTS: &[(u32, &str)] = &[
 
 const SAVEPOINT_STATEMENT: &str = "{SAVEPOINT|SAVEPOINT|ROLLBACK TO|ROLLBACK TO|RELEASE} {a|a|b}";
 
+/// Each is a call of its own, which fails if it changes a setting.
 const PRAGMA_STATEMENTS: &[&str] = &[
-    "PRAGMA cache_size = {0|5|10|2000}",
     "PRAGMA cache_spill = {ON|ON|OFF}",
     "PRAGMA journal_mode = {DELETE|TRUNCATE|PERSIST|MEMORY}",
     "PRAGMA journal_size_limit = {0|4096|-1}",
@@ -69,7 +69,6 @@ const PRAGMA_STATEMENTS: &[&str] = &[
     "PRAGMA synchronous = {OFF|NORMAL|FULL|EXTRA}",
     "PRAGMA secure_delete = {ON|OFF|FAST}",
     "PRAGMA foreign_keys = {ON|OFF}",
-    "PRAGMA max_page_count = {300|1000000|1000000}",
     "PRAGMA shrink_memory",
     "PRAGMA {recursive_triggers|foreign_keys|query_only|defer_foreign_keys}",
 ];
@@ -79,6 +78,19 @@ const SETTING_STATEMENTS: &[&str] = &[
     "PRAGMA {recursive_triggers|case_sensitive_like|reverse_unordered_selects} = {ON|OFF}",
     "PRAGMA {defer_foreign_keys|query_only|query_only} = {ON|OFF|OFF|OFF}",
     "CREATE TEMP TRIGGER note AFTER INSERT ON t1 BEGIN INSERT INTO audit (length) VALUES (0); END",
+];
+
+/// A change of the connection before a script, and the statement that undoes it afterwards unless the
+/// setup has declared another value. The first three need `execute`.
+const TEMPORARY_CHANGES: &[[&str; 2]] = &[
+    ["PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys = ON"],
+    ["PRAGMA journal_mode = {DELETE|TRUNCATE|PERSIST}", "PRAGMA journal_mode = MEMORY"],
+    ["PRAGMA cache_spill = OFF", "PRAGMA cache_spill = ON"],
+    // SQLite raises it to the current size.
+    ["PRAGMA max_page_count = 1", "PRAGMA max_page_count = 4294967294"],
+    ["PRAGMA secure_delete = {ON|FAST}", "PRAGMA secure_delete = OFF"],
+    ["PRAGMA recursive_triggers = ON", "PRAGMA recursive_triggers = OFF"],
+    ["CREATE TEMP TABLE t3 (id INTEGER PRIMARY KEY, number, payload)", "DROP TABLE temp.t3"],
 ];
 
 const UNDONE_STATEMENTS: &[&str] = &[
@@ -91,7 +103,7 @@ const STRUCTURAL_WORDS: &[&str] = &["CREATE", "DROP", "ALTER", "PRAGMA", "ANALYZ
 
 const LAYOUT_STATEMENTS: &[&str] = &[
     "PRAGMA page_size = {512|1024|2048|4096|8192|16384|32768|65536}",
-    "PRAGMA auto_vacuum = {NONE|FULL|INCREMENTAL}",
+    "PRAGMA auto_vacuum = {0|1|2}",
 ];
 
 pub struct Generator {
@@ -139,10 +151,14 @@ impl Generator {
         self.expand_template(template)
     }
 
-    pub fn generate_schema(&mut self) -> Vec<Statement> {
+    /// Returns scripts. The first one chooses the layout, and creates the table that stores it.
+    pub fn generate_schema(&mut self) -> Vec<Vec<Statement>> {
         let encoding = &["PRAGMA encoding = '{UTF-8|UTF-8|UTF-16le|UTF-16be}'"];
-        let templates = [encoding, LAYOUT_STATEMENTS, SCHEMA_STATEMENTS].concat();
-        templates.into_iter().map(|template| self.expand_template(template)).collect()
+        let first = [encoding, LAYOUT_STATEMENTS, &SCHEMA_STATEMENTS[..1]].concat();
+        let scripts = [&first[..]].into_iter().chain(SCHEMA_STATEMENTS[1..].chunks(1));
+        scripts
+            .map(|it| it.iter().map(|template| self.expand_template(template)).collect())
+            .collect()
     }
 
     pub fn generate_pragma(&mut self) -> Statement {
@@ -178,12 +194,7 @@ impl Generator {
     /// Returns a call of any form. With `keeps_structure`, it changes neither the schema nor the
     /// connection, so its database can go on sharing connections.
     pub fn generate_plan(&mut self, keeps_structure: bool) -> Plan {
-        let forms = [
-            (10, Form::Transaction),
-            (3, Form::Repeatable),
-            (6, Form::Execute),
-            (u32::from(!keeps_structure), Form::RawTransaction),
-        ];
+        let forms = [(10, Form::Transaction), (3, Form::Repeatable), (6, Form::Execute)];
         let form = forms.choose_weighted(&mut self.random, |entry| entry.0).unwrap().1;
         let has_transaction = form != Form::Execute || self.random.random();
         let length = *[1, 1, 2, 4, 7, 11].choose(&mut self.random).unwrap();
@@ -195,8 +206,7 @@ impl Generator {
             // A schema change that is undone must leave no trace in the connection.
             25..50 if keeps_structure && returns_error => self.choose_statement(UNDONE_STATEMENTS),
             _ if keeps_structure => self.generate_statement_of_kind(false),
-            // A repeated closure would find its own earlier setting.
-            25..28 if form != Form::Repeatable => self.generate_setting(),
+            25..28 => self.generate_setting(),
             _ => self.generate_statement(),
         };
         let mut plan = Plan::new(form, (0..length).map(generate_statement).collect());
@@ -204,6 +214,12 @@ impl Generator {
             plan.script.insert(0, self.expand_template("BEGIN {|IMMEDIATE|EXCLUSIVE}"));
             plan.script.push(self.expand_template("{COMMIT|COMMIT|COMMIT|END|ROLLBACK|SELECT 1}"));
             plan.may_leave_transaction_open = self.random.random();
+        }
+        if !keeps_structure && self.random.random_bool(0.2) {
+            let changes = &TEMPORARY_CHANGES[if form == Form::Execute { 0 } else { 3 }..];
+            let [change, undo] = changes.choose(&mut self.random).unwrap();
+            plan.script.insert(0, self.expand_template(change));
+            plan.script.push(self.expand_template(undo));
         }
         plan.returns_error = returns_error;
         // The model stops at the rollback, so it would miss a later pragma.

@@ -14,8 +14,10 @@ mod script;
 #[path = "../support/mod.rs"]
 mod support;
 
+use std::sync::LazyLock;
+
 use pagegate::rusqlite::Connection;
-use pagegate::{Database, Error, Host, HostConfig};
+use pagegate::{ConnectionSetup, Database, Error, Host, HostConfig, OpenOptions};
 use pagegate_protocol::admin::Fault;
 
 use crate::script::{Contents, read_contents};
@@ -36,9 +38,12 @@ fn disable_caches(config: &mut HostConfig) {
     (config.page_cache_mib, config.sqlite_cache_kib, config.local_file_limit_mib) = (0, 0, 0);
 }
 
-/// The database keeps its connection afterwards.
 async fn load_contents(database: &Database) -> Contents {
-    let gated = await_with_timeout("a read", database.execute(|it| read_contents(it))).await;
+    let gated = await_with_timeout(
+        "a read",
+        database.execute(|it| read_contents(support::get_connection(it))),
+    )
+    .await;
     gated.unwrap().into_value_without_durability().unwrap()
 }
 
@@ -46,12 +51,27 @@ async fn load_contents(database: &Database) -> Contents {
 struct ModeledDatabase {
     database: Database,
     model: Connection,
+    setup: ConnectionSetup,
 }
 
 impl ModeledDatabase {
     async fn create(host: &Host, name: &str) -> Self {
-        let database = host.open_or_create(name).await.unwrap();
-        Self { database, model: Connection::open_in_memory().unwrap() }
+        // Clones of one setup let the databases share connections.
+        static EMPTY_SETUP: LazyLock<ConnectionSetup> =
+            LazyLock::new(|| ConnectionSetup::new(|_| Ok(())));
+        Self::create_with_setup(host, name, EMPTY_SETUP.clone()).await
+    }
+
+    async fn create_with_pragmas(host: &Host, name: &str, pragmas: &str) -> Self {
+        let pragmas = pragmas.to_owned();
+        let setup = ConnectionSetup::new(move |connection| connection.execute_batch(&pragmas));
+        Self::create_with_setup(host, name, setup).await
+    }
+
+    async fn create_with_setup(host: &Host, name: &str, setup: ConnectionSetup) -> Self {
+        let model = Connection::open_in_memory().unwrap();
+        let options = OpenOptions::new().create().connection_setup(&setup);
+        Self { database: host.open_with(name, options).await.unwrap(), model, setup }
     }
 
     /// Runs `sql` on the model too, unless the library refuses it. Does not wait for durability.
@@ -82,7 +102,8 @@ impl ModeledDatabase {
     async fn move_to(self, host: &Host) -> Self {
         let name = self.database.name().clone();
         await_with_timeout("a close", self.database.close()).await.unwrap();
-        Self { database: host.open(name.as_str()).await.unwrap(), model: self.model }
+        let options = OpenOptions::new().connection_setup(&self.setup);
+        Self { database: host.open_with(name.as_str(), options).await.unwrap(), ..self }
     }
 
     /// Compares the model with the database, both here and on a host without local state.

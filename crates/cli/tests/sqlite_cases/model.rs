@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use pagegate::rusqlite::backup::{Backup, StepResult};
 use pagegate::rusqlite::functions::FunctionFlags;
-use pagegate::rusqlite::{self, Connection, MAIN_DB, TEMP_DB, ffi};
+use pagegate::rusqlite::{self, Connection, MAIN_DB, TEMP_DB};
 
 use crate::call::{Form, Plan};
 use crate::script::{Outcome, run_on_model};
@@ -19,9 +19,12 @@ pub type Setup = fn(&Connection) -> rusqlite::Result<()>;
 pub const SETUPS: [Setup; 4] = [
     |_| Ok(()),
     |connection| {
-        connection.execute_batch("PRAGMA recursive_triggers = ON; PRAGMA case_sensitive_like = ON")
+        connection.execute_batch(
+            "PRAGMA recursive_triggers = ON; PRAGMA case_sensitive_like = ON; PRAGMA cache_size = 5;
+             PRAGMA secure_delete = ON; PRAGMA journal_mode = PERSIST; PRAGMA synchronous = FULL",
+        )
     },
-    |connection| connection.pragma_update(None, "foreign_keys", false),
+    |connection| connection.execute_batch("PRAGMA foreign_keys = OFF; PRAGMA cache_size = 10"),
     |connection| {
         let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DETERMINISTIC;
         connection.create_scalar_function("lower", 1, flags, |call| {
@@ -33,14 +36,16 @@ pub const SETUPS: [Setup; 4] = [
     },
 ];
 
-/// Each boolean pragma that a script may change, and a query for its value.
-const FLAG_QUERIES: [(&str, &str); 6] = [
-    ("case_sensitive_like", "SELECT 'a' NOT LIKE 'A'"),
-    ("defer_foreign_keys", "PRAGMA defer_foreign_keys"),
-    ("foreign_keys", "PRAGMA foreign_keys"),
-    ("query_only", "PRAGMA query_only"),
-    ("recursive_triggers", "PRAGMA recursive_triggers"),
-    ("reverse_unordered_selects", "PRAGMA reverse_unordered_selects"),
+/// The settings that a script may change.
+const SETTINGS: [&str; 8] = [
+    "defer_foreign_keys",
+    "cache_spill",
+    "foreign_keys",
+    "max_page_count",
+    "query_only",
+    "recursive_triggers",
+    "reverse_unordered_selects",
+    "secure_delete",
 ];
 
 pub struct Prediction {
@@ -52,6 +57,8 @@ pub struct Prediction {
 
 pub struct Model {
     pub connection: Connection,
+    /// The SQL that gives [`SETTINGS`] their values after the setup.
+    declared_settings: String,
     has_rolled_back: Arc<AtomicBool>,
     /// Whether the last call set an FTS5 option.
     has_set_option: bool,
@@ -68,7 +75,8 @@ impl Model {
         let flag = Arc::clone(&has_rolled_back);
         // The oldest rusqlite returns nothing, and the others fail only for a borrowed connection.
         _ = connection.rollback_hook(Some(move || flag.store(true, Ordering::Relaxed)));
-        Self { connection, has_rolled_back, has_set_option: false }
+        let declared_settings = format_settings(&connection);
+        Self { connection, declared_settings, has_rolled_back, has_set_option: false }
     }
 
     /// With `is_undone`, neither the main nor the temporary database keeps any of its changes, whatever
@@ -82,11 +90,39 @@ impl Model {
         ) {
             self.connection.execute_batch("PRAGMA writable_schema = RESET").unwrap();
         }
-        if plan.form != Form::Execute {
-            return self.run_transaction(plan, is_undone);
+        let prediction = match plan.form {
+            Form::Execute if is_undone => self.run_and_undo(|it| it.run_without_transaction(plan)),
+            Form::Execute => self.run_without_transaction(plan),
+            _ => self.run_transaction(plan, is_undone),
+        };
+        self.restore_settings();
+        prediction
+    }
+
+    fn restore_settings(&self) {
+        if format_settings(&self.connection) != self.declared_settings {
+            self.connection.execute_batch(&self.declared_settings).unwrap();
         }
-        let run = |model: &Self| model.run_without_transaction(plan);
-        if is_undone { self.run_and_undo(run) } else { run(self) }
+    }
+
+    /// Returns whether `plan` has left state that a new connection would lack, and so has to fail.
+    fn has_connection_state(&self, plan: &Plan) -> bool {
+        // The end of the library's transaction clears `defer_foreign_keys`, which comes first.
+        let skipped_count = usize::from(plan.form != Form::Execute);
+        let [current, declared] = [&format_settings(&self.connection), &self.declared_settings]
+            .map(|sql| sql.split(';').skip(skipped_count).collect::<String>());
+        let has_rows = |sql: &str| self.connection.prepare(sql).unwrap().exists([]).unwrap();
+        let is_pending_layout = |sql: &str| {
+            let assignment = sql.strip_prefix("PRAGMA ").and_then(|it| it.split_once(" = "));
+            assignment.filter(|(name, _)| ["page_size", "auto_vacuum"].contains(name)).is_some_and(
+                |(name, value)| {
+                    has_rows(&format!("SELECT 1 FROM pragma_{name} WHERE {name} != {value}"))
+                },
+            )
+        };
+        current != declared
+            || has_rows("SELECT 1 FROM temp.sqlite_schema WHERE name != 'no_rows'")
+            || plan.script.iter().any(|statement| is_pending_layout(&statement.sql))
     }
 
     fn run_and_undo<T>(&mut self, run: impl FnOnce(&Self) -> T) -> T {
@@ -95,56 +131,14 @@ impl Model {
             copy_database((&self.connection, schema), (&mut snapshot, MAIN_DB));
             (snapshot, schema)
         });
-        let flag_pragmas = self.format_flag_pragmas();
         let result = run(self);
+        self.restore_settings();
         // SQLite keeps its read lock after a rollback during which an R*Tree had a blob open.
         self.connection.execute_batch("BEGIN; COMMIT").unwrap();
         for (snapshot, schema) in snapshots {
-            self.run_writable(|model| {
-                copy_database((&snapshot, MAIN_DB), (&mut model.connection, schema))
-            });
+            copy_database((&snapshot, MAIN_DB), (&mut self.connection, schema));
         }
-        self.connection.execute_batch(&flag_pragmas).unwrap();
         result
-    }
-
-    /// Returns whether the script of `plan` sets `case_sensitive_like`, or commits a transaction in
-    /// which it has written a row or a byte of `temp`.
-    pub fn has_irreversible_change(&mut self, plan: &Plan) -> bool {
-        let (is_written, mut is_irreversible) = (Arc::new(AtomicBool::new(false)), false);
-        let flag = is_written.clone();
-        _ = self.connection.update_hook(Some(move |_, schema: &str, _: &str, _| {
-            flag.fetch_or(schema == "temp", Ordering::Relaxed);
-        }));
-        self.run_and_undo(|model| {
-            let connection = &model.connection;
-            let initial_bytes = serialize_temp(connection);
-            model.has_rolled_back.store(false, Ordering::Relaxed);
-            plan.run_body(|statements, observe| {
-                run_on_model(connection, statements, &mut |statement, outcome, may_roll_back| {
-                    let has_rolled_back = model.has_rolled_back.swap(false, Ordering::Relaxed);
-                    let has_change = is_written.load(Ordering::Relaxed) && !has_rolled_back
-                        || serialize_temp(connection) != initial_bytes
-                        || outcome.is_ok() && is_temp_truncation(connection, &statement.sql);
-                    is_written.store(has_change, Ordering::Relaxed);
-                    let sets_like = statement.sql.starts_with("PRAGMA case_sensitive_like =");
-                    is_irreversible |=
-                        has_change && connection.is_autocommit() || sets_like && outcome.is_ok();
-                    observe(statement, outcome, may_roll_back)
-                });
-            });
-            model.roll_back();
-            is_irreversible
-        })
-    }
-
-    /// Returns the SQL that restores the flags which a failed `execute` must leave as they were.
-    fn format_flag_pragmas(&self) -> String {
-        let format_pragma = |(name, query): (&str, &str)| {
-            let value: bool = self.connection.query_one(query, [], |row| row.get(0)).unwrap();
-            format!("PRAGMA {name} = {value};")
-        };
-        FLAG_QUERIES.map(format_pragma).concat()
     }
 
     fn run_transaction(&self, plan: &Plan, is_undone: bool) -> Prediction {
@@ -155,7 +149,8 @@ impl Model {
                 observe(statement, outcome, may_roll_back) && !connection.is_autocommit()
             });
         });
-        let may_commit = !plan.returns_error && !connection.is_autocommit();
+        let may_commit =
+            !plan.returns_error && !connection.is_autocommit() && !self.has_connection_state(plan);
         let succeeds = match may_commit && is_undone {
             // Only a COMMIT checks the deferred constraints.
             true => None,
@@ -180,7 +175,8 @@ impl Model {
                 observe(statement, outcome, may_roll_back)
             });
         });
-        if plan.returns_error || !self.connection.is_autocommit() {
+        if plan.returns_error || !self.connection.is_autocommit() || self.has_connection_state(plan)
+        {
             succeeds.set(Some(false));
         }
         self.roll_back();
@@ -197,37 +193,21 @@ impl Model {
     fn reset_changes(&mut self) {
         if self.connection.changes() != 0 {
             let sql = "CREATE TEMP TABLE IF NOT EXISTS no_rows (id); DELETE FROM no_rows";
-            self.run_writable(|model| model.connection.execute_batch(sql).unwrap());
+            self.connection.execute_batch(sql).unwrap();
         }
     }
-
-    fn run_writable(&mut self, run: impl FnOnce(&mut Self)) {
-        let is_query_only: bool =
-            self.connection.pragma_query_value(None, "query_only", |row| row.get(0)).unwrap();
-        self.connection.pragma_update(None, "query_only", false).unwrap();
-        run(self);
-        self.connection.pragma_update(None, "query_only", is_query_only).unwrap();
-    }
 }
 
-/// SQLite rewrites the root page for a `DELETE` without `WHERE`, even that of an empty table.
-fn is_temp_truncation(connection: &Connection, sql: &str) -> bool {
-    let table = sql.trim_end().strip_prefix("DELETE FROM ");
-    let query = "SELECT 1 FROM temp.sqlite_schema WHERE name = ?";
-    table.is_some_and(|table| connection.prepare(query).unwrap().exists([table]).unwrap())
-}
-
-/// Returns the bytes of `temp`, with the changes of an open transaction.
-fn serialize_temp(connection: &Connection) -> Vec<u8> {
-    let mut size = 0;
-    // SAFETY: the connection is open. SQLite returns null, or an allocation of `size` bytes.
-    unsafe {
-        let start = ffi::sqlite3_serialize(connection.handle(), TEMP_DB.as_ptr(), &raw mut size, 0);
-        let copy_bytes = || std::slice::from_raw_parts(start, size as usize).to_vec();
-        let bytes = if start.is_null() { Vec::new() } else { copy_bytes() };
-        ffi::sqlite3_free(start.cast());
-        bytes
-    }
+/// Returns the SQL that assigns the current value to each of [`SETTINGS`].
+fn format_settings(connection: &Connection) -> String {
+    let format_pragma = |name| {
+        let value: i64 = connection.pragma_query_value(None, name, |row| row.get(0)).unwrap();
+        match (name, value) {
+            ("cache_spill", 1..) => "PRAGMA cache_spill = ON;".to_owned(),
+            _ => format!("PRAGMA {name} = {value};"),
+        }
+    };
+    SETTINGS.map(format_pragma).concat()
 }
 
 /// Each side is a connection and the name of one of its schemas.

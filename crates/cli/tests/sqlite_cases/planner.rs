@@ -2,7 +2,7 @@
 //! shared connection as on a database's own.
 
 use pagegate::rusqlite::{self, Row, types::Value};
-use pagegate::{Database, Host, Transaction};
+use pagegate::{ConnectionSetup, Database, Host, OpenOptions, Transaction};
 use rand::RngExt;
 
 use crate::differential::{SeedGuard, read_seeds};
@@ -67,8 +67,10 @@ struct Twins([Database; 2]);
 impl Twins {
     async fn open(host: &Host, name: &str) -> Self {
         let shared = host.open_or_create(&format!("shared/{name}")).await.unwrap();
-        let own = host.open_or_create(&format!("own/{name}")).await.unwrap();
-        own.transaction(|tx| tx.execute_batch("PRAGMA cache_size = 500")).durable().await.unwrap();
+        // No other database has this setup.
+        let options =
+            OpenOptions::new().create().connection_setup(&ConnectionSetup::new(|_| Ok(())));
+        let own = host.open_with(&format!("own/{name}"), options).await.unwrap();
         Self([shared, own])
     }
 

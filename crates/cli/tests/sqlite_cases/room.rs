@@ -99,9 +99,9 @@ impl Room {
         }
     }
 
-    /// Runs `statement` through `execute`, again after each refusal.
-    pub async fn run_statement(&mut self, host: &Host, statement: Statement) {
-        let plans = [Plan::new(Form::Execute, vec![statement])];
+    /// Runs `script` through `execute`, again after each refusal.
+    pub async fn run_script(&mut self, host: &Host, script: Vec<Statement>) {
+        let plans = [Plan::new(Form::Execute, script)];
         loop {
             self.run_plans(host, &plans, Delivery::Durable, false).await;
             if self.cases.last() != Some(&Case::Refused) {
@@ -131,14 +131,12 @@ impl Room {
             tokio::join!(take_over, await_with_timeout("the results", collection));
         self.trace.push(format!("barrier: {barrier:?}"));
         let reason = self.database.get_stop_reason();
-        let has_lost_state = reason == Some(StopReason::ConnectionStateLost);
         if successor.is_none() && reason.is_some() {
             let descriptions =
                 plans.iter().zip(&results).map(|(plan, it)| format!("{plan}\n  -> {it:?}\n"));
             assert!(
                 reason == Some(StopReason::RequiredCallFailed)
-                    && plans.iter().any(|plan| plan.form == Form::Required)
-                    || has_lost_state,
+                    && plans.iter().any(|plan| plan.form == Form::Required),
                 "the generation stopped with {reason:?} in:\n{}",
                 descriptions.collect::<String>()
             );
@@ -150,9 +148,6 @@ impl Room {
             results.into_iter().map(|result| classify_result(result, successor.as_ref())).collect();
         let (mut has_dropped_failure, mut is_log_ended) = (false, false);
         let runs: Vec<_> = runs.iter().map(Runs::take_outcomes).collect();
-        // No call runs after the one that stops the generation.
-        let cause_index = (has_lost_state && !takes_over)
-            .then(|| runs.iter().rposition(|it| !it.is_empty()).expect("a call has run"));
         for (index, (plan, mut outcomes)) in plans.iter().zip(runs).enumerate() {
             let (case, later_cases) = (cases[index], &cases[index + 1..]);
             self.trace.push(format!("{plan}\n  -> {case:?}, {}", descriptions[index]));
@@ -164,13 +159,6 @@ impl Room {
             if !is_log_ended {
                 has_dropped_failure |=
                     !self.compare_call(plan, case, outcomes.pop()) && case == Case::Dropped;
-            }
-            if cause_index == Some(index) {
-                self.check_lost_state(plan, case);
-                let has_no_later_call =
-                    later_cases.iter().all(|it| matches!(it, Case::Stopped | Case::Dropped));
-                assert!(has_no_later_call, "{later_cases:?} after the stop");
-                is_log_ended = true;
             }
         }
         self.cases.extend(cases);
@@ -186,15 +174,6 @@ impl Room {
         self.is_in_call = false;
     }
 
-    /// Checks that `plan` justifies a stop with `ConnectionStateLost`: it is a script that has failed
-    /// after a change that cannot be undone. The model has run it, and has undone it.
-    fn check_lost_state(&mut self, plan: &Plan, case: Case) {
-        let has_failed = matches!(case, Case::RolledBack | Case::Refused);
-        assert!(plan.form == Form::Execute && has_failed, "{case:?} stopped the generation");
-        let is_justified = self.model.has_irreversible_change(plan);
-        assert!(is_justified, "the generation stopped for a script that can be undone");
-    }
-
     /// Runs on the model a call whose predecessors are all there. Returns whether it must succeed.
     fn compare_call(
         &mut self,
@@ -206,6 +185,8 @@ impl Room {
             assert_eq!(case, Case::Refused, "the closure did not run");
             return false;
         };
+        // The library checks the connection after its COMMIT, in which FTS5 changes rows.
+        let may_fail_check = plan.script.iter().any(|it| it.contains_any(&["PRAGMA", "TEMP"]));
         // A call that failed at a stop had no commit, whether or not the library had rolled it back.
         let has_failed = matches!(case, Case::RolledBack | Case::Stopped);
         let is_undone = case == Case::Refused || has_failed && plan.form == Form::Execute;
@@ -226,6 +207,7 @@ impl Room {
             assert_eq!(actual.len(), prediction.outcomes.len());
         }
         self.are_counters_equal &= case != Case::Refused && !(is_cut && plan.ignores_rollback);
+        self.are_counters_equal &= !may_fail_check || prediction.succeeds == Some(true);
         match case {
             Case::Durable | Case::Survived => assert_ne!(prediction.succeeds, Some(false)),
             Case::RolledBack => assert_ne!(prediction.succeeds, Some(true)),
@@ -236,10 +218,16 @@ impl Room {
 
     fn replace_database(&mut self, successor: Database) {
         self.database = successor;
+        self.reopen_model();
+        self.are_counters_equal = true;
+    }
+
+    /// Makes the model forget a layout that no `VACUUM` has stored, and its counters.
+    pub fn reopen_model(&mut self) {
         // The previous connection may hold an exclusive lock.
         self.model = Model::open(&PathBuf::new(), SETUPS[0]);
         self.model = Model::open(&self.model_path, SETUPS[self.setup_index]);
-        self.are_counters_equal = true;
+        self.are_counters_equal = false;
     }
 
     /// Opens the database on `host`. Every call has its result.
@@ -316,12 +304,6 @@ fn check_later_cases(plan: &Plan, case: Case, later_cases: &[Case], barrier: &Re
         Case::Durable | Case::Dropped => return,
         Case::RolledBack | Case::Refused if plan.form == Form::Required => &[Case::Stopped],
         Case::RolledBack | Case::Refused => return,
-        // A dropped call has no result. The model omits it, so the contents show if it was applied.
-        Case::Stopped
-            if matches!(barrier, Err(Error::Stopped(StopReason::ConnectionStateLost))) =>
-        {
-            &[Case::Stopped, Case::Dropped]
-        }
         _ => &[Case::Refused, Case::Stopped, Case::Lost, Case::Survived],
     };
     assert!(

@@ -118,10 +118,9 @@ fn describe_error(error: rusqlite::Error) -> String {
 /// its error. Returns whether the script continues.
 pub type Observer<'a> = &'a mut dyn FnMut(&Statement, Outcome, bool) -> bool;
 
-/// Returns whether the library must deny `sql`. On the model it would change the results of `LIKE`
-/// on every connection of the process.
-fn predict_denial(connection: &Connection, sql: &str) -> bool {
-    sql.starts_with("PRAGMA case_sensitive_like =") && connection.is_busy()
+/// Returns whether the library must deny `sql`, because only a setup may run it.
+fn predict_denial(sql: &str) -> bool {
+    sql.starts_with("PRAGMA case_sensitive_like =")
 }
 
 /// The two types have the same methods, and no common trait.
@@ -132,7 +131,7 @@ macro_rules! define_script_runner {
             let (sql, digest) = (statement.sql.as_str(), RowDigest::default());
             let mut has_run_later_statements = false;
             let mut run_statement = || match statement.mode {
-                _ if $is_denied(connection, sql) => {
+                _ if $is_denied(sql) => {
                     let code = ffi::Error::new(ffi::SQLITE_AUTH);
                     Err(rusqlite::Error::SqliteFailure(code, None))
                 }
@@ -166,8 +165,7 @@ macro_rules! define_script_runner {
 }
 
 define_script_runner!(run_on_model, Connection, predict_denial);
-define_script_runner!(run_on_connection, Connection, |_, _| false);
-define_script_runner!(run_on_transaction, Transaction<'_>, |_, _| false);
+define_script_runner!(run_on_transaction, Transaction<'_>, |_| false);
 
 /// Returns a query for the schema of the main database, and one for each of its tables.
 pub fn list_content_queries(connection: &Connection) -> rusqlite::Result<Vec<String>> {

@@ -55,7 +55,8 @@ impl Ledger {
     /// Opens the database, and calls [`assert_prefix`] on its contents.
     pub async fn recover(host: &Host, name: &str, expected_counts: RangeInclusive<u64>) -> Self {
         let database = host.open(name).await.unwrap();
-        let gated = database.transaction(|tx| read_contents(tx)).await.unwrap();
+        let gated =
+            database.transaction(|tx| read_contents(super::get_connection(tx))).await.unwrap();
         let contents = gated.durable().await.unwrap().unwrap();
         let commit_count = assert_prefix(name, &contents, expected_counts);
         Self { name: name.to_owned(), database, commit_count }

@@ -121,3 +121,9 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }
+
+/// Returns the connection of `tx`, for a function that also reads stock SQLite databases.
+pub fn get_connection<'a>(tx: &pagegate::Transaction<'a>) -> &'a pagegate::rusqlite::Connection {
+    // SAFETY: those functions only run statements to their end.
+    unsafe { tx.get_raw_connection() }
+}

@@ -15,8 +15,7 @@ pub use pagegate_host::{ProgressObserver, SlowCall, SlowCallObserver, block_on};
 use pagegate_protocol::cpu_cache::AddressRange;
 pub use pagegate_protocol::cpu_cache::prefetch;
 pub use pagegate_vfs::{
-    CallMode, MainFile, Router, SqliteHeader, UNSUPPORTED_CODE, build_vfs, find_first_keyword,
-    finish_read,
+    CallMode, MainFile, Router, SqliteHeader, UNSUPPORTED_CODE, build_vfs, finish_read,
 };
 use rusqlite::ffi;
 pub use shared::*;
@@ -79,14 +78,14 @@ pub fn stop_after_calls(database: &Database) {
     database.queue.stop_after_calls();
 }
 
-/// Returns the connection's handle without making the connection the database's own.
+/// Returns the connection's handle.
 ///
 /// # Safety
 /// The handle is used only to prepare and run statements, and only inside [`Lease::run`]. Each is
 /// reset before the lease ends, and finalized before the connection closes.
 pub unsafe fn get_raw_handle(transaction: &Transaction<'_>) -> *mut ffi::sqlite3 {
     // SAFETY: the caller's contract.
-    unsafe { transaction.get_shared_connection().handle() }
+    unsafe { transaction.get_raw_connection().handle() }
 }
 
 /// Passes the connection's one `S`, such as a statement cache, to `use_state`. It is dropped before
@@ -101,11 +100,6 @@ pub fn with_connection_state<S: Default + Send + 'static, R>(
 /// Replaces SQLite's "not authorized" with the reason for which the library denied the statement.
 pub fn explain_error(transaction: &Transaction<'_>, error: rusqlite::Error) -> rusqlite::Error {
     transaction.explain_error(error)
-}
-
-/// Keeps `changes()` across the database's calls, for a front end that makes a call of each statement.
-pub fn keep_change_count(transaction: &Transaction<'_>) {
-    transaction.keep_change_count();
 }
 
 /// Reports each later flush and stop of `database` to `observer`, with `key`.

@@ -122,11 +122,6 @@ impl SharedFile {
         self.file.admit().map(drop).map_err(|failure| self.convert_failure(failure))
     }
 
-    /// As [`Self::check_commit`].
-    pub fn sync(&mut self, writes_other: bool, _: impl FnMut() -> bool) -> Result<(), Error> {
-        self.check_commit(writes_other)
-    }
-
     /// Publishes the commit, and returns false if it changes no byte. One that does not fit the backlog
     /// waits here, until the generation stops. After a failure SQLite drops its own cache.
     pub fn commit(&mut self) -> Result<bool, Error> {

@@ -1,17 +1,18 @@
-//! Inspects each statement as SQLite compiles it. A statement that leaves state in the connection
-//! makes it private, and one that SQLite would silently ignore is denied.
+//! Inspects each statement as SQLite compiles it. It records what the statement may leave in the
+//! connection, and denies one whose effect could be neither checked nor undone.
 //!
 //! SQLite applies a pragma while it compiles it, and compiles it again for each execution.
 
-use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rusqlite::ffi;
 
-use super::flags::FLAGS;
-use super::hooks::verify_file_commit;
 use super::schema_key::STATISTICS_PREFIX;
-use super::state::{ConnectionState, Phase, SchemaState, SideEffect};
+use super::settings::{LAYOUT_PRAGMAS, SETTINGS};
+use super::state::{
+    CacheFlush, Callback, ConnectionState, ImplicitRollback, Phase, SchemaState, StateScope,
+};
 use crate::header::SqliteHeader;
 
 /// Whether the library has turned off SQLite's memory statistics, on which the heap limits rely.
@@ -25,7 +26,7 @@ const SCHEMA_NEUTRAL_ACTIONS: &[c_int] = &[
     ffi::SQLITE_DELETE,
     ffi::SQLITE_FUNCTION,
     ffi::SQLITE_INSERT,
-    // `check_pragma` decides.
+    // `check_assignment` decides.
     ffi::SQLITE_PRAGMA,
     ffi::SQLITE_READ,
     ffi::SQLITE_RECURSIVE,
@@ -35,9 +36,8 @@ const SCHEMA_NEUTRAL_ACTIONS: &[c_int] = &[
     ffi::SQLITE_UPDATE,
 ];
 
-/// Pragmas whose argument names an object, selects an action, or is stored in the file.
-const STATELESS_PRAGMAS: &[&str] = &[
-    "application_id",
+/// Pragmas whose argument names an object or selects an action.
+const ACTION_PRAGMAS: &[&str] = &[
     "foreign_key_check",
     "foreign_key_list",
     "incremental_vacuum",
@@ -45,44 +45,54 @@ const STATELESS_PRAGMAS: &[&str] = &[
     "index_list",
     "index_xinfo",
     "integrity_check",
-    "locking_mode",
     "optimize",
     "quick_check",
     "table_info",
     "table_list",
     "table_xinfo",
-    "user_version",
     "wal_checkpoint",
 ];
 
-/// Pragmas that describe SQLite itself.
-const LIBRARY_PRAGMAS: &[&str] = &["compile_options", "function_list", "pragma_list"];
+/// Pragmas whose value is stored in the file.
+const HEADER_PRAGMAS: &[&str] = &["application_id", "schema_version", "user_version"];
 
-/// Settings that no database can change, so that all databases with one setup may share them.
-const SHAREABLE_SETTINGS: &[&str] = &[
-    "analysis_limit",
-    "automatic_index",
+/// Pragmas about local files and their locks, which change nothing that a call can rely on.
+const INEFFECTIVE_PRAGMAS: &[&str] = &[
     "busy_timeout",
-    "cache_size",
-    "cache_spill",
-    "case_sensitive_like",
-    "cell_size_check",
-    "foreign_keys",
-    "ignore_check_constraints",
+    "checkpoint_fullfsync",
+    "fullfsync",
     "journal_mode",
     "journal_size_limit",
-    "legacy_alter_table",
+    "locking_mode",
     "mmap_size",
-    "query_only",
-    "recursive_triggers",
-    "reverse_unordered_selects",
-    "secure_delete",
     "synchronous",
-    "temp_store",
-    "threads",
-    "trusted_schema",
     "wal_autocheckpoint",
 ];
+
+const HEAP_LIMIT_PRAGMAS: &[&str] = &["hard_heap_limit", "soft_heap_limit"];
+
+/// What a setup may use beside [`SETTINGS`], [`INEFFECTIVE_PRAGMAS`] and [`HEAP_LIMIT_PRAGMAS`].
+const SETUP_PRAGMAS: &[&str] = &[
+    "case_sensitive_like",
+    "collation_list",
+    "compile_options",
+    "function_list",
+    "module_list",
+    "pragma_list",
+    "temp_store_directory",
+];
+
+/// The usual spellings of a pragma's false and true.
+const BOOLEAN_SPELLINGS: [[&str; 4]; 2] = [["0", "off", "no", "false"], ["1", "on", "yes", "true"]];
+
+const WRITABLE_ATTACHMENT: &str =
+    "an attached file must be read-only; name it with a literal such as 'file:PATH?mode=ro'";
+
+/// The reason for which an action is denied.
+type Denial = &'static str;
+
+/// An action's two arguments, and its schema.
+type Arguments<'a> = [Option<&'a [u8]>; 3];
 
 /// # Safety
 /// `state` outlives its connection, which is open.
@@ -92,216 +102,188 @@ pub(super) unsafe fn install_authorizer(state: &ConnectionState) {
     unsafe { ffi::sqlite3_set_authorizer(state.handle.get(), Some(authorize_action), context) };
 }
 
-fn is_one_of(text: &[u8], names: &[&str]) -> bool {
-    names.iter().any(|name| text.eq_ignore_ascii_case(name.as_bytes()))
+fn find_name(text: &[u8], names: &[&'static str]) -> Option<&'static str> {
+    names.iter().copied().find(|name| text.eq_ignore_ascii_case(name.as_bytes()))
 }
 
-/// The usual spellings of a pragma's false and true.
-const BOOLEAN_SPELLINGS: [[&str; 4]; 2] = [["0", "off", "no", "false"], ["1", "on", "yes", "true"]];
-
-/// Returns whether `value` is certain to leave `foreign_keys` as it is.
-fn keeps_foreign_keys(state: &ConnectionState, value: &[u8]) -> bool {
-    let is_enabled = state.is_option_enabled(ffi::SQLITE_DBCONFIG_ENABLE_FKEY);
-    is_one_of(value, &BOOLEAN_SPELLINGS[usize::from(is_enabled)])
+fn is_one_of(text: &[u8], names: &[&'static str]) -> bool {
+    find_name(text, names).is_some()
 }
 
-/// Returns whether the pragma leaves state in the connection, or why it is denied.
-fn check_pragma(
-    state: &ConnectionState,
-    name: &[u8],
-    value: Option<&[u8]>,
-) -> Result<bool, &'static str> {
-    // A setup that reads anything else may configure each database differently.
-    let is_setup = state.phase.get() == Phase::Setup;
-    let is_shared_setting = is_setup && is_one_of(name, SHAREABLE_SETTINGS);
-    let Some(value) = value else {
-        // Two values of `data_version` are comparable only if they are from one connection.
-        let may_read_database = !is_shared_setting && !is_one_of(name, LIBRARY_PRAGMAS);
-        return Ok(is_one_of(name, &["data_version"]) || is_setup && may_read_database);
-    };
-    if is_one_of(name, &["foreign_keys"]) {
-        if keeps_foreign_keys(state, value) {
-            return Ok(false);
-        } else if state.phase.get() == Phase::Transaction {
-            return Err("SQLite ignores PRAGMA foreign_keys inside a transaction; change it with \
-                        execute, or in the connection's setup");
-        } else if !state.is_autocommit() {
-            // SQLite ignores it inside a script's transaction, so there is nothing to restore.
-            return Ok(false);
+/// Returns whether SQLite is certain to open `path` read-only.
+fn is_read_only_uri(path: &[u8]) -> bool {
+    let uri =
+        std::str::from_utf8(path).ok().filter(|it| it.starts_with("file:") && !it.contains('#'));
+    uri.and_then(|uri| uri.split_once('?')).is_some_and(|(_, query)| {
+        let modes = query.split('&').filter(|parameter| parameter.starts_with("mode"));
+        !query.contains('%') && modes.eq(["mode=ro"])
+    })
+}
+
+/// Denies the assignments that SQLite would silently ignore.
+fn check_applicable(state: &ConnectionState, name: &[u8], value: &[u8]) -> Result<(), Denial> {
+    if is_one_of(name, &["foreign_keys"]) && state.phase.get() == Phase::Transaction {
+        let is_enabled = state.is_option_enabled(ffi::SQLITE_DBCONFIG_ENABLE_FKEY);
+        if !is_one_of(value, &BOOLEAN_SPELLINGS[usize::from(is_enabled)]) {
+            return Err("SQLite ignores PRAGMA foreign_keys inside a transaction; change and \
+                        restore it in a script, or declare it when the database is opened");
         }
     }
-    // SQLite then fails to replace the function, but marks it as case-sensitive. The planner would
-    // skip matching rows of an index.
-    if is_one_of(name, &["case_sensitive_like"]) {
-        if state.iter_running_statements().next().is_some() {
-            return Err("SQLite cannot change case_sensitive_like while a statement is running; \
-                        change it at the start of a call, or in the connection's setup");
-        }
-        state.has_like_of_pragma.set(true);
-        state.has_run_like_pragma.set(true);
-        state.has_changed_like.set(!is_setup && !is_one_of(value, &BOOLEAN_SPELLINGS[0]));
+    // SQLite then fails to replace the function, but marks the built-in one as case-sensitive for the
+    // whole process. Every planner would skip matching rows of an index.
+    if is_one_of(name, &["case_sensitive_like"]) && state.iter_running_statements().next().is_some()
+    {
+        return Err("SQLite cannot change case_sensitive_like while a statement is running");
     }
-    if is_one_of(name, &["hard_heap_limit", "soft_heap_limit"])
-        && value != b"0"
-        && ARE_HEAP_LIMITS_IGNORED.load(Relaxed)
+    if is_one_of(name, HEAP_LIMIT_PRAGMAS) && value != b"0" && ARE_HEAP_LIMITS_IGNORED.load(Relaxed)
     {
         return Err("SQLite cannot enforce a heap limit, because its memory statistics are off");
     }
-    let is_shareable = is_shared_setting
-        || !is_setup && is_one_of(name, STATELESS_PRAGMAS)
-        || is_one_of(name, &["journal_mode"]) && is_one_of(value, &["wal"]);
-    if is_one_of(name, &["journal_mode"]) && is_one_of(value, &["o", "of", "off"]) {
-        state.may_lack_journal.set(true);
-    }
-    if !is_shareable {
-        state.record_schema_change(SchemaState::Modified);
-        if !is_one_of(name, &FLAGS) {
-            state.record_side_effect(SideEffect::Connection);
-        }
-    }
-    Ok(!is_shareable)
+    Ok(())
 }
 
-/// Returns whether `table` holds the options of an FTS5 table in the database's schema key.
-fn is_full_text_config(state: &ConnectionState, table: &[u8]) -> bool {
-    let key = state.full_text_key.borrow();
-    let mut full_text_tables = key.iter().flat_map(|key| &key.full_text_tables);
-    full_text_tables.any(|it| it.config_name.as_bytes() == table)
+fn record_assignment(state: &ConnectionState, name: &[u8], value: &[u8]) -> bool {
+    let name = find_name(name, &SETTINGS).or_else(|| find_name(name, &LAYOUT_PRAGMAS));
+    name.map(|name| state.assigned_pragmas.borrow_mut().record_assignment(name, value)).is_some()
 }
 
-/// Returns whether the action leaves state in the connection, or why it is denied.
-fn check_action(
+/// A setup configures every database alike, so it can neither read nor write one.
+fn check_setup_action(
     state: &ConnectionState,
     action: c_int,
-    [first, second, schema]: [Option<&[u8]>; 3],
-) -> Result<bool, &'static str> {
+    [first, second, schema]: Arguments<'_>,
+) -> Result<(), Denial> {
+    let name = first.unwrap_or_default();
+    let is_allowed = match action {
+        ffi::SQLITE_PRAGMA => {
+            if let Some(value) = second {
+                check_applicable(state, name, value)?;
+                record_assignment(state, name, value);
+            }
+            let lists = [&SETTINGS, INEFFECTIVE_PRAGMAS, HEAP_LIMIT_PRAGMAS, SETUP_PRAGMAS];
+            lists.iter().any(|names| is_one_of(name, names))
+                && !is_one_of(name, &["defer_foreign_keys"])
+                || second.is_some() && is_one_of(name, &["encoding", "page_size"])
+        }
+        // The end of the setup checks a path that is not a literal.
+        ffi::SQLITE_ATTACH if !first.is_none_or(is_read_only_uri) => {
+            return Err(WRITABLE_ATTACHMENT);
+        }
+        ffi::SQLITE_READ => name.starts_with(b"pragma_") || schema.is_some_and(|it| it != b"main"),
+        ffi::SQLITE_ATTACH | ffi::SQLITE_DETACH | ffi::SQLITE_FUNCTION | ffi::SQLITE_SELECT => true,
+        _ => false,
+    };
+    is_allowed.then_some(()).ok_or(
+        "the connection setup may only assign settings, define functions, collations and modules, \
+         and attach read-only files; use a call to read or write the database",
+    )
+}
+
+/// Checks `PRAGMA schema.name = value` in a call.
+fn check_assignment(
+    state: &ConnectionState,
+    name: &[u8],
+    value: &[u8],
+    schema: Option<&[u8]>,
+) -> Result<(), Denial> {
+    check_applicable(state, name, value)?;
+    let is_main = schema.is_none_or(|schema| is_one_of(schema, &["main"]));
+    let leaves_no_state = is_one_of(name, ACTION_PRAGMAS)
+        || is_one_of(name, HEAP_LIMIT_PRAGMAS)
+        || is_main && is_one_of(name, HEADER_PRAGMAS)
+        // The file declines these.
+        || is_main && is_one_of(name, &["locking_mode"])
+        || is_main && is_one_of(name, &["journal_mode"]) && is_one_of(value, &["wal"])
+        // SQLite ignores the first inside a transaction, and clears the second at its end.
+        || is_one_of(name, &["foreign_keys", "defer_foreign_keys"]) && !state.is_autocommit();
+    if leaves_no_state {
+        return Ok(());
+    }
+    let is_checked = is_main && record_assignment(state, name, value);
+    if !is_checked && !is_one_of(name, INEFFECTIVE_PRAGMAS) && state.scope.get() == StateScope::Call
+    {
+        return Err("this pragma would outlast the call; declare it when the database is opened, \
+                    in a ConnectionSetup or in the pragmas option of Node.js");
+    }
+    if is_one_of(name, &["writable_schema"]) {
+        state.record_schema_change(SchemaState::Modified);
+    }
+    state.record_connection_change();
+    Ok(())
+}
+
+/// Records a write to `table` of the main database.
+pub(super) fn record_table_write(state: &ConnectionState, table: &[u8]) {
+    // FTS5 compiles the write of an option while the statement that sets it is running.
+    let is_virtual = |name: &[u8]| {
+        state.virtual_table_names.borrow().iter().any(|it| it.as_bytes().eq_ignore_ascii_case(name))
+    };
+    if table.starts_with(STATISTICS_PREFIX.as_bytes())
+        || table.strip_suffix(b"_config").is_some_and(is_virtual)
+    {
+        state.record_key_change();
+    }
+}
+
+fn check_call_action(
+    state: &ConnectionState,
+    action: c_int,
+    [first, second, schema]: Arguments<'_>,
+) -> Result<(), Denial> {
     if !SCHEMA_NEUTRAL_ACTIONS.contains(&action) {
         state.record_schema_change(SchemaState::Modified);
     }
-    // The pragma expires the cached statements.
-    let writes = [ffi::SQLITE_INSERT, ffi::SQLITE_UPDATE, ffi::SQLITE_DELETE, ffi::SQLITE_REINDEX];
-    let is_write = writes.contains(&action) && schema != Some(b"temp");
-    if state.has_run_like_pragma.get()
-        && state.is_option_enabled(ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA)
-        // That statement sets the option itself, and writes only its copy.
-        && !state.is_statement_running(b"VACUUM")
-    {
-        state.had_writable_schema.set(true);
-    }
-    let may_miss_index = state.had_writable_schema.get() && first != Some(b"sqlite_master");
-    if is_write && (state.has_changed_like.get() || may_miss_index) {
-        state.has_write_with_changed_like.set(true);
-    }
-    if [ffi::SQLITE_ATTACH, ffi::SQLITE_DETACH].contains(&action) {
-        verify_file_commit(state);
-        state.initial_write_count.take();
-    }
+    let name = first.unwrap_or_default();
     match action {
         ffi::SQLITE_TRANSACTION if state.phase.get() == Phase::Transaction => {
-            Err("BEGIN, COMMIT and ROLLBACK cannot run inside a transaction that the library \
-                 controls; use a savepoint")
+            return Err("BEGIN, COMMIT and ROLLBACK cannot run inside a transaction that the \
+                        library controls; use a savepoint");
         }
-        // A transaction that is open after an abort was begun by a savepoint that was meant to be
+        // A transaction that is open after the rollback was begun by a savepoint that was meant to be
         // nested, so it still cannot commit.
-        ffi::SQLITE_TRANSACTION => {
-            state.is_aborted.set(state.is_aborted.get() && !state.is_autocommit());
-            Ok(false)
-        }
-        // The closure runs again, and must not find a setting of this run.
-        ffi::SQLITE_PRAGMA if state.has_missed_page() => {
-            Err("this run of the closure has missed a page, and will be repeated")
-        }
-        // A new FTS5 table does this. The schema is reset before the connection is shared again.
-        ffi::SQLITE_PRAGMA
-            if (first, schema) == (Some(b"data_version"), Some(b"main"))
-                && state.has_compiled_schema_change.get()
-                && state.iter_running_statements().next().is_some() =>
+        ffi::SQLITE_TRANSACTION
+            if state.implicit_rollback.get() == ImplicitRollback::OfTransaction
+                && state.is_autocommit() =>
         {
-            Ok(false)
+            state.implicit_rollback.take();
         }
-        ffi::SQLITE_PRAGMA => {
-            let name = first.unwrap_or_default();
-            let is_temporary = schema.is_some_and(|schema| is_one_of(schema, &["temp"]));
-            if is_temporary
-                && second.is_some()
-                && is_one_of(name, &["application_id", "user_version"])
+        ffi::SQLITE_PRAGMA if let Some(value) = second => {
+            check_assignment(state, name, value, schema)?;
+        }
+        ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => match schema {
+            // Every temporary object is first inserted into the `temp` schema's table.
+            Some(b"temp") => state.record_connection_change(),
+            // Such a write leaves the schema's cookie as it is. VACUUM makes it only in its own copy.
+            Some(b"main")
+                if name == b"sqlite_master"
+                    && state.is_option_enabled(ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA) =>
             {
-                state.has_temporary_object.set(true);
+                state.record_key_change();
             }
-            Ok(check_pragma(state, name, second)? || is_temporary)
-        }
-        ffi::SQLITE_READ => Ok(state.phase.get() == Phase::Setup),
-        // Such a write leaves the schema's cookie as it is. VACUUM makes it only in its own copy.
-        ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE
-            if (first, schema) == (Some(b"sqlite_master"), Some(b"main"))
-                && state.is_option_enabled(ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA)
-                && !state.is_statement_running(b"VACUUM") =>
-        {
-            state.record_schema_change(SchemaState::Modified);
-            Ok(true)
-        }
-        // SQLite 3.40 also reports this when a virtual table connects, so it must not cause a reset.
-        ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE if first == Some(b"sqlite_master") => {
-            state.record_schema_change(SchemaState::Unloaded);
-            Ok(false)
-        }
-        ffi::SQLITE_CREATE_VTABLE => {
-            state.has_virtual_table.set(true);
-            Ok(false)
-        }
-        ffi::SQLITE_CREATE_INDEX => {
-            state.has_outdated_plans.set(true);
-            Ok(false)
-        }
+            // SQLite 3.40 also reports this when a virtual table connects, so it must not cause a reset.
+            _ if name == b"sqlite_master" && action != ffi::SQLITE_INSERT => {
+                state.record_schema_change(SchemaState::Unloaded);
+            }
+            Some(b"main") => record_table_write(state, name),
+            _ => {}
+        },
+        ffi::SQLITE_ANALYZE => state.record_key_change(),
+        ffi::SQLITE_CREATE_INDEX => state.require_cache_flush(CacheFlush::BeforeNextStatement),
         ffi::SQLITE_DROP_VIEW | ffi::SQLITE_DROP_TEMP_VIEW => {
-            state.has_dropped_view.set(true);
-            Ok(false)
+            state.require_cache_flush(CacheFlush::BeforeEachStatement);
         }
-        ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE
-            if let (Some(b"main"), Some(table)) = (schema, first) =>
+        // VACUUM attaches its copy, and detaches it again.
+        ffi::SQLITE_ATTACH if state.is_statement_running(b"VACUUM") => {}
+        ffi::SQLITE_ATTACH if !is_read_only_uri(name) => return Err(WRITABLE_ATTACHMENT),
+        ffi::SQLITE_ATTACH | ffi::SQLITE_DETACH => state.record_connection_change(),
+        ffi::SQLITE_FUNCTION
+            if is_one_of(second.unwrap_or_default(), &["fts3_tokenizer", "load_extension"]) =>
         {
-            let is_statistics = table.starts_with(STATISTICS_PREFIX.as_bytes());
-            // FTS5 compiles the write of an option while the statement that sets it is running.
-            let is_option =
-                table.ends_with(b"_config") && state.iter_running_statements().next().is_some();
-            if is_statistics || is_option {
-                state.record_schema_change(SchemaState::Modified);
-            }
-            Ok(is_statistics || is_full_text_config(state, table))
+            return Err("this function changes the connection; call it in a ConnectionSetup");
         }
-        // The end of the call detects an attached database, because VACUUM attaches one too.
-        ffi::SQLITE_ATTACH | ffi::SQLITE_DETACH if state.is_repeatable.get() => {
-            Err("a repeatable transaction cannot use ATTACH or DETACH, which no rollback undoes")
-        }
-        ffi::SQLITE_ATTACH if !state.is_statement_running(b"VACUUM") => {
-            state.has_virtual_table.set(true);
-            // It may take the name of a schema that this call has detached.
-            let is_attached = |name: &CString| state.iter_attachments().any(|it| it == &**name);
-            state.initial_attachments.borrow_mut().retain(is_attached);
-            Ok(false)
-        }
-        // An expression, for which SQLite passes no name, may name a schema of an earlier call.
-        ffi::SQLITE_DETACH => {
-            let names = state.initial_attachments.borrow();
-            if names
-                .iter()
-                .any(|name| first.is_none_or(|it| it.eq_ignore_ascii_case(name.to_bytes())))
-            {
-                state.record_side_effect(SideEffect::Connection);
-            }
-            Ok(false)
-        }
-        // Every temporary object is first inserted into the `temp` schema's table.
-        ffi::SQLITE_INSERT if schema == Some(b"temp") => {
-            state.has_temporary_object.set(true);
-            Ok(true)
-        }
-        ffi::SQLITE_FUNCTION => {
-            Ok(is_one_of(second.unwrap_or_default(), &["fts3_tokenizer", "load_extension"]))
-        }
-        ffi::SQLITE_ANALYZE => Ok(true),
-        _ => Ok(false),
+        _ => {}
     }
+    Ok(())
 }
 
 /// Returns whether the action assigns `PRAGMA encoding` in a database that has one. With an empty schema
@@ -309,11 +291,10 @@ fn check_action(
 fn replaces_encoding(
     state: &ConnectionState,
     action: c_int,
-    [name, value, _]: [Option<&[u8]>; 3],
+    [name, value, _]: Arguments<'_>,
 ) -> bool {
     let lacks_encoding = |header| !SqliteHeader(&header).has_encoding();
     action == ffi::SQLITE_PRAGMA
-        && state.phase.get() != Phase::Setup
         && name.zip(value).is_some_and(|(name, _)| is_one_of(name, &["encoding"]))
         && !state.file.borrow_mut().read_header().is_ok_and(lacks_encoding)
 }
@@ -328,25 +309,32 @@ unsafe extern "C" fn authorize_action(
 ) -> c_int {
     // SAFETY: `install_authorizer` passed this pointer.
     let state = unsafe { &*context.cast::<ConnectionState>() };
-    state.was_authorizer_called.set(true);
-    if matches!(state.phase.get(), Phase::Library | Phase::Commit) {
-        return ffi::SQLITE_OK;
-    }
+    state.record_callback(Callback::Authorizer);
     let arguments = [first, second, schema]
         // SAFETY: each argument is a C string or null.
         .map(|text| (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_bytes()));
-    match check_action(state, action, arguments) {
-        Ok(leaves_state) => {
-            state.is_private.set(state.is_private.get() || leaves_state);
-            if replaces_encoding(state, action, arguments) {
-                ffi::SQLITE_IGNORE
-            } else {
-                ffi::SQLITE_OK
-            }
-        }
-        Err(reason) => {
+    let result = match state.phase.get() {
+        Phase::Library | Phase::Commit => Ok(()),
+        Phase::Setup => check_setup_action(state, action, arguments),
+        _ if replaces_encoding(state, action, arguments) => return ffi::SQLITE_IGNORE,
+        Phase::Transaction | Phase::Autocommit => check_call_action(state, action, arguments),
+    };
+    result.map_or_else(
+        |reason| {
             state.denial.set(Some(reason));
             ffi::SQLITE_DENY
-        }
+        },
+        |()| ffi::SQLITE_OK,
+    )
+}
+
+#[test]
+fn only_an_unambiguous_uri_counts_as_read_only() {
+    for path in ["file:a.db?mode=ro", "file:///a%20b.db?immutable=1&mode=ro"] {
+        assert!(is_read_only_uri(path.as_bytes()), "{path}");
+    }
+    let queries = ["", "?mode=rw", "?mode=ro&mode=memory", "#?mode=ro", "?mode=ro&%6dode=memory"];
+    for path in queries.map(|it| format!("file:a.db{it}")).into_iter().chain(["a?mode=ro".into()]) {
+        assert!(!is_read_only_uri(path.as_bytes()), "{path}");
     }
 }

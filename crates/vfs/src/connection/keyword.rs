@@ -1,7 +1,7 @@
 //! The first keyword of an SQL statement. SQLite's API does not tell the kinds of statements apart.
 
 /// Returns the first word of `sql`, after any whitespace, comments and empty statements.
-pub fn find_first_keyword(mut sql: &[u8]) -> &[u8] {
+pub(super) fn find_first_keyword(mut sql: &[u8]) -> &[u8] {
     fn skip_past<'a>(text: &'a [u8], end: &[u8]) -> &'a [u8] {
         let offset = text.windows(end.len()).position(|bytes| bytes == end);
         offset.map_or(&[], |offset| &text[offset + end.len()..])

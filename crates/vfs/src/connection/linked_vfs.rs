@@ -10,9 +10,8 @@ use pagegate_host::Error;
 use rusqlite::ffi::{self, SQLITE_OK};
 
 use super::authorizer::ARE_HEAP_LIMITS_IGNORED;
-use super::hooks::verify_file_commit;
 use super::planner::mark_tables_as_queried;
-use super::state::{ConnectionState, Phase};
+use super::state::{ConnectionState, Phase, Reuse};
 use crate::file::{DatabaseFile, Failure};
 use crate::io_methods::{MainFile, finish_read, open_journal};
 use crate::registration::{Router, build_vfs};
@@ -71,34 +70,28 @@ impl Router for PendingFileRouter {
     }
 }
 
-/// The file of a connection whose call holds the database's lease, so that it needs no locks.
+/// The file of a connection whose call holds the database's lease, so that it needs no locks. It is
+/// empty and read-only until the connection's first call.
 struct LeasedFile(Rc<ConnectionState>);
 
 // SAFETY: the state's other owner is the `SqlConnection`, which moves between threads with its file.
 unsafe impl Send for LeasedFile {}
 
 impl LeasedFile {
-    /// Returns whether a failed miss would leave a trace in a connection that cannot be replaced.
-    #[cold]
-    fn must_wait_for_page(&self) -> bool {
-        self.0.has_earlier_state.get() && !self.0.can_undo_miss()
-    }
-
     /// Runs `operation` and converts its failure to a result code, by default `io_error_code`.
     fn run_operation(
         &self,
         io_error_code: c_int,
-        mut operation: impl FnMut(&mut DatabaseFile) -> Result<c_int, Failure>,
+        operation: impl FnOnce(&mut DatabaseFile) -> Result<c_int, Failure>,
     ) -> c_int {
-        if self.0.has_page_error.get() {
+        if self.0.reuse.get() == Reuse::Failed {
             return io_error_code;
         }
-        let mut result = operation(&mut self.0.file.borrow_mut());
-        if matches!(result, Err(Failure::AbsentPage(_))) && self.must_wait_for_page() {
-            let mut file = self.0.file.borrow_mut();
-            file.block_at_misses();
-            result = operation(&mut file);
+        let mut file = self.0.file.borrow_mut();
+        if !file.is_bound() {
+            return ffi::SQLITE_READONLY;
         }
+        let result = operation(&mut file);
         result.unwrap_or_else(|failure| {
             let code = match &failure {
                 Failure::Error(Error::Refused) => ffi::SQLITE_BUSY,
@@ -115,21 +108,18 @@ impl LeasedFile {
     fn access_pages(
         &self,
         io_error_code: c_int,
-        mut operation: impl FnMut(&mut DatabaseFile) -> Result<c_int, Failure>,
+        operation: impl FnOnce(&mut DatabaseFile) -> Result<c_int, Failure>,
     ) -> c_int {
         self.run_operation(io_error_code, |file| {
-            operation(file).inspect_err(|failure| {
-                let is_miss = matches!(failure, Failure::AbsentPage(_));
-                self.0.has_page_error.set(!(is_miss && self.0.has_earlier_state.get()));
-            })
+            operation(file).inspect_err(|_| self.0.limit_reuse(Reuse::Failed))
         })
     }
 }
 
 impl MainFile for LeasedFile {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> c_int {
-        if self.0.has_missed_page() && !self.must_wait_for_page() {
-            return ffi::SQLITE_IOERR_READ;
+        if !self.0.file.borrow().is_bound() {
+            return finish_read(buffer, 0);
         }
         self.access_pages(ffi::SQLITE_IOERR_READ, |file| {
             let length = file.read(offset, buffer)?;
@@ -150,15 +140,11 @@ impl MainFile for LeasedFile {
     }
 
     fn get_size(&mut self) -> u64 {
-        self.0.file.borrow().peek_size()
+        let file = self.0.file.borrow();
+        if file.is_bound() { file.peek_size() } else { 0 }
     }
 
     fn lock(&mut self, level: c_int) -> c_int {
-        self.0.is_locked.set(true);
-        if level == ffi::SQLITE_LOCK_RESERVED {
-            // The pages that this transaction spills are no change of an attached file.
-            verify_file_commit(&self.0);
-        }
         if let Some(journal) = self.0.journal.get().filter(|_| level == ffi::SQLITE_LOCK_RESERVED)
             && !*HAS_ASSERTIONS
         {
@@ -168,18 +154,14 @@ impl MainFile for LeasedFile {
         SQLITE_OK
     }
 
-    fn unlock(&mut self, level: c_int) {
-        self.0.is_locked.set(level != ffi::SQLITE_LOCK_NONE);
+    fn unlock(&mut self, _level: c_int) {
         self.0.file.borrow_mut().end_transaction();
     }
 
-    /// The library's COMMIT is admitted here, so that a refusal also rolls back temporary tables.
-    fn sync(&mut self, has_super_journal: bool) -> c_int {
+    /// The library's COMMIT is admitted here, so that SQLite itself undoes a refused one.
+    fn sync(&mut self, _has_super_journal: bool) -> c_int {
         let is_commit = self.0.phase.get() == Phase::Commit && self.0.failure.borrow().is_none();
         self.run_operation(ffi::SQLITE_IOERR_FSYNC, |file| {
-            if has_super_journal {
-                return Err(Error::Unsupported("a transaction that writes to two databases").into());
-            }
             if is_commit && !file.admit()? {
                 file.get_generation().check_backlog_policy()?;
             }
@@ -203,7 +185,7 @@ impl MainFile for LeasedFile {
 
     fn handle_panic(&mut self) {
         let error = self.0.file.borrow_mut().handle_panic();
-        self.0.has_page_error.set(true);
+        self.0.limit_reuse(Reuse::Failed);
         self.0.record_failure(error);
     }
 }

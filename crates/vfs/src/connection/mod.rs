@@ -1,25 +1,25 @@
 //! The library's connections, in the linked SQLite. A connection serves one call at a time, of any
-//! database with its [`SchemaKey`], until a call leaves state in it that makes it private.
+//! database with its [`SchemaKey`], and keeps no state of a call.
 
 mod authorizer;
-mod flags;
+mod configuration;
 mod hooks;
 mod keyword;
-mod like_overrides;
 mod linked_vfs;
 mod math_functions;
 mod planner;
 mod row_counts;
 mod schema_key;
+mod settings;
 mod setup;
 mod sql_connection;
 mod state;
 mod transaction;
 
-pub use keyword::find_first_keyword;
 pub use linked_vfs::initialize_sqlite;
 pub use row_counts::RowCounts;
-pub use schema_key::SchemaKey;
+pub use schema_key::{SchemaFamily, SchemaKey};
 pub use setup::ConnectionSetup;
 pub use sql_connection::{CallMode, SqlConnection};
+pub use state::Reuse;
 pub use transaction::{Statement, Transaction};

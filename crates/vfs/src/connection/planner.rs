@@ -27,18 +27,18 @@ const JOIN_MARKING_VERSION: i32 = 3_046_000;
 /// Connects every R*Tree. Each reads its row estimate from `sqlite_stat1` when it connects, which
 /// would otherwise be before or after an `ANALYZE`, depending on the queries of other databases.
 ///
-/// Returns whether the database has any virtual table.
-pub(super) fn connect_rtrees(connection: &Connection) -> rusqlite::Result<bool> {
-    let mut has_virtual_table = false;
+/// Returns the names of all virtual tables.
+pub(super) fn connect_rtrees(connection: &Connection) -> rusqlite::Result<Vec<String>> {
+    let mut names = Vec::new();
     let sql = "SELECT name, sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0";
     for row in connection.prepare(sql)?.query_map([], |row| row.try_into())? {
         let (name, sql): (String, String) = row?;
-        has_virtual_table = true;
         if find_module(&name, &sql).is_some_and(|module| module.starts_with("rtree")) {
             drop(connection.prepare(&format!("SELECT 1 FROM main.{}", quote_name(&name))));
         }
+        names.push(name);
     }
-    Ok(has_virtual_table)
+    Ok(names)
 }
 
 /// Returns whether [`mark_tables_as_queried`] marks every table that a query can mark.

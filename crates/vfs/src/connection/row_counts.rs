@@ -1,7 +1,7 @@
 //! Keeps SQLite's counts of changed rows from passing between the databases of a connection.
 //!
-//! `last_insert_rowid` has a setter. `sqlite3_changes` and `sqlite3_total_changes` have none, and a
-//! closure can call them on the raw connection. They read two adjacent integers of the connection's
+//! `last_insert_rowid` has a setter. `sqlite3_changes` and `sqlite3_total_changes` have none. They
+//! read two adjacent integers of the connection's
 //! struct, whose offset an experiment finds once in each process. If it does not, no connection is
 //! shared. `journal/connection-pool.md` has the alternatives.
 

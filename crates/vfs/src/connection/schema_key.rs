@@ -1,5 +1,6 @@
 //! Decides which databases may share a connection.
 
+use pagegate_host::LocalGeneration;
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 use sha2::{Digest, Sha256};
@@ -10,27 +11,48 @@ use crate::header::{Layout, MAGIC, SqliteHeader};
 /// The start of the names of the tables that `ANALYZE` writes.
 pub(super) const STATISTICS_PREFIX: &str = "sqlite_stat";
 
+const SCHEMA_QUERY: &str = "SELECT * FROM main.sqlite_schema ORDER BY rowid";
+
+type Digest256 = [u8; 32];
+
+/// The part of a [`SchemaKey`] that is known without running SQL.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct SchemaFamily {
+    layout: Layout,
+    setup: Option<ConnectionSetup>,
+}
+
+impl SchemaFamily {
+    /// Returns the family of `generation`'s database, if its first page is on this host.
+    pub fn find(generation: &LocalGeneration, setup: Option<&ConnectionSetup>) -> Option<Self> {
+        let layout = SqliteHeader(&generation.cache.lock().get_first_page()?.header).get_layout();
+        Some(Self { layout, setup: setup.cloned() })
+    }
+}
+
 /// Everything that a connection keeps between two transactions, apart from its pages.
 #[derive(PartialEq, Eq, Hash)]
 pub struct SchemaKey {
-    layout: Layout,
-    /// Covers `sqlite_schema`, the statistics, and what each virtual table reads when it connects.
-    digest: [u8; 32],
-    setup: Option<ConnectionSetup>,
-    pub(super) full_text_tables: Vec<FullTextTable>,
-}
-
-/// An FTS5 table.
-#[derive(PartialEq, Eq, Hash)]
-pub(super) struct FullTextTable {
-    /// The table that holds its options.
-    pub config_name: String,
-    /// Opens a cursor without reading a row. FTS5 then drops the index structure that it has cached
-    /// from another commit or database, which `integrity_check` would use unchecked.
-    pub refresh_sql: String,
+    pub family: SchemaFamily,
+    /// Covers `sqlite_schema`.
+    schema_digest: Digest256,
+    /// The queries for the statistics, and for what each virtual table reads when it connects.
+    state_queries: Vec<String>,
+    state_digest: Digest256,
+    /// For each FTS5 table, a query that opens a cursor without reading a row. FTS5 then drops the
+    /// index structure that it has cached from another commit or database, which `integrity_check`
+    /// would use unchecked.
+    pub(super) refresh_queries: Vec<String>,
 }
 
 impl SchemaKey {
+    /// Returns whether the database of `connection`, which is of the same family, has this key. It
+    /// reads no other table unless `sqlite_schema` matches, so the parsed schema may be another's.
+    pub(super) fn matches_database(&self, connection: &Connection) -> bool {
+        hash_queries(connection, &[SCHEMA_QUERY]).is_ok_and(|it| it == self.schema_digest)
+            && hash_queries(connection, &self.state_queries).is_ok_and(|it| it == self.state_digest)
+    }
+
     /// Reads the key of the database that starts with `header`. There is none if it has a virtual
     /// table other than a working FTS5 table or R*Tree, because any of its state may be cached.
     pub(super) fn read(
@@ -44,8 +66,8 @@ impl SchemaKey {
         {
             return Ok(None);
         }
-        let (mut hasher, mut full_text_tables) = (Sha256::new(), Vec::new());
-        hash_rows(connection, "SELECT * FROM main.sqlite_schema ORDER BY rowid", &mut hasher)?;
+        let schema_digest = hash_queries(connection, &[SCHEMA_QUERY])?;
+        let (mut state_queries, mut refresh_queries) = (Vec::new(), Vec::new());
         let mut statement = connection.prepare(
             "SELECT name, sql, ifnull(rootpage, 0) <= 0 FROM main.sqlite_schema
              WHERE type = 'table' ORDER BY rowid",
@@ -73,18 +95,16 @@ impl SchemaKey {
                     {
                         return Ok(None);
                     }
-                    let config_name = format!("{name}_config");
-                    full_text_tables.push(FullTextTable { config_name, refresh_sql });
+                    refresh_queries.push(refresh_sql);
                     format!("SELECT * FROM {} ORDER BY k", quote("_config"))
                 }
                 Some(_) => return Ok(None),
             };
-            if hash_rows(connection, &state_sql, &mut hasher).is_err() {
-                return Ok(None);
-            }
+            state_queries.push(state_sql);
         }
-        let (layout, digest) = (header.get_layout(), hasher.finalize().into());
-        Ok(Some(Self { layout, digest, setup, full_text_tables }))
+        let Ok(state_digest) = hash_queries(connection, &state_queries) else { return Ok(None) };
+        let family = SchemaFamily { layout: header.get_layout(), setup };
+        Ok(Some(Self { family, schema_digest, state_queries, state_digest, refresh_queries }))
     }
 }
 
@@ -97,9 +117,18 @@ fn has_pending_upgrade(connection: &Connection, config_table: &str) -> bool {
     connection.query_row(&sql, [], |row| row.get(0)).unwrap_or(true)
 }
 
+fn hash_queries(
+    connection: &Connection,
+    queries: &[impl AsRef<str>],
+) -> rusqlite::Result<Digest256> {
+    let mut hasher = Sha256::new();
+    queries.iter().try_for_each(|sql| hash_rows(connection, sql.as_ref(), &mut hasher))?;
+    Ok(hasher.finalize().into())
+}
+
 /// Adds the values of the query `sql` to `hasher`, in an encoding that is free of prefixes.
 fn hash_rows(connection: &Connection, sql: &str, hasher: &mut Sha256) -> rusqlite::Result<()> {
-    let mut statement = connection.prepare(sql)?;
+    let mut statement = connection.prepare_cached(sql)?;
     let mut rows = statement.raw_query();
     while let Some(row) = rows.next()? {
         for column_index in 0..row.as_ref().column_count() {

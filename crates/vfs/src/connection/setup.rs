@@ -1,26 +1,46 @@
-//! The pragmas, functions and collations that a database declares when it is opened.
+//! The pragmas, functions, collations and attachments that a database declares when it is opened.
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rusqlite::Connection;
 
-type SetupFunction = dyn Fn(&Connection) -> rusqlite::Result<()> + Send + Sync;
+struct Declaration<F: ?Sized = dyn Fn(&Connection) -> rusqlite::Result<()> + Send + Sync> {
+    is_validated: AtomicBool,
+    configure: F,
+}
 
-/// Configures each connection of a database: pragmas, functions and collations.
+/// Configures each connection of a database: pragmas, functions, collations, modules and read-only
+/// attachments.
 ///
 /// Create it once and use it for every open. Databases share connections if their schemas are equal
 /// and their setups are clones of one value.
 #[derive(Clone)]
-pub struct ConnectionSetup(pub(super) Arc<SetupFunction>);
+pub struct ConnectionSetup(Arc<Declaration>);
 
 impl ConnectionSetup {
-    /// `configure` runs once for each connection, on any thread. It cannot write to the database.
+    /// `configure` runs once for each connection, on any thread, before that connection has a
+    /// database. It can therefore neither read nor write one. If it fails, the open fences nobody.
     pub fn new(
         configure: impl Fn(&Connection) -> rusqlite::Result<()> + Send + Sync + 'static,
     ) -> Self {
-        Self(Arc::new(configure))
+        Self(Arc::new(Declaration { is_validated: AtomicBool::new(false), configure }))
+    }
+
+    pub(super) fn configure_connection(&self, connection: &Connection) -> rusqlite::Result<()> {
+        (self.0.configure)(connection)
+    }
+
+    /// Returns whether it has succeeded, and depends on no file that can disappear.
+    #[doc(hidden)]
+    pub fn is_validated(&self) -> bool {
+        self.0.is_validated.load(Relaxed)
+    }
+
+    pub(super) fn set_validated(&self, is_validated: bool) {
+        self.0.is_validated.store(is_validated, Relaxed);
     }
 }
 

@@ -5,19 +5,20 @@ use std::cell::{Cell, OnceCell};
 use std::fmt;
 use std::ops::{Deref, DerefMut};
 
-use rusqlite::{CachedStatement, Connection, ErrorCode, Params, Result, Row, ffi};
+use rusqlite::blob::Blob;
+use rusqlite::{CachedStatement, Connection, ErrorCode, Name, Params, Result, Row, ToSql, ffi};
 
+use super::authorizer::record_table_write;
 use super::keyword::may_control_transaction;
-use super::state::{ConnectionState, Phase};
+use super::state::{CacheFlush, ConnectionState, ImplicitRollback, Phase};
 
 /// Runs the SQL of one call. Its methods are those of [`rusqlite::Connection`], and all but
 /// `prepare` and `execute_batch` cache their statements.
 ///
-/// It also dereferences to a [`rusqlite::Transaction`], for every other method and for functions
-/// that take one. That works as on any connection, but the database then keeps the connection to
-/// itself, which costs CPU on a host with many busy databases.
+/// It cannot configure the connection, which other databases share. Define functions, collations and
+/// modules in a [`ConnectionSetup`](super::ConnectionSetup).
 pub struct Transaction<'a> {
-    pub(super) raw: &'a rusqlite::Transaction<'a>,
+    pub(super) raw: &'a Connection,
     pub(super) state: &'a ConnectionState,
     pub(super) attachment: &'a OnceCell<Box<dyn Any + Send>>,
 }
@@ -48,8 +49,11 @@ impl<'a> Transaction<'a> {
         if self.state.phase.get() == Phase::Transaction && may_control_transaction(sql) {
             self.raw.prepare(sql).map_err(|error| self.explain_error(error))?;
         }
-        if self.state.has_outdated_plans.take() || self.state.has_dropped_view.get() {
+        if self.state.cache_flush.get() >= CacheFlush::BeforeNextStatement {
             self.raw.flush_prepared_statement_cache();
+            if !self.has_dropped_view() {
+                self.state.cache_flush.set(CacheFlush::AfterCall);
+            }
         }
         self.raw.prepare_cached(sql).map_err(|error| self.explain_error(error))
     }
@@ -86,6 +90,73 @@ impl<'a> Transaction<'a> {
         self.prepare_statement(sql)?.query_one(params, map_row).map_err(|it| self.explain_error(it))
     }
 
+    /// As [`Connection::query_row_and_then`].
+    pub fn query_row_and_then<
+        T,
+        E: From<rusqlite::Error>,
+        P: Params,
+        F: FnOnce(&Row<'_>) -> Result<T, E>,
+    >(
+        &self,
+        sql: &str,
+        params: P,
+        map_row: F,
+    ) -> Result<T, E> {
+        self.query_row(sql, params, |row| Ok(map_row(row)))?
+    }
+
+    /// As [`Connection::pragma_query_value`].
+    pub fn pragma_query_value<T, F: FnOnce(&Row<'_>) -> Result<T>>(
+        &self,
+        schema: Option<&str>,
+        name: &str,
+        map_row: F,
+    ) -> Result<T> {
+        self.raw.pragma_query_value(schema, name, map_row)
+    }
+
+    /// As [`Connection::pragma_query`].
+    pub fn pragma_query(
+        &self,
+        schema: Option<&str>,
+        name: &str,
+        visit_row: impl FnMut(&Row<'_>) -> Result<()>,
+    ) -> Result<()> {
+        self.raw.pragma_query(schema, name, visit_row)
+    }
+
+    /// As [`Connection::pragma`].
+    pub fn pragma(
+        &self,
+        schema: Option<&str>,
+        name: &str,
+        value: impl ToSql,
+        visit_row: impl FnMut(&Row<'_>) -> Result<()>,
+    ) -> Result<()> {
+        self.raw.pragma(schema, name, value, visit_row).map_err(|error| self.explain_error(error))
+    }
+
+    /// As [`Connection::pragma_update`]. A setting must have its declared value again when the call ends.
+    pub fn pragma_update(&self, schema: Option<&str>, name: &str, value: impl ToSql) -> Result<()> {
+        self.raw.pragma_update(schema, name, value).map_err(|error| self.explain_error(error))
+    }
+
+    /// As [`Connection::blob_open`].
+    pub fn blob_open(
+        &self,
+        schema: impl Name,
+        table: &str,
+        column: &str,
+        row_id: i64,
+        is_read_only: bool,
+    ) -> Result<Blob<'a>> {
+        // SQLite does not call the authorizer for it.
+        if !is_read_only {
+            record_table_write(self.state, table.to_ascii_lowercase().as_bytes());
+        }
+        self.raw.blob_open(schema, table, column, row_id, is_read_only)
+    }
+
     /// Returns the rowid of this generation's last insert, or 0.
     pub fn last_insert_rowid(&self) -> i64 {
         self.raw.last_insert_rowid()
@@ -111,7 +182,8 @@ impl<'a> Transaction<'a> {
     #[doc(hidden)]
     #[cold]
     pub fn explain_error(&self, error: rusqlite::Error) -> rusqlite::Error {
-        if let Some(code) = error.sqlite_error().filter(|_| self.state.is_aborted.get())
+        if let Some(code) = error.sqlite_error()
+            && self.state.implicit_rollback.get() == ImplicitRollback::OfTransaction
             && i32::from(code.extended_code) == ffi::SQLITE_CONSTRAINT_COMMITHOOK
         {
             let reason = "an earlier error has rolled the transaction back, so a later write cannot \
@@ -130,23 +202,19 @@ impl<'a> Transaction<'a> {
         })
     }
 
-    /// Returns the connection without making it private, for a binding that only runs statements.
+    /// Returns the connection, for a binding that only runs statements.
+    ///
+    /// # Safety
+    /// It only prepares and runs statements, none of which is running when the call ends.
     #[doc(hidden)]
-    pub fn get_shared_connection(&self) -> &'a Connection {
+    pub unsafe fn get_raw_connection(&self) -> &'a Connection {
         self.raw
-    }
-
-    /// Makes the connection private, and keeps its `changes()` from one call to the next.
-    #[doc(hidden)]
-    pub fn keep_change_count(&self) {
-        self.state.is_private.set(true);
-        self.state.keeps_change_count.set(true);
     }
 
     /// Returns whether this call has dropped a view, which a binding's cached statements may still read.
     #[doc(hidden)]
     pub fn has_dropped_view(&self) -> bool {
-        self.state.has_dropped_view.get()
+        self.state.cache_flush.get() == CacheFlush::BeforeEachStatement
     }
 
     /// Returns the one value that a binding keeps with this connection.
@@ -157,12 +225,13 @@ impl<'a> Transaction<'a> {
     }
 }
 
-impl<'a> Deref for Transaction<'a> {
-    type Target = rusqlite::Transaction<'a>;
+/// The connection is closed after the call, so nothing that is defined on it lasts.
+#[doc(hidden)]
+impl Deref for Transaction<'_> {
+    type Target = Connection;
 
-    fn deref(&self) -> &Self::Target {
-        self.state.is_private.set(true);
-        self.state.has_raw_access.set(true);
+    fn deref(&self) -> &Connection {
+        self.state.record_connection_change();
         self.raw
     }
 }

@@ -142,21 +142,13 @@ async fn run_script(
     autocommit: bool,
 ) -> Result<Gated<Result<ScriptResult, Abort>>, Error> {
     let choice = rand::random_range(0..1000);
-    // A repeatable closure must not change its connection.
-    let is_repeatable = !autocommit && choice < 200 && !script.has_pragma();
+    let is_repeatable = !autocommit && choice < 200;
     let has_own_begin = !autocommit && (200..400).contains(&choice);
-    // Rare, because the database then stops sharing connections.
-    let takes_connection = choice == 999;
     let run_count = Arc::new(AtomicU32::new(0));
     let closure = move |transaction: &Transaction<'_>| {
         let run_count = run_count.fetch_add(1, Ordering::Relaxed) + 1;
         has_own_begin.then(|| transaction.execute("BEGIN", [])).transpose()?;
-        let mut result = match takes_connection {
-            true => {
-                script.run_with(|sql| rusqlite::Connection::prepare_cached(transaction, sql))?
-            }
-            false => script.run_with(|sql| transaction.prepare_cached(sql))?,
-        };
+        let mut result = script.run_with(|sql| transaction.prepare_cached(sql))?;
         // With `rolls_back`, the library must undo what SQLite has committed here.
         has_own_begin.then(|| transaction.execute("COMMIT", [])).transpose()?;
         result.run_count = (!is_repeatable).then_some(run_count);

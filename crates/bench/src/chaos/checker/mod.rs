@@ -73,7 +73,11 @@ fn check_process(process: &Process, report: &mut Report) {
     }
     for call in &process.calls {
         if let Some((_, failure)) = call.find_any_failure() {
-            let holds = !matches!(failure, Failure::Unexpected(_));
+            let keeps_setting = matches!(call.request, Request::Configure { is_setting_on: true });
+            let holds = match failure {
+                Failure::Unexpected(text) => keeps_setting && text.contains("recursive_triggers"),
+                _ => true,
+            };
             report.check_call(
                 Promise::ExpectedErrors,
                 holds,

@@ -53,7 +53,7 @@ define_promises! {
     QueueOrder: "Queued calls become durable in order, and the database's ticket covers them all",
     RequiredCall: "The failure of a required call stops the generation before the next call",
     SingleRun: "A body runs at most once",
-    ConnectionSetting: "A setting holds for its handle, and for no other",
+    ConnectionSetting: "A call that changes a setting fails, and no other call sees that setting",
     BoundedBacklog: "The backlog stays within host_backlog_mib",
     LargeTransaction: "A transaction above database_backlog_mib is admitted if it fits the host",
     FreshExport: "An export has every commit that was durable before it",

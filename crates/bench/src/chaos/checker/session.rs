@@ -146,19 +146,15 @@ impl<'a> Session<'a> {
 }
 
 fn check_settings(calls: &[&Call], report: &mut Report) {
-    let (mut expected, mut is_configured) = (Some(false), false);
+    let mut is_configured = false;
     for call in calls {
-        if let Request::Configure { is_case_sensitive } = call.request {
-            // A call that failed may or may not have reached its pragma.
-            expected = Some(is_case_sensitive).filter(|_| call.get_failure().is_none());
-            is_configured = true;
-        }
+        is_configured |= matches!(call.request, Request::Configure { is_setting_on: true });
         if let Some(Response::Gated { snapshot, .. }) = call.get_response()
-            && let Some((actual, expected)) = snapshot.is_case_sensitive.zip(expected)
-            && (is_configured || actual != expected)
+            && let Some(is_setting_on) = snapshot.is_setting_on
+            && (is_configured || is_setting_on)
         {
-            let context = format_args!("expected case_sensitive_like = {expected}");
-            report.check_call(Promise::ConnectionSetting, actual == expected, call, context);
+            let context = format_args!("a call has ended with recursive_triggers on");
+            report.check_call(Promise::ConnectionSetting, !is_setting_on, call, context);
         }
     }
 }

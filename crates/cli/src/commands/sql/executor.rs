@@ -6,7 +6,7 @@ use std::io::{BufRead, ErrorKind};
 use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use pagegate::binding::{CallMode, Lease, keep_change_count, request_lease};
+use pagegate::binding::{CallMode, Lease, request_lease};
 use pagegate::{Database, Ticket};
 use tokio::runtime::Handle;
 
@@ -50,12 +50,7 @@ impl Executor {
 
     /// Closes the output queue, and rolls back an open transaction.
     pub fn into_database(mut self) -> Database {
-        // A dropped lease is a failed call, which stops the generation if it has set a pragma.
-        if let Some(mut lease) = self.lease.take() {
-            let _ = lease.run(|transaction| execute_sql(transaction, b"ROLLBACK", &mut Vec::new()));
-            // If the rollback failed, the library repeats it. The final ticket reports a stop.
-            let _ = self.commit_call(lease);
-        }
+        self.lease = None;
         self.database
     }
 
@@ -148,8 +143,8 @@ impl Executor {
 
     fn begin_call(&self) -> Result<Lease> {
         let mut lease = Handle::current().block_on(request_lease(&self.database))?;
+        lease.start_session();
         lease.begin(CallMode::Autocommit)?;
-        lease.run(keep_change_count);
         Ok(lease)
     }
 

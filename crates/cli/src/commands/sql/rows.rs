@@ -8,7 +8,7 @@ use std::ptr::null_mut;
 
 use anyhow::{Result, anyhow};
 use pagegate::Transaction;
-use pagegate::binding::{UNSUPPORTED_CODE, explain_error, get_raw_handle};
+use pagegate::binding::{explain_error, get_raw_handle};
 use pagegate::rusqlite::{self, ffi};
 
 /// Runs the statements of `sql`, and appends one line for each row to `output`, with columns joined
@@ -43,13 +43,7 @@ pub fn execute_sql(
                 }
             }
             if code != ffi::SQLITE_OK {
-                let message = match code {
-                    // The VFS has refused the super-journal of two attached files.
-                    UNSUPPORTED_CODE => {
-                        "a transaction that writes to two databases is not supported".into()
-                    }
-                    _ => CStr::from_ptr(ffi::sqlite3_errmsg(handle)).to_string_lossy(),
-                };
+                let message = CStr::from_ptr(ffi::sqlite3_errmsg(handle)).to_string_lossy();
                 let error =
                     rusqlite::Error::SqliteFailure(ffi::Error::new(code), Some(message.into()));
                 return Err(anyhow!(explain_error(transaction, error).to_string()));

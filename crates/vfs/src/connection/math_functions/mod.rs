@@ -9,14 +9,10 @@ mod scalar;
 #[cfg(test)]
 mod tests;
 
-use std::cell::Cell;
 use std::ffi::{CStr, c_int};
-use std::rc::Rc;
 
 use rusqlite::Connection;
 use rusqlite::ffi::{self, sqlite3_value};
-
-use crate::function_definition::LibraryDefinition;
 
 /// The flags of SQLite's own versions, with which a schema may use them in an index or a constraint.
 const FUNCTION_FLAGS: c_int = ffi::SQLITE_UTF8 | ffi::SQLITE_DETERMINISTIC | ffi::SQLITE_INNOCUOUS;
@@ -24,22 +20,17 @@ const FUNCTION_FLAGS: c_int = ffi::SQLITE_UTF8 | ffi::SQLITE_DETERMINISTIC | ffi
 /// A function's name and argument count.
 pub(super) type MathSignature = (&'static CStr, c_int);
 
-/// The user data of a definition: its function, and a flag of its connection that each call sets.
-type UserData<T> = (&'static T, Rc<Cell<bool>>);
-
-/// Returns the running function, and records that it has run.
+/// Returns the running function.
 ///
 /// # Safety
-/// The user data of `context` is a `UserData<T>`.
-unsafe fn begin_call<T>(context: *mut ffi::sqlite3_context) -> &'static T {
+/// The user data of `context` is a `&'static T`.
+unsafe fn get_function<T>(context: *mut ffi::sqlite3_context) -> &'static T {
     // SAFETY: the caller's contract.
-    let (function, has_run) = unsafe { &*ffi::sqlite3_user_data(context).cast::<UserData<T>>() };
-    has_run.set(true);
-    function
+    unsafe { &*ffi::sqlite3_user_data(context).cast() }
 }
 
 /// Lists the functions that the linked SQLite lacks.
-pub(super) fn list_missing_functions() -> Vec<MathSignature> {
+fn list_missing_functions() -> Vec<MathSignature> {
     // SAFETY: the argument is a C string.
     let lacks_option = |name: &CStr| unsafe { ffi::sqlite3_compileoption_used(name.as_ptr()) == 0 };
     let scalars = lacks_option(c"ENABLE_MATH_FUNCTIONS").then(scalar::iter_signatures);
@@ -47,33 +38,21 @@ pub(super) fn list_missing_functions() -> Vec<MathSignature> {
     scalars.into_iter().flatten().chain(percentiles.into_iter().flatten()).collect()
 }
 
-/// Removes the `signatures` for which `connection` has a definition that SQLite would prefer to a
-/// built-in function. With `is_registered`, one that has or replaced the library's does not count.
-pub(super) fn remove_overridden_functions(
-    connection: &Connection,
-    signatures: &mut Vec<MathSignature>,
-    is_registered: bool,
-) -> rusqlite::Result<()> {
+/// Defines the functions that the linked SQLite lacks, apart from those for which the setup or an
+/// automatic extension has a definition that SQLite would prefer to a built-in function.
+pub(super) fn register_missing_functions(connection: &Connection) -> rusqlite::Result<()> {
+    let mut signatures = list_missing_functions();
     connection.pragma_query(None, "function_list", |row| {
-        let (name, is_built_in) = (row.get_ref(0)?.as_bytes()?, row.get::<_, bool>(1)?);
-        let (encoding, argument_count) = (row.get_ref(3)?.as_bytes()?, row.get::<_, c_int>(4)?);
-        if !(is_built_in || is_registered && encoding == b"utf8" && argument_count >= 0) {
+        if !row.get::<_, bool>(1)? {
+            let (name, argument_count) = (row.get_ref(0)?.as_bytes()?, row.get::<_, c_int>(4)?);
             signatures.retain(|it| {
                 !name.eq_ignore_ascii_case(it.0.to_bytes()) || ![-1, it.1].contains(&argument_count)
             });
         }
         Ok(())
-    })
-}
-
-pub(super) fn register_math_functions(
-    connection: &Connection,
-    signatures: &[MathSignature],
-    has_run: &Rc<Cell<bool>>,
-) -> rusqlite::Result<Vec<LibraryDefinition>> {
-    let mut definitions = scalar::register_functions(connection, signatures, has_run)?;
-    definitions.extend(percentile::register_functions(connection, signatures, has_run)?);
-    Ok(definitions)
+    })?;
+    scalar::register_functions(connection, &signatures)?;
+    percentile::register_functions(connection, &signatures)
 }
 
 fn check_code(code: c_int) -> rusqlite::Result<()> {

@@ -1,14 +1,11 @@
 //! The aggregate and window functions `median`, `percentile`, `percentile_cont` and `percentile_disc`.
 
-use std::cell::Cell;
 use std::ffi::{CStr, c_int};
-use std::rc::Rc;
 
 use rusqlite::Connection;
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
-use super::{FUNCTION_FLAGS, MathSignature, UserData, begin_call, check_code, get_number};
-use crate::function_definition::LibraryDefinition;
+use super::{FUNCTION_FLAGS, MathSignature, check_code, get_function, get_number};
 
 /// SQLite treats fractions that differ by at most this as equal.
 const FRACTION_TOLERANCE: f64 = 0.001;
@@ -69,16 +66,11 @@ pub(super) fn iter_signatures() -> impl Iterator<Item = MathSignature> {
 pub(super) fn register_functions(
     connection: &Connection,
     signatures: &[MathSignature],
-    has_run: &Rc<Cell<bool>>,
-) -> rusqlite::Result<Vec<LibraryDefinition>> {
-    let mut definitions = Vec::new();
+) -> rusqlite::Result<()> {
     let functions = iter_signatures().zip(&FUNCTIONS).filter(|it| signatures.contains(&it.0));
     for ((name, argument_count), function) in functions {
-        let value: UserData<Function> = (function, has_run.clone());
-        let (definition, (user_data, destroy)) =
-            LibraryDefinition::new(name, argument_count, value);
-        definitions.push(definition);
-        // SAFETY: the connection is open, and the user data lives until SQLite destroys it.
+        let user_data = std::ptr::from_ref(function).cast_mut().cast();
+        // SAFETY: the connection is open, and the user data is static.
         check_code(unsafe {
             ffi::sqlite3_create_window_function(
                 connection.handle(),
@@ -90,11 +82,11 @@ pub(super) fn register_functions(
                 Some(finish_group),
                 Some(return_percentile),
                 Some(remove_row),
-                destroy,
+                None,
             )
         })?;
     }
-    Ok(definitions)
+    Ok(())
 }
 
 /// Returns the function and the state of its group, or `None` if memory is exhausted.
@@ -111,7 +103,7 @@ unsafe fn get_state<'a>(
         if state.is_null() {
             ffi::sqlite3_result_error_nomem(context);
         }
-        Some((begin_call::<Function>(context), state.as_mut()?))
+        Some((get_function::<Function>(context), state.as_mut()?))
     }
 }
 

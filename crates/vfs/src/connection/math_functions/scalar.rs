@@ -1,15 +1,12 @@
 //! The scalar functions. An argument that is not a number, or outside the domain, gives NULL.
 
-use std::cell::Cell;
 use std::f64::consts::PI;
 use std::ffi::{CStr, c_int};
-use std::rc::Rc;
 
 use rusqlite::Connection;
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
-use super::{FUNCTION_FLAGS, MathSignature, UserData, begin_call, check_code, get_number};
-use crate::function_definition::LibraryDefinition;
+use super::{FUNCTION_FLAGS, MathSignature, check_code, get_function, get_number};
 
 // Rust's versions of these are approximations that differ from the C library's, which SQLite calls.
 unsafe extern "C" {
@@ -81,16 +78,11 @@ pub(super) fn iter_signatures() -> impl Iterator<Item = MathSignature> {
 pub(super) fn register_functions(
     connection: &Connection,
     signatures: &[MathSignature],
-    has_run: &Rc<Cell<bool>>,
-) -> rusqlite::Result<Vec<LibraryDefinition>> {
-    let mut definitions = Vec::new();
+) -> rusqlite::Result<()> {
     let functions = iter_signatures().zip(&FUNCTIONS).filter(|it| signatures.contains(&it.0));
     for ((name, argument_count), (_, function)) in functions {
-        let value: UserData<Function> = (function, has_run.clone());
-        let (definition, (user_data, destroy)) =
-            LibraryDefinition::new(name, argument_count, value);
-        definitions.push(definition);
-        // SAFETY: the connection is open, and the user data lives until SQLite destroys it.
+        let user_data = std::ptr::from_ref(function).cast_mut().cast();
+        // SAFETY: the connection is open, and the user data is static.
         check_code(unsafe {
             ffi::sqlite3_create_function_v2(
                 connection.handle(),
@@ -101,11 +93,11 @@ pub(super) fn register_functions(
                 Some(run_function),
                 None,
                 None,
-                destroy,
+                None,
             )
         })?;
     }
-    Ok(definitions)
+    Ok(())
 }
 
 unsafe extern "C" fn run_function(
@@ -116,7 +108,7 @@ unsafe extern "C" fn run_function(
     // SAFETY: SQLite passes the user data and the argument count of `register_functions`.
     unsafe {
         let get_argument = |index| get_number(*arguments.add(index));
-        let result = match *begin_call::<Function>(context) {
+        let result = match *get_function::<Function>(context) {
             Function::Constant(value) => Some(value),
             Function::Rounding(_)
                 if ffi::sqlite3_value_numeric_type(*arguments) == ffi::SQLITE_INTEGER =>

@@ -3,12 +3,12 @@
 use rusqlite::Connection;
 use rusqlite::functions::FunctionFlags;
 
-use super::{list_missing_functions, register_math_functions, remove_overridden_functions};
+use super::register_missing_functions;
 
 #[test]
 fn untrusted_schema_can_use_the_functions() {
     let connection = Connection::open_in_memory().unwrap();
-    register_math_functions(&connection, &list_missing_functions(), &Default::default()).unwrap();
+    register_missing_functions(&connection).unwrap();
     connection
         .execute_batch(
             "PRAGMA trusted_schema = OFF;
@@ -25,10 +25,8 @@ fn untrusted_schema_can_use_the_functions() {
 /// An automatic extension runs before the library registers its functions.
 #[test]
 fn earlier_definition_is_kept() {
-    let (connection, mut functions) =
-        (Connection::open_in_memory().unwrap(), list_missing_functions());
+    let connection = Connection::open_in_memory().unwrap();
     connection.create_scalar_function("log", 1, FunctionFlags::SQLITE_UTF8, |_| Ok(7)).unwrap();
-    remove_overridden_functions(&connection, &mut functions, false).unwrap();
-    register_math_functions(&connection, &functions, &Default::default()).unwrap();
+    register_missing_functions(&connection).unwrap();
     assert_eq!(connection.query_row("SELECT log(10) + log(2, 8)", [], |row| row.get(0)), Ok(10.0));
 }
