@@ -220,6 +220,9 @@ impl Schedule {
             let eligible_count = self.count_eligible_actors();
             for offset in index::sample(&mut random, eligible_count, selected_count) {
                 let actor = self.actors.len() - eligible_count + offset;
+                if event.action == Action::Burst && self.is_quiet(actor as u32) {
+                    continue;
+                }
                 let ActorSchedule { pauses, initial_host, .. } = &mut self.actors[actor];
                 if let Some(rate) = event.rate {
                     bursts[actor].extend([(start_ns, rate, 1), (end_ns, rate, -1)]);

@@ -45,7 +45,7 @@ pub fn seed_database(
 pub fn seed_file(path: &Path, workload: &Workload, seed: u64, actor: u32) -> Result<()> {
     let connection = Connection::open(path)?;
     connection.execute_batch(
-        "PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF; PRAGMA locking_mode = EXCLUSIVE",
+        "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA locking_mode = EXCLUSIVE",
     )?;
     seed_database(&connection, workload, seed, actor)
 }

@@ -208,16 +208,23 @@ pub fn replay_arrivals(schedule: &Schedule, actor: u32, outcomes: &Outcomes) -> 
     let workload = &schedule.workload;
     let connection = Connection::open_in_memory()?;
     connection.set_prepared_statement_cache_capacity(workload.compute_statement_cache_capacity());
+    // Any error ends the replay, so it needs no journal, and one commit gives the same contents.
+    connection.execute_batch("PRAGMA journal_mode = OFF")?;
     seed_database(&connection, workload, schedule.seed, actor)?;
+    connection.execute_batch("BEGIN")?;
     for sequence in outcomes.list_surviving()? {
         let request = schedule.draw_request(actor, sequence);
         let transaction = &workload.transactions[request.transaction_index];
-        if !transaction.read_only {
-            transaction.program.run_transaction(&connection, &request.values).with_context(
-                || format!("replay of arrival {sequence}, transaction {:?}", transaction.name),
-            )?;
-        }
+        let result = match &transaction.program {
+            _ if transaction.read_only => continue,
+            program if program.is_vacuum => connection.execute_batch("COMMIT; VACUUM; BEGIN"),
+            program => program.run_statements(&connection, &request.values),
+        };
+        result.with_context(|| {
+            format!("replay of arrival {sequence}, transaction {:?}", transaction.name)
+        })?;
     }
+    connection.execute_batch("COMMIT")?;
     Ok(connection)
 }
 

@@ -80,7 +80,9 @@ fn fails_on_a_lost_host_without_a_host_timeout() {
     let output = run_with_lost_host("", Signal::KILL);
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stderr).contains("is lost"), "{output:?}");
-    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let mut lines = output.stderr.lines().map(Result::unwrap);
+    let report: serde_json::Value =
+        lines.find_map(|line| serde_json::from_str(&line).ok()).unwrap();
     assert!(report["error"].as_str().unwrap().contains("is lost"), "{report}");
     assert_eq!(report["verified"], false);
 }

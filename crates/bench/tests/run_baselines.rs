@@ -141,3 +141,12 @@ fn removes_its_data_on_sigint() {
     assert_eq!(coordinator.wait().unwrap().code(), Some(1));
     fixture.assert_data_is_removed();
 }
+
+#[test]
+fn a_burst_raises_the_rate_of_all_but_the_quiet_actors() {
+    let flags = "--engine sqlite-memory --actors 3 --quiet-actors 1 --burst 1000@1s+1s";
+    let report = Fixture::new(SMALL_WORKLOAD).run_verified(flags);
+    let [before, during] =
+        [0, 1].map(|second| report["timeline"][second]["offered"].as_u64().unwrap());
+    assert!((50..150).contains(&before) && (1800..2200).contains(&during), "{before}, {during}");
+}

@@ -22,6 +22,7 @@ use crate::verification::{Outcomes, compare_contents, inspect_database};
 
 /// Only a database with failed tickets can still be flushing, and verification fences it.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+const VERIFICATION_MIB_PER_S: usize = 16 << 10;
 const CONCURRENT_DELETE_COUNT: usize = 256;
 
 type Call = pagegate::Call<(), rusqlite::Error>;
@@ -246,7 +247,10 @@ impl Engine for PagegateEngine {
         self.prefetches.get_mut().clear();
         self.environment.runtime.block_on(self.host.drain(CLOSE_TIMEOUT));
         // With a small cache from `--host-option`, each scan would fetch the database again.
-        let config = configure_phase_host(&self.environment, "verification", toml::Table::new())?;
+        let mut config =
+            configure_phase_host(&self.environment, "verification", toml::Table::new())?;
+        // No load runs beside these downloads, and the number of workers bounds them.
+        config.prefetch_mib_per_s = VERIFICATION_MIB_PER_S;
         self.host = self.environment.runtime.block_on(Host::connect(config))?;
         Ok(())
     }

@@ -27,21 +27,27 @@ pub struct FaultOption {
     pub length: Duration,
 }
 
+/// Splits `VALUE@START+LENGTH`.
+pub fn split_timed_value(text: &str) -> Option<(&str, Duration, Duration)> {
+    let (value, times) = text.split_once('@')?;
+    let (start, length) = times.split_once('+')?;
+    let [start, length] = [start, length].map(|time| humantime::parse_duration(time).ok());
+    Some((value, start?, length?))
+}
+
 impl FromStr for FaultOption {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
         let parse = || {
-            let (kind, times) = text.split_once('@')?;
+            let (kind, start, length) = split_timed_value(text)?;
             let kind = match kind {
                 "stall" => FaultKind::Stall,
                 "kill-node" => FaultKind::KillNode,
                 "pause-node" => FaultKind::PauseNode,
                 _ => return None,
             };
-            let (start, length) = times.split_once('+')?;
-            let [start, length] = [start, length].map(|time| humantime::parse_duration(time).ok());
-            Some(Self { text: text.to_owned(), kind, start: start?, length: length? })
+            Some(Self { text: text.to_owned(), kind, start, length })
         };
         let usage = "expected stall, kill-node or pause-node with @START+LENGTH, like stall@10s+5s";
         parse().ok_or_else(|| usage.to_owned())

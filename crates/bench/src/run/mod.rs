@@ -34,8 +34,8 @@ use placement::list_actors_on_nodes;
 use report::Report;
 use store::Store;
 
-/// Runs the benchmark and prints its report. A failed verification is an error after the report, as
-/// is any failure once the load has begun.
+/// Runs the benchmark and prints its report. A failed verification is an error after the report. A
+/// run that ends early prints what it has measured to standard error instead.
 pub fn run_benchmark(options: RunOptions) -> Result<()> {
     options.validate()?;
     let (workload, workload_text) =
@@ -52,6 +52,11 @@ pub fn run_benchmark(options: RunOptions) -> Result<()> {
         "--deploy starts after the duration of {:?}",
         schedule.workload.duration
     );
+    let duration_s = schedule.workload.duration.as_secs_f64();
+    ensure!(
+        options.burst.iter().flatten().all(|burst| burst.start_s < duration_s),
+        "a --burst starts after the duration of {duration_s} s"
+    );
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let report =
         runtime.block_on(run_in_directory(&options, &schedule, workload_text, name_prefix))?;
@@ -59,10 +64,11 @@ pub fn run_benchmark(options: RunOptions) -> Result<()> {
     if let Some(table) = report.time_table.as_ref().filter(|_| options.json) {
         eprintln!("{}", table.markdown);
     }
-    writeln!(std::io::stdout(), "{text}")?;
     if let Some(error) = report.error {
+        eprintln!("{text}");
         bail!(error);
     }
+    writeln!(std::io::stdout(), "{text}")?;
     ensure!(
         report.mismatch_count == 0,
         "verification failed for {} databases; {}",
@@ -158,10 +164,7 @@ async fn run_in_directory(
     }
     drop(store);
     match result {
-        Err(error) if !has_started_load => {
-            report.time_table.inspect(|table| eprintln!("{}", table.markdown));
-            Err(error)
-        }
+        Err(error) if !has_started_load && !options.time_table => Err(error),
         _ => Ok(report),
     }
 }

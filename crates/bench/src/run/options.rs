@@ -8,9 +8,9 @@ use clap::value_parser;
 use pagegate_protocol::REPLICA_COUNT;
 use pagegate_protocol::admin::Latency;
 
-use super::fault::{FaultKind, FaultOption};
+use super::fault::{FaultKind, FaultOption, split_timed_value};
 use crate::engine::{CallForm, EngineKind};
-use crate::workload::Overrides;
+use crate::workload::{Burst, Overrides};
 
 /// Starts the names of a run's databases in a cluster that others may use.
 pub const SHARED_NAME_PREFIX: &str = "bench-";
@@ -117,6 +117,11 @@ pub struct RunOptions {
     /// Multiplies every base rate and burst rate.
     #[arg(long)]
     pub rate_scale: Option<f64>,
+    /// 50@10s+5s raises every actor but the quiet ones to at least 50 arrivals per second, for 5 s from
+    /// 10 s after the warm-up. Repeatable.
+    #[arg(long, value_name = "RATE@START+LENGTH", value_parser = parse_burst)]
+    #[arg(conflicts_with = "heavy_actors")]
+    pub burst: Option<Vec<Burst>>,
     /// Overrides warmup_s, like 20s.
     #[arg(long, value_parser = humantime::parse_duration)]
     pub warmup: Option<Duration>,
@@ -165,6 +170,14 @@ pub struct RunOptions {
 fn parse_table_entry(text: &str) -> Result<(String, toml::Value), &'static str> {
     let (key, value) = text.split_once('=').ok_or("expected KEY=VALUE")?;
     Ok((key.trim().to_owned(), value.trim().parse().unwrap_or_else(|_| value.trim().into())))
+}
+
+fn parse_burst(text: &str) -> Result<Burst, &'static str> {
+    let burst = split_timed_value(text).and_then(|(rate, start, length)| {
+        let (start_s, duration_s) = (start.as_secs_f64(), length.as_secs_f64());
+        Some(Burst { rate: rate.parse().ok()?, start_s, duration_s })
+    });
+    burst.ok_or("expected RATE@START+LENGTH, like 50@10s+5s")
 }
 
 impl RunOptions {
@@ -221,6 +234,7 @@ impl RunOptions {
             heavy_actors: self.heavy_actors,
             heavy_transactions: self.heavy_transaction.clone(),
             quiet_actors: self.quiet_actors,
+            bursts: self.burst.clone(),
         }
     }
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
-use super::Overrides;
 use super::generator::GeneratorEntry;
+use super::{Burst, Overrides};
 
 /// The largest time in a workload, 30 days. It keeps nanosecond arithmetic within `u64`.
 const MAX_TIME_S: f64 = 30.0 * 86_400.0;
@@ -139,6 +139,16 @@ impl WorkloadFile {
         self.rate.max *= rate_scale;
         for event in &mut self.event {
             event.rate = event.rate.map(|rate| rate * rate_scale);
+        }
+        for &Burst { rate, start_s, duration_s } in overrides.bursts.iter().flatten() {
+            self.event.push(Event {
+                action: Action::Burst,
+                start_s: self.warmup_s + start_s,
+                interval_s: 2.0 * MAX_TIME_S,
+                fraction: 1.0,
+                duration_s,
+                rate: Some(rate),
+            });
         }
     }
 }

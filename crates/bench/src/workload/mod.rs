@@ -38,6 +38,16 @@ pub struct Overrides {
     pub heavy_actors: Option<u32>,
     pub heavy_transactions: Option<Vec<String>>,
     pub quiet_actors: Option<u32>,
+    pub bursts: Option<Vec<Burst>>,
+}
+
+/// An interval in which every actor has at least `rate` arrivals per second.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Burst {
+    pub rate: f64,
+    /// From the end of the warm-up.
+    pub start_s: f64,
+    pub duration_s: f64,
 }
 
 pub struct SeedStep {
