@@ -61,7 +61,10 @@ GROUPS = {
         Experiment(label, f"--fault {kind}@{FAULT_START_S}s+{length_s}s {flags}")
         for label, (kind, length_s, flags) in FAULTS.items()
     ],
-    "calls": [Experiment(call, f"--call {call}") for call in ("queued", "awaited", "repeatable")],
+    "calls": [
+        Experiment(call, f"--call {call}")
+        for call in ("queued", "awaited", "repeatable", "handler")
+    ],
     "peers": [
         Experiment(engine, f"--engine {engine} --rate-scale {rate / PEAK_RATE} --drain-timeout 3s")
         for rate in (150_000, PEAK_RATE)

@@ -49,12 +49,12 @@ for path in "${failed_paths[@]}"; do
 done
 
 # The closing lines of nextest, libtest, node --test, pytest and the test scripts.
-closing_pattern='^ *Summary \[|^ *(FAIL|TIMEOUT|SIG[A-Z]+) \[|^test result: |^ℹ (tests|pass|fail|cancelled) |^✖ '
+closing_pattern='^ *Summary \[|^ *(FAIL|TIMEOUT|SIG[A-Z]+) \[|^test result: [a-zA-Z]+\. [1-9]|^ℹ (tests|pass|fail|cancelled) |^✖ '
 closing_pattern+='|^(FAILED|ERROR) |[0-9]+ (passed|failed).* in [0-9.]+s|^The (checker|installed) '
 printf '\n==> Results after %s s\n' "$SECONDS"
 for path in "$PAGEGATE_LOG_DIRECTORY"/*.passed "${failed_paths[@]}"; do
     cat "$path"
-    grep --text -E "$closing_pattern" "${path%.*}.log" | grep --text -v ' 0 passed; 0 failed' | sed 's/^ */    /' || true
+    grep --text -E "$closing_pattern" "${path%.*}.log" | awk '!seen[$0]++ || !/FAIL/' | sed 's/^ */    /' || true
 done
 if [ ${#failed_paths[@]} -gt 0 ]; then
     echo "Failed: $(basename --multiple --suffix .failed "${failed_paths[@]}" | xargs)"

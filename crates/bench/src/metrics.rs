@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::schedule::{NANOS_PER_SECOND, Schedule};
 
@@ -178,6 +179,12 @@ impl Arrival {
             is_resumed,
             is_sampled,
         }
+    }
+
+    /// Returns whether `--time-table` traces it. The hash makes that independent of `is_sampled`.
+    pub fn is_traced(&self, schedule: &Schedule, actor: u32) -> bool {
+        let hash = xxh3_64_with_seed(&self.sequence.to_le_bytes(), actor.into());
+        !self.is_heavy && hash.is_multiple_of(schedule.trace_interval)
     }
 }
 

@@ -25,7 +25,7 @@ fn reports_every_documented_key_and_the_overrides() {
     }
     let overrides = serde_json::json!(
         {"actors": 3, "max_size_mib": 1, "rate_scale": 2.0, "warmup_s": 0.0, "duration_s": 1.5,
-         "heavy_actors": null, "heavy_transactions": null, "quiet_actors": null}
+         "heavy_actors": null, "heavy_transactions": null, "quiet_actors": null, "bursts": null}
     );
     assert_eq!(report["overrides"], overrides);
     let timeline = report["timeline"].as_array().unwrap();

@@ -38,7 +38,7 @@ fn moves_and_reopens_databases_on_one_host() {
 #[test]
 fn runs_each_form_of_call() {
     let fixture = Fixture::new(&create_workload_with_events());
-    for call in ["awaited", "repeatable"] {
+    for call in ["awaited", "repeatable", "handler"] {
         let report = fixture.run_verified(&format!("--call {call} --host-threads 1"));
         assert_eq!((&report["call"], &report["failed_count"]), (&call.into(), &0.into()));
     }
@@ -120,6 +120,17 @@ fn reopens_after_failed_tickets_and_verifies_the_survivors() {
     assert!(get_number(&report, "/failed_count") > 0.0);
     assert!(get_number(&report, "/open_ms/count") > 0.0);
     assert!(get_number(&report, "/timeline/5/offered") > get_number(&report, "/timeline/5/failed"));
+}
+
+#[test]
+fn a_handler_is_traced_and_its_survivors_are_verified_after_failed_tickets() {
+    let flags = "--call handler --time-table --duration 6s --fault stall@0s+5s";
+    let report = Fixture::new(SMALL_WORKLOAD)
+        .run_verified(&format!("{flags} --host-option durability_timeout=3s"));
+    for key in ["/failed_count", "/open_ms/count", "/ticket_phases_ms/delivery/count"] {
+        assert!(get_number(&report, key) > 0.0, "{key}");
+    }
+    assert_eq!(report["commit_us"]["count"], report["ticket_ms"]["count"]);
 }
 
 #[test]

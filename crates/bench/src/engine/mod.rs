@@ -1,11 +1,13 @@
 //! The systems under test, behind the one interface that the load generator drives.
 
+pub mod handler;
 pub mod pagegate;
 #[cfg(feature = "slatedb")]
 pub mod slatedb;
 pub mod sqlite;
 
 use std::path::PathBuf;
+use std::time::Instant;
 
 use anyhow::Result;
 use pagegate_host::CallTrace;
@@ -15,6 +17,7 @@ use crate::control::Setup;
 use crate::metrics::Arrival;
 use crate::schedule::Schedule;
 use crate::verification::Outcomes;
+use handler::Handler;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -38,6 +41,8 @@ pub enum CallForm {
     Awaited,
     /// `repeatable_transaction`, on the actor's tokio worker.
     Repeatable,
+    /// A message to `spawn_handler`, whose callback records the result on a library thread.
+    Handler,
 }
 
 /// What an engine is built from.
@@ -125,6 +130,16 @@ pub trait Engine: Send + Sync + Sized + 'static {
         actor: u32,
         arrival: Arrival,
     ) -> impl Future<Output = Result<(Submission, Option<Self::Call>), ExecutionError>> + Send;
+
+    /// Returns the handler that takes the session's arrivals, in place of `submit_call` and a gate.
+    fn spawn_handler(
+        &self,
+        _session: &Self::Session,
+        _actor: u32,
+        _on_reply: impl FnMut(Completion, Option<Instant>) + Send + 'static,
+    ) -> Option<Handler> {
+        None
+    }
 
     fn create_gate() -> (Self::Gate, Self::Receiver);
 

@@ -1,9 +1,9 @@
 //! The `pagegate` engine, on the public API of the host library only.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
 use pagegate::{
     BacklogPolicy, CallError, Database, Error, Host, HostConfig, Outcome, OutputGate,
@@ -12,11 +12,12 @@ use pagegate::{
 use pagegate_host::CallTrace;
 use pagegate_transport::ClusterConfig;
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::handler::Handler;
 use super::{CallForm, Completion, Engine, Environment, ExecutionError, Submission};
 use crate::affinity::format_database_name;
 use crate::metrics::Arrival;
+use crate::schedule::Schedule;
 use crate::seeding::seed_file;
 use crate::verification::{Outcomes, compare_contents, inspect_database};
 
@@ -77,7 +78,31 @@ fn configure_phase_host(
     configure_host(cluster_file, options, &environment.directory.join(phase))
 }
 
-fn classify_error(error: Error) -> ExecutionError {
+/// It draws the values itself, so that every engine allocates and frees them on one thread.
+pub(super) fn run_arrival_statements(
+    transaction: &Transaction<'_>,
+    schedule: &Schedule,
+    actor: u32,
+    sequence: u64,
+) -> rusqlite::Result<()> {
+    let request = schedule.draw_request(actor, sequence);
+    let prepare = |sql: &str| transaction.prepare_cached(sql);
+    schedule.get_program(&request).run_statements_with(prepare, &request.values)
+}
+
+pub(super) fn classify_call_error(error: CallError<impl Into<anyhow::Error>>) -> ExecutionError {
+    match error {
+        CallError::RolledBack(error) | CallError::MapFailed(error) => {
+            ExecutionError::Fatal(error.into())
+        }
+        CallError::NotApplied(error) => classify_error(error),
+        CallError::Unknown { ticket, reason } => {
+            ExecutionError::Unknown { ticket_id: ticket.to_string(), reason: reason.to_string() }
+        }
+    }
+}
+
+pub(super) fn classify_error(error: Error) -> ExecutionError {
     match error {
         error if error.is_retryable() => ExecutionError::Refused,
         Error::Stopped(_) => ExecutionError::NotApplied(error.to_string()),
@@ -88,15 +113,6 @@ fn classify_error(error: Error) -> ExecutionError {
 impl PagegateEngine {
     fn format_name(&self, actor: u32) -> String {
         format_database_name(&self.environment.setup.name_prefix, actor)
-    }
-
-    /// The hash makes the choice independent of the arrivals whose local commit the actor awaits.
-    fn is_traced(&self, actor: u32, arrival: Arrival) -> bool {
-        let Environment { setup, schedule, .. } = &self.environment;
-        setup.has_time_table
-            && !arrival.is_heavy
-            && xxh3_64_with_seed(&arrival.sequence.to_le_bytes(), actor.into())
-                .is_multiple_of(schedule.trace_interval)
     }
 }
 
@@ -113,8 +129,17 @@ impl Engine for PagegateEngine {
             configure_phase_host(&environment, "load", environment.setup.host_options.parse()?)?;
         let call_form = match (environment.setup.call_form, config.backlog_policy) {
             (CallForm::Queued, BacklogPolicy::Refuse) => CallForm::Awaited,
+            (CallForm::Handler, BacklogPolicy::Refuse) => {
+                bail!("with --call handler, backlog_policy = \"refuse\" would stop generations")
+            }
             (call_form, _) => call_form,
         };
+        let has_vacuum =
+            environment.schedule.workload.transactions.iter().any(|it| it.program.is_vacuum);
+        ensure!(
+            call_form != CallForm::Handler || !has_vacuum,
+            "--call handler cannot run the workload's VACUUM, because a message is a transaction"
+        );
         let host = environment.runtime.block_on(Host::connect(config))?;
         Ok(Self { environment, host, call_form, prefetches: Mutex::default() })
     }
@@ -165,11 +190,8 @@ impl Engine for PagegateEngine {
         arrival: Arrival,
     ) -> Result<(Submission, Option<Call>), ExecutionError> {
         let (schedule, sequence) = (self.environment.schedule, arrival.sequence);
-        // The closure draws the values, so that every engine allocates and frees them on one thread.
         let closure = move |transaction: &Transaction<'_>| {
-            let request = schedule.draw_request(actor, sequence);
-            let prepare = |sql: &str| transaction.prepare_cached(sql);
-            schedule.get_program(&request).run_statements_with(prepare, &request.values)
+            run_arrival_statements(transaction, schedule, actor, sequence)
         };
         let mut trace = None;
         let gated = if schedule.select_transaction(actor, sequence).program.is_vacuum {
@@ -178,11 +200,12 @@ impl Engine for PagegateEngine {
             // Boxed, so that it does not enlarge the state of the other forms.
             Box::pin(database.repeatable_transaction(closure)).await
         } else {
-            let call = if self.is_traced(actor, arrival) {
-                trace.insert(CallTrace::default()).trace_call(|| database.transaction(closure))
-            } else {
-                database.transaction(closure)
-            };
+            let call =
+                if self.environment.setup.has_time_table && arrival.is_traced(schedule, actor) {
+                    trace.insert(CallTrace::default()).trace_call(|| database.transaction(closure))
+                } else {
+                    database.transaction(closure)
+                };
             if self.call_form == CallForm::Queued && !arrival.is_sampled && call.is_admitted() {
                 return Ok((Submission { arrival, commit_count: None, trace }, Some(call)));
             }
@@ -191,6 +214,17 @@ impl Engine for PagegateEngine {
         let gated = gated.map_err(classify_error)?;
         let commit_count = Some(gated.ticket().sequence());
         Ok((Submission { arrival, commit_count, trace }, Some(gated.into())))
+    }
+
+    fn spawn_handler(
+        &self,
+        database: &Database,
+        actor: u32,
+        on_reply: impl FnMut(Completion, Option<Instant>) + Send + 'static,
+    ) -> Option<Handler> {
+        let Environment { schedule, setup, .. } = &self.environment;
+        (self.call_form == CallForm::Handler)
+            .then(|| Handler::spawn(database, schedule, actor, setup.has_time_table, on_reply))
     }
 
     fn create_gate() -> (Self::Gate, Self::Receiver) {
@@ -203,17 +237,7 @@ impl Engine for PagegateEngine {
 
     async fn receive_result(receiver: &mut Self::Receiver) -> Option<Completion> {
         let (submission, result) = receiver.receive().await?;
-        let result = result.map_err(|error| match error {
-            CallError::RolledBack(error) | CallError::MapFailed(error) => {
-                ExecutionError::Fatal(error.into())
-            }
-            CallError::NotApplied(error) => classify_error(error),
-            CallError::Unknown { ticket, reason } => ExecutionError::Unknown {
-                ticket_id: ticket.to_string(),
-                reason: reason.to_string(),
-            },
-        });
-        Some((submission, result))
+        Some((submission, result.map_err(classify_call_error)))
     }
 
     async fn close_session(&self, _actor: u32, database: Database) {

@@ -2,11 +2,12 @@
 //! next move.
 //!
 //! An actor is two tasks. One submits a call for each arrival, and pushes it to a gate. The other
-//! receives the results from that gate, as the task that answers the players would.
+//! receives the results from that gate, as the task that answers the players would. With
+//! `--call handler`, the library's callback replaces the gate and the second task.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
@@ -15,7 +16,8 @@ use tokio::time::sleep;
 
 use super::load::Load;
 use crate::control::{ActorState, Notice};
-use crate::engine::{Engine, ExecutionError, Submission};
+use crate::engine::handler::Handler;
+use crate::engine::{Completion, Engine, ExecutionError, Submission};
 use crate::metrics::{Arrival, TICKET_PHASE_COUNT};
 use crate::schedule::{Cursor, NANOS_PER_SECOND, Step};
 use crate::verification::Outcomes;
@@ -46,11 +48,16 @@ pub enum Origin<Session> {
     LostHost,
 }
 
-/// An open database, its gate, and the task that receives from the gate.
+/// How the results of a room's arrivals are received.
+enum Output<E: Engine> {
+    Gate { gate: E::Gate, receiver: JoinHandle<()> },
+    Handler(Handler),
+}
+
+/// An open database.
 struct Room<E: Engine> {
     session: E::Session,
-    gate: E::Gate,
-    receiver: JoinHandle<()>,
+    output: Output<E>,
     /// When the open returned.
     open_time_ns: u64,
 }
@@ -158,16 +165,28 @@ impl<E: Engine> Actor<E> {
     }
 
     fn start_room(&self, session: E::Session) -> Room<E> {
+        let (load, results) = (Arc::clone(&self.load), Arc::clone(&self.results));
+        let on_reply = move |completion: Completion, end_time: Option<Instant>| {
+            let end_time_ns = end_time.map(|time| load.generator.convert_time(time));
+            load.recorder.record_commit(completion.0.arrival, end_time_ns);
+            results.record_completion(&load, completion);
+        };
+        let output = match self.load.engine.spawn_handler(&session, self.index, on_reply) {
+            Some(handler) => Output::Handler(handler),
+            None => self.start_gate(),
+        };
+        Room { session, output, open_time_ns: self.load.generator.get_time_ns() }
+    }
+
+    fn start_gate(&self) -> Output<E> {
         let (gate, mut receiver) = E::create_gate();
         let (load, results) = (Arc::clone(&self.load), Arc::clone(&self.results));
         let receiver = tokio::spawn(async move {
-            while let Some((submission, result)) = E::receive_result(&mut receiver).await {
-                if let Err(error) = results.record_result(&load, submission, result) {
-                    load.send_notice(Notice::Failed(format!("actor {}: {error:#}", results.actor)));
-                }
+            while let Some(completion) = E::receive_result(&mut receiver).await {
+                results.record_completion(&load, completion);
             }
         });
-        Room { session, gate, receiver, open_time_ns: self.load.generator.get_time_ns() }
+        Output::Gate { gate, receiver }
     }
 
     async fn open_room(&mut self) -> Result<Room<E>, ExecutionError> {
@@ -254,7 +273,11 @@ impl<E: Engine> Actor<E> {
             // Boxed, so that the rare open does not enlarge the state of every transaction.
             self.room = Some(Box::pin(self.open_room()).await?);
         }
-        let Room { session, gate, .. } = self.room.as_mut().expect("the room is open");
+        let Room { session, output, .. } = self.room.as_mut().expect("the room is open");
+        let gate = match output {
+            Output::Gate { gate, .. } => gate,
+            Output::Handler(handler) => return handler.send_arrival(arrival),
+        };
         let Load { engine, generator, recorder, .. } = &*self.load;
         let (submission, call) = engine.submit_call(session, self.index, arrival).await?;
         if arrival.is_sampled {
@@ -269,9 +292,14 @@ impl<E: Engine> Actor<E> {
 
     /// Returns the open database, if any, once every submitted call has its result.
     async fn wait_for_results(&mut self) -> Result<Option<E::Session>> {
-        let Some(Room { session, gate, receiver, .. }) = self.room.take() else { return Ok(None) };
-        drop(gate);
-        receiver.await?;
+        let Some(Room { session, output, .. }) = self.room.take() else { return Ok(None) };
+        match output {
+            Output::Gate { gate, receiver } => {
+                drop(gate);
+                receiver.await?;
+            }
+            Output::Handler(handler) => handler.close().await,
+        }
         Ok(Some(session))
     }
 
@@ -285,6 +313,12 @@ impl<E: Engine> Actor<E> {
 }
 
 impl Results {
+    fn record_completion<E: Engine>(&self, load: &Load<E>, (submission, result): Completion) {
+        if let Err(error) = self.record_result(load, submission, result) {
+            load.send_notice(Notice::Failed(format!("actor {}: {error:#}", self.actor)));
+        }
+    }
+
     /// Records how an arrival ended. An error fails the run.
     fn record_result<E: Engine>(
         &self,

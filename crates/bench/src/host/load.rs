@@ -15,6 +15,7 @@ use crate::control::Notice;
 use crate::engine::Engine;
 use crate::metrics::{Arrival, Recorder};
 use crate::schedule::Schedule;
+use crate::system::count_cores;
 
 /// Open databases, each with its actor.
 pub type Sessions<E> = Vec<(u32, <E as Engine>::Session)>;
@@ -54,7 +55,8 @@ impl<E: Engine> Load<E> {
                 host.runtime.clone(),
                 leaves_host,
             )?,
-            recorder: Recorder::new(schedule, host.thread_count as usize),
+            // With `--call handler` the library's threads record too.
+            recorder: Recorder::new(schedule, host.thread_count as usize + count_cores()),
             watched_actors: host.setup.watched_actors.clone(),
             deadline_ns: schedule.end_ns.saturating_add(host.setup.drain_timeout.as_nanos() as u64),
             open_sessions: Mutex::default(),

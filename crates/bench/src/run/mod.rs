@@ -34,8 +34,8 @@ use placement::list_actors_on_nodes;
 use report::Report;
 use store::Store;
 
-/// Runs the benchmark and prints its report. A failed verification is an error after the report. A
-/// run that ends early prints what it has measured to standard error instead.
+/// Runs the benchmark and prints its report. A failed verification is an error after the report. With
+/// `--listen` or `--time-table`, a run that ends early prints its partial report to standard error.
 pub fn run_benchmark(options: RunOptions) -> Result<()> {
     options.validate()?;
     let (workload, workload_text) =
@@ -144,7 +144,6 @@ async fn run_in_directory(
         () = signal => Err(anyhow!("interrupted by a signal")),
     };
     processes.kill_hosts().await;
-    let has_started_load = measurements.start_unix_s > 0.0;
     measurements.error = result.as_ref().err().map(|error| format!("{error:#}"));
     let node_count = store.as_ref().map_or(0, Store::get_node_count);
     let is_tmpfs = system::is_tmpfs(directory.path());
@@ -164,7 +163,7 @@ async fn run_in_directory(
     }
     drop(store);
     match result {
-        Err(error) if !has_started_load && !options.time_table => Err(error),
+        Err(error) if options.listen.is_none() && !options.time_table => Err(error),
         _ => Ok(report),
     }
 }
