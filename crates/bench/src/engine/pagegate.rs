@@ -284,8 +284,10 @@ impl Engine for PagegateEngine {
         let database = runtime.block_on(self.host.open(&self.format_name(actor)))?;
         self.resolve_outcomes(&database, &mut outcomes)?;
         let schedule = *schedule;
-        let call =
-            database.execute(move |connection| inspect_database(connection, schedule, actor));
+        let call = database.execute(move |tx| {
+            // SAFETY: the inspection only runs queries to their end.
+            inspect_database(unsafe { tx.get_raw_connection() }, schedule, actor)
+        });
         let contents = runtime.block_on(call)?.into_value_without_durability();
         runtime.block_on(database.close())?;
         self.discard_local_state(actor);
