@@ -63,7 +63,8 @@ impl StoreClient {
             ),
             metrics: Arc::new(HostMetrics::new(config.slow_call_threshold)),
             process: ProcessMarker::from_current_process(),
-            runtime: BackgroundRuntime::start(config.flusher_thread_count.max(2))
+            // Under a load of large frames, each flusher thread keeps a thread busy for each replica.
+            runtime: BackgroundRuntime::start(config.flusher_thread_count * REPLICA_COUNT)
                 .map_err(describe)?,
             file_memory: Arc::new(Semaphore::new(get_file_memory_mib(&config))),
             flushers: Vec::new(),

@@ -4,7 +4,7 @@
 //! has not, it answers with `Reply::Gap`, and the host resends the record in the full form.
 //!
 //! ```text
-//! message = 0x7f  postcard(Header)  patches
+//! message = (0x7f batch | 0x7d chunk)  postcard(Header)  patches
 //! ```
 
 use std::collections::HashMap;
@@ -15,8 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{self, DecodeError};
 use crate::{DatabaseId, Generation, PAGE_SIZE, Position, Record, RecordKind, Request};
 
-/// Replaces the variant index of a [`Request`].
-const TAG: u8 = 0x7f;
+/// These replace the variant index of a [`Request`].
+const BATCH_TAG: u8 = 0x7f;
+const CHUNK_TAG: u8 = 0x7d;
 /// A connection remembers at least this many of its most recently used generations. The number doubles,
 /// up to the maximum, whenever a forgotten generation has been used again.
 const MIN_GENERATION_COUNT: usize = 16384;
@@ -46,8 +47,18 @@ impl BatchFields {
     /// Rebuilds the batch as the successor of `previous`, and computes its hash.
     #[inline]
     pub fn seal_record(self, generation: Generation, previous: Position, patches: Bytes) -> Record {
+        self.seal_record_of_kind(RecordKind::Batch, generation, previous, patches)
+    }
+
+    #[inline]
+    fn seal_record_of_kind(
+        self,
+        kind: RecordKind,
+        generation: Generation,
+        previous: Position,
+        patches: Bytes,
+    ) -> Record {
         let file_size = self.rotated_file_size.rotate_left(PAGE_SIZE.ilog2());
-        let kind = RecordKind::Batch;
         Record::seal(generation, previous, kind, self.commit_sequence, file_size, patches)
     }
 
@@ -71,14 +82,28 @@ struct Header {
     patch_length: u32,
 }
 
-/// Appends the encoding of `request` to `output`, in the short form if it appends a batch.
+/// Appends the encoding of `request` to `output`, in the short form if it appends a batch or a chunk.
 pub fn encode_compact(request: &Request, output: &mut Vec<u8>) {
-    let Request::Append { config_epoch, record, durable_index, .. } = request else {
-        return codec::encode_into(request, output);
-    };
-    if record.kind != RecordKind::Batch {
-        return codec::encode_into(request, output);
+    if let Some(patches) = encode_without_patches(request, output) {
+        output.extend_from_slice(patches);
     }
+}
+
+/// As [`encode_compact`], but returns the patches that end a short form instead of copying them.
+#[inline]
+pub fn encode_without_patches<'a>(request: &'a Request, output: &mut Vec<u8>) -> Option<&'a Bytes> {
+    let (tag, config_epoch, record, durable_index) = match request {
+        Request::Append { config_epoch, record, durable_index, .. }
+            if !record.kind.is_boundary() =>
+        {
+            let tag = if record.kind == RecordKind::Batch { BATCH_TAG } else { CHUNK_TAG };
+            (tag, config_epoch, record, durable_index)
+        }
+        _ => {
+            codec::encode_into(request, output);
+            return None;
+        }
+    };
     let header = Header {
         nonce: record.generation.nonce,
         config_epoch: *config_epoch,
@@ -87,9 +112,9 @@ pub fn encode_compact(request: &Request, output: &mut Vec<u8>) {
         hash_check: record.hash as u16,
         patch_length: record.patches.len() as u32,
     };
-    output.push(TAG);
+    output.push(tag);
     codec::encode_into(&header, output);
-    output.extend_from_slice(&record.patches);
+    Some(&record.patches)
 }
 
 /// A message of a request frame.
@@ -122,8 +147,10 @@ impl RequestDecoder {
         frame: &Bytes,
         input: &mut &[u8],
     ) -> Result<Decoded, DecodeError> {
-        let request = if let Some(remainder) = input.strip_prefix(&[TAG]) {
+        let request = if let Some((&tag @ (BATCH_TAG | CHUNK_TAG), remainder)) = input.split_first()
+        {
             *input = remainder;
+            let kind = if tag == BATCH_TAG { RecordKind::Batch } else { RecordKind::Chunk };
             let header: Header = codec::decode_next(input)?;
             let patches = input.split_off(..header.patch_length as usize);
             let patches =
@@ -133,7 +160,8 @@ impl RequestDecoder {
                 return Ok(Decoded::UnknownGeneration { nonce: header.nonce });
             };
             let Header { config_epoch, previous, fields, .. } = header;
-            let mut record = fields.seal_record(generation, previous, frame.slice_ref(patches));
+            let mut record =
+                fields.seal_record_of_kind(kind, generation, previous, frame.slice_ref(patches));
             // If the check differs, the record is left with a wrong hash and is refused.
             let difference = record.hash as u16 ^ header.hash_check;
             record.hash ^= u64::from(difference);

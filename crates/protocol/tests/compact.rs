@@ -9,11 +9,15 @@ use pagegate_protocol::{
 use proptest::prelude::*;
 
 fn build_append(nonce: u64) -> Request {
+    build_append_of_kind(nonce, RecordKind::Batch)
+}
+
+fn build_append_of_kind(nonce: u64, kind: RecordKind) -> Request {
     let mut patches = Vec::new();
     patch::encode_difference(1, Some(&ZERO_PAGE), &[7; 4096], &mut patches);
     let generation = Generation { epoch: 3, counter: 1 << 40, nonce };
     let previous = Position { index: 70_000, hash: 99 };
-    let record = Record::seal(generation, previous, RecordKind::Batch, 5, 8192, patches.into());
+    let record = Record::seal(generation, previous, kind, 5, 8192, patches.into());
     let database = DatabaseId::from_bytes(u128::from(nonce).to_le_bytes());
     Request::Append { database, config_epoch: 2, record, durable_index: 69_990 }
 }
@@ -31,7 +35,11 @@ fn decode(decoder: &mut RequestDecoder, bytes: Vec<u8>) -> Result<Decoded, codec
 
 #[test]
 fn the_short_form_decodes_like_the_full_form_once_the_generation_is_known() {
-    let (mut decoder, request) = (RequestDecoder::default(), build_append(1));
+    [RecordKind::Batch, RecordKind::Chunk].into_iter().for_each(check_short_form);
+}
+
+fn check_short_form(kind: RecordKind) {
+    let (mut decoder, request) = (RequestDecoder::default(), build_append_of_kind(1, kind));
     let (short, full) = (encode_short(&request), codec::encode(&request));
     assert_eq!(full.len() - short.len(), 33);
     assert_eq!(decode(&mut decoder, short.clone()), Ok(Decoded::UnknownGeneration { nonce: 1 }));
@@ -72,6 +80,28 @@ fn a_generation_in_use_is_remembered_and_an_unused_one_forgotten() {
         }
     }
     assert_eq!(decode(&mut decoder, unused), Ok(Decoded::UnknownGeneration { nonce: 1 }));
+}
+
+#[test]
+fn a_connection_comes_to_remember_any_number_of_generations_in_use() {
+    let mut decoder = RequestDecoder::default();
+    let requests: Vec<_> = (0..100_000).map(build_empty_append).collect();
+    let miss_counts = [(); 4].map(|()| {
+        let is_missed = |request: &&Request| {
+            let decoded = decode(&mut decoder, encode_short(request)).unwrap();
+            matches!(decoded, Decoded::UnknownGeneration { .. })
+                && decode(&mut decoder, codec::encode(request)).is_ok()
+        };
+        requests.iter().filter(is_missed).count()
+    });
+    assert_eq!(miss_counts[3], 0, "{miss_counts:?}");
+}
+
+fn build_empty_append(nonce: u64) -> Request {
+    let (generation, kind) = (Generation { nonce, ..Generation::default() }, RecordKind::Batch);
+    let record = Record::seal(generation, Position::default(), kind, 1, 0, Bytes::new());
+    let database = DatabaseId::from_bytes([0; 16]);
+    Request::Append { database, config_epoch: 1, record, durable_index: 0 }
 }
 
 proptest! {

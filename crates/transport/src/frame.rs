@@ -1,14 +1,14 @@
 //! Length-prefixed frames over a TLS stream.
 
 use std::future::poll_fn;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSlice};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio_rustls::TlsStream;
 
@@ -201,9 +201,26 @@ impl FrameWriter {
 
     /// Writes `frame` to the socket. After an error or a cancellation the writer is unusable.
     pub async fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
-        let header = (check_length(frame.len())? as u32).to_le_bytes();
-        // rustls gathers both slices into one record, so the header costs no copy or system call.
-        self.output.write_all_buf(&mut Buf::chain(&header[..], frame)).await?;
+        self.write_slices([IoSlice::new(frame)].into_iter()).await
+    }
+
+    /// As [`Self::write_frame`], for the concatenation of `slices`.
+    pub(crate) async fn write_slices(
+        &mut self,
+        slices: impl Iterator<Item = IoSlice<'_>>,
+    ) -> io::Result<()> {
+        let mut slices: Vec<_> = [IoSlice::new(&[])].into_iter().chain(slices).collect();
+        let length = check_length(slices.iter().map(|slice| slice.len()).sum())?;
+        let header = (length as u32).to_le_bytes();
+        slices[0] = IoSlice::new(&header);
+        // rustls gathers the slices into its records, so none costs a copy or a system call.
+        let mut remainder = &mut slices[..];
+        while !remainder.is_empty() {
+            match self.output.write_vectored(remainder).await? {
+                0 => return Err(ErrorKind::WriteZero.into()),
+                byte_count => IoSlice::advance_slices(&mut remainder, byte_count),
+            }
+        }
         self.output.flush().await
     }
 }

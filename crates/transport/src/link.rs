@@ -13,10 +13,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use pagegate_protocol::NodeInfo;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use crate::activity::Activity;
-use crate::{ConnectError, Connection, Connector, FrameReader, SendQueue};
+use crate::{ConnectError, Connection, Connector, FrameBuffer, FrameReader, SendQueue};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
@@ -68,6 +69,16 @@ impl Link {
     /// are queued; sends while the link is down are dropped.
     pub fn send(&self, messages: &[u8]) -> bool {
         self.queue.push(messages)
+    }
+
+    /// As [`Self::send`]; see [`SendQueue::push_buffer`].
+    pub fn send_buffer(&self, messages: &mut FrameBuffer) -> bool {
+        self.queue.push_buffer(messages)
+    }
+
+    /// See [`SendQueue::offload_writes`].
+    pub fn offload_writes(&self, runtime: Handle) {
+        self.queue.offload_writes(runtime);
     }
 
     pub fn get_queued_bytes(&self) -> usize {

@@ -3,18 +3,23 @@
 use std::collections::VecDeque;
 use std::io;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 
-use crate::{FrameWriter, MAX_FRAME_BYTES};
+use crate::{FrameBuffer, FrameWriter, MAX_FRAME_BYTES};
 
 /// The size up to which pushes are joined into one frame.
 const TARGET_FRAME_BYTES: usize = 256 << 10;
 
 /// The node's frame interval follows only a smaller frame. A larger one costs it mostly its bytes.
 const MAX_PACED_FRAME_BYTES: usize = 64 << 10;
+
+/// A frame of this size takes longer to encrypt and write than to pass to another thread.
+const MIN_OFFLOADED_FRAME_BYTES: usize = 96 << 10;
 
 /// One buffer fills while the other is written.
 const MAX_SPARE_BUFFER_COUNT: usize = 2;
@@ -27,12 +32,13 @@ struct Shared {
     limit_bytes: usize,
     state: Mutex<State>,
     writer_wakeup: Notify,
+    offload_runtime: OnceLock<Handle>,
 }
 
 #[derive(Default)]
 struct State {
-    frames: VecDeque<Vec<u8>>,
-    spare_buffers: Vec<Vec<u8>>,
+    frames: VecDeque<FrameBuffer>,
+    spare_buffers: Vec<FrameBuffer>,
     /// Includes the frame that is being written.
     queued_bytes: usize,
     is_closed: bool,
@@ -44,15 +50,32 @@ impl SendQueue {
             limit_bytes,
             state: Mutex::default(),
             writer_wakeup: Notify::new(),
+            offload_runtime: OnceLock::new(),
         }))
+    }
+
+    /// Lets the threads of `runtime` write the large frames, so that a thread which feeds several
+    /// queues uses more cores as its load grows. Only the first call has an effect.
+    pub fn offload_writes(&self, runtime: Handle) {
+        self.0.offload_runtime.get_or_init(|| runtime);
     }
 
     /// Appends `messages`, one or more whole encoded messages, without blocking. Returns false if
     /// they were dropped: the queue is full or closed, or they exceed [`MAX_FRAME_BYTES`]. An empty
     /// queue accepts a push above its limit.
     pub fn push(&self, messages: &[u8]) -> bool {
-        if messages.len() > MAX_FRAME_BYTES {
-            let byte_count = messages.len();
+        self.push_with(messages.len(), |frame| frame.push_bytes(messages))
+    }
+
+    /// As [`Self::push`], without copying the payloads. It leaves `messages` empty.
+    pub fn push_buffer(&self, messages: &mut FrameBuffer) -> bool {
+        let is_pushed = self.push_with(messages.len(), |frame| frame.append(messages));
+        messages.clear();
+        is_pushed
+    }
+
+    fn push_with(&self, byte_count: usize, extend: impl FnOnce(&mut FrameBuffer)) -> bool {
+        if byte_count > MAX_FRAME_BYTES {
             crate::defer_log(move || {
                 tracing::error!(byte_count, "dropped a push above MAX_FRAME_BYTES")
             });
@@ -60,12 +83,12 @@ impl SendQueue {
         }
         let mut state = self.0.state.lock();
         let was_empty = state.frames.is_empty();
-        let is_full = !was_empty && state.queued_bytes + messages.len() > self.0.limit_bytes;
+        let is_full = !was_empty && state.queued_bytes + byte_count > self.0.limit_bytes;
         if state.is_closed || is_full {
             return false;
         }
-        if !messages.is_empty() {
-            state.append(messages);
+        if byte_count > 0 {
+            extend(state.reserve_frame(byte_count));
             drop(state);
             if was_empty {
                 self.0.writer_wakeup.notify_one();
@@ -98,9 +121,9 @@ impl SendQueue {
                     frame = self.pop_frame() => frame,
                     () = &mut heartbeat => break,
                 };
-                let Some(frame) = frame else { return Ok(()) };
+                let Some(mut frame) = frame else { return Ok(()) };
                 writer.advertise_interval().await?;
-                writer.write_frame(&frame).await?;
+                (writer, frame) = self.write_buffer(writer, frame).await?;
                 let interval = writer.get_frame_interval();
                 let is_paced = !interval.is_zero() && frame.len() < MAX_PACED_FRAME_BYTES;
                 self.0.state.lock().release(frame);
@@ -112,7 +135,26 @@ impl SendQueue {
         }
     }
 
-    async fn pop_frame(&self) -> Option<Vec<u8>> {
+    /// Writes `frame`, and returns both arguments.
+    async fn write_buffer(
+        &self,
+        mut writer: FrameWriter,
+        frame: FrameBuffer,
+    ) -> io::Result<(FrameWriter, FrameBuffer)> {
+        let is_large = frame.len() >= MIN_OFFLOADED_FRAME_BYTES;
+        let write = async move {
+            writer.write_slices(frame.iter_slices()).await?;
+            Ok((writer, frame))
+        };
+        let Some(runtime) = self.0.offload_runtime.get().filter(|_| is_large) else {
+            return write.await;
+        };
+        let mut task = JoinSet::new();
+        task.spawn_on(write, runtime);
+        task.join_next().await.expect("one task was spawned")?
+    }
+
+    async fn pop_frame(&self) -> Option<FrameBuffer> {
         loop {
             {
                 let mut state = self.0.state.lock();
@@ -136,30 +178,19 @@ impl SendQueue {
 }
 
 impl State {
-    fn append(&mut self, messages: &[u8]) {
-        self.queued_bytes += messages.len();
-        match self.frames.back_mut() {
-            Some(frame) if frame.len() + messages.len() <= TARGET_FRAME_BYTES => {
-                let length = frame.len() + messages.len();
-                if length > frame.capacity() {
-                    // Powers of two never exceed TARGET_FRAME_BYTES; doubling the capacity would.
-                    frame.reserve_exact(length.next_power_of_two() - frame.len());
-                }
-                frame.extend_from_slice(messages);
-            }
-            _ => {
-                let mut frame = self.spare_buffers.pop().unwrap_or_default();
-                frame.reserve_exact(messages.len());
-                frame.extend_from_slice(messages);
-                self.frames.push_back(frame);
-            }
+    /// Returns the frame to which the caller adds `byte_count` bytes.
+    fn reserve_frame(&mut self, byte_count: usize) -> &mut FrameBuffer {
+        self.queued_bytes += byte_count;
+        if self.frames.back().is_none_or(|frame| frame.len() + byte_count > TARGET_FRAME_BYTES) {
+            self.frames.push_back(self.spare_buffers.pop().unwrap_or_default());
         }
+        self.frames.back_mut().expect("it has a frame")
     }
 
-    fn release(&mut self, mut frame: Vec<u8>) {
+    fn release(&mut self, mut frame: FrameBuffer) {
         self.queued_bytes -= frame.len();
         if self.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT
-            && frame.capacity() <= TARGET_FRAME_BYTES
+            && frame.get_capacity() <= TARGET_FRAME_BYTES
         {
             frame.clear();
             self.spare_buffers.push(frame);

@@ -15,6 +15,7 @@ pub(crate) struct FlusherConfig {
     pub cluster: Arc<ClusterView>,
     pub connector: Connector,
     /// Runs the bulk connections, so that no commit waits while pages are decrypted and decoded.
+    /// It also encrypts and writes large frames.
     pub bulk_runtime: tokio::runtime::Handle,
     pub backlog: Arc<HostBacklog>,
     pub metrics: Arc<HostMetrics>,

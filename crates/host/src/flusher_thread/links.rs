@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use pagegate_protocol::{ClusterMap, NodeId, Reply, Request, codec, compact};
-use pagegate_transport::{ConnectError, Connector, Link, LinkEvent};
+use pagegate_transport::{ConnectError, Connector, FrameBuffer, Link, LinkEvent};
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -72,9 +73,9 @@ struct NodeChannels {
 
 struct Channel {
     link: Link,
-    frame: Vec<u8>,
+    frame: FrameBuffer,
     /// Earlier frames for which the backlog had no space.
-    waiting_frames: VecDeque<Vec<u8>>,
+    waiting_frames: VecDeque<FrameBuffer>,
     /// Why the link is down.
     error: Option<Arc<ConnectError>>,
     /// When the first frame since the link's last event was queued.
@@ -98,7 +99,7 @@ impl QueueBudget {
     }
 
     /// Passes `frame` to `link` and returns true, unless the backlog has no space for it.
-    fn try_send_frame(&mut self, link: &Link, frame: &[u8]) -> bool {
+    fn try_send_frame(&mut self, link: &Link, frame: &mut FrameBuffer) -> bool {
         let queued_bytes = link.get_queued_bytes();
         let is_short = queued_bytes == 0
             || queued_bytes + frame.len() <= self.short_queue_bytes
@@ -106,7 +107,7 @@ impl QueueBudget {
         // A frame that does not fit beside an empty queue may never fit, and waiting frees nothing.
         let is_sent = self.try_charge(frame.len(), is_short) || queued_bytes == 0;
         if is_sent {
-            link.send(frame);
+            link.send_buffer(frame);
         }
         is_sent
     }
@@ -121,9 +122,8 @@ impl Channel {
         if !frame.is_empty() {
             self.unanswered_since.get_or_insert_with(Instant::now);
             if !(waiting_frames.is_empty() && budget.try_send_frame(link, frame)) {
-                waiting_frames.push_back(frame.clone());
+                waiting_frames.push_back(std::mem::take(frame));
             }
-            frame.clear();
         }
         budget.has_waiting_frames |= !waiting_frames.is_empty();
     }
@@ -161,15 +161,15 @@ impl Links {
     /// Encodes `request` once and appends it to the frame of each of `nodes`.
     pub fn send(&mut self, nodes: &[NodeId], request: &Request) {
         self.encoded_request.clear();
-        compact::encode_compact(request, &mut self.encoded_request);
-        self.send_encoded(nodes, request);
+        let patches = compact::encode_without_patches(request, &mut self.encoded_request);
+        self.send_encoded(nodes, request, patches);
     }
 
     /// As [`Self::send`], for a node that may lack the context of the short form.
     pub fn send_in_full_form(&mut self, node: NodeId, request: &Request) {
         self.encoded_request.clear();
         codec::encode_into(request, &mut self.encoded_request);
-        self.send_encoded(&[node], request);
+        self.send_encoded(&[node], request, None);
     }
 
     /// Returns false while frames for `node` wait for space in the backlog.
@@ -184,7 +184,8 @@ impl Links {
         self.budget.try_charge(bytes, false)
     }
 
-    fn send_encoded(&mut self, nodes: &[NodeId], request: &Request) {
+    /// Appends `encoded_request` and `patches`, which encode `request`, to the frames of `nodes`.
+    fn send_encoded(&mut self, nodes: &[NodeId], request: &Request, patches: Option<&Bytes>) {
         for &node in nodes {
             let entry = match self.nodes.entry(node) {
                 Entry::Occupied(entry) => entry.into_mut(),
@@ -198,6 +199,7 @@ impl Links {
                         let _context = is_bulk.then(|| self.bulk_runtime.enter());
                         let link =
                             Link::spawn(connector, info.clone(), self.queue_limit_bytes, on_event);
+                        link.offload_writes(self.bulk_runtime.clone());
                         let (frame, waiting_frames) = Default::default();
                         Channel { link, frame, waiting_frames, error: None, unanswered_since: None }
                     });
@@ -212,7 +214,10 @@ impl Links {
                 entry.remaining_sweep_count = KEPT_SWEEP_COUNT;
             }
             let channel = &mut entry.channels[usize::from(request.is_bulk())];
-            channel.frame.extend_from_slice(&self.encoded_request);
+            channel.frame.push_bytes(&self.encoded_request);
+            if let Some(patches) = patches {
+                channel.frame.push_payload(patches);
+            }
             if channel.frame.len() >= self.frame_limit_bytes {
                 channel.flush(&mut self.budget);
             }

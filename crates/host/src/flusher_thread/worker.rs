@@ -21,6 +21,9 @@ use crate::metrics::CommitSampler;
 const RETAINED_PATCH_BYTES: usize = 1 << 20;
 const RETAINED_COMMAND_COUNT: usize = 4096;
 
+/// The wait for further commits adds at most half of a round trip divided by this to the mean ticket.
+const FRAMES_PER_ROUND_TRIP: u32 = 8;
+
 /// Starts a flusher thread, which runs until [`FlusherThread::shut_down`].
 pub(crate) fn spawn_flusher_thread(config: FlusherConfig) -> std::io::Result<Arc<FlusherThread>> {
     let flusher = Arc::new(FlusherThread::default());
@@ -53,7 +56,7 @@ struct Worker {
     output: Output,
     events: mpsc::UnboundedReceiver<NodeEvent>,
     routes: FxHashMap<u64, mpsc::UnboundedSender<(NodeId, Reply)>>,
-    frame_delay: Duration,
+    max_frame_delay: Duration,
     start_time: Instant,
     is_shut_down: bool,
 }
@@ -70,7 +73,7 @@ impl Worker {
             flusher,
             events,
             routes: FxHashMap::default(),
-            frame_delay: config.frame_delay,
+            max_frame_delay: config.frame_delay,
             start_time: Instant::now(),
             is_shut_down: false,
         }
@@ -80,7 +83,7 @@ impl Worker {
     /// no commit has to wake it. Otherwise it parks. A reply wakes it in both cases.
     async fn run(mut self, mut timer: PreciseTimer) {
         let mut batch = Batch::default();
-        let mut next_tick_time = Instant::now();
+        let (mut next_tick_time, mut frame_delay) = (Instant::now(), self.max_frame_delay);
         while !self.is_shut_down {
             let iteration_time = Instant::now();
             {
@@ -99,12 +102,14 @@ impl Worker {
                 self.client.tick(self.start_time.elapsed(), &mut self.output);
                 self.output.sample_pending_commits(&self.client, iteration_time);
                 next_tick_time = iteration_time + TICK_INTERVAL;
+                let round_trip = self.client.find_round_trip().unwrap_or(Duration::MAX);
+                frame_delay = self.max_frame_delay.min(round_trip / FRAMES_PER_ROUND_TRIP);
             }
             self.output.wake_tasks();
             self.flush_links();
             self.output.report_slow_calls(&self.client, None);
             if has_commits || self.client.needs_flush() {
-                self.handle_events_until(iteration_time + self.frame_delay, &mut timer).await;
+                self.handle_events_until(iteration_time + frame_delay, &mut timer).await;
             } else if !self.is_shut_down {
                 let needs_tick = self.output.links.has_charged_bytes() || !self.client.is_idle();
                 self.park(needs_tick.then_some(next_tick_time)).await;

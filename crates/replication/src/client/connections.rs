@@ -291,6 +291,16 @@ impl Connections {
         self.items.iter().any(Connection::has_waiters)
     }
 
+    pub fn find_median_round_trip(&self) -> Option<Duration> {
+        let mut round_trips: Vec<_> = self
+            .items
+            .iter()
+            .filter_map(|connection| connection.credits.get_round_trip())
+            .collect();
+        round_trips.sort_unstable();
+        round_trips.get(round_trips.len().checked_sub(1)? / 2).copied()
+    }
+
     pub fn count_queued_bytes(&self) -> usize {
         self.items.iter().map(|connection| connection.queued_bytes).sum()
     }

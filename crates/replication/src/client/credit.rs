@@ -252,6 +252,11 @@ impl Credits {
         self.requests.front().is_some_and(|first| now >= first.send_time + self.get_timeout())
     }
 
+    /// Returns the smoothed round trip, once the node has answered on this connection.
+    pub fn get_round_trip(&self) -> Option<Duration> {
+        self.last_reply_time.map(|_| self.round_trip.get_smoothed())
+    }
+
     pub fn get_timeout(&self) -> Duration {
         self.round_trip.get_timeout()
     }

@@ -175,7 +175,7 @@ impl Flusher {
         if patches.len() > window.options.chunk_bytes.saturating_mul(MAX_COPIED_CHUNK_COUNT) {
             self.unsealed.add_large_commit(patches.into_owned().into(), file_size);
         } else {
-            self.released_bytes += self.unsealed.add_commit(&patches, file_size);
+            self.released_bytes += self.unsealed.add_commit(patches, file_size);
         }
     }
 

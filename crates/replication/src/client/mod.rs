@@ -139,6 +139,11 @@ impl Client {
         connection.send_in_order(request, &mut connection.get_end_position(), now, output);
     }
 
+    /// Returns the median of the times in which the nodes answer, with their fsync.
+    pub fn find_round_trip(&self) -> Option<Duration> {
+        self.window.connections.find_median_round_trip()
+    }
+
     /// Returns the memory of the durable records that wait for slow nodes.
     pub fn count_queued_bytes(&self) -> usize {
         self.window.connections.count_queued_bytes()

@@ -179,7 +179,12 @@ impl Stream {
             return;
         }
         self.send_time = None;
-        let request = pending.build_append(durable.record.clone());
+        let mut record = durable.record.clone();
+        if durable.class == TrafficClass::Bulk {
+            // A chunk would keep the memory of its whole batch, which the backlog no longer counts.
+            record.patches = Bytes::copy_from_slice(&record.patches);
+        }
+        let request = pending.build_append(record);
         if let Some(position) = connection.enqueue(durable.class, request, output) {
             count_branch("flusher: durable record queued for a slow node");
             self.queue_position = position;

@@ -2,6 +2,7 @@
 //! proportion to the distinct bytes changed. A large commit is never copied or merged, and leaves
 //! one chunk at a time, so that no call takes time in proportion to its size.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
@@ -65,11 +66,14 @@ impl UnsealedCommits {
     }
 
     /// Adds a commit. Returns the backlog bytes that a merge released.
-    pub fn add_commit(&mut self, patches: &[u8], file_size: u64) -> usize {
-        self.patches.extend_from_slice(patches);
+    pub fn add_commit(&mut self, patches: Cow<'_, [u8]>, file_size: u64) -> usize {
+        self.charge += compute_commit_charge(patches.len());
+        match patches {
+            Cow::Owned(patches) if self.patches.is_empty() => self.patches = patches,
+            patches => self.patches.extend_from_slice(&patches),
+        }
         self.file_size = file_size;
         self.commit_count += 1;
-        self.charge += compute_commit_charge(patches.len());
         let (merged_count, merged_length) = self.merged;
         if self.commit_count - merged_count < MERGE_COMMIT_COUNT
             || self.patches.len() < 2 * merged_length
