@@ -159,6 +159,16 @@ fn align_buffer(storage: &mut Vec<u8>, length: usize) -> &mut [u8] {
     &mut storage[start..start + length]
 }
 
+/// Like [`align_buffer`] with a copy of `bytes`, but it fills no byte twice.
+fn copy_aligned<'a>(storage: &'a mut Vec<u8>, bytes: &[u8]) -> &'a [u8] {
+    storage.clear();
+    storage.reserve(bytes.len() + BLOCK_BYTES);
+    let start = storage.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+    storage.resize(start, 0);
+    storage.extend_from_slice(bytes);
+    &storage[start..]
+}
+
 fn is_aligned(bytes: &[u8]) -> bool {
     bytes.as_ptr().addr().is_multiple_of(BLOCK_BYTES)
 }
@@ -210,8 +220,7 @@ impl DiskFile for RealFile {
         let mut storage = Vec::new();
         let offsets = (offset..).step_by(ALIGNED_BUFFER_BYTES);
         bytes.chunks(ALIGNED_BUFFER_BYTES).zip(offsets).try_for_each(|(chunk, offset)| {
-            let blocks = align_buffer(&mut storage, chunk.len());
-            blocks.copy_from_slice(chunk);
+            let blocks = copy_aligned(&mut storage, chunk);
             self.counters.write_count.fetch_add(1, Ordering::Relaxed);
             self.file.write_all_at(blocks, offset)
         })

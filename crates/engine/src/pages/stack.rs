@@ -80,11 +80,12 @@ impl<'a> Stack<'a> {
         is_needed: impl Fn(u32) -> bool,
     ) -> Self {
         let lists = groups.iter().flat_map(|group| group.iter());
-        self.recent = lists
-            .flat_map(|(index, list)| patch::iter_patches(list).map(|patch| (*index, patch)))
-            .filter(|(_, patch)| is_needed(patch.page_index))
-            .collect();
-        self.recent.sort_by_key(|(_, patch)| patch.page_index);
+        for (index, list) in lists {
+            let needed = patch::iter_patches(list).filter(|patch| is_needed(patch.page_index));
+            needed.for_each(|patch| self.recent.push((*index, patch)));
+        }
+        // It is stable. A comparison sort took a fifth of a checkpoint's time.
+        radsort::sort_by_key(&mut self.recent, |(_, patch)| patch.page_index);
         self
     }
 
@@ -94,7 +95,9 @@ impl<'a> Stack<'a> {
             let IndexedPage { page_index, last_change, checksum, .. } = *page;
             PageVersion { page_index, last_change, checksum, is_hot: page.is_hot() }
         });
-        let recent = self.recent.iter().map(|&(last_change, patch)| {
+        let pages = self.recent.chunk_by(|left, right| left.1.page_index == right.1.page_index);
+        let recent = pages.map(|patches| {
+            let (last_change, patch) = patches[patches.len() - 1];
             let Patch { page_index, checksum, is_hot, .. } = patch;
             PageVersion { page_index, last_change, checksum, is_hot }
         });
