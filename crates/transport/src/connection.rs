@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use rustls::{AlertDescription, ClientConfig, ServerConfig};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -270,12 +271,21 @@ impl Acceptor {
 
     /// Performs the handshake on `stream`, and returns the role of the client's certificate.
     pub async fn accept(&self, stream: TcpStream) -> io::Result<(Role, Connection)> {
+        self.accept_with_host_runtime(stream, None).await
+    }
+
+    /// Like [`Self::accept`]. If the client is a host, `host_runtime` then gets the socket's events.
+    pub async fn accept_with_host_runtime(
+        &self,
+        stream: TcpStream,
+        host_runtime: Option<&Handle>,
+    ) -> io::Result<(Role, Connection)> {
         run_handshake(async {
             self.handshake_rate.admit_handshake(&stream).await?;
             let acceptor = TlsAcceptor::from(self.config.load_config().await);
             let address = stream.peer_addr()?;
             let handshake = acceptor.accept(configure_socket(stream)?);
-            let stream =
+            let mut stream =
                 self.handshake_rate.measure_handshake(handshake).await.inspect_err(|error| {
                     let cause = error.get_ref().and_then(|inner| inner.downcast_ref());
                     if cause == Some(&rustls::Error::NoApplicationProtocol) {
@@ -286,6 +296,9 @@ impl Acceptor {
             let role = certificate
                 .and_then(parse_role)
                 .ok_or_else(|| io::Error::other("the client certificate has no pagegate role"))?;
+            if let Some(runtime) = host_runtime.filter(|_| role == Role::Host) {
+                stream.get_mut().0.get_mut().move_to_runtime(runtime)?;
+            }
             let mut connection = Connection::new(stream.into(), address)?;
             connection.reader.frame_rate = Some(self.frame_rate.clone());
             connection.writer.advertised_rate =

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 
 use crate::activity::Activity;
 use crate::congestion::CongestionSampler;
@@ -57,6 +58,13 @@ pub(crate) struct CountedStream {
 }
 
 impl CountedStream {
+    /// Registers the socket with `runtime`. A socket's events arrive on the runtime that registered it.
+    pub fn move_to_runtime(&mut self, runtime: &Handle) -> io::Result<()> {
+        let _context = runtime.enter();
+        self.stream = TcpStream::from_std(self.stream.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
+    }
+
     fn record_output(&mut self) {
         self.activity.record_output();
         if let Some(sampler) = &mut self.congestion

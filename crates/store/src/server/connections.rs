@@ -100,18 +100,13 @@ async fn serve_connection(
     acceptor: Acceptor,
     commit_runtime: Arc<Handle>,
 ) -> io::Result<()> {
-    // A socket's events arrive on the runtime that registered it, and TLS cannot change its socket.
-    // The role is not known yet, and only commits cannot afford a wake-up of a second thread.
-    let stream = stream.into_std().and_then(|stream| {
-        let _context = commit_runtime.enter();
-        TcpStream::from_std(stream)
-    })?;
-    let (role, connection) = acceptor.accept(stream).await?;
+    let (role, connection) =
+        acceptor.accept_with_host_runtime(stream, Some(&commit_runtime)).await?;
     server.monitor.accepted_count.fetch_add(1, Relaxed);
     let bulk_request = Arc::new(Notify::new());
     let mut exchange =
         Box::pin(exchange_frames(server.clone(), id, role, connection, bulk_request.clone()));
-    if !matches!(role, Role::Node(_)) {
+    if role == Role::Host {
         let mut task = JoinSet::new();
         let run_until_bulk_request = async move {
             tokio::select! {
