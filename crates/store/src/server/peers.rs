@@ -7,6 +7,7 @@ use pagegate_replication::replica::TICK_INTERVAL;
 use pagegate_transport::{Connector, Link, LinkEvent};
 
 use super::Server;
+use super::requests::count_comparisons_per_lock;
 
 const PEER_QUEUE_BYTES: usize = 16 << 20;
 
@@ -79,8 +80,13 @@ fn connect_peers<'a>(
                         Ok(reply) => batch.push(reply),
                         Err(error) => tracing::warn!(%peer, %error, "a peer's reply was discarded"),
                     }
-                    if batch.len() >= server.peer_batch_length
-                        || !batch.is_empty() && replies.peek().is_none()
+                    let max_length = match batch.last() {
+                        Some(Reply::Compared { logs, .. }) => {
+                            count_comparisons_per_lock(logs.len())
+                        }
+                        _ => server.peer_batch_length,
+                    };
+                    if !batch.is_empty() && (batch.len() >= max_length || replies.peek().is_none())
                     {
                         server.update_node(|node, now| {
                             batch.drain(..).for_each(|reply| node.handle_reply(peer, reply, now))

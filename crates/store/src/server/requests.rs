@@ -19,6 +19,12 @@ const MAX_BATCH_LENGTH: usize = 128;
 const YIELD_INTERVAL: usize = 256;
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
+/// Returns how many comparisons of `log_count` logs each are handled under one lock of the node. A tick
+/// compares many shards, and stopping the commit threads takes as long as a hundred logs do.
+pub(super) fn count_comparisons_per_lock(log_count: usize) -> usize {
+    256 / (log_count + 4)
+}
+
 /// Returns whether `request` belongs on a commit thread.
 fn is_on_commit_path(role: Role, request: &Request) -> bool {
     !matches!(role, Role::Node(_))
@@ -59,6 +65,7 @@ pub(super) async fn read_requests(
                     max_length = match request {
                         _ if is_commit => MAX_BATCH_LENGTH,
                         Request::Announce { .. } => server.peer_batch_length,
+                        Request::Compare { ref logs, .. } => count_comparisons_per_lock(logs.len()),
                         _ => 0,
                     };
                     if !is_commit && !std::mem::replace(&mut has_notified, true) {
