@@ -18,6 +18,8 @@ pub struct StorageOptions {
     pub scrub_interval: Duration,
     /// The mean rate at which the node receives full copies, for a shard that it joins or restores.
     pub repair_bytes_per_s: NonZeroU64,
+    /// The reads, writes and fsyncs that the disk allows. Group commits take what other work leaves.
+    pub disk_operations_per_s: NonZeroU32,
     /// The most logs in one message. Only the simulator lowers it.
     pub max_listed_log_count: usize,
     /// The most pages that one job of a transfer reads. Only the simulator lowers it.
@@ -45,6 +47,8 @@ impl Default for StorageOptions {
             scrub_bytes_per_s: 8 << 20,
             scrub_interval: Duration::from_secs(600),
             repair_bytes_per_s: NonZeroU64::new(64 << 20).expect("it is not zero"),
+            // What a general-purpose cloud disk allows by default.
+            disk_operations_per_s: NonZeroU32::new(3000).expect("it is not zero"),
             max_listed_log_count: pagegate_protocol::MAX_LISTED_LOG_COUNT,
             transfer_slice_page_count: 1024,
             reserved_disk_bytes: 128 << 20,
@@ -68,6 +72,7 @@ struct StorageTable {
     scrub_interval: Option<Duration>,
     repair_mib_per_s: Option<NonZeroU32>,
     reserved_disk_mib: Option<NonZeroU32>,
+    disk_operations_per_s: Option<NonZeroU32>,
 }
 
 impl StorageOptions {
@@ -96,6 +101,8 @@ impl StorageOptions {
             repair_bytes_per_s: NonZeroU64::new(to_bytes(table.repair_mib_per_s, 0))
                 .unwrap_or(defaults.repair_bytes_per_s),
             reserved_disk_bytes: to_bytes(table.reserved_disk_mib, defaults.reserved_disk_bytes),
+            disk_operations_per_s: (table.disk_operations_per_s)
+                .unwrap_or(defaults.disk_operations_per_s),
             ..defaults
         })
     }

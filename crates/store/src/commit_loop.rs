@@ -5,11 +5,13 @@
 //! loop {
 //!     wait until exchange_group(node)     with the node's lock
 //!     interval = commit_group(send)?      without it
-//!     sleep for the rest of the interval
+//!     sleep for the rest of the interval, or for compute_disk_delay() if that is shorter
 //! }
 //! ```
 //!
 //! It is the only code that can take a group's messages.
+
+mod operation_budget;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,12 +19,13 @@ use std::time::Duration;
 use pagegate_replication::instrumentation::{Bug, has_bug};
 use parking_lot::Mutex;
 
+use self::operation_budget::OperationBudget;
 use crate::wal::WalWriter;
 use crate::{DataFile, Destination, Node, StorageError, StorageOptions};
 use pagegate_engine::Group;
 
-/// The least time between the starts of two group commits is this for each entry of the first, up
-/// to [`MAX_GROUP_INTERVAL`]. A commit costs a write and a flush, so a busy node's WAL takes 1,000
+/// While the disk has no operations to spare, the time between the starts of two group commits is this
+/// for each entry of the first, up to [`MAX_GROUP_INTERVAL`]. A busy node's WAL then takes 1,000
 /// operations a second, while a single writer is hardly delayed. See `journal/wal.md`.
 const GROUP_INTERVAL_PER_ENTRY: Duration = Duration::from_micros(500);
 const MAX_GROUP_INTERVAL: Duration = Duration::from_millis(2);
@@ -62,6 +65,7 @@ pub struct CommitLoop {
     root_interval: Duration,
     last_root_time: Duration,
     is_root_due: bool,
+    budget: OperationBudget,
 }
 
 impl CommitLoop {
@@ -76,6 +80,7 @@ impl CommitLoop {
             root_interval: options.scrub_interval.max(IDLE_TIMEOUT),
             last_root_time: Duration::ZERO,
             is_root_due: false,
+            budget: OperationBudget::new(options.disk_operations_per_s),
         };
         commit_loop.update_path_check();
         commit_loop
@@ -150,6 +155,13 @@ impl CommitLoop {
         let interval = (GROUP_INTERVAL_PER_ENTRY * group.entry_count).min(MAX_GROUP_INTERVAL);
         self.state = State::Committed(group);
         Ok(interval)
+    }
+
+    /// Returns how long the next group must wait for the sake of the disk, given all reads, writes and
+    /// fsyncs of the node so far. The driver need not wait longer, whatever the group's interval.
+    pub fn compute_disk_delay(&mut self, operation_count: u64, now: Duration) -> Duration {
+        let delay = self.budget.compute_delay(operation_count, now);
+        if self.has_failed_group() { RETRY_INTERVAL } else { delay }
     }
 
     /// Returns whether the last [`Self::commit_group`] failed, so that its group is retried.
