@@ -17,6 +17,7 @@ use crate::handle::{BusyHandler, ConnectionHandle};
 use crate::process::run_blocking;
 use crate::registry::{self, ClusterId};
 use crate::target::Target;
+use crate::token::TokenFormatter;
 use crate::transaction::Transaction;
 use crate::{api, process};
 
@@ -45,6 +46,7 @@ pub struct Binding {
     pub cluster_id: ClusterId,
     pub generation: OpenGeneration,
     pub transaction: Transaction,
+    pub token_formatter: TokenFormatter,
     file: SharedFile,
     connection: ConnectionHandle,
 }
@@ -79,7 +81,9 @@ impl ConnectionFile {
         let mut file = generation.database.open_file();
         let header = run_blocking(|| file.read_header()).map_err(convert)?;
         self.state = FileState::ReadingHeader(header);
-        Ok(Binding { cluster_id, generation, transaction: Transaction::Idle, file, connection })
+        let token_formatter = TokenFormatter::new(generation.database.get_last_ticket());
+        let transaction = Transaction::Idle;
+        Ok(Binding { cluster_id, generation, transaction, token_formatter, file, connection })
     }
 
     pub fn finish_open(&mut self, binding: Binding) {

@@ -15,9 +15,8 @@ use crate::error::{SqlError, catch_panic};
 use crate::file::{Binding, ConnectionFile};
 use crate::handle::ConnectionHandle;
 use crate::registry::{self, Slot};
-use crate::token::Token;
 use crate::transaction::TokenError;
-use crate::{api, process, target};
+use crate::{api, process, target, token};
 
 /// From this version on, `SQLITE_DIRECTONLY` is known to keep every function out of a `CHECK`
 /// constraint. Earlier ones apply it there only to deterministic functions.
@@ -181,22 +180,30 @@ impl Call<'_> {
         }
     }
 
-    /// Returns the ticket of the first argument, and the generation that can answer for it.
-    fn resolve_ticket(&mut self) -> Result<(TicketId, SharedDatabase), SqlError> {
+    fn get_ticket(&self) -> Result<TicketId, SqlError> {
         let text = self.get_text(0, "ticket")?;
-        let ticket = text.parse().map_err(|error: Error| match text.parse::<Token>() {
-            Ok(_) => build_error(format!("{text} is a token; pass pagegate_ticket(token) instead")),
-            Err(_) => build_error(error.to_string()),
-        })?;
-        let database = registry::find_database(ticket)
-            .or_else(|| Some(self.get_binding().ok()?.generation.database.clone()))
+        text.parse().map_err(|error: Error| match token::parse_token(text) {
+            Some(_) => {
+                build_error(format!("{text} is a token; pass pagegate_ticket(token) instead"))
+            }
+            None => build_error(error.to_string()),
+        })
+    }
+
+    /// Passes the generation that can answer for `ticket` to `inspect`, which must not block.
+    fn inspect_database<T>(
+        &mut self,
+        ticket: TicketId,
+        inspect: impl Fn(&SharedDatabase) -> T,
+    ) -> Result<T, SqlError> {
+        registry::inspect_database(ticket, &inspect)
+            .or_else(|| Some(inspect(&self.get_binding().ok()?.generation.database)))
             .ok_or_else(|| {
                 build_error(format!(
                     "ticket {ticket} belongs to no open database of this process; use a \
                      connection to its database"
                 ))
-            })?;
-        Ok((ticket, database))
+            })
     }
 
     /// Returns the name of the first argument, and its slot. If several clusters have the name, it
@@ -251,8 +258,8 @@ fn get_token(call: &mut Call<'_>) -> Result<Value, SqlError> {
             "the connection's last write transaction was rolled back; run BEGIN, or close its cursors",
         ),
     })?;
-    let token = Token { base_ticket: binding.generation.database.get_last_ticket(), number };
-    Ok(Value::Text(token.to_string().into()))
+    let base_sequence = binding.generation.database.get_last_ticket().sequence;
+    Ok(Value::Text(binding.token_formatter.format_token(base_sequence, number).into()))
 }
 
 fn issue_ticket(call: &mut Call<'_>) -> Result<Value, SqlError> {
@@ -263,8 +270,8 @@ fn issue_ticket(call: &mut Call<'_>) -> Result<Value, SqlError> {
              commit so far",
         ));
     }
-    let token: Token = call.get_text(0, "token")?.parse().map_err(build_error)?;
-    Ok(Value::Text(token.issue_ticket().map_err(build_error)?.to_string().into()))
+    let ticket = token::issue_ticket(call.get_text(0, "token")?).map_err(build_error)?;
+    Ok(Value::Text(ticket.into()))
 }
 
 fn issue_flush_ticket(call: &mut Call<'_>) -> Result<Value, SqlError> {
@@ -284,7 +291,8 @@ fn build_uri(call: &mut Call<'_>) -> Result<Value, SqlError> {
 }
 
 fn wait_for_ticket(call: &mut Call<'_>) -> Result<Value, SqlError> {
-    let (ticket, database) = call.resolve_ticket()?;
+    let ticket = call.get_ticket()?;
+    let database = call.inspect_database(ticket, SharedDatabase::clone)?;
     let timeout = call.get_unsigned(1, "timeout_ms")?.map(Duration::from_millis);
     let outcome = process::run_blocking(|| database.wait_for_outcome(ticket, timeout));
     let reason = match outcome.map_err(convert_error(database.get_name()))? {
@@ -299,16 +307,16 @@ fn wait_for_ticket(call: &mut Call<'_>) -> Result<Value, SqlError> {
 }
 
 fn get_status(call: &mut Call<'_>) -> Result<Value, SqlError> {
-    let (ticket, database) = call.resolve_ticket()?;
-    let status = match database.get_outcome(ticket) {
-        Ok(Outcome::Survived) => "durable",
-        Ok(Outcome::Pending) => "pending",
-        Ok(Outcome::Lost) => "lost",
-        Ok(Outcome::Expired) => "expired",
-        Err(Error::Stopped(_)) => "failed",
-        Err(error) => return Err(convert_error(database.get_name())(error)),
-    };
-    Ok(Value::Text(status.into()))
+    let ticket = call.get_ticket()?;
+    let status = call.inspect_database(ticket, |database| match database.get_outcome(ticket) {
+        Ok(Outcome::Survived) => Ok("durable"),
+        Ok(Outcome::Pending) => Ok("pending"),
+        Ok(Outcome::Lost) => Ok("lost"),
+        Ok(Outcome::Expired) => Ok("expired"),
+        Err(Error::Stopped(_)) => Ok("failed"),
+        Err(error) => Err(convert_error(database.get_name())(error)),
+    })?;
+    Ok(Value::Text(status?.into()))
 }
 
 fn reopen_database(call: &mut Call<'_>) -> Result<Value, SqlError> {

@@ -112,9 +112,13 @@ pub fn list_slots(name: &DatabaseName) -> Vec<Arc<Slot>> {
     SLOTS.lock().get(name).cloned().unwrap_or_default()
 }
 
-/// Returns the latest generation of the database that `ticket` names.
-pub fn find_database(ticket: TicketId) -> Option<SharedDatabase> {
-    GENERATIONS.read().get(&ticket.timeline).cloned()
+/// Passes the latest generation of the database that `ticket` names to `inspect`, which must not
+/// block. A clone would write to two reference counts that are rarely in the CPU's cache.
+pub fn inspect_database<T>(
+    ticket: TicketId,
+    inspect: impl FnOnce(&SharedDatabase) -> T,
+) -> Option<T> {
+    GENERATIONS.read().get(&ticket.timeline).map(inspect)
 }
 
 impl SlotState {

@@ -5,9 +5,8 @@
 //! of the process. A token therefore needs neither its connection nor its generation.
 
 use std::collections::VecDeque;
-use std::fmt;
+use std::fmt::Write;
 use std::hash::{BuildHasher, RandomState};
-use std::str::FromStr;
 use std::sync::LazyLock;
 
 use pagegate::TicketId;
@@ -15,6 +14,9 @@ use parking_lot::Mutex;
 
 /// The number of the most recent tokens whose outcomes are kept.
 const MAX_TOKEN_COUNT: usize = 1 << 22;
+
+/// The length of `:SEQUENCE#NUMBER`.
+const MAX_SUFFIX_BYTES: usize = 38;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransactionOutcome {
@@ -70,51 +72,58 @@ impl TokenNumber {
     }
 }
 
-pub struct Token {
-    /// Covers the commits before the transaction.
-    pub base_ticket: TicketId,
-    pub number: TokenNumber,
+/// Formats the tokens of one generation. The start of their text is constant, and formatting it
+/// would be most of a token's cost.
+pub struct TokenFormatter {
+    /// A ticket's text up to the colon before its sequence.
+    prefix: Box<str>,
 }
 
-impl Token {
-    /// Returns the ticket of the transaction, or why it has none.
-    pub fn issue_ticket(&self) -> Result<TicketId, String> {
-        let outcome = TABLE.lock().find_outcome(self.number).copied();
-        let reason = match outcome {
-            Some(TransactionOutcome::Unchanged) => return Ok(self.base_ticket),
-            Some(TransactionOutcome::Committed) => {
-                return Ok(self.base_ticket.with_sequence(self.base_ticket.sequence + 1));
-            }
-            Some(TransactionOutcome::Writing) => {
-                "is still open; commit it, or close the cursor of its RETURNING statement"
-            }
-            Some(TransactionOutcome::RolledBack) => "was rolled back; nothing was applied",
-            Some(TransactionOutcome::Refused) => {
-                "got SQLITE_BUSY at the write lock after the token was read; if the write was \
-                 repeated, use a token that was read after it"
-            }
-            None => "has an unknown outcome: the token is too old, or is from another process",
-        };
-        Err(format!("the transaction of token {self} {reason}"))
+impl TokenFormatter {
+    pub fn new(ticket: TicketId) -> Self {
+        let text = ticket.with_sequence(0).to_string();
+        Self { prefix: text.strip_suffix(":0").expect("a ticket ends with its sequence").into() }
+    }
+
+    /// `base_sequence` is that of the last commit before the transaction.
+    pub fn format_token(&self, base_sequence: u64, number: TokenNumber) -> String {
+        let mut text = format_ticket(&self.prefix, base_sequence);
+        write!(text, "#{:x}", number.0).expect("a string accepts any text");
+        text
     }
 }
 
-impl fmt::Display for Token {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}#{:x}", self.base_ticket, self.number.0)
-    }
+fn format_ticket(prefix: &str, sequence: u64) -> String {
+    let mut text = String::with_capacity(prefix.len() + MAX_SUFFIX_BYTES);
+    write!(text, "{prefix}:{sequence}").expect("a string accepts any text");
+    text
 }
 
-impl FromStr for Token {
-    type Err = String;
+/// Returns the ticket's prefix and sequence, and the number.
+pub fn parse_token(text: &str) -> Option<(&str, u64, TokenNumber)> {
+    let (ticket, number) = text.rsplit_once('#')?;
+    let (prefix, sequence) = ticket.rsplit_once(':')?;
+    let sequence = sequence.parse().ok().filter(|sequence| *sequence < u64::MAX)?;
+    Some((prefix, sequence, TokenNumber(u64::from_str_radix(number, 16).ok()?)))
+}
 
-    fn from_str(text: &str) -> Result<Self, String> {
-        let parse = || {
-            let (ticket, number) = text.rsplit_once('#')?;
-            let number = TokenNumber(u64::from_str_radix(number, 16).ok()?);
-            let base_ticket = ticket.parse().ok().filter(|it: &TicketId| it.sequence < u64::MAX)?;
-            Some(Self { base_ticket, number })
-        };
-        parse().ok_or_else(|| format!("token {text:?} is not a result of pagegate_generation()"))
-    }
+/// Returns the ticket of the transaction of `token`, or why it has none.
+pub fn issue_ticket(token: &str) -> Result<String, String> {
+    let (prefix, base_sequence, number) = parse_token(token)
+        .ok_or_else(|| format!("token {token:?} is not a result of pagegate_generation()"))?;
+    let outcome = TABLE.lock().find_outcome(number).copied();
+    let reason = match outcome {
+        Some(TransactionOutcome::Unchanged) => return Ok(format_ticket(prefix, base_sequence)),
+        Some(TransactionOutcome::Committed) => return Ok(format_ticket(prefix, base_sequence + 1)),
+        Some(TransactionOutcome::Writing) => {
+            "is still open; commit it, or close the cursor of its RETURNING statement"
+        }
+        Some(TransactionOutcome::RolledBack) => "was rolled back; nothing was applied",
+        Some(TransactionOutcome::Refused) => {
+            "got SQLITE_BUSY at the write lock after the token was read; if the write was repeated, \
+             use a token that was read after it"
+        }
+        None => "has an unknown outcome: the token is too old, or is from another process",
+    };
+    Err(format!("the transaction of token {token} {reason}"))
 }
