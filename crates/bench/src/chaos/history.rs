@@ -128,8 +128,6 @@ pub enum Failure {
     Fenced(Generation),
     DurabilityTimeout,
     RequiredCallFailed,
-    /// The extension discarded a write whose statement had already returned rows.
-    WriteDiscarded,
     /// The client closed the generation to open the database again, as the extension requires.
     Superseded,
     Unavailable(String),
@@ -145,11 +143,7 @@ impl Failure {
     pub fn is_stop(&self) -> bool {
         matches!(
             self,
-            Self::Fenced(_)
-                | Self::DurabilityTimeout
-                | Self::RequiredCallFailed
-                | Self::WriteDiscarded
-                | Self::Superseded
+            Self::Fenced(_) | Self::DurabilityTimeout | Self::RequiredCallFailed | Self::Superseded
         )
     }
 }

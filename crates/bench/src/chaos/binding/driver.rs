@@ -59,7 +59,6 @@ pub(super) fn parse_failure<'de, D: Deserializer<'de>>(input: D) -> Result<Failu
             ),
             "STOPPED_DURABILITY_TIMEOUT" => Failure::DurabilityTimeout,
             "STOPPED_REQUIRED_CALL" => Failure::RequiredCallFailed,
-            "STOPPED_DISCARDED_WRITE" => Failure::WriteDiscarded,
             "SUPERSEDED" => Failure::Superseded,
             "UNAVAILABLE" => Failure::Unavailable(message.clone()),
             "NOT_FOUND" => Failure::NotFound,
