@@ -92,7 +92,7 @@ def test_status_describes_the_transaction_of_the_token(room: Room) -> None:
     # A barrier of Rust or Node.js has this form if it covers the first commit too.
     barrier = f"{flush_ticket}/{kept_tokens[1].split(':')[1].split('#')[0]}"
     for function in ["pagegate_status", "pagegate_wait"]:
-        with pytest.raises(sqlite3.OperationalError, match="only a part of ticket"):
+        with pytest.raises(sqlite3.OperationalError, match="only some of the calls"):
             room.db.execute(f"SELECT {function}(?)", [barrier])
     room.db.execute("SELECT pagegate_close(?)", [room.name])
     room.cluster.run_command("delete", room.name)
