@@ -181,7 +181,7 @@ fn time_table_attributes_the_injected_latency_and_a_stall_to_the_acknowledgement
     assert!(get_number(&report, "/probe_ms/p50") >= 40.0);
     let table = report["time_table"].as_str().unwrap();
     assert!(table.contains("3 of 3 nodes had a monitor"), "{table}");
-    assert_eq!(find_row(table, &["load"])[1], "4.00");
+    assert_eq!(find_row(table, &["load"])[1], "4");
     let finish_times: Vec<f64> =
         find_row(table, &["seeding"])[2..5].iter().map(|cell| cell.parse().unwrap()).collect();
     assert!(finish_times[0] > 0.0 && finish_times.is_sorted(), "{table}");

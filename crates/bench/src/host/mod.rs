@@ -28,7 +28,7 @@ use crate::schedule::Schedule;
 use crate::system;
 use crate::workload::Workload;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(600);
 const COORDINATOR_ENDED: &str = "the coordinator ended the run";
 
 #[derive(clap::Args)]

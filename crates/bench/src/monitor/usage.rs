@@ -123,9 +123,8 @@ fn measure_loop_time_ms() -> f64 {
     };
     let time_loop = |_| {
         let start_ms = read_time_ms();
-        black_box(
-            (0..1_000_000u64).fold(0u64, |sum, index| black_box(sum ^ index.wrapping_mul(index))),
-        );
+        let mix = |sum: u64, index| sum.wrapping_mul(sum).rotate_left(7) ^ index;
+        black_box((0..black_box(1_000_000)).fold(0, mix));
         read_time_ms() - start_ms
     };
     (0..5).map(time_loop).fold(f64::INFINITY, f64::min)

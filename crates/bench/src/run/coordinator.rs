@@ -258,6 +258,7 @@ impl<'a> Coordinator<'a> {
                 self.progress.set_position(start.elapsed().as_secs().min(total_s));
                 let elapsed_s = self.convert_to_timeline(Instant::now());
                 if self.must_print_progress()
+                    && (next_printed_second as f64) < schedule.workload.duration.as_secs_f64()
                     && elapsed_s > next_printed_second as f64 + PRINT_DELAY_S
                 {
                     print_second(&self.measurements.windows, next_printed_second);

@@ -2,7 +2,7 @@
 
 use indicatif::{ProgressBar, ProgressStyle};
 
-use crate::metrics::Windows;
+use crate::metrics::{Window, Windows};
 
 /// The lines that [`print_count`] prints in one phase.
 const LINE_COUNT: u64 = 10;
@@ -32,8 +32,10 @@ pub fn print_count(progress: &ProgressBar) {
 pub fn print_second(windows: &Windows, second: i64) {
     let window = windows.get(&second).cloned().unwrap_or_default();
     let [p50_ms, p99_ms] = [0.5, 0.99].map(|rank| window.ticket.get_quantile_us(rank) / 1000);
-    let (durable_count, failed_count) = (window.durable_count, window.failed_count);
+    let Window { durable_count, failed_count, ticket, .. } = window;
     eprintln!(
-        "second {second}: {durable_count} durable, {failed_count} failed, p50 {p50_ms} ms, p99 {p99_ms} ms"
+        "second {second}: {durable_count} durable; {} of its arrivals have ended, {failed_count} \
+         failed, p50 {p50_ms} ms, p99 {p99_ms} ms",
+        ticket.get_count()
     );
 }

@@ -164,24 +164,22 @@ pub fn build_thread_table(phases: &[Phase], durable_per_s: f64) -> Table {
     Table { title: "Threads during the load", note: note.to_owned(), header, rows }
 }
 
-/// Lists the machines with the largest `values`, and then the median of each figure.
-fn build_tail_rows(
-    phase: &Phase,
-    criterion: &str,
-    mut values: Vec<(Machine, f64)>,
-) -> Vec<Vec<String>> {
-    if values.len() < 2 {
+/// A machine, the value by which it is ranked, and the number of its databases or tickets.
+type Ranking = (Machine, f64, f64);
+
+/// Lists the machines with the largest values, and then the median of each figure.
+fn build_tail_rows(phase: &Phase, criterion: &str, mut rankings: Vec<Ranking>) -> Vec<Vec<String>> {
+    if rankings.len() < 2 {
         return Vec::new();
     }
-    values.sort_by(|left, right| right.1.total_cmp(&left.1));
-    let describe_machine = |&(machine, value): &(Machine, f64)| {
-        let MachineRecord { usage, database_count, .. } =
-            phase.machines.get(&machine).cloned().unwrap_or_default();
-        let mut figures = vec![value, database_count.into(), usage.loop_time_ms];
+    rankings.sort_by(|left, right| right.1.total_cmp(&left.1));
+    let describe_machine = |&(machine, value, work): &Ranking| {
+        let usage = phase.machines.get(&machine).map(|it| it.usage.clone()).unwrap_or_default();
+        let mut figures = vec![value, work, usage.loop_time_ms];
         figures.extend(USAGE_COLUMNS.map(|column| column.1(&usage)));
         (format!("{machine} {}", usage.machine_name), figures)
     };
-    let mut machines: Vec<_> = values.iter().map(describe_machine).collect();
+    let mut machines: Vec<_> = rankings.iter().map(describe_machine).collect();
     let find_median =
         |index| find_quantile(machines.iter().map(|it: &(_, Vec<f64>)| it.1[index]), 0.5);
     let medians = (0..machines[0].1.len()).map(find_median).collect();
@@ -201,17 +199,27 @@ pub fn build_tail_table(
     let get_p99_ms = |latencies: &Histogram| latencies.get_quantile_us(0.99) as f64 / 1000.0;
     let build_rows = |phase: &Phase| {
         if phase.name != LOAD_PHASE {
-            return build_tail_rows(phase, "finish, s", phase.iter_finish_times().collect());
+            let rank = |(machine, time_s)| {
+                (machine, time_s, phase.machines[&machine].database_count.into())
+            };
+            return build_tail_rows(
+                phase,
+                "finish, s",
+                phase.iter_finish_times().map(rank).collect(),
+            );
         }
-        let hosts = host_tickets.iter().map(|(host, it)| (Machine::Host(*host), get_p99_ms(it)));
-        let nodes = node_replies.iter().map(|(node, it)| (Machine::Node(*node), get_p99_ms(it)));
+        let hosts = host_tickets.iter();
+        let hosts =
+            hosts.map(|(host, it)| (Machine::Host(*host), get_p99_ms(it), it.get_count() as f64));
+        let nodes =
+            node_replies.iter().map(|(node, it)| (Machine::Node(*node), get_p99_ms(it), f64::NAN));
         let mut rows = build_tail_rows(phase, "ticket p99, ms", hosts.collect());
         rows.extend(build_tail_rows(phase, "probe p99, ms", nodes.collect()));
         rows
     };
-    let note = "Over the whole phase. More steal or a longer time for a fixed loop show a slower machine, more \
-                databases more work, and idle time a wait for others.";
-    let mut header = vec!["Phase", "Machine", "Ranked by", "Value", "Databases", "Fixed loop, ms"];
+    let note = "Over the whole phase. More steal or a longer time for a fixed loop show a slower machine, and \
+                idle time a wait for others. The work is a host's databases, or its tickets in the load.";
+    let mut header = vec!["Phase", "Machine", "Ranked by", "Value", "Work", "Fixed loop, ms"];
     header.extend(USAGE_COLUMNS.map(|column| column.0));
     let rows = iter_measured_phases(phases).flat_map(build_rows).collect();
     Table { title: "The slowest machines", note: note.to_owned(), header, rows }

@@ -15,7 +15,7 @@ pub struct Table {
 pub fn format_number(value: f64) -> String {
     match value.abs() {
         magnitude if !magnitude.is_finite() => "-".to_owned(),
-        0.0 | 100.0.. => format!("{value:.0}"),
+        magnitude if magnitude >= 100.0 || magnitude.fract() == 0.0 => format!("{value:.0}"),
         10.0.. => format!("{value:.1}"),
         1.0.. => format!("{value:.2}"),
         _ => format!("{value:.3}"),
