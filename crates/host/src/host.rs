@@ -42,6 +42,7 @@ impl Host {
             config.cache_directory.as_deref(),
             config.local_file_limit_mib << 20,
         )?;
+        local_files.add_patch_memory((config.page_cache_mib << 20) / 8);
         let memory = Arc::new(MemoryBudget::new((config.page_cache_mib << 20) / PAGE_SIZE));
         store.fetch_map().await?;
         let prefetch_pacer = PagePacer::new(config.prefetch_mib_per_s).map(Arc::new);

@@ -75,6 +75,11 @@ fn trim_generation(generation: &LocalGeneration) -> bool {
     }
     while generation.idle_interval_count.load(Relaxed) > 0 && generation.cache.lock().spill_page() {
     }
+    let mut page_index = Some(0);
+    while let Some(index) = page_index.filter(|_| generation.idle_interval_count.load(Relaxed) > 0)
+    {
+        page_index = generation.cache.lock().write_patched_page(index);
+    }
     // Without local space, an idle database keeps its pages only below half of the memory limit.
     while generation.idle_interval_count.load(Relaxed) > 0
         && generation.cache.lock().shrink_while_idle()

@@ -8,6 +8,7 @@
 //!    that commit is flushed. The same holds for the skipped pages, which a slow disk keeps.
 
 mod disk;
+mod extent_patches;
 mod first_page;
 mod frequent_pages;
 mod local_files;
@@ -407,6 +408,11 @@ impl PageCache {
             self.remove_slot(slot_index);
             true
         }
+    }
+
+    /// See [`LocalPages::write_patched_page`].
+    pub fn write_patched_page(&mut self, page_index: u32) -> Option<u32> {
+        self.local.write_patched_page(page_index)
     }
 
     /// Chooses a slot by CLOCK and saves its page or gives it up. The caller reuses or removes it.
