@@ -127,13 +127,20 @@ async fn rooms_with_few_cached_pages_fetch_little_more_than_they_read() {
     assert!(scan_page_count <= 2 * ROOM_PAGE_COUNT, "{scan_page_count} pages");
 }
 
-/// Truncates the unnamed files that this process has open in `directory`.
-fn truncate_local_files(directory: &Path) {
+/// Truncates the unnamed files that this process has open in `directory`, once they hold `page_count`
+/// pages. A write that is still queued would otherwise survive.
+async fn truncate_local_files(directory: &Path, page_count: usize) {
     let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.path());
     let is_local_file =
         |path: &_| fs::read_link(path).is_ok_and(|target| target.starts_with(directory));
     let paths: Vec<_> = descriptors.filter(is_local_file).collect();
     assert!(!paths.is_empty(), "no file is open in {directory:?}");
+    let count_pages = |path| {
+        let contents = fs::read(path).unwrap();
+        contents.chunks(4096).filter(|page| page.iter().any(|byte| *byte != 0)).count()
+    };
+    let is_written = async || paths.iter().map(count_pages).sum::<usize>() == page_count;
+    wait_until("every page is in the local files", is_written).await;
     paths.iter().for_each(|path| drop(File::create(path).unwrap()));
 }
 
@@ -153,8 +160,9 @@ async fn create_room_with_lost_pages(
     let mut db = host.open_or_create("room").await.unwrap();
     run_durably(&mut db, &build_seed_sql(5000)).await;
     let items = load_items(&mut db).await;
+    let page_count = query_value::<i64>(&mut db, "PRAGMA page_count").await as usize;
     wait_until("the idle room is trimmed", async || host.get_statistics().cached_bytes == 0).await;
-    truncate_local_files(&directory.canonicalize().unwrap());
+    truncate_local_files(&directory.canonicalize().unwrap(), page_count).await;
     (host, db, items)
 }
 
