@@ -1,0 +1,84 @@
+# A target placement, and moves that are judged by their progress
+
+## Problems
+
+1. For each move the planner scanned all shards and all nodes. One step took 17 s at 150 nodes and 107 s at 240, on a runtime worker. Doubling 50 nodes
+   took about 16 minutes for data that copies in seconds.
+2. That time did not count as downtime, so a stopped node was not dead after 110 s of a rebalance.
+3. A move was aborted by guesses from its target's health: silent peers, long writes, an old map. [Each fix](bug-controller-makes-no-progress.md) broke
+   another case, and five tests were expected failures.
+4. A member that answered every poll but stayed behind kept its shards. When a zone failed, tickets waited 18 to 22 s for it.
+
+## The target
+
+| Option | Result |
+|---|---|
+| Heaps that give each replica to the least loaded node | Not built. Receivers alternate, so every range is one shard long. |
+| Recompute the first map's layout for the new nodes | Not built. It moves most replicas when one node is added. |
+| **Quotas from a heap; then donors give ranges; then single moves where zones block a quota** | Chosen. It is computed again only when a node's role changes, or a move is aborted. |
+
+A donor gives its fragments first, and then half of each main range, so that nodes keep about two ranges and a repair keeps its sources.
+
+The planner's model, in the `test` profile on a machine at a load of about 100. A step's time includes the model's own checks.
+
+| Doubling | Shards | Longest step, two runs | Steps | Ranges for each node | Copies |
+|---|--:|--:|--:|--:|---|
+| 120 nodes in 3 zones | 8,192 | 40 and 73 ms | 32 | 2.0 | Within 1% of half of the replicas |
+| 50 nodes in 5 zones | 4,096 | 17 and 42 ms | 32 | 2.3 | The same |
+| 20 nodes in 20 zones | 1,024 | 4 and 7 ms | 26 | 2.4 | The same |
+
+With 30 nodes and 600 shards, the loss of one now raises the ranges from 60 to 66 instead of 104, and its replacement returns them to 60 instead of 68.
+
+## How many moves run at once
+
+A move takes three maps, so four at a time would need 60 rounds for that doubling, however small the shards are.
+
+| Option | Result |
+|---|---|
+| A higher fixed limit, or a fixed length of a range | Not built. Large shards would all finish late, and an abort would discard more. |
+| **Start at 4, add one for each move of at most 3 s, subtract one for any other, up to 64** | Chosen. It needs no sizes. `max_changes_per_node` still fixes the number. |
+
+## Progress
+
+A learner reports its remaining work for each shard. A move is aborted when that has reached no new minimum for `failure_timeout`, and at least 10 s.
+
+- A count of received bytes was rejected: a copy that starts again for ever would look like progress.
+- A node copies its shards in any order, so a shard whose work is known also lives on the progress of the node's others.
+- The clock stops while a staying member is down, which is not the target's fault.
+- No counter sees the inside of one WAL write. So the timeout doubles with each stall of a shard, and any disk finishes in the end.
+- After a stall the shard avoids that node for one timeout. For ten, the node takes only replicas that must move and have no other target. A backoff for
+  that shard alone would try a node behind a firewall once for each shard.
+
+**Cost.** A learner that dies, or cannot connect to a member, now holds its moves for 30 s instead of 1 or 10 s. No commit waits for a learner, and one
+that restarts keeps its copy. A joint epoch still ends at the first failed poll.
+
+## Lag
+
+A member is *lagging* if it was behind for over half of the last `failure_timeout`, and its remaining work was highest in the last third of that time.
+
+"No new minimum", as for moves, was rejected: a node discovers its lag over seconds, so the first report is the minimum, and every long repair would
+count as lagging. The shards in which it is behind then move, at most an eighth of its replicas at once. The first version used the growing limit
+alone, and left 8 of 32 shards on a node that could carry 20. Once it keeps up, its load stays limited for 120 timeouts or until it restarts.
+
+| Case | Before | After |
+|---|---|---|
+| Simulated: a node with 4% of a core, and a zone's loss after 75 s | Tickets wait until the run ends, 15 s | Lagging after 30 to 35 s, current 15 s later; at most 0.23 s |
+| The same with processes: 10,000 commits/s of 4 KiB, one run at `2438dcc` | 18 to 22 s | At most 53 ms |
+
+**It overshoots.** The node kept 2 of 32 shards in the simulator, and 2 of 128 with processes, because it works off its backlog more slowly than its shards
+leave. That errs towards redundancy. The limit is in the leader's memory, so a new leader returns the shards, and relieves the node again.
+
+The rules for progress and lag were written against the planner's model first, and met the simulated data plane a few minutes after they had landed.
+
+## Doubling with processes
+
+50 nodes and 50 more, 4,096 shards, 5,000 commits/s, all nodes on eight cores of a machine at a load of 95 to 128. At `2438dcc`, without LTO:
+
+| Run | Until ready | Worst second's p99 |
+|---|--:|--:|
+| Before, on a quieter machine | About 16 minutes, inferred from 15 s | 116 ms |
+| Data on a shared disk | 44 s | 14.9 s |
+| Data on tmpfs | 70 s | 5.1 s |
+
+The goals of 30 s and 1 s are missed there. The 100 nodes use over four of the eight cores without any move, and other work shared those cores, so these
+runs decide no latency.
