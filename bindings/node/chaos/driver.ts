@@ -5,8 +5,8 @@
  */
 
 import { createInterface } from "node:readline";
-import { setImmediate } from "node:timers/promises";
 import {
+  type Call,
   type Database,
   type Gated,
   type GateSocket,
@@ -39,10 +39,9 @@ type Command =
   | { operation: "list" | "get_peak_backlog" };
 
 const SKIPS_WAIT = process.argv.includes("--skip-wait");
-const SOCKET_OPEN = 1;
 
 class RollbackRequest extends Error {
-  constructor(readonly result: ScriptResult) {
+  constructor(readonly reply: ScriptResult & { ticket: string }) {
     super("the command requested a rollback");
   }
 }
@@ -64,13 +63,23 @@ function describeFailedCall(error: unknown): unknown {
   return isUnknown ? { unknown: error.ticketId } : "not_applied";
 }
 
+function reportDurability(id: number, promise: Promise<unknown>): void {
+  promise.then(
+    () => printLine([id, "durable"]),
+    (error: unknown) => printLine([id, { ticket_error: convertError(error) }]),
+  );
+}
+
+/** Returns the identifier that the ticket of a read would have now. */
+function formatLatestTicketId(db: Database): string {
+  return `${db.getTimeline()}@${db.generation}:${db.committed}`;
+}
+
 /** A database, and the socket of its output gate. A message is the identifier of a command. */
 class Room implements GateSocket {
-  readonly readyState = SOCKET_OPEN;
-  readonly bufferedAmount = 0;
   readonly #gate: OutputGate;
-  /** The commands whose messages the gate must release, in order. */
-  readonly #pendingIds = new Set<number>();
+  /** The commands whose messages the gate must release, in order, and their calls. */
+  readonly #pendingCalls = new Map<number, Call<unknown>>();
 
   constructor(readonly db: Database) {
     this.#gate = db.gate(this, { maxMessageCount: 1 << 20 });
@@ -79,23 +88,27 @@ class Room implements GateSocket {
   }
 
   send(data: string | Uint8Array): void {
-    const [expectedId] = this.#pendingIds;
+    const [expectedId] = this.#pendingCalls.keys();
     if (Number(data) !== expectedId) {
       console.error(`the gate released message ${String(data)} and not ${String(expectedId)}`);
       process.exit(1);
     }
-    this.#pendingIds.delete(expectedId);
+    this.#pendingCalls.delete(expectedId);
     printLine([expectedId, "durable"]);
   }
 
-  close(code?: number): void {
-    const error = convertError(this.db.stopError ?? `the gate closed with code ${String(code)}`);
-    for (const id of this.#pendingIds) printLine([id, { ticket_error: error }]);
-    this.#pendingIds.clear();
-  }
-
-  addEventListener(): void {
-    // Only the gate closes this socket.
+  /** A flush that fails also withholds the later messages, whose commits may be durable. */
+  close(_code: number, reason: string): void {
+    if (!reason.startsWith("the database")) {
+      console.error(`the gate closed although its database runs: ${reason}`);
+      process.exit(1);
+    }
+    for (const [id, call] of this.#pendingCalls)
+      call.then(
+        (gated) => reportDurability(id, gated.durable()),
+        () => undefined,
+      );
+    this.#pendingCalls.clear();
   }
 
   async runCommand(id: number, command: HandleCommand): Promise<unknown> {
@@ -112,15 +125,14 @@ class Room implements GateSocket {
       case "burst":
         return { burst: await this.#runBurst(command.calls, command.is_required) };
       case "barrier":
-        await db.ticket();
+        await db.flush();
         return "done";
       case "read":
         return this.#runTransaction(id, command.script);
       case "vacuum": {
         const head = await callScript(db, { schema: null, statements: [] }, () => undefined);
         const gated = await db.execute("VACUUM");
-        this.#pendingIds.add(id);
-        this.#gate.send(String(id));
+        reportDurability(id, gated.durable());
         return buildGatedReply(gated.map(() => head.getValueWithoutDurability()));
       }
       case "get_outcome":
@@ -139,21 +151,17 @@ class Room implements GateSocket {
 
   /** Half of the commands are answered through the gate, and the others through `durable()`. */
   async #runTransaction(id: number, script: Script): Promise<unknown> {
-    const usesGate = !SKIPS_WAIT && Math.random() < 0.5;
-    if (usesGate) this.#pendingIds.add(id);
+    const usesGate = !SKIPS_WAIT && !this.#gate.isClosed && Math.random() < 0.5;
+    const call = callScript(this.db, script, (tx) => {
+      if (usesGate) tx.send(this.#gate, String(id));
+    });
+    if (usesGate) this.#pendingCalls.set(id, call);
     try {
-      const gated = await callScript(this.db, script, () => {
-        if (usesGate) this.#gate.send(String(id));
-      });
-      if (!usesGate) {
-        (SKIPS_WAIT ? Promise.resolve() : gated.durable()).then(
-          () => printLine([id, "durable"]),
-          (error: unknown) => printLine([id, { ticket_error: convertError(error) }]),
-        );
-      }
+      const gated = await call;
+      if (!usesGate) reportDurability(id, SKIPS_WAIT ? Promise.resolve() : gated.durable());
       return buildGatedReply(gated);
     } catch (error) {
-      this.#pendingIds.delete(id);
+      this.#pendingCalls.delete(id);
       throw error;
     }
   }
@@ -166,25 +174,21 @@ class Room implements GateSocket {
       call.catch(() => undefined);
       return "dropped";
     });
-    const barrier = await this.db.ticket().then(() => null, convertError);
+    const barrier = await this.db.flush().then(() => null, convertError);
     return { results: await Promise.all(results), barrier };
   }
 
   /** The body's message must never leave, and its error arrives only once it is durable. */
   async #rollBack(id: number, script: Script): Promise<unknown> {
-    // The outcome of the next ticket then describes only this call.
-    void this.db.ticket();
     try {
-      return await callScript(this.db, script, (result) => {
-        this.#gate.send(String(id));
-        throw new RollbackRequest(result);
+      return await callScript(this.db, script, (tx, result) => {
+        tx.send(this.#gate, String(id));
+        throw new RollbackRequest({ ticket: formatLatestTicketId(this.db), ...result });
       });
     } catch (error) {
       if (!(error instanceof RollbackRequest)) throw error;
       printLine([id, "durable"]);
-      const ticket = this.db.ticket();
-      await setImmediate();
-      return { gated: { ticket: ticket.id, ...error.result } };
+      return { gated: error.reply };
     }
   }
 }
@@ -199,7 +203,7 @@ async function runCommand(id: number, command: Command): Promise<unknown> {
       const { handle, name, create, epoch } = command;
       const db = await host.open(name, { create, epoch: epoch ?? undefined });
       rooms.set(handle, new Room(db));
-      return { opened: db.ticket().id };
+      return { opened: formatLatestTicketId(db) };
     }
     case "delete":
       await host.delete(command.name);

@@ -3,67 +3,110 @@
  * and on library threads otherwise, and it cannot tell which, even if it forgets an `await`:
  *
  * 1. Statements run, and their promises settle, in the order of the calls.
- * 2. The transaction ends in a round of the scheduler in which the function has settled and no
- *    statement is pending. So a chain of statements that the function did not await is part of it.
- * 3. A failure is delivered in a round. If the function has settled by then, or `StatementFailure`
- *    finds no evidence that it handled the failure, the transaction is rolled back with it.
- *    So it is if the failure becomes an unhandled rejection. Node.js reports those after the last
- *    round, so a body that has received a failure commits in the next phase of the event loop.
+ * 2. Only the `tx` of the innermost scope may run a statement or send. So each belongs to exactly
+ *    the scope whose `tx` it names.
+ * 3. A scope ends in a round of the scheduler in which its function has settled and no statement is
+ *    pending. So a chain of statements that the function did not await is part of it.
  */
 
 import { setImmediate } from "node:timers";
-import { Body } from "./body.js";
-import { createTerminationError, PagegateError, UsageError } from "./errors.js";
-import { RUN_STATEMENT, STATUS_OK } from "./native.js";
-import { PromiseGraph } from "./promise-graph.js";
+import { Body, Scope } from "./body.js";
+import { PagegateError, UsageError } from "./errors.js";
+import { RUN_STATEMENT } from "./native.js";
+import type { Output } from "./outputs.js";
 import { getSavepointOperation, type Operation, writeSharedRequest } from "./query.js";
 import { Queue } from "./queue.js";
-import { addChangedBody, isTimeSliceOver } from "./scheduler.js";
-import {
-  getCurrentScope,
-  getPromiseNode,
-  getPromiseScope,
-  resolveWithoutScope,
-  runInScope,
-  Scope,
-} from "./scope.js";
-import type { Session } from "./session.js";
-import type { SavepointOperation } from "./sql-savepoints.js";
-import { StatementFailure } from "./statement-failure.js";
-import { TrackedPromise } from "./tracked-promise.js";
-import { Transaction, type TransactionBody } from "./transaction.js";
-import { addRejectionObserver, removeRejectionObserver } from "./unhandled-rejections.js";
+import { addRoundListener, enterSection, isTimeSliceOver, leaveSection } from "./scheduler.js";
+import type { CallEntry, Session } from "./session.js";
+import { Transaction, type TransactionBody, type TransactionScope } from "./transaction.js";
+import type { SavepointResult } from "./types.js";
 import { sharedWords, type WordBuffer } from "./words.js";
 
 /** The number of statements after which a body checks whether to yield to the event loop. */
 const TIME_CHECK_INTERVAL = 32;
 
-/** A statement whose promise has not settled. It is queued, in flight or failed. */
+const ignoreError = () => undefined;
+
+/** A promise whose rejection is never unhandled, because the call reports that error too. */
+class SilentPromise<T> {
+  resolve!: (value: T) => void;
+  reject!: (error: unknown) => void;
+  readonly promise = new Promise<T>((resolve, reject) => {
+    this.resolve = resolve;
+    this.reject = reject;
+  });
+
+  constructor() {
+    this.promise.catch(ignoreError);
+  }
+}
+
+function rejectSilently(error: unknown): Promise<never> {
+  const { promise, reject } = new SilentPromise<never>();
+  reject(error);
+  return promise;
+}
+
+/** A statement that is queued or in flight. */
 interface PendingStatement {
-  readonly promise: TrackedPromise;
-  readonly operation: Operation | undefined;
-  readonly record: SavepointOperation | undefined;
+  readonly result: SilentPromise<unknown>;
+  readonly operation: Operation;
+  readonly scope: Scope;
   /** Set while it is queued. */
   request: Uint8Array | undefined;
-  error: unknown;
-  readonly scope: Scope;
-  /** Whether the function continued while this statement or an earlier one was in flight. */
-  isAbandoned: boolean;
+}
+
+/** What a `tx` stands for. */
+class AsynchronousScope extends Scope implements TransactionScope {
+  declare readonly parent: AsynchronousScope | undefined;
+  hasSettled = false;
+  hasEnded = false;
+  /** The result of `trySavepoint`. */
+  savepointResult: SilentPromise<SavepointResult<unknown>> | undefined;
+
+  constructor(
+    readonly body: AsynchronousBody,
+    parent?: AsynchronousScope,
+    outputCount?: number,
+  ) {
+    super(parent, outputCount);
+  }
+
+  get session(): Session {
+    return this.body.session;
+  }
+
+  runOperation(operation: Operation, sqlArguments?: unknown[]): Promise<unknown> {
+    const parameters = sqlArguments && operation.arrangeParameters(sqlArguments);
+    return this.body.runOperation(this.body.checkScope(this), operation, parameters);
+  }
+
+  runSavepoint(body: TransactionBody<unknown>): Promise<SavepointResult<unknown>> {
+    return this.body.runSavepoint(this.body.checkScope(this), body);
+  }
+
+  addOutput(output: Output): void {
+    this.body.checkScope(this);
+    this.body.pushOutput(output);
+  }
+
+  recordMisuse(error: unknown): boolean {
+    return this.body.recordMisuse(this, error);
+  }
+
+  rejectStatement(error: unknown): Promise<never> {
+    // eslint-disable-next-line @typescript-eslint/prefer-promise-reject-errors -- it is rethrown
+    return this.recordMisuse(error) ? rejectSilently(error) : Promise.reject(error);
+  }
 }
 
 export class AsynchronousBody extends Body {
-  graph: PromiseGraph | undefined;
-  #innermostScope = this.scope;
-  #hasUsedSavepoint = false;
+  protected readonly root: AsynchronousScope = new AsynchronousScope(this);
+  #innermostScope = this.root;
+  /** The savepoint whose function is on the stack. Any `tx` that this code uses stands for it. */
+  #invokedScope: AsynchronousScope | undefined;
   #pendingStatements: Queue<PendingStatement> | undefined;
-  #failures: StatementFailure[] | undefined;
-  /** The value of `graph.promiseCount` when the function began to wait for a library thread. */
-  #waitingPromiseCount: number | undefined;
-  /** Whether Node.js may have yet to report a delivered failure as unhandled. */
-  #hasUnreportedFailure = false;
   #statementCount = 0;
-  /** Whether `runOperation` is on the stack, or was interrupted, so that a response may have no owner. */
-  #isSubmitting = false;
   #isRoundRequested = false;
   /** Runs while the function awaits something other than a statement. */
   #timer: NodeJS.Timeout | undefined;
@@ -72,224 +115,142 @@ export class AsynchronousBody extends Body {
 
   constructor(
     session: Session,
+    entry: CallEntry,
     private readonly body: TransactionBody<unknown>,
-    isRequired: boolean,
     private readonly timeoutMs: number,
   ) {
-    super(session, "asynchronous", isRequired);
+    super(session, entry, false);
   }
 
-  callFunction(): void {
-    const graph = (this.graph = new PromiseGraph());
+  protected callFunction(): void {
+    this.#requestRound();
+    this.#invokeScope(this.root, this.body);
+  }
+
+  #invokeScope(scope: AsynchronousScope, body: TransactionBody<unknown>): void {
     try {
-      const { body } = this;
-      const promise = Promise.resolve(body(new Transaction(this, this.scope)));
-      graph.root = getPromiseNode(promise);
-      void runInScope(undefined, () =>
-        promise.then(
-          (value) => this.#handleSettlement(false, value),
-          (error: unknown) => this.#handleSettlement(true, error),
-        ),
+      Promise.resolve(body(new Transaction(scope))).then(
+        (value) => this.#handleSettlement(scope, false, value),
+        (error: unknown) => this.#handleSettlement(scope, true, error),
       );
     } catch (error) {
-      this.#handleSettlement(true, error);
+      this.#handleSettlement(scope, true, error);
     }
   }
 
-  #handleSettlement(hasFailed: boolean, result: unknown): void {
-    this.hasSettled = true;
-    if (this.state !== "open") return;
-    if (hasFailed) this.recordFailure(result);
-    else this.recordValue(result);
+  #handleSettlement(scope: AsynchronousScope, hasThrown: boolean, result: unknown): void {
+    if (this.state !== "open" || scope.hasEnded) return;
+    scope.hasSettled = true;
+    scope.hasThrown = hasThrown;
+    scope.result = result;
     this.#requestRound();
+    if (scope === this.#innermostScope) return;
+    const error = new UsageError("a function ended before its savepoint; await trySavepoint()");
+    this.#abandonSavepoints(scope, scope.recordError(error));
   }
 
-  protected handleReturn(): void {
-    this.#requestRound();
+  /** Ends the savepoints inside `scope`, which has failed and will be rolled back with them. */
+  #abandonSavepoints(scope: AsynchronousScope, error: unknown): void {
+    for (let inner; (inner = this.#innermostScope) !== scope && inner.parent;) {
+      inner.hasEnded = true;
+      inner.recordError(error);
+      inner.savepointResult?.reject(error);
+      this.#innermostScope = inner.parent;
+    }
   }
 
   #requestRound(): void {
     if (this.#isRoundRequested) return;
-    addChangedBody(this);
+    addRoundListener(this);
     this.#isRoundRequested = true;
   }
 
   handleRound(): void {
     this.#isRoundRequested = false;
-    if (this.state !== "open") return;
-    this.graph?.handleRound();
-    const statement = this.#pendingStatements?.first;
-    if (this.#isSubmitting) {
-      this.abandon();
-    } else if (statement) {
-      if (statement.error === undefined) {
-        this.#waitingPromiseCount ??= this.graph?.promiseCount;
-        return;
-      }
-      this.#pendingStatements?.shift();
-      this.#deliverFailure(
-        statement.promise,
-        statement.error,
-        statement.scope,
-        statement.isAbandoned,
-      );
-      this.#startQueuedStatements();
-    } else if (this.hasSettled && (this.hasFailed || !this.#hasUnreportedFailure)) {
-      this.#finishTransaction();
-    } else if (this.hasSettled) {
-      setImmediate(() => {
-        this.#hasUnreportedFailure = false;
-        for (const failure of this.#failures ?? []) failure.checkReceivers();
-        this.#requestRound();
-      });
-    } else {
+    if (this.state !== "open" || this.#pendingStatements?.first) return;
+    const scope = this.#innermostScope;
+    if (!scope.hasSettled) {
       this.#timer = this.#timer?.refresh() ?? setTimeout(() => this.#expire(), this.timeoutMs);
+    } else if (scope.parent) {
+      this.#endSavepoint(scope, scope.parent);
+    } else {
+      if (this.#timer) clearTimeout(this.#timer);
+      this.endTransaction();
     }
-  }
-
-  #deliverFailure(
-    promise: TrackedPromise,
-    error: unknown,
-    scope: Scope,
-    isAbandoned: boolean,
-  ): void {
-    if (this.hasSettled && this.state === "open" && !scope.isRolledBack) this.recordFailure(error);
-    promise.rejectSilently(error);
-    if (this.state !== "open") return;
-    this.graph?.startTracing();
-    (this.#failures ??= []).push(new StatementFailure(error, promise, scope, isAbandoned));
-    this.#hasUnreportedFailure = true;
-    addRejectionObserver(this);
-  }
-
-  hasDeliveredError(isReason: (error: unknown) => boolean): boolean {
-    return this.#failures?.some((failure) => isReason(failure.error)) ?? false;
-  }
-
-  hasCreatedPromise(promise: object): boolean {
-    return getPromiseScope(promise)?.owner === this;
-  }
-
-  handleUnhandledRejection(error: unknown, isReason: (error: unknown) => boolean): void {
-    const failure = this.#failures?.find((failure) => isReason(failure.error));
-    this.recordFailure(failure ? failure.error : error);
-  }
-
-  #stopObserving(): void {
-    this.graph?.close();
-    this.graph = undefined;
-    if (this.#timer) clearTimeout(this.#timer);
-    if (!this.#failures) return;
-    removeRejectionObserver(this);
-    for (const failure of this.#failures.splice(0).reverse()) failure.stopObserving();
-  }
-
-  #finishTransaction(): void {
-    let isComplete: boolean | undefined;
-    const isGraphComplete = () => (isComplete ??= this.graph?.isComplete() ?? false);
-    const unhandled =
-      !this.hasFailed && this.#failures?.find((it) => !it.isHandled(this.graph, isGraphComplete));
-    if (unhandled) this.recordFailure(unhandled.describeUnhandled());
-    if (this.#innermostScope !== this.scope)
-      this.recordFailure(new UsageError("the body ended before its savepoint; await savepoint()"));
-    this.#stopObserving();
-    this.endTransaction();
   }
 
   #expire(): void {
     if (this.#pendingStatements?.first || this.state !== "open") return;
-    this.#abortError = new PagegateError(
+    const error = new PagegateError(
       "BODY_TIMEOUT",
-      `the body awaited something other than a statement for ${this.timeoutMs} ms, and was ` +
-        "rolled back; it may be waiting for a call that is queued behind it",
+      `the body awaited something other than a statement for ${this.timeoutMs} ms, and was rolled ` +
+        "back; it may be waiting for a call or a flush that is queued behind it",
     );
-    this.recordFailure(this.#abortError);
-    this.#stopObserving();
+    this.root.hasThrown = true;
+    this.root.result = error;
+    this.handleAbort(error);
     this.endTransaction();
   }
 
-  protected override handleAbort(error: Error): void {
+  protected handleAbort(error: Error): void {
     this.#abortError = error;
-    this.#stopObserving();
+    if (this.#timer) clearTimeout(this.#timer);
     for (let statement; (statement = this.#pendingStatements?.shift());)
-      statement.promise.rejectSilently(error);
+      statement.result.reject(error);
+    this.#abandonSavepoints(this.root, error);
   }
 
-  /** Throws unless a call through the `tx` of `scope` would belong to the innermost savepoint. */
-  checkScope(scope: Scope, isRollback = false): void {
-    if (this.state !== "open")
-      throw (
-        this.#abortError ?? new UsageError("the body of this tx has ended; is an await missing?")
-      );
-    if (!this.#hasUsedSavepoint) return;
-    const current = getCurrentScope();
-    const effective = current?.owner === this && current.depth > scope.depth ? current : scope;
-    // A branch of a failed savepoint would otherwise write behind its rollback.
-    if (effective === this.#innermostScope && (isRollback || !effective.isRolledBack)) return;
+  /** Returns the scope to which a call through the `tx` of `scope` belongs, or throws. */
+  checkScope(scope: AsynchronousScope): AsynchronousScope {
+    if (this.state !== "open") throw this.#abortError ?? this.createEndError();
+    if (scope.hasEnded)
+      throw new UsageError("the savepoint of this tx has ended; is an await missing?");
+    const effectiveScope = this.#invokedScope ?? scope;
+    if (effectiveScope === this.#innermostScope) return effectiveScope;
     throw new UsageError(
-      "a statement ran beside a savepoint, or after its own; await each in turn",
+      "tx was used beside an open savepoint; await trySavepoint(), and inside it use the tx " +
+        "that its function receives",
     );
   }
 
-  /** Returns the promise of a statement that could not be submitted through the `tx` of `scope`. */
-  failStatement(error: unknown, scope: Scope): Promise<unknown> {
-    if (this.state !== "open") {
-      // eslint-disable-next-line @typescript-eslint/prefer-promise-reject-errors -- it is rethrown
-      const promise = Promise.reject(error);
-      // The call has reported that error, and a statement need not be awaited.
-      if (error === this.#abortError) promise.catch(() => undefined);
-      return promise;
-    }
+  /** Fails the scope in which a method of `tx` has thrown. Returns whether a result reports that. */
+  recordMisuse(scope: AsynchronousScope, error: unknown): boolean {
+    if (this.state !== "open") return this.#abortError !== undefined || this.root.hasFailed;
+    // A branch of a savepoint that was rolled back has no effect. One that was released is incomplete.
+    if (!scope.hasEnded) (this.#invokedScope ?? scope).recordError(error);
+    else if (!scope.hasFailed) this.root.recordError(error);
+    return true;
+  }
+
+  /** Throws if a parameter is invalid. */
+  runOperation(scope: Scope, operation: Operation, parameters?: unknown[]): Promise<unknown> {
     this.#requestRound();
-    const reason = error ?? new UsageError("a parameter's getter threw undefined");
-    // The rollback of a savepoint must not discard the failure of a statement beside it.
-    const current = getCurrentScope();
-    const callerScope = current?.owner === this ? current : scope;
-    return this.#addPendingStatement(undefined, undefined, undefined, reason, callerScope);
-  }
-
-  #addPendingStatement(
-    operation: Operation | undefined,
-    record: SavepointOperation | undefined,
-    request: Uint8Array | undefined,
-    error: unknown,
-    scope = this.#innermostScope,
-  ): Promise<unknown> {
-    const promise = TrackedPromise.create();
-    const statement = { promise, operation, record, request, error, scope, isAbandoned: false };
-    (this.#pendingStatements ??= new Queue()).push(statement);
-    return promise;
-  }
-
-  /** The caller has checked the scope. Throws if a parameter is invalid. */
-  runOperation(operation: Operation, parameters?: unknown[]): Promise<unknown> {
-    if (this.#isSubmitting) throw createTerminationError();
-    writeSharedRequest(operation, parameters);
-    this.#requestRound();
-    this.#isSubmitting = true;
-    const record = this.recordSubmission(operation);
-    const promise = this.#submitStatement(operation, record);
-    this.#isSubmitting = false;
-    return promise;
-  }
-
-  #submitStatement(operation: Operation, record: SavepointOperation | undefined): Promise<unknown> {
     const isQueued = this.#pendingStatements?.first !== undefined;
+    const abortError = isQueued ? undefined : scope.findAbortError();
+    if (abortError) return rejectSilently(abortError);
+    writeSharedRequest(operation, parameters);
+    const depth = enterSection(this.session);
+    const promise = this.#submitStatement(scope, operation, isQueued);
+    leaveSection(depth);
+    return promise;
+  }
+
+  #submitStatement(scope: Scope, operation: Operation, isQueued: boolean): Promise<unknown> {
     const yields =
       !isQueued && ++this.#statementCount % TIME_CHECK_INTERVAL === 0 && isTimeSliceOver();
     if (yields) setImmediate(() => this.#startQueuedStatements());
-    if (isQueued || yields)
-      return this.#addPendingStatement(operation, record, sharedWords.copyWords(), undefined);
+    if (isQueued || yields) return this.#queueStatement(scope, operation, sharedWords.copyWords());
     const response = this.session.submitOperation(RUN_STATEMENT);
-    const error = response && this.#readStatus(response);
-    if (!response || error) return this.#addPendingStatement(operation, record, undefined, error);
-    return resolveWithoutScope(this.readResult(operation, record, response));
+    if (!response) return this.#queueStatement(scope, operation, undefined);
+    const error = this.readStatementError(response);
+    if (error) return rejectSilently(scope.recordError(error));
+    return Promise.resolve(operation.readResult(response));
   }
 
-  #readStatus(response: WordBuffer): Error | undefined {
-    const status = response.readNumber();
-    response.readNumber();
-    return status === STATUS_OK ? undefined : this.readStatementError(response);
+  #queueStatement(scope: Scope, operation: Operation, request: Uint8Array | undefined) {
+    const result = new SilentPromise();
+    (this.#pendingStatements ??= new Queue()).push({ result, operation, scope, request });
+    return result.promise;
   }
 
   override handleResponse(response: WordBuffer): void {
@@ -297,26 +258,24 @@ export class AsynchronousBody extends Body {
       super.handleResponse(response);
       return;
     }
-    if ((this.#waitingPromiseCount ?? Infinity) < (this.graph?.promiseCount ?? 0))
-      for (const statement of this.#pendingStatements ?? []) statement.isAbandoned = true;
     this.#completeFirstStatement(response);
     this.#startQueuedStatements();
   }
 
   #completeFirstStatement(response: WordBuffer): void {
-    const statement = this.#pendingStatements?.first;
-    if (!statement) return;
-    statement.error = this.#readStatus(response);
-    if (statement.error) return;
-    this.#pendingStatements?.shift();
-    statement.promise.resolve(
-      statement.operation && this.readResult(statement.operation, statement.record, response),
-    );
+    const { result, operation, scope } = this.#pendingStatements?.shift() as PendingStatement;
+    const error = this.readStatementError(response);
+    if (error) result.reject(scope.recordError(error));
+    else result.resolve(operation.readResult(response));
   }
 
   #startQueuedStatements(): void {
-    this.#waitingPromiseCount = undefined;
     for (let statement; (statement = this.#pendingStatements?.first)?.request;) {
+      const abortError = statement.scope.findAbortError();
+      if (abortError) {
+        this.#pendingStatements?.shift()?.result.reject(abortError);
+        continue;
+      }
       sharedWords.clear().writeWords(statement.request);
       statement.request = undefined;
       const response = this.session.submitOperation(RUN_STATEMENT);
@@ -325,50 +284,35 @@ export class AsynchronousBody extends Body {
     this.#requestRound();
   }
 
-  /** The caller has checked the scope. */
-  runSavepoint(body: TransactionBody<unknown>): Promise<unknown> {
-    const promise = TrackedPromise.create();
-    const parent = this.#innermostScope;
-    const scope = (this.#innermostScope = new Scope(this, parent));
-    this.#hasUsedSavepoint = true;
-    void this.#runInSavepoint(scope, body).then(
-      (value) => {
-        this.#leaveScope(scope);
-        promise.resolve(value);
-      },
-      (error: unknown) => {
-        this.#leaveScope(scope);
-        // A timeout may have expired while the savepoint's function awaited.
-        this.#deliverFailure(promise, error, parent, getPromiseScope(promise) !== undefined);
-      },
-    );
+  runSavepoint(
+    parent: AsynchronousScope,
+    body: TransactionBody<unknown>,
+  ): Promise<SavepointResult<unknown>> {
+    const scope = new AsynchronousScope(this, parent, this.outputCount);
+    const { promise } = (scope.savepointResult = new SilentPromise());
+    const depth = enterSection(this.session);
+    void this.runOperation(parent, getSavepointOperation("SAVEPOINT", scope.depth));
+    const outerScope = this.#invokedScope;
+    this.#innermostScope = this.#invokedScope = scope;
+    this.#invokeScope(scope, body);
+    this.#invokedScope = outerScope;
+    leaveSection(depth);
     return promise;
   }
 
-  #leaveScope(scope: Scope): void {
-    if (this.#innermostScope === scope) this.#innermostScope = scope.parent ?? this.scope;
-    this.#requestRound();
-  }
-
-  async #runInSavepoint(scope: Scope, body: TransactionBody<unknown>): Promise<unknown> {
-    const runOwnOperation = (verb: Parameters<typeof getSavepointOperation>[0]) => {
-      this.checkScope(scope, verb === "ROLLBACK");
-      return this.runOperation(getSavepointOperation(verb, scope.depth));
-    };
-    await runOwnOperation("SAVEPOINT");
-    try {
-      const value = await runInScope(scope, () => body(new Transaction(this, scope)));
-      await runOwnOperation("RELEASE");
-      return value;
-    } catch (error) {
-      scope.markRolledBack();
-      try {
-        await runOwnOperation("ROLLBACK");
-      } catch {
-        // The savepoint's changes cannot be undone alone, so the whole call must fail.
-        if (this.state === "open") this.recordFailure(error);
-      }
-      throw error;
-    }
+  #endSavepoint(scope: AsynchronousScope, parent: AsynchronousScope): void {
+    scope.hasEnded = true;
+    this.#innermostScope = parent;
+    const { hasFailed, savepointResult } = scope;
+    const wasParentIntact = !parent.findAbortError();
+    if (hasFailed) this.withdrawOutputs(scope);
+    const operation = getSavepointOperation(hasFailed ? "ROLLBACK" : "RELEASE", scope.depth);
+    this.runOperation(parent, operation).then(
+      () => savepointResult?.resolve(scope.toResult()),
+      (error: unknown) => {
+        if (hasFailed && wasParentIntact && this.state === "open") scope.failTransaction(this.root);
+        savepointResult?.reject(this.#abortError ?? parent.findAbortError() ?? error);
+      },
+    );
   }
 }

@@ -1,254 +1,203 @@
 /**
- * The life of a call whose statements come from a JavaScript function.
- *
- * Its states are queued, beginning (waiting for the lease, or for the pages), open, ending (waiting
- * for the backlog) and ended. The function is called at most once, when the call becomes open.
+ * The life of a call whose statements come from a JavaScript function, and the rules of its scopes.
+ * The function is called at most once, when the call becomes open.
  */
 
 import { AsyncResource } from "node:async_hooks";
-import { performance } from "node:perf_hooks";
-import { Call, readError } from "./call.js";
-import type { Condition } from "./callback-origin.js";
-import { createTerminationError, type StoppedError, UsageError } from "./errors.js";
-import { addSqlConditions } from "./message-origin.js";
-import {
-  ABANDON,
-  BEGIN,
-  COMMIT,
-  IS_REQUIRED,
-  NEEDS_LOCAL,
-  ROLL_BACK,
-  STATUS_FILE_COMMITTED,
-  STATUS_OK,
-} from "./native.js";
-import type { Operation } from "./query.js";
-import { isSchedulerOnStack, recordBodyStart, writeNextDatabaseIds } from "./scheduler.js";
-import {
-  enableHook,
-  getCurrentScope,
-  invokeOwner,
-  recordStatement,
-  Scope,
-  type ScopeOwner,
-} from "./scope.js";
-import type { ActiveBody, Session, Task } from "./session.js";
-import { isOwnCommand, type SavepointOperation, SqlSavepoints } from "./sql-savepoints.js";
+import { isNativeError } from "node:util/types";
+import { createError, PagegateError, StoppedError, UsageError } from "./errors.js";
+import { BEGIN, COMMIT, IS_REQUIRED, IS_SYNCHRONOUS, ROLL_BACK, STATUS_OK } from "./native.js";
+import type { Output } from "./outputs.js";
+import { readError } from "./query.js";
+import { addReadyBody, enterSection, leaveSection, writeNextDatabaseIds } from "./scheduler.js";
+import type { CallEntry, InvokedBody, QueuedBody, Session } from "./session.js";
+import type { SavepointResult } from "./types.js";
 import { sharedWords, type WordBuffer } from "./words.js";
 
-const NO_CALLERS: readonly Condition[] = [];
+const CAUGHT_ERROR_NOTE =
+  "a failed statement rolls its transaction back even if its error is caught; " +
+  "to continue after one, run it in tx.trySavepoint()";
+const UNCONTAINED_ERROR_NOTE =
+  "SQLite has rolled back the whole transaction, which tx.trySavepoint() cannot prevent";
 
-/** Returns the running body and those of its callers that are still open. */
-function listCallers(): readonly Condition[] {
-  const scope = getCurrentScope();
-  if (!scope) return NO_CALLERS;
-  const openCallers = scope.owner.callers.filter((caller) => !caller.scope.owner.hasEnded);
-  return [...addSqlConditions({ scope, isIndirect: true }), ...openCallers];
+/** Returns an error of the same class and code, whose message ends with `note`. */
+function annotateError(cause: unknown, note: string): Error {
+  const isOwn = cause instanceof PagegateError;
+  const message = `${cause instanceof Error ? cause.message : "a statement failed"} (${note})`;
+  return Object.assign(createError(isOwn ? String(cause.code) : "USAGE", message), { cause });
 }
 
-export abstract class Body implements Task, ActiveBody, ScopeOwner {
-  readonly call: Call<unknown>;
-  readonly scope: Scope = new Scope(this);
-  protected state: "queued" | "beginning" | "open" | "ending" | "ended" = "queued";
-  /** Whether the function has returned or thrown, and any promise of it has settled. */
-  protected hasSettled = false;
-  /** Set once the call has committed locally. */
-  #sequence: number | undefined;
-  readonly callers = listCallers();
-  sqlSavepoints: SqlSavepoints | undefined;
-  startAsyncId = 0;
-  protected hasFailed = false;
-  /** The function's value, or the error that rolls the call back. */
-  protected result: unknown;
-  #effects: { scope: Scope; apply: () => void }[] | undefined;
+/** A transaction or a savepoint. It is applied only if its function and each of its statements succeed. */
+export class Scope {
+  readonly depth: number;
+  /** The function's value, or its error if `hasThrown`. */
+  result: unknown;
+  hasThrown = false;
+  /** Holds the error of its first failed statement. */
+  #failure: { error: unknown } | undefined;
+  /** Set once the function has gone on as if that statement had succeeded. */
+  #abortError: Error | undefined;
+
+  /** `outputCount` is the number of the body's outputs that precede it. */
+  constructor(
+    readonly parent?: Scope,
+    readonly outputCount = 0,
+  ) {
+    this.depth = parent ? parent.depth + 1 : 0;
+  }
+
+  get hasFailed(): boolean {
+    return this.hasThrown || this.#failure !== undefined;
+  }
+
+  /** Returns `error`. */
+  recordError(error: unknown): unknown {
+    this.#failure ??= { error };
+    return error;
+  }
+
+  /** Fails the transaction, because this savepoint could not be rolled back alone. */
+  failTransaction(root: Scope): void {
+    const error = this.#failure ? this.#failure.error : this.result;
+    root.#failure = { error };
+    root.#abortError = annotateError(error, UNCONTAINED_ERROR_NOTE);
+  }
+
+  /** Returns why no further statement may run, if one of this scope or of one around it has failed. */
+  findAbortError(): Error | undefined {
+    const outerError = this.parent?.findAbortError();
+    if (outerError || !this.#failure) return outerError;
+    return (this.#abortError ??= annotateError(this.#failure.error, CAUGHT_ERROR_NOTE));
+  }
+
+  /** Returns the error of a scope that has failed. */
+  getError(): unknown {
+    return this.hasThrown && !this.#abortError ? this.result : this.findAbortError();
+  }
+
+  /** The `error` of a failure is always an `Error`, so that `if (error)` detects it. */
+  toResult(): SavepointResult<unknown> {
+    if (!this.hasFailed) return { value: this.result };
+    const cause = this.getError();
+    if (cause instanceof Error || isNativeError(cause)) return { error: cause };
+    return { error: new Error("the savepoint's function threw a value; see cause", { cause }) };
+  }
+}
+
+export abstract class Body implements QueuedBody, InvokedBody {
+  /** `beginning` waits for the lease or for the pages, and `committing` for a thread or the backlog. */
+  protected state: "queued" | "ready" | "beginning" | "open" | "committing" | "ended" = "queued";
+  protected abstract readonly root: Scope;
+  #outputs: Output[] | undefined;
   /** Gives a body that starts later the `AsyncLocalStorage` contexts of its caller. */
   #callerContext: AsyncResource | undefined;
-  #queueStartMs = 0;
   /** A stop that a statement found before its event arrived. It replaces the function's error. */
   #stopError: StoppedError | undefined;
 
   constructor(
     readonly session: Session,
-    readonly kind: "synchronous" | "asynchronous",
-    private readonly isRequired: boolean,
-  ) {
-    this.call = new Call(session, isRequired);
-    enableHook();
-  }
+    private readonly entry: CallEntry,
+    readonly isSynchronous: boolean,
+  ) {}
 
-  abstract callFunction(): void;
+  /** Must not throw. */
+  protected abstract callFunction(): void;
 
-  /** Called when `callFunction` has returned. */
-  protected abstract handleReturn(): void;
+  /** Called if the transaction ends with `error` although its function may be running. */
+  protected abstract handleAbort(error: Error): void;
 
-  get isSynchronous(): boolean {
-    return this.kind === "synchronous";
-  }
-
-  get isRunning(): boolean {
-    return this.state === "open" || !this.hasSettled;
-  }
-
-  get hasEnded(): boolean {
-    return this.state === "ended";
-  }
-
-  get hasCommitted(): boolean {
-    return this.#sequence !== undefined;
-  }
-
-  get isDurable(): boolean {
-    return (this.#sequence ?? Infinity) <= this.session.flushed;
-  }
-
-  addProgressWaiter(resolve: () => void, reject: () => void): void {
-    if (this.#sequence === undefined) this.session.runAfterCalls(resolve);
-    else this.session.addWaiter(this.#sequence, undefined, resolve, reject);
-  }
-
-  addEffect(scope: Scope, apply: () => void): void {
-    if (this.state === "ended" && this.hasSettled)
-      throw new UsageError("the body or savepoint that this code belongs to was rolled back");
-    (this.#effects ??= []).push({ scope, apply });
-  }
-
-  handleQueued(): void {
+  captureContext(): void {
     this.#callerContext ??= new AsyncResource("pagegate");
-    this.#queueStartMs = performance.now();
   }
 
-  start(): void {
-    const { session } = this;
-    if (session.stopError) {
-      this.call.fail(session.stopError);
-      return;
-    }
-    session.beginBody(this);
+  schedule(): void {
+    if (this.state !== "queued") return;
+    addReadyBody(this, this.session.id);
+    this.state = "ready";
+  }
+
+  begin(): void {
+    if (this.state === "ended") return;
     this.state = "beginning";
-    const flags = (this.isRequired ? IS_REQUIRED : 0) | (this.isSynchronous ? NEEDS_LOCAL : 0);
-    const queuedMs = this.#callerContext ? performance.now() - this.#queueStartMs : 0;
-    sharedWords.clear().writeNumber(Math.floor(queuedMs * 1000));
-    writeNextDatabaseIds(sharedWords);
-    this.#submitOperation(BEGIN | flags);
-  }
-
-  #submitOperation(operation: number): void {
-    const response = this.session.submitOperation(operation);
+    const flags =
+      (this.entry.isRequired ? IS_REQUIRED : 0) | (this.isSynchronous ? IS_SYNCHRONOUS : 0);
+    writeNextDatabaseIds(sharedWords.clear());
+    const response = this.session.submitOperation(BEGIN | flags);
     if (response) this.handleResponse(response);
-    else if (this.state === "beginning") this.handleQueued();
+    else this.captureContext();
   }
 
   handleResponse(response: WordBuffer): void {
     const status = response.readNumber();
     const sequence = response.readNumber();
-    const { call, session } = this;
+    const { entry, root, session } = this;
     if (status === STATUS_OK && this.state === "beginning") {
       this.state = "open";
-      recordBodyStart(this.isSynchronous);
       if (this.#callerContext) this.#callerContext.runInAsyncScope(this.#invokeFunction, this);
       else this.#invokeFunction();
-      this.handleReturn();
       return;
     }
     this.state = "ended";
-    if (status !== STATUS_OK && status !== STATUS_FILE_COMMITTED) {
-      call.handleFailure(status, sequence, readError(response));
-    } else if (this.#stopError) {
-      call.fail(this.#stopError);
-    } else if (this.hasFailed) {
-      call.failWhenDurable(sequence, this.result);
-    } else {
-      this.#sequence = sequence;
-      session.recordCommitted(sequence);
-      if (this.#effects)
-        for (const { scope, apply } of this.#effects) if (!scope.isRolledBack) apply();
-      call.complete(sequence, this.result, status);
-    }
-    session.endBody();
-    this.#effects = this.result = undefined;
+    if (status !== STATUS_OK)
+      session.recordErrorResponse(entry, status, sequence, readError(response));
+    else if (this.#stopError) session.recordFailure(entry, this.#stopError);
+    else if (root.hasFailed) session.recordRollback(entry, sequence, root.getError());
+    else session.recordCommit(entry, sequence, root.result, this.#outputs);
+    session.continueCalls();
   }
 
   #invokeFunction(): void {
-    invokeOwner(this.scope, !isSchedulerOnStack());
+    const { session } = this;
+    const depth = enterSection(session);
+    session.invokedBody = this;
+    this.callFunction();
+    session.invokedBody = undefined;
+    leaveSection(depth);
+    if (this.isSynchronous && this.state === "open") this.endTransaction();
   }
 
-  protected recordValue(value: unknown): void {
-    if (!this.hasFailed) this.result = value;
-  }
-
-  /** The first error is the one that the call reports. */
-  protected recordFailure(error: unknown): void {
-    if (this.hasFailed) return;
-    this.hasFailed = true;
-    this.result = error;
-  }
-
-  /** Called for each statement that is submitted or queued, in the order of the calls. */
-  protected recordSubmission(operation: Operation): SavepointOperation | undefined {
-    const commands = operation.savepointCommands;
-    const isOwn = commands?.every(isOwnCommand);
-    if (isOwn === false) this.sqlSavepoints ??= new SqlSavepoints();
-    const record = commands && this.sqlSavepoints?.recordOperation(commands);
-    if (this.sqlSavepoints && !isOwn) recordStatement(this.sqlSavepoints);
-    return record;
-  }
-
-  /** Returns the result of a statement that has succeeded. `record` is that of `recordSubmission`. */
-  protected readResult(
-    operation: Operation,
-    record: SavepointOperation | undefined,
-    response: WordBuffer,
-  ): unknown {
-    if (record) record.hasSucceeded = true;
-    return operation.readResult(response);
-  }
-
-  /** Commits, or rolls back after `recordFailure`. No statement is in flight. */
+  /** Commits, or rolls back if `root` has failed. No statement is in flight. */
   protected endTransaction(): void {
-    this.state = "ending";
     sharedWords.clear();
-    this.#submitOperation(this.hasFailed ? ROLL_BACK : COMMIT);
+    const response = this.session.submitOperation(this.root.hasFailed ? ROLL_BACK : COMMIT);
+    this.state = response ? "ended" : "committing";
+    if (response) this.handleResponse(response);
   }
 
-  /** Returns the error of a statement. If a stop caused it, SQLite's message would mislead. */
-  protected readStatementError(response: WordBuffer): Error {
+  /** Reads the start of a statement's response, and returns its error if it has failed. */
+  protected readStatementError(response: WordBuffer): Error | undefined {
+    const status = response.readNumber();
+    response.index++;
+    if (status === STATUS_OK) return undefined;
     const error = readError(response);
-    return (this.#stopError = this.session.getStopError()) ?? error;
+    // If a stop has caused it, SQLite's message would mislead.
+    const stop = error instanceof StoppedError ? error : this.session.findStopError();
+    if (!stop) return error;
+    this.root.recordError(stop);
+    return (this.#stopError = this.session.explainStop(stop));
   }
 
-  handleTermination(): void {
-    // The caller has received the termination's error, and usually not this call.
-    this.call.catch(() => undefined);
-    this.hasSettled = true;
-    this.recordFailure(createTerminationError());
-    this.handleReturn();
+  protected get outputCount(): number {
+    return this.#outputs?.length ?? 0;
   }
 
-  recoverStart(): void {
-    this.call.catch(() => undefined);
-    if (this.session.activeBody !== this) this.call.failInterrupted();
-    else if (this.state === "ending" || this.state === "ended") this.endTransaction();
-    else this.abandon();
+  pushOutput(output: Output): void {
+    (this.#outputs ??= []).push(output);
   }
 
-  /** Rolls back a body that is not ending, whatever the addon has received of it. */
-  protected abandon(): void {
-    sharedWords.clear();
-    this.session.submitOperation(ABANDON);
-    this.state = "ended";
-    this.handleAbort?.(createTerminationError());
-    this.call.failInterrupted();
-    this.session.endBody();
+  protected withdrawOutputs(scope: Scope): void {
+    if (this.#outputs) this.#outputs.length = scope.outputCount;
   }
 
-  /** A call that is ending may have committed, so only its response can tell its outcome. */
+  protected createEndError(): Error {
+    return new UsageError("the transaction of this tx has ended; is an await missing?");
+  }
+
+  /** A call that is committing may have committed, so only its response can tell its outcome. */
   handleStop(error: StoppedError): void {
-    if (this.state === "ending") return;
+    if (this.state === "committing") return;
     this.state = "ended";
-    this.handleAbort?.(error);
-    this.call.fail(error);
-    this.session.endBody();
+    this.handleAbort(error);
+    this.session.recordFailure(this.entry, error);
   }
-
-  /** The transaction has ended with `error` although the function may be running. */
-  protected handleAbort?(error: Error): void;
 }

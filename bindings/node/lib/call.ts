@@ -1,38 +1,16 @@
-import { CallSubscribers, isCalledByCombinator, ObservedPromise } from "./call-subscribers.js";
+/** The results of a call, as the application sees them. `Session` decides when each is known. */
+
+import { checkArgumentCount, checkFunction } from "./arguments.js";
 import { EncodedResult } from "./encoded-result.js";
-import {
-  createError,
-  createTerminationError,
-  PagegateError,
-  RetryableError,
-  StoppedError,
-} from "./errors.js";
-import { STATUS_FAILED, STATUS_FILE_COMMITTED } from "./native.js";
-import { FILE_COMMIT_SEQUENCE, type Waiter } from "./progress.js";
-import type { Session } from "./session.js";
-import { Gated, LazyPromise } from "./ticket.js";
-import { UnhandledCalls } from "./unhandled-calls.js";
-import type { WordBuffer } from "./words.js";
+import { isCurrentRun, openRun } from "./scheduler.js";
 
-/** A promise and its resolving functions. That of `durable()` becomes the call's waiter. */
-class Deferred<T> implements Waiter {
-  sequence = 0;
-  firstSequence: number | undefined;
-  value: unknown;
-  next: Waiter | undefined;
-  readonly promise: Promise<T>;
-  readonly resolve: (value: T) => void;
-  readonly reject: (error: unknown) => void;
-
-  constructor(subscribers?: CallSubscribers) {
-    this.promise = subscribers
-      ? new ObservedPromise<T>(captureResolvers, subscribers)
-      : new Promise<T>(captureResolvers);
-    this.resolve = capturedResolve as (value: T) => void;
-    this.reject = capturedReject;
-  }
+/** What a result needs of its generation. */
+export interface CallOwner {
+  readonly flushed: number;
+  formatTicketId(sequence: number): string;
 }
 
+/** The resolving functions of the promise that was last created with `captureResolvers`. */
 let capturedResolve: (value: never) => void;
 let capturedReject: (error: unknown) => void;
 
@@ -41,188 +19,212 @@ function captureResolvers(resolve: typeof capturedResolve, reject: typeof captur
   capturedReject = reject;
 }
 
-/** Reads the rest of a response whose status is not `STATUS_OK`. */
-export function readError(response: WordBuffer, namesStatement = false): Error {
-  const [code, message] = [response.readValue() as string, response.readValue() as string];
-  const index = response.readNumber();
-  if (!namesStatement || index < 0) return createError(code, message);
-  return Object.assign(createError(code, `statement ${index}: ${message}`), {
-    statementIndex: index,
-  });
+const ignoreValue = () => undefined;
+
+/** A promise that creates its native promise on the first `then`. */
+abstract class LazyPromise<T> implements Promise<T> {
+  /** @internal */
+  protected abstract getPromise(): Promise<T>;
+
+  then<Value = T, Alternative = never>(
+    onFulfilled?: ((value: T) => Value | PromiseLike<Value>) | null,
+    onRejected?: ((error: unknown) => Alternative | PromiseLike<Alternative>) | null,
+  ): Promise<Value | Alternative> {
+    return this.getPromise().then(onFulfilled, onRejected);
+  }
+
+  catch<Alternative = never>(
+    onRejected?: ((error: unknown) => Alternative | PromiseLike<Alternative>) | null,
+  ): Promise<T | Alternative> {
+    return this.getPromise().catch(onRejected);
+  }
+
+  finally(onSettled?: (() => void) | null): Promise<T> {
+    return this.getPromise().finally(onSettled);
+  }
+
+  get [Symbol.toStringTag](): string {
+    return this.constructor.name;
+  }
 }
 
 /**
- * A call that has been queued or refused. Discarding it cancels nothing, and its failure is then an
- * unhandled rejection. Awaiting it waits for the local commit; `durable()` waits for the store.
+ * A call that has been queued or refused. Awaiting it waits for the local commit; `durable()` waits
+ * for the store. Every rejection means that the call was not applied, except for a `StoppedError`
+ * whose `outcome` is `"unknown"`.
  *
- * Every rejection means that the call was not applied, except for a `StoppedError` whose `outcome`
- * is `"unknown"`.
+ * Discarding it cancels nothing. If it then fails, the generation stops. It is discarded unless
+ * `then`, `catch`, `finally` or `durable()` is called before the next `setImmediate`.
  */
 export class Call<T> extends LazyPromise<Gated<T>> {
-  /** @internal Whether the call has committed locally or failed. */
-  hasEnded = false;
-  readonly #session: Session;
-  readonly #isRequired: boolean;
-  readonly #index: number;
-  /** Set once the call has committed locally. */
-  #sequence: number | undefined;
-  /** Set if it has committed to an attached file. */
-  #firstSequence: number | undefined;
+  /** @internal Whether its result was asked for in the run that made it. */
+  isObserved = false;
+  /** @internal */
+  readonly runIndex = openRun();
+  readonly #owner: CallOwner;
+  /** `lost` follows `committed` if the generation stops. Only `failed` rejects the local promise. */
+  #state: "pending" | "committed" | "durable" | "lost" | "failed" = "pending";
+  #sequence = 0;
   #value: T | EncodedResult | undefined;
-  /** Set once the application has subscribed, or has called `durable()`, before the commit. */
-  #subscribers: CallSubscribers | undefined;
-  #local: Deferred<Gated<T>> | undefined;
-  #durable: Deferred<T> | undefined;
-
-  static {
-    // A combinator reads `then` on its own stack, and calls it in a later job.
-    const { then } = LazyPromise.prototype as { then: unknown };
-    const getThen = function (this: Call<unknown>): unknown {
-      const mayFail = #sequence in this && this.#sequence === undefined;
-      return mayFail && isCalledByCombinator(getThen) ? this.#subscribeCombinator : then;
-    };
-    void Object.defineProperty(this.prototype, "then", {
-      configurable: true,
-      get: getThen,
-      set(this: object, value: unknown) {
-        Object.defineProperty(this, "then", { value, configurable: true, writable: true });
-      },
-    });
-  }
+  #error: unknown;
+  #local:
+    | { promise: Promise<Gated<T>>; resolve(gated: Gated<T>): void; reject(error: unknown): void }
+    | undefined;
+  #durablePromise: Promise<T> | undefined;
+  #resolveDurable: ((value: unknown) => void) | undefined;
+  #rejectDurable: ((error: unknown) => void) | undefined;
 
   /** @internal */
-  constructor(session: Session, isRequired: boolean) {
+  constructor(owner: CallOwner) {
     super();
-    this.#session = session;
-    this.#isRequired = isRequired;
-    this.#index = session.unhandledCalls.nextCallIndex++;
+    this.#owner = owner;
   }
 
   /** Resolves with the call's value once its commit, and everything that it read, is durable. */
   durable(): Promise<T> {
-    if (this.#sequence !== undefined) return this.#queueWaiter(new Deferred(), this.#sequence);
-    const subscribers = (this.#subscribers ??= new CallSubscribers());
-    const local = this.#local?.promise;
-    if (!local) return (this.#durable ??= new Deferred(subscribers)).promise;
-    return new ObservedPromise<T>((resolve, reject) => {
-      local.then((gated) => resolve(gated.durable()), reject);
-    }, subscribers);
+    checkArgumentCount("durable()", arguments.length, 0);
+    this.isObserved ||= isCurrentRun(this.runIndex);
+    if (this.#durablePromise) return this.#durablePromise;
+    const promise = new Promise<T>(captureResolvers);
+    this.#resolveDurable = capturedResolve as (value: unknown) => void;
+    this.#rejectDurable = capturedReject;
+    if (this.#state === "durable") this.#resolveDurable(this.#decodeValue());
+    else if (this.#state === "lost" || this.#state === "failed") this.#rejectDurable(this.#error);
+    return (this.#durablePromise = promise);
   }
 
   /** @internal */
   protected getPromise(): Promise<Gated<T>> {
-    if (this.#sequence === undefined) (this.#subscribers ??= new CallSubscribers()).receiverCount++;
+    this.isObserved ||= isCurrentRun(this.runIndex);
     return this.#getLocalPromise();
   }
 
-  #subscribeCombinator(resolve: (gated: Gated<T>) => void, reject: (error: unknown) => void): void {
-    const subscribers = (this.#subscribers ??= new CallSubscribers());
-    this.#getLocalPromise().then(resolve, subscribers.observeCombinator(reject));
-  }
-
   #getLocalPromise(): Promise<Gated<T>> {
-    if (!this.#local) {
-      this.#local = new Deferred();
-      if (this.#sequence !== undefined) this.#resolveLocal(this.#sequence);
-    }
-    return this.#local.promise;
+    if (this.#local) return this.#local.promise;
+    const promise = new Promise<Gated<T>>(captureResolvers);
+    const resolve = capturedResolve as (gated: Gated<T>) => void;
+    this.#local = { promise, resolve, reject: capturedReject };
+    if (this.#state === "failed") this.#local.reject(this.#error);
+    else if (this.#state !== "pending") resolve(this.#createGated());
+    return promise;
   }
 
-  #resolveLocal(sequence: number): void {
-    this.#local?.resolve(
-      new Gated(
-        this.#session,
-        sequence,
-        this.#firstSequence,
-        EncodedResult.decode(this.#value) as T,
-      ),
-    );
+  #decodeValue(): T {
+    return EncodedResult.decode(this.#value) as T;
   }
 
-  #queueWaiter(waiter: Deferred<T>, sequence: number): Promise<T> {
-    waiter.sequence = sequence;
-    waiter.firstSequence = this.#firstSequence;
-    waiter.value = this.#value;
-    this.#session.queueWaiter(waiter);
-    return waiter.promise;
+  #createGated(): Gated<T> {
+    return new Gated(new Ticket(this.#owner, this.#sequence, this), this.#decodeValue());
   }
 
-  /** @internal The call has committed locally. */
-  complete(sequence: number, value: T | EncodedResult, status: number): void {
-    if (status === STATUS_FILE_COMMITTED) {
-      this.#firstSequence = FILE_COMMIT_SEQUENCE;
-      this.#session.hasFileCommit = true;
-    }
-    this.hasEnded = true;
+  /** @internal */
+  recordCommit(sequence: number, value: T | EncodedResult): void {
+    this.#state = "committed";
     this.#sequence = sequence;
     this.#value = value;
-    this.#resolveLocal(sequence);
-    if (this.#durable) void this.#queueWaiter(this.#durable, sequence);
+    this.#local?.resolve(this.#createGated());
   }
 
-  /** @internal Handles a response that is not a success. */
-  handleFailure(status: number, sequence: number, error: Error): void {
-    if (error instanceof PagegateError && error.code === "PARTLY_APPLIED")
-      this.#session.hasFileCommit = true;
-    if (status === STATUS_FAILED) this.fail(error);
-    else this.failWhenDurable(sequence, error);
+  /** @internal */
+  recordDurable(): void {
+    this.#state = "durable";
+    this.#resolveDurable?.(this.#decodeValue());
   }
 
-  /** @internal The call had its turn and was not applied. `error` reveals nothing that it read. */
-  fail(error: Error): void {
-    const session = this.#session;
-    const isStop = error instanceof StoppedError;
-    session.hasInterruptedCall ||= isStop || this.#isRequired;
-    this.reject(isStop ? session.describeStop(error, session.committed, false) : error);
+  /** @internal */
+  recordError(error: unknown): void {
+    this.#state = this.#state === "pending" ? "failed" : "lost";
+    this.#error = error;
+    this.#rejectDurable?.(error);
+    if (this.#state === "failed") this.#local?.reject(error);
   }
 
-  /** @internal The call was interrupted inside the package, and the addon may not know of it. */
-  failInterrupted(): void {
-    if (this.hasEnded) return;
-    const error = createTerminationError();
-    if (this.#isRequired) this.#session.stopForRefusal(error);
-    this.fail(error);
+  /** @internal Makes its error an unhandled rejection, unless the application asks for it first. */
+  exposeError(): void {
+    if (!this.#durablePromise) void this.#getLocalPromise();
+  }
+}
+
+/**
+ * Resolves once a call's commit, and every commit before it, is stored on two of three nodes. Rejects
+ * with `StoppedError` if the generation stops first. A ticket that nobody awaits causes no unhandled
+ * rejection.
+ */
+export class Ticket extends LazyPromise<void> {
+  readonly #owner: CallOwner;
+  readonly #call: Call<unknown>;
+
+  /** @internal */
+  constructor(
+    owner: CallOwner,
+    /** The number of commits that the ticket covers, counted over all generations. */
+    readonly sequence: number,
+    call: Call<unknown>,
+  ) {
+    super();
+    this.#owner = owner;
+    this.#call = call;
   }
 
-  /** @internal An error can reveal a commit that is not durable, so it is gated like a value. */
-  failWhenDurable(sequence: number, error: unknown): void {
-    const session = this.#session;
-    session.hasInterruptedCall ||= this.#isRequired;
-    this.hasEnded = true;
-    session.recordCommitted(sequence);
-    session.unhandledCalls.recordFailure(this.#index);
-    // A body can throw the error of another call, whose outcome is not that of this one.
-    if (error instanceof StoppedError && error.outcome === "unknown")
-      error = Object.assign(session.describeStop(error, sequence, false), { cause: error });
-    const rejectStopped = (stop: StoppedError) => {
-      this.reject(session.describeStop(stop, sequence, false));
-    };
-    session.addWaiter(sequence, error, (error) => this.reject(error, true), rejectStopped);
+  /** An identifier that outlives the process, for `Database.getOutcome`. */
+  get id(): string {
+    return this.#owner.formatTicketId(this.sequence);
   }
 
-  /**
-   * @internal Leaves an unhandled rejection unless the caller has subscribed, in either way.
-   * `isOwnError` tells that the call failed by itself, even if `error` is a `StoppedError`.
-   */
-  reject(error: unknown, isOwnError = false): void {
-    const session = this.#session;
-    this.hasEnded = true;
-    const isStop = error instanceof StoppedError && (session.stopError ?? session.closingError);
-    const calls =
-      isStop && !isOwnError
-        ? (session.stoppedCalls ??= new UnhandledCalls())
-        : session.unhandledCalls;
-    // A caller that retries at once would otherwise keep the event loop from emptying the queue.
-    const isDelayed = !isOwnError && error instanceof RetryableError;
-    const reject = () => this.#rejectPromises(error);
-    calls.observeRejection(this.#index, error, reject, () => this.#subscribers, isDelayed);
+  get isDurable(): boolean {
+    return this.sequence <= this.#owner.flushed;
   }
 
-  #rejectPromises(error: unknown): (object | undefined)[] {
-    const isReportedElsewhere = this.#durable && !this.#local;
-    this.#durable?.reject(error);
-    (this.#local ??= new Deferred()).reject(error);
-    if (isReportedElsewhere) this.#local.promise.catch(() => undefined);
-    return [this.#local.promise, this.#durable?.promise];
+  /** @internal */
+  protected getPromise(): Promise<void> {
+    return this.#call.durable().then(ignoreValue);
+  }
+
+  override toString(): string {
+    return this.id;
+  }
+}
+
+/** A value that may depend on commits that are not durable yet. Logging it does not reveal it. */
+export class Gated<T> {
+  #value: T | undefined;
+  /** Set until the transformation of `map` has run. */
+  #computeValue: (() => T) | undefined;
+
+  /** @internal */
+  constructor(
+    /** The ticket that releases the value. */
+    readonly ticket: Ticket,
+    value?: T,
+    computeValue?: () => T,
+  ) {
+    this.#value = value;
+    this.#computeValue = computeValue;
+  }
+
+  /** Resolves with the value once it is durable, or rejects with `StoppedError`. */
+  durable(): Promise<T> {
+    checkArgumentCount("durable()", arguments.length, 0);
+    return this.ticket.then(() => this.getValueWithoutDurability());
+  }
+
+  /** Returns a gated value whose `durable()` runs `transform`, once this value is durable. */
+  map<U>(transform: (value: T) => U): Gated<U> {
+    checkArgumentCount("map()", arguments.length, 1);
+    checkFunction("transform", transform);
+    return new Gated<U>(this.ticket, undefined, () => transform(this.getValueWithoutDurability()));
+  }
+
+  /** Returns the value without waiting. It may describe a commit that is later lost. */
+  getValueWithoutDurability(): T {
+    checkArgumentCount("getValueWithoutDurability()", arguments.length, 0);
+    if (this.#computeValue) this.#value = this.#computeValue();
+    this.#computeValue = undefined;
+    return this.#value as T;
+  }
+
+  /** Fails, so that a gated value is not sent as `{}` by mistake. */
+  toJSON(): never {
+    throw new TypeError("a Gated value cannot be serialized; await its durable() first");
   }
 }

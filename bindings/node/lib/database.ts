@@ -1,31 +1,34 @@
 import { EventEmitter } from "node:events";
-import { AsynchronousBody } from "./asynchronous-body.js";
-import { Batch, type BatchEntry, writeBatchRequest } from "./batch.js";
-import { Call } from "./call.js";
-import { findDeadlock, recordOutgoingCall } from "./deadlocks.js";
 import {
-  awaitNative,
-  checkOptions,
+  checkArgumentCount,
+  checkBoolean,
   checkFunction,
   checkInteger,
+  checkOptions,
   MAX_TIMEOUT_MS,
-  StoppedError,
-  translateError,
-  UsageError,
-} from "./errors.js";
+} from "./arguments.js";
+import { AsynchronousBody } from "./asynchronous-body.js";
+import { type BatchEntry, writeBatchRequest } from "./batch.js";
+import { Call, type Ticket } from "./call.js";
+import { awaitNative, StoppedError, translateError, UsageError } from "./errors.js";
 import { RUN_AUTOCOMMIT, RUN_BATCH } from "./native.js";
 import { type GateSocket, OutputGate, type OutputGateOptions } from "./output-gate.js";
-import { MODE_ALL, type Operation, Script, writeSharedRequest } from "./query.js";
-import { getCurrentScope, type ScopeOwner } from "./scope.js";
-import type { Session, Task } from "./session.js";
-import { Statement } from "./statement.js";
-import { getSynchronousBody, SynchronousBody as SynchronousTask } from "./synchronous-body.js";
-import { Ticket } from "./ticket.js";
-import type { TransactionBody } from "./transaction.js";
+import {
+  MODE_ALL,
+  type Operation,
+  type ResultReader,
+  Script,
+  writeSharedRequest,
+} from "./query.js";
+import { CallEntry, isCalledByHook, type QueuedBody, type Session } from "./session.js";
+import { getSynchronousBody, Statement } from "./statement.js";
+import { SynchronousBody as SynchronousTask } from "./synchronous-body.js";
+import {
+  SAVEPOINT_REPLACEMENT,
+  type SynchronousBody,
+  type TransactionBody,
+} from "./transaction.js";
 import type { Outcome, QueryResult, SqlArgument, SqlRow } from "./types.js";
-
-/** Rejects an async function at compile time. */
-export type SynchronousBody<T> = () => T extends PromiseLike<unknown> ? never : T;
 
 export interface CallOptions {
   /**
@@ -43,7 +46,31 @@ export interface TransactionOptions extends CallOptions {
   idleTimeoutMs?: number;
 }
 
-type CallTask = Task & { readonly call: Call<unknown> };
+/** What a host needs to know of its databases. */
+export interface DatabaseOwner {
+  /** A commit or a call was lost, and nothing was told. */
+  recordUnnoticedLoss(): void;
+  handleStop(): void;
+}
+
+const CALL_OPTION_NAMES = ["required"];
+const TRANSACTION_OPTION_NAMES = ["required", "idleTimeoutMs"];
+
+function checkCallOptions(options: CallOptions | undefined, names: readonly string[]): void {
+  if (options === undefined) return;
+  checkOptions(options, names);
+  if (options.required !== undefined) checkBoolean("required", options.required);
+}
+
+function writeOperation(operation: Operation, sqlArguments: unknown[]): Operation {
+  writeSharedRequest(operation, operation.arrangeParameters(sqlArguments));
+  return operation;
+}
+
+function createNestingError(operation: string): UsageError {
+  const reason = "it would wait for that body; use tx.trySavepoint() for a nested transaction";
+  return new UsageError(`${operation} cannot be called inside a body of its database: ${reason}`);
+}
 
 /** A bound function has the prototype of its target, so the tag also covers a bound async one. */
 function isAsynchronous(body: TransactionBody<unknown>): boolean {
@@ -61,28 +88,47 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
   #isCloseRequested = false;
   /** The drains that are waiting for this database, and will report a loss. */
   #drainCount = 0;
-  #hasDiscardedCall = false;
+  #wasStopReceived = false;
+  readonly #owner: DatabaseOwner;
 
-  /** @internal `recordUnnoticedLoss` is called if a commit or a call is lost and nothing is told. */
-  constructor(session: Session, recordUnnoticedLoss: () => void) {
+  /** @internal */
+  constructor(session: Session, owner: DatabaseOwner) {
     super();
     this.#session = session;
-    session.stopListeners.add((error) => {
-      const isUnnoticed =
-        !this.#isCloseRequested && this.#drainCount === 0 && this.listenerCount("stop") === 0;
-      if (isUnnoticed && this.committed > this.flushed) {
-        recordUnnoticedLoss();
-        this.#warnOfLoss(error);
-      } else if (isUnnoticed) {
-        for (const calls of [session.unhandledCalls, session.stoppedCalls])
-          calls?.runWhenDecided(() => {
-            if (calls.hasUnhandledCall(calls.reportedCount, Infinity)) recordUnnoticedLoss();
-          });
-      }
-      // On its own tick, an exception from a listener does not affect other databases.
-      process.nextTick(() => this.emit("stop", error));
-    });
-    session.pollStop();
+    this.#owner = owner;
+    session.listener = {
+      handleStop: (error) => this.#handleStop(error),
+      handleDiscardedCall: (call) => {
+        if (!this.#hasStopListener) call.exposeError();
+        if (this.#isUnobserved) owner.recordUnnoticedLoss();
+      },
+    };
+  }
+
+  get #hasStopListener(): boolean {
+    return this.#wasStopReceived || this.listenerCount("stop") > 0;
+  }
+
+  /** Whether nothing would tell the application of a stop. */
+  get #isUnobserved(): boolean {
+    return !this.#isCloseRequested && this.#drainCount === 0 && !this.#hasStopListener;
+  }
+
+  #handleStop(error: StoppedError): void {
+    const [lostCount, name] = [this.committed - this.flushed, JSON.stringify(this.name)];
+    const isOwnStop = ["STOPPED_DISCARDED_CALL", "STOPPED_INTERRUPTED"].includes(error.code);
+    if (this.#isUnobserved && (lostCount > 0 || isOwnStop)) {
+      this.#owner.recordUnnoticedLoss();
+      const subject =
+        lostCount > 0
+          ? `${lostCount} commit(s) of database ${name} may be lost`
+          : `database ${name}`;
+      const options = { type: "PagegateWarning", code: error.code };
+      process.emitWarning(`${subject}: ${error.message}`, options);
+    }
+    this.#owner.handleStop();
+    // On its own tick, an exception from a listener does not affect other databases.
+    process.nextTick(() => (this.#wasStopReceived = this.emit("stop", error)));
   }
 
   get name(): string {
@@ -98,6 +144,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
    * operator accepts a loss. Sequence numbers are comparable only within one timeline.
    */
   getTimeline(): string {
+    checkArgumentCount("getTimeline()", arguments.length, 0);
     return this.#session.native.getTimeline();
   }
 
@@ -132,181 +179,195 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     const session = this.#session;
     this.#drainCount--;
     const flushed = session.stopError ? session.flushed : session.native.getFlushed();
-    const { unhandledCalls } = session;
-    const hasLostCall =
-      session.hasInterruptedCall ||
-      this.#hasDiscardedCall ||
-      unhandledCalls.hasUnobservedFailure(unhandledCalls.reportedCount, Infinity, false);
-    return session.hasCalls || hasLostCall || flushed < session.committed;
+    return session.hasRunningCalls || session.hasLostCall || flushed < session.committed;
   }
 
   prepare<Row = SqlRow>(sql: string): Statement<Row> {
+    checkArgumentCount("prepare()", arguments.length, 1);
     return new Statement(this.#session, sql);
   }
 
   /**
    * Runs `body` in a transaction, at most once. Calls run in the order in which they are made.
    *
-   * If `body` throws, the transaction is rolled back, and the call rejects with that error once
-   * everything that `body` could have read is durable. A function that is not `async` and has no
-   * parameter runs as in `synchronousTransaction`.
+   * If `body` throws or one of its statements fails, the transaction is rolled back, and the call
+   * rejects once everything that `body` could have read is durable. A function that is not `async`
+   * and has no parameter runs as in `synchronousTransaction`.
    */
   transaction<T>(body: TransactionBody<T>, options?: TransactionOptions): Call<T> {
-    return this.#startCall("transaction()", options, (isRequired) => {
-      const session = this.#session;
-      if (!isAsynchronous(checkFunction("body", body)))
-        return new SynchronousTask(session, body as () => unknown, isRequired);
+    const argumentCount = arguments.length;
+    return this.#startBody("transaction()", options, (session, entry) => {
+      checkArgumentCount("transaction()", argumentCount, 2);
+      checkCallOptions(options, TRANSACTION_OPTION_NAMES);
       const timeoutMs = options?.idleTimeoutMs ?? session.durabilityTimeoutMs;
       checkInteger("idleTimeoutMs", timeoutMs, 1, MAX_TIMEOUT_MS);
-      return new AsynchronousBody(session, body, isRequired, timeoutMs);
+      return isAsynchronous(checkFunction("body", body))
+        ? new AsynchronousBody(session, entry, body, timeoutMs)
+        : new SynchronousTask(session, entry, body as () => unknown);
     });
   }
 
   /**
-   * As `transaction`, for a body that calls the methods of `Statement`, `exec` and `savepoint`. It
-   * first waits until every page of the database is on this host, and rejects if they do not fit.
+   * As `transaction`, for a body without `await`. It calls the methods of its `tx` or of a
+   * `Statement`. It first waits until every page of the database is on this host, and rejects if
+   * they do not fit.
    */
   synchronousTransaction<T>(body: SynchronousBody<T>, options?: CallOptions): Call<T> {
-    return this.#startCall("synchronousTransaction()", options, (isRequired) => {
-      return new SynchronousTask(this.#session, checkFunction("body", body), isRequired);
+    const argumentCount = arguments.length;
+    return this.#startBody("synchronousTransaction()", options, (session, entry) => {
+      checkArgumentCount("synchronousTransaction()", argumentCount, 2);
+      checkCallOptions(options, CALL_OPTION_NAMES);
+      return new SynchronousTask(session, entry, checkFunction("body", body));
     });
   }
 
   /** Runs `entries` in one transaction on a library thread. It costs the event loop least. */
   batch(entries: readonly BatchEntry[], options?: CallOptions): Call<QueryResult[]> {
-    return this.#startCall(
-      "batch()",
-      options,
-      (isRequired) =>
-        new Batch(this.#session, writeBatchRequest(this.#session, entries), RUN_BATCH, isRequired),
-    );
+    const argumentCount = arguments.length;
+    return this.#startBatch("batch()", RUN_BATCH, options, (session) => {
+      checkArgumentCount("batch()", argumentCount, 2);
+      checkCallOptions(options, CALL_OPTION_NAMES);
+      return writeBatchRequest(session, entries);
+    });
   }
 
   /** Runs one statement outside a transaction, as `VACUUM` and some pragmas require. */
   execute<Row = SqlRow>(sql: Statement<Row> | string, ...parameters: SqlArgument[]): Call<Row[]> {
-    return this.#startCall("execute()", undefined, () => {
-      const query = Statement.getQuery(this.#session, sql, MODE_ALL);
-      return this.#createAutocommit(query, query.text.arrangeParameters(parameters));
-    });
+    return this.#startBatch("execute()", RUN_AUTOCOMMIT, undefined, (session) =>
+      writeOperation(Statement.getQuery(session, sql, MODE_ALL), parameters),
+    );
   }
 
   /**
    * Runs a script that may have its own `BEGIN`, `COMMIT` and pragmas, such as a migration. Either
    * all of its transactions are applied or none.
    */
-  executeScript(sql: string, ...extraArguments: never[]): Call<void> {
-    return this.#startCall("executeScript()", undefined, () =>
-      this.#createAutocommit(new Script(sql, extraArguments)),
+  executeScript(sql: string): Call<void> {
+    const argumentCount = arguments.length;
+    return this.#startBatch("executeScript()", RUN_AUTOCOMMIT, undefined, () =>
+      writeOperation(new Script(sql, argumentCount), []),
     );
   }
 
   /** Inside a synchronous body: runs any number of statements that have no parameters. */
-  exec(sql: string, ...extraArguments: never[]): void {
-    const owner = getSynchronousBody(this.#session, "exec()");
+  exec(sql: string): void {
+    const body = getSynchronousBody(this.#session, "exec()");
     try {
-      owner.runOperation(new Script(sql, extraArguments));
+      body.runOperation(new Script(sql, arguments.length));
     } catch (error) {
-      throw owner.recordDelivery(error);
+      body.rejectStatement(error);
     }
   }
 
-  /** Inside a synchronous body: runs `body`, and undoes only its statements and messages if it throws. */
-  savepoint<T>(body: SynchronousBody<T>): T {
-    const owner = getSynchronousBody(this.#session, "savepoint()");
-    try {
-      return owner.runSavepoint<T>(checkFunction("body", body));
-    } catch (error) {
-      throw owner.recordDelivery(error);
-    }
-  }
-
-  #createAutocommit(operation: Operation, parameters?: unknown[]): Batch {
-    writeSharedRequest(operation, parameters);
-    return new Batch(this.#session, operation, RUN_AUTOCOMMIT, false);
-  }
-
-  /** Queues the task of `createTask`, or refuses the call if that throws or the queue is full. */
-  #startCall<T>(
+  #startBody<T>(
     operation: string,
     options: CallOptions | undefined,
-    createTask: (isRequired: boolean) => CallTask,
+    createBody: (session: Session, entry: CallEntry) => QueuedBody,
   ): Call<T> {
+    const entry = this.#createEntry(operation, options);
+    const body = this.#prepareCall(entry, createBody);
+    if (body) this.#session.submitBody(entry, body);
+    return entry.call as Call<T>;
+  }
+
+  /** `writeRequest` writes to `sharedWords`. */
+  #startBatch<T>(
+    operation: string,
+    nativeOperation: number,
+    options: CallOptions | undefined,
+    writeRequest: (session: Session) => ResultReader,
+  ): Call<T> {
+    const entry = this.#createEntry(operation, options);
+    const reader = this.#prepareCall(entry, writeRequest);
+    if (reader) this.#session.submitBatch(entry, nativeOperation, reader);
+    return entry.call as Call<T>;
+  }
+
+  #createEntry(operation: string, options: CallOptions | undefined): CallEntry {
     const session = this.#session;
-    const isRequired = Boolean(options?.required);
-    const caller = getCurrentScope()?.owner;
-    const nestingError = caller && this.#findNestingError(caller, operation);
-    let task;
+    const entry = new CallEntry(new Call(session), Boolean(options?.required) || isCalledByHook());
+    if (!session.invokedBody) return entry;
+    const error = createNestingError(operation);
+    // The caller receives the error by the exception.
+    entry.call.isObserved = true;
+    session.refuseCall(entry, error);
+    throw error;
+  }
+
+  /** Refuses the call if `prepare` throws. */
+  #prepareCall<T>(entry: CallEntry, prepare: (session: Session, entry: CallEntry) => T) {
     try {
-      const refusal =
-        nestingError ?? (caller && findDeadlock(caller, session)) ?? session.getRefusal();
-      if (refusal) throw refusal;
-      if (options !== undefined) checkOptions(options, ["required", "idleTimeoutMs"]);
-      task = createTask(isRequired);
+      return prepare(this.#session, entry);
     } catch (error) {
-      if (isRequired) session.stopForRefusal(error);
-      if (nestingError) throw nestingError;
-      const call = new Call<T>(session, false);
-      call.reject(error);
-      return call;
+      this.#session.refuseCall(entry, error);
+      return undefined;
     }
-    if (caller) recordOutgoingCall(caller, session, task.call);
-    session.enqueueTask(task);
-    return task.call as Call<T>;
-  }
-
-  #findNestingError(owner: ScopeOwner, operation: string): UsageError | undefined {
-    if (owner.session === this.#session) {
-      const reason = "it would wait for that body; use savepoint() for a nested transaction";
-      return new UsageError(
-        `${operation} cannot be called inside a body of its database: ${reason}`,
-      );
-    }
-    if (!owner.isSynchronous) return undefined;
-    return new UsageError(`${operation} cannot be called inside a synchronous body`);
-  }
-
-  /** Throws if a wait for the calls made so far would wait for the calling body. */
-  #admitBarrier(operation: string): void {
-    const caller = getCurrentScope()?.owner;
-    if (!caller) return;
-    const session = this.#session;
-    const error = this.#findNestingError(caller, operation) ?? findDeadlock(caller, session);
-    if (error) throw error;
-    const barrier = { hasEnded: false };
-    recordOutgoingCall(caller, session, barrier);
-    session.runAfterCalls(() => (barrier.hasEnded = true));
   }
 
   /**
-   * Returns a ticket for the commits of every call made so far, including those that are queued.
-   * After a stop it fails, even if all were durable. It fails with `DISCARDED_CALL` if one of them
-   * was rejected, nothing handled that, and no earlier ticket has reported it.
+   * Resolves once the commits of all earlier calls, and of those made before the next
+   * `setImmediate`, are durable. Rejects with `StoppedError` if the generation stops first. It claims
+   * nothing about a call whose result was asked for: that result tells whether it was applied.
    */
-  ticket(): Ticket {
-    this.#admitBarrier("ticket()");
+  flush(): Promise<void> {
+    checkArgumentCount("flush()", arguments.length, 0);
     const session = this.#session;
-    const ticket = new Ticket(session, true);
-    session.runAfterCalls((isInterrupted) => {
-      let stopError = session.getStopError();
-      if (isInterrupted)
-        stopError ??=
-          session.closingError ??
-          new StoppedError("STOPPED_INTERNAL_FAILURE", "an earlier call was not applied");
-      ticket.assignSequence(session.committed, stopError, !isInterrupted);
+    if (session.invokedBody) throw createNestingError("flush()");
+    return new Promise((resolve, reject) => {
+      session.addBarrier(session.outputs.createCallback(resolve, reject));
     });
-    return ticket;
   }
 
-  /** Wraps an open WebSocket. From then on, send only through the gate. */
+  /**
+   * Calls `callback` when `flush()` would resolve, in order with the database's messages and other
+   * callbacks. After a stop it is never called. Throws `RetryableError` if 65,536 are waiting.
+   */
+  afterFlush(callback: () => void): void {
+    checkArgumentCount("afterFlush()", arguments.length, 1);
+    const session = this.#session;
+    session.addBarrier(session.outputs.createCallback(checkFunction("callback", callback)));
+  }
+
+  /**
+   * Calls `hook` at the end of each run of the event loop that has used `sendAfterFlush`,
+   * `afterFlush` or `flush`, and in `close()`. Those then wait for the calls that it makes, which are
+   * required. If it throws, the generation stops. Returns a function that removes the hook.
+   */
+  beforeFlush(hook: () => void): () => void {
+    checkArgumentCount("beforeFlush()", arguments.length, 1);
+    if (Symbol.toStringTag in checkFunction("hook", hook))
+      throw new UsageError("hook must not be async, because a flush covers no later call");
+    const { hooks } = this.#session;
+    hooks.add(hook);
+    return () => void hooks.delete(hook);
+  }
+
+  /** @internal */
+  ticket(): never {
+    throw new UsageError(
+      "db.ticket() has been replaced by db.flush(), and by call.durable() for one call's outcome",
+    );
+  }
+
+  /** @internal */
+  savepoint(): never {
+    const error = new UsageError(`${SAVEPOINT_REPLACEMENT}; synchronousTransaction() passes a tx`);
+    this.#session.invokedBody?.synchronous?.rejectStatement(error);
+    throw error;
+  }
+
+  /** Wraps an open WebSocket, or any object with `send` and `close`. Send only through the gate. */
   gate(socket: GateSocket, options: OutputGateOptions = {}): OutputGate {
+    checkArgumentCount("gate()", arguments.length, 2);
     return new OutputGate(this.#session, socket, options);
   }
 
   /** Returns what became of a ticket, or of the call of an error, of this or an earlier generation. */
   getOutcome(ticket: Ticket | StoppedError | string): Outcome {
+    checkArgumentCount("getOutcome()", arguments.length, 1);
     if (this.stopError) throw this.stopError;
     const id = ticket instanceof StoppedError ? ticket.ticketId : String(ticket);
-    if (id === undefined) throw new UsageError("the error is not that of a call or a ticket");
+    if (id === undefined) throw new UsageError("only the error of a call has an outcome");
     try {
       return this.#session.native.getOutcome(id);
     } catch (error) {
@@ -316,42 +377,32 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
 
   /** Confirms, in one round trip, that no later generation had opened when the call began. */
   async confirmOwnership(): Promise<void> {
+    checkArgumentCount("confirmOwnership()", arguments.length, 0);
     if (this.stopError) throw this.stopError;
     await awaitNative(() => this.#session.native.confirmOwnership());
   }
 
   /**
-   * Finishes the calls made so far, waits until every commit is durable, and stops the generation.
-   * Rejects with `StoppedError` if it stopped for another reason, and with `DISCARDED_CALL` as
-   * `ticket` does.
+   * Finishes the calls made so far, waits until every commit is durable and every message has left,
+   * and stops the generation. Rejects with `StoppedError` if it stopped for another reason.
    */
   close(): Promise<void> {
-    this.#admitBarrier("close()");
+    checkArgumentCount("close()", arguments.length, 0);
+    if (this.#session.invokedBody) throw createNestingError("close()");
     this.#isCloseRequested = true;
     return (this.#closing ??= this.#flushAndClose());
   }
 
   async #flushAndClose(): Promise<void> {
     const session = this.#session;
-    const { unhandledCalls } = session;
-    const { reportedCount } = unhandledCalls;
-    session.closingError ??= new StoppedError("STOPPED_CLOSED", "the database was closed");
-    await new Promise((resolve) => session.runAfterCalls(resolve));
+    await session.finishCalls();
     if (this.stopError) throw this.stopError;
     try {
       await awaitNative(() => session.native.close());
+    } catch (error) {
+      throw error instanceof StoppedError ? session.explainStop(error) : error;
     } finally {
       session.pollStop();
     }
-    await new Promise<void>((resolve) => unhandledCalls.runWhenDecided(resolve));
-    const error = unhandledCalls.takeError(reportedCount, Infinity);
-    this.#hasDiscardedCall = error !== undefined;
-    if (error) throw error;
-  }
-
-  #warnOfLoss(error: StoppedError): void {
-    const [count, name] = [this.committed - this.flushed, JSON.stringify(this.name)];
-    const message = `${count} commit(s) of database ${name} may be lost: ${error.message}`;
-    process.emitWarning(message, { type: "PagegateWarning", code: error.code });
   }
 }

@@ -1,12 +1,11 @@
-import { isGeneratorFunction } from "node:util/types";
-
 export type StopCode =
   | "STOPPED_FENCED"
   | "STOPPED_DURABILITY_TIMEOUT"
   | "STOPPED_CONTRADICTION"
   | "STOPPED_INTERNAL_FAILURE"
   | "STOPPED_REQUIRED_CALL"
-  | "STOPPED_CONNECTION_STATE"
+  | "STOPPED_DISCARDED_CALL"
+  | "STOPPED_INTERRUPTED"
   | "STOPPED_CLOSED";
 
 export type ErrorCode =
@@ -19,8 +18,6 @@ export type ErrorCode =
   | "UNSUPPORTED"
   | "ROW_COUNT_MISMATCH"
   | "BODY_TIMEOUT"
-  | "DEADLOCK"
-  | "DISCARDED_CALL"
   | "INTERRUPTED"
   | "PARTLY_APPLIED"
   | "NOT_FOUND"
@@ -57,9 +54,9 @@ export class StoppedError extends PagegateError<StopCode> {
   constructor(
     code: StopCode,
     message: string,
-    /** What is known of the call, ticket or import that failed. It is undefined for other errors. */
+    /** What is known of the call or import that failed. It is undefined for other errors. */
     readonly outcome?: "unknown" | "not-applied",
-    /** The identifier that a later generation's `getOutcome` resolves for that call or ticket. */
+    /** The identifier that a later generation's `getOutcome` resolves for that call. */
     readonly ticketId?: string,
   ) {
     super(code, message);
@@ -104,42 +101,4 @@ export async function awaitNative<T>(call: () => Promise<T>): Promise<T> {
   } catch (error) {
     throw translateError(error);
   }
-}
-
-/** The error of a call that a `vm` timeout or a stack overflow has interrupted. */
-export function createTerminationError(): PagegateError {
-  return new PagegateError("INTERRUPTED", "the call was terminated and rolled back");
-}
-
-/** The longest delay of `setTimeout`. */
-export const MAX_TIMEOUT_MS = 2 ** 31 - 1;
-
-export function checkFunction<T>(name: string, value: T): T {
-  if (isGeneratorFunction(value))
-    throw new UsageError(`${name} must not be a generator function, because nothing iterates it`);
-  if (typeof value === "function") return value;
-  throw new UsageError(`${name} must be a function, not ${typeof value}`);
-}
-
-/** A misspelled option would otherwise be ignored, and its guarantee with it. */
-export function checkOptions(options: unknown, knownNames: readonly string[]): void {
-  if (typeof options !== "object" || options === null)
-    throw new UsageError("options must be an object");
-  const name = Object.keys(options).find((name) => !knownNames.includes(name));
-  if (name === undefined) return;
-  throw new UsageError(
-    `unknown option ${JSON.stringify(name)}; expected one of ${knownNames.join(", ")}`,
-  );
-}
-
-export function checkInteger(name: string, value: number, min: number, max: number): number {
-  if (Number.isInteger(value) && value >= min && value <= max) return value;
-  throw new UsageError(`${name} is ${value}; it must be an integer from ${min} to ${max}`);
-}
-
-/** UTF-8 has no lone surrogate, and a conversion would replace it. Other types are checked later. */
-export function checkWellFormed(name: string, text: string): string {
-  if (typeof text !== "string" || text.isWellFormed()) return text;
-  const index = text.search(/\p{Surrogate}/u);
-  throw new UsageError(`${name} has a lone surrogate at index ${index}; use toWellFormed()`);
 }

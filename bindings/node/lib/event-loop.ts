@@ -2,17 +2,17 @@
 
 import { writeSync } from "node:fs";
 import { EVENT_BATCH_END, EVENT_POLL, EVENT_STOP } from "./native.js";
-import { recoverInterruptedStarts } from "./scheduler.js";
-import { clearCallbackOrigin } from "./scope.js";
+import { leaveSections } from "./scheduler.js";
 import { WordBuffer } from "./words.js";
 
 export interface ProgressListener {
   readonly id: number;
   readonly name: string;
-  /** Whether commits are unflushed or a call is waiting. */
+  /** Whether it expects an event. */
   isBusy: boolean;
+  readonly hasUnresolvedCalls: boolean;
   handleFlushed(flushed: number): void;
-  handleBatchEnd(batchIndex: number, response: WordBuffer): void;
+  handleBatchEnd(callIndex: number, response: WordBuffer): void;
   pollStep(): void;
   pollStop(): void;
 }
@@ -34,8 +34,7 @@ export function removeListener(listener: ProgressListener): void {
 
 /** See `native/notifier.rs` for the format. */
 export function dispatchEvents(memory: ArrayBuffer): void {
-  clearCallbackOrigin();
-  recoverInterruptedStarts();
+  leaveSections(0);
   const events = new WordBuffer(memory);
   const length = memory.byteLength / Float64Array.BYTES_PER_ELEMENT;
   while (events.index < length) {
@@ -44,10 +43,10 @@ export function dispatchEvents(memory: ArrayBuffer): void {
     const slotListener = listeners[databaseId & SLOT_MASK];
     const listener = slotListener?.id === databaseId ? slotListener : undefined;
     if (value === EVENT_BATCH_END) {
-      const batchIndex = events.readNumber();
+      const callIndex = events.readNumber();
       const wordCount = events.readNumber();
       const endIndex = events.index + wordCount;
-      listener?.handleBatchEnd(batchIndex, events);
+      listener?.handleBatchEnd(callIndex, events);
       events.index = endIndex;
     } else if (value === EVENT_POLL) listener?.pollStep();
     else if (value === EVENT_STOP) listener?.pollStop();
@@ -65,7 +64,9 @@ export function setBusy(listener: ProgressListener, isBusy: boolean): void {
 
 // Reached with busy databases only through `process.exit()` or an uncaught exception.
 process.on("exit", () => {
-  const names = listeners.flatMap((listener) => (listener?.isBusy ? listener.name : []));
+  const names = listeners.flatMap((listener) =>
+    listener?.hasUnresolvedCalls ? listener.name : [],
+  );
   if (names.length === 0) return;
   const examples = JSON.stringify(names.slice(0, 10));
   writeSync(

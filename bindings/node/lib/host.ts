@@ -1,13 +1,18 @@
 import { EventEmitter } from "node:events";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
+import {
+  checkArgumentCount,
+  checkBoolean,
+  checkInteger,
+  checkOptions,
+  checkRecord,
+  checkString,
+  MAX_TIMEOUT_MS,
+} from "./arguments.js";
 import { Database } from "./database.js";
 import {
   awaitNative,
-  checkInteger,
   checkNativeResult,
-  checkOptions,
-  checkWellFormed,
-  MAX_TIMEOUT_MS,
   RetryableError,
   StoppedError,
   translateError,
@@ -16,8 +21,8 @@ import {
 import { dispatchEvents } from "./event-loop.js";
 import { connect, type NativeHost } from "./native.js";
 import { Prefetch } from "./prefetch.js";
-import { getCurrentScope } from "./scope.js";
-import { type QueuedCalls, Session } from "./session.js";
+import { isInsideSection } from "./scheduler.js";
+import { Session } from "./session.js";
 import type { DatabaseInfo, HostStatistics, SlowCall } from "./types.js";
 
 export interface OpenOptions {
@@ -43,8 +48,8 @@ function convertEpoch(epoch: number | bigint | undefined): bigint | undefined {
 }
 
 function convertPragmas(pragmas: Readonly<Record<string, unknown>>): string[][] {
-  return Object.entries(pragmas).map(([name, value]) => {
-    if (typeof value === "string") return [name, checkWellFormed(`pragma ${name}`, value)];
+  return Object.entries(checkRecord("pragmas", pragmas) as typeof pragmas).map(([name, value]) => {
+    if (typeof value === "string") return [name, checkString(`pragma ${name}`, value)];
     if (typeof value === "boolean" || Number.isFinite(value)) return [name, String(Number(value))];
     throw new UsageError(`pragma ${name} must be a string, a finite number or a boolean`);
   });
@@ -91,7 +96,6 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
   readonly #prefetches = new Map<string, Set<Prefetch>>();
   /** The opens and prefetches in flight. */
   readonly #revocableCalls = new Set<Promise<unknown>>();
-  readonly #queuedCalls: QueuedCalls = { excessCount: 0, refusalCount: 0 };
   #startedDrainCount = 0;
   #finishedDrainCount = 0;
 
@@ -104,8 +108,11 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
 
   /** Starts a host from `cluster.toml`, whose optional `[host]` table sets its limits. */
   static async connect(configPath = process.env.PAGEGATE_CLUSTER): Promise<Host> {
+    checkArgumentCount("connect()", arguments.length, 1);
     if (!configPath) throw new UsageError("pass the path of cluster.toml, or set PAGEGATE_CLUSTER");
-    return new Host(await awaitNative(() => connect(configPath, dispatchEvents)));
+    return new Host(
+      await awaitNative(() => connect(checkString("configPath", configPath), dispatchEvents)),
+    );
   }
 
   /**
@@ -113,9 +120,10 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
    * if it overlaps a `drain`.
    */
   async open(name: string, options: OpenOptions = {}): Promise<Database> {
-    checkWellFormed("name", name);
+    checkArgumentCount("open()", arguments.length, 2);
+    checkString("name", name);
     checkOptions(options, ["create", "epoch", "pragmas"]);
-    const { create = false } = options;
+    const create = checkBoolean("create", options.create ?? false);
     const [epoch, pragmas] = [convertEpoch(options.epoch), convertPragmas(options.pragmas ?? {})];
     const drainCount = this.#finishedDrainCount;
     const timeoutMs = this.#databases.has(name) ? await this.#waitForCloses(name) : undefined;
@@ -132,17 +140,24 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
       throw translateError(error);
     }
     this.#closePrefetches(name);
-    const session = new Session(id, name, native, this.#durabilityTimeoutMs, this.#queuedCalls);
-    const database = new Database(session, () => {
-      if (this.#unnoticedLossNames.size < MAX_LOSS_NAME_COUNT) this.#unnoticedLossNames.add(name);
-    });
-    if (database.stopError) throw database.stopError;
+    return this.#addDatabase(new Session(id, name, native, this.#durabilityTimeoutMs));
+  }
+
+  #addDatabase(session: Session): Database {
+    const { name } = session;
     const generations = this.#databases.get(name) ?? new Set();
-    this.#databases.set(name, generations.add(database));
-    session.stopListeners.add(() => {
-      generations.delete(database);
-      if (generations.size === 0) this.#databases.delete(name);
+    const database: Database = new Database(session, {
+      recordUnnoticedLoss: () => {
+        if (this.#unnoticedLossNames.size < MAX_LOSS_NAME_COUNT) this.#unnoticedLossNames.add(name);
+      },
+      handleStop: () => {
+        generations.delete(database);
+        if (generations.size === 0) this.#databases.delete(name);
+      },
     });
+    this.#databases.set(name, generations.add(database));
+    session.pollStop();
+    if (database.stopError) throw database.stopError;
     return database;
   }
 
@@ -174,6 +189,7 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
   }
 
   async openOrCreate(name: string, options: Omit<OpenOptions, "create"> = {}): Promise<Database> {
+    checkArgumentCount("openOrCreate()", arguments.length, 2);
     checkOptions(options, ["epoch", "pragmas"]);
     return this.open(name, { epoch: options.epoch, pragmas: options.pragmas, create: true });
   }
@@ -184,8 +200,9 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
    * waits for a page. It fails if it overlaps a `drain`.
    */
   async prefetch(name: string): Promise<Prefetch> {
+    checkArgumentCount("prefetch()", arguments.length, 1);
     const drainCount = this.#finishedDrainCount;
-    checkWellFormed("name", name);
+    checkString("name", name);
     if (this.#startedDrainCount !== drainCount) throw createDrainError("prefetch");
     const native = await this.#awaitRevocable(() => this.#native.prefetch(name));
     if (this.#startedDrainCount !== drainCount) {
@@ -206,17 +223,22 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
 
   /** Returns the host's metrics in the OpenMetrics text format. */
   renderMetrics(): string {
+    checkArgumentCount("renderMetrics()", arguments.length, 0);
     return this.#native.renderMetrics();
   }
 
-  /** Lists the databases in the order of their names, without fencing any. */
-  list(): Promise<DatabaseInfo[]> {
-    return awaitNative(() => this.#native.list());
+  /** Lists the databases whose names start with `prefix`, in order and without fencing any. */
+  async list(prefix?: string): Promise<DatabaseInfo[]> {
+    checkArgumentCount("list()", arguments.length, 1);
+    // An `undefined` that stands for a prefix must not select every database.
+    const checkedPrefix = arguments.length === 0 ? "" : checkString("prefix", prefix);
+    return awaitNative(() => this.#native.list(checkedPrefix));
   }
 
   /** Fences the owner and deletes the database. After `RetryableError` the outcome is unknown. */
   async delete(name: string, options: DeleteOptions = {}): Promise<void> {
-    checkWellFormed("name", name);
+    checkArgumentCount("delete()", arguments.length, 2);
+    checkString("name", name);
     checkOptions(options, ["epoch"]);
     const epoch = convertEpoch(options.epoch);
     const timeoutMs = await this.#waitForCloses(name);
@@ -228,9 +250,10 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
    * outcome is unknown: the database is either complete or absent.
    */
   async import(path: string, name: string): Promise<void> {
+    checkArgumentCount("import()", arguments.length, 2);
     try {
       await awaitNative(() =>
-        this.#native.import(checkWellFormed("path", path), checkWellFormed("name", name)),
+        this.#native.import(checkString("path", path), checkString("name", name)),
       );
     } catch (error) {
       if (!(error instanceof StoppedError)) throw error;
@@ -239,9 +262,10 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
   }
 
   /** Writes database `name` to an SQLite file, atomically and without fencing its owner. */
-  export(name: string, path: string): Promise<void> {
+  async export(name: string, path: string): Promise<void> {
+    checkArgumentCount("export()", arguments.length, 2);
     return awaitNative(() =>
-      this.#native.export(checkWellFormed("name", name), checkWellFormed("path", path)),
+      this.#native.export(checkString("name", name), checkString("path", path)),
     );
   }
 
@@ -249,11 +273,12 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
    * Closes every open database, and fails the opens in flight. Resolves with the sorted names of
    * those whose calls were not all durable within `timeoutMs`, whose flush continues in the
    * background, and of those that stopped earlier with no `stop` listener, and with a lost commit
-   * or an unhandled call.
+   * or a discarded call.
    */
   async drain(timeoutMs: number): Promise<string[]> {
+    checkArgumentCount("drain()", arguments.length, 1);
     checkInteger("timeoutMs", timeoutMs, 0, MAX_TIMEOUT_MS);
-    if (getCurrentScope()) throw new UsageError("drain() cannot be called inside a body");
+    if (isInsideSection()) throw new UsageError("drain() cannot be called inside a body");
     const databases = [...this.#databases.values()].flatMap((generations) => [...generations]);
     this.#startedDrainCount++;
     this.#native.revokeCalls();
@@ -264,7 +289,7 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
       timeoutMs,
     );
     await revocations;
-    // Node.js reports by then whether the rejections of this turn are handled.
+    // By then it is known which failed calls of this run were discarded.
     await setImmediate();
     this.#finishedDrainCount++;
     const names = new Set(this.#unnoticedLossNames);
@@ -274,8 +299,7 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
   }
 
   getStatistics(): HostStatistics {
-    const statistics = this.#native.getStatistics();
-    statistics.refusalCount += this.#queuedCalls.refusalCount;
-    return statistics;
+    checkArgumentCount("getStatistics()", arguments.length, 0);
+    return this.#native.getStatistics();
   }
 }

@@ -1,11 +1,6 @@
 export type { BatchEntry } from "./batch.js";
-export { Call } from "./call.js";
-export {
-  type CallOptions,
-  Database,
-  type SynchronousBody,
-  type TransactionOptions,
-} from "./database.js";
+export { Call, Gated, Ticket } from "./call.js";
+export { type CallOptions, Database, type TransactionOptions } from "./database.js";
 export {
   type ErrorCode,
   PagegateError,
@@ -20,12 +15,17 @@ export {
   CLOSE_CODE_OVERFLOW,
   CLOSE_CODE_STOPPED,
   type GateSocket,
+  type MessageData,
   OutputGate,
   type OutputGateOptions,
 } from "./output-gate.js";
 export { getPlacementKey, selectHost } from "./placement.js";
 export { Prefetch } from "./prefetch.js";
 export { Statement } from "./statement.js";
-export { Gated, Ticket } from "./ticket.js";
-export { Transaction, type TransactionBody } from "./transaction.js";
+export {
+  type SynchronousBody,
+  SynchronousTransaction,
+  Transaction,
+  type TransactionBody,
+} from "./transaction.js";
 export type * from "./types.js";

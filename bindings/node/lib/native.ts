@@ -8,21 +8,21 @@ import type { StopCode } from "./errors.js";
 import type { DatabaseInfo, HostStatistics, Outcome, SlowCall } from "./types.js";
 
 /** The operations of `submit`, and their flags. See `native/runner.rs`. */
-export const BEGIN = 0;
-export const RUN_STATEMENT = 1;
-export const COMMIT = 2;
-export const ROLL_BACK = 3;
-export const RUN_BATCH = 4;
-export const RUN_AUTOCOMMIT = 5;
-export const POLL = 6;
-export const ABANDON = 7;
-export const IS_REQUIRED = 8;
-export const NEEDS_LOCAL = 16;
+export const ADMIT_BODY = 0;
+export const BEGIN = 1;
+export const RUN_STATEMENT = 2;
+export const COMMIT = 3;
+export const ROLL_BACK = 4;
+export const RUN_BATCH = 5;
+export const RUN_AUTOCOMMIT = 6;
+export const POLL = 7;
+export const CANCEL_BODIES = 8;
+export const IS_REQUIRED = 16;
+export const IS_SYNCHRONOUS = 32;
 
 /** See `native/response.rs`. */
 export const STATUS_OK = 0;
 export const STATUS_FAILED = 2;
-export const STATUS_FILE_COMMITTED = 3;
 
 /** See `native/notifier.rs`. */
 export const EVENT_POLL = -1;
@@ -34,6 +34,7 @@ export const READS_FIRST_ROW = 1;
 export const READS_ALL_ROWS = 2;
 export const PREFERS_BIGINT = 4;
 export const IS_SCRIPT = 8;
+export const IS_OWN_SAVEPOINT = 16;
 
 export interface NativeStop {
   code: StopCode;
@@ -46,12 +47,10 @@ export interface NativeDatabase {
   release(): void;
   stopAfterCalls(): void;
   getId(): number;
-  getBatchCount(): number;
-  checkRunning(): true | undefined;
   getGeneration(): string;
   getTimeline(): string;
   getFlushed(): number;
-  formatTicketId(sequence: number, isApplied: boolean, firstSequence?: number): string;
+  formatTicketId(sequence: number, isApplied: boolean): string;
   getOutcome(ticketId: string): Outcome;
   confirmOwnership(): Promise<void>;
   close(): Promise<void>;
@@ -71,7 +70,7 @@ export interface NativeHost {
   ): Promise<NativeDatabase>;
   prefetch(name: string): Promise<NativePrefetch>;
   revokeCalls(): void;
-  list(): Promise<DatabaseInfo[]>;
+  list(prefix: string): Promise<DatabaseInfo[]>;
   delete(name: string, epoch: bigint | undefined, timeoutMs: number | undefined): Promise<void>;
   import(path: string, name: string): Promise<void>;
   export(name: string, path: string): Promise<void>;
@@ -84,15 +83,13 @@ export interface NativeHost {
 
 interface Addon {
   connect: (path: string, handleEvents: (events: ArrayBuffer) => void) => Promise<NativeHost>;
-  /** See `native/exports.rs` for these three. */
+  /** See `native/exports.rs`. */
   submit: (
     databaseId: number,
     operation: number,
     memory: ArrayBuffer,
     wordCount: number,
   ) => boolean | ArrayBuffer | undefined;
-  invokeBody: (callFunction: () => void) => void;
-  isInsideBody: () => boolean;
   getPlacementKey: (name: string) => number;
   selectHost: (name: string, hostCount: number) => number;
 }
@@ -107,5 +104,4 @@ function loadAddon(): Addon {
   }
 }
 
-export const { connect, submit, invokeBody, isInsideBody, getPlacementKey, selectHost } =
-  loadAddon();
+export const { connect, submit, getPlacementKey, selectHost } = loadAddon();

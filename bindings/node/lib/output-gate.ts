@@ -1,93 +1,102 @@
 import { isUint8Array } from "node:util/types";
-import type { Condition, Origin } from "./callback-origin.js";
-import { checkInteger, checkOptions, UsageError } from "./errors.js";
-import { getMessageOrigin } from "./message-origin.js";
-import { Queue } from "./queue.js";
-import { getUnconfirmedScope } from "./scope.js";
+import {
+  checkArgumentCount,
+  checkFunction,
+  checkInteger,
+  checkOptions,
+  checkString,
+} from "./arguments.js";
+import { type StoppedError, UsageError } from "./errors.js";
+import type { Output } from "./outputs.js";
 import type { Session } from "./session.js";
 
-/** The close code after a stop or an unhandled call: unanswered requests have unknown outcomes. */
+/** The close code after a stop: the outcome of an unanswered request is unknown. */
 export const CLOSE_CODE_STOPPED = 4001;
 /** The close code after the gate's bound was exceeded or the socket failed to send. */
 export const CLOSE_CODE_OVERFLOW = 4002;
 
-const INDIRECT_ORIGIN_WARNING =
-  "a gate was closed: its message may depend on a body or an SQL savepoint that was rolled back; " +
-  "start shared sockets, queues and calls outside of a body, and use " +
-  "savepoint() beside other branches";
-
 const SOCKET_CONNECTING = 0;
 const SOCKET_OPEN = 1;
 
-/** The part of a WebSocket that the gate uses. Sockets of `ws` and of the WHATWG API have it. */
+export type MessageData = string | Uint8Array;
+
+/** A WebSocket of `ws` or of the WHATWG API, or any other object with `send` and `close`. */
 export interface GateSocket {
-  readonly readyState: number;
-  readonly bufferedAmount: number;
   send(data: string | Uint8Array<ArrayBuffer>): void;
-  close(code?: number, reason?: string): void;
-  addEventListener(type: "close", listener: () => void): void;
+  /** The gate calls it instead of skipping a message, and sends nothing afterwards. */
+  close(code: number, reason: string): void;
+  readonly readyState?: number;
+  /** The bytes that the socket has yet to send. They count towards `maxBytes`. */
+  readonly bufferedAmount?: number;
+  /** Without it, the database keeps the gate until `gate.close()`. */
+  addEventListener?(type: "close", listener: () => void): void;
 }
 
 export interface OutputGateOptions {
-  /** The messages that may wait for their tickets. Default: 4096. */
+  /** The messages that may wait. Default: 4096. */
   maxMessageCount?: number;
   /** The bytes that may wait in the gate and in the socket's own buffer. Default: 16 MiB. */
   maxBytes?: number;
+  closeCodes?: {
+    /** The generation has stopped. Default: 4001. */
+    stopped?: number;
+    /** The database was closed, by `close()` or `drain()`. Default: the code of `stopped`. */
+    closed?: number;
+    /** A bound was exceeded, or `send` threw. Default: 4002. */
+    overflow?: number;
+  };
 }
 
-interface Message {
-  /** Sends the data or closes the socket. */
-  readonly release: () => void;
-  readonly byteCount: number;
-  /** It is not sent if `UnhandledCalls.hasGateClosingCall` is true for these two. */
-  readonly ignoredCallCount: number;
-  readonly endCallIndex: number;
-  /** The bodies for whose commits it also waits. */
-  readonly origin: Origin | undefined;
-  /** A body whose commit was interrupted queues its messages again. */
-  isReleased: boolean;
-}
-
-function hasFailed({ scope }: Condition): boolean {
-  return scope.owner.hasEnded && !scope.isApplied;
-}
-
-function isWithdrawn({ origin }: Message): boolean {
-  return origin?.some((condition) => !condition.isIndirect && hasFailed(condition)) ?? false;
+/** Refuses a code that a WebSocket would refuse, because the socket would then stay open. */
+function checkCloseCode(name: string, code: number): number {
+  const isReserved = (code >= 1004 && code <= 1006) || (code >= 1015 && code < 3000);
+  if (isReserved) throw new UsageError(`${name} is ${code}, which is a reserved close code`);
+  return checkInteger(name, code, 1000, 4999);
 }
 
 /**
- * Sends messages in order, each once everything committed before it is durable. It never skips a
- * message: if a ticket fails or a bound is exceeded, it closes the socket instead.
+ * Sends messages in the order of its database's calls, each once it is safe to. It skips only the
+ * messages of a transaction that was rolled back. If it cannot send another, it closes the socket.
  */
 export class OutputGate {
   readonly #session: Session;
   readonly #socket: GateSocket;
   readonly #maxMessageCount: number;
   readonly #maxBytes: number;
+  readonly #closeCodes: Required<Required<OutputGateOptions>["closeCodes"]>;
   #messageCount = 0;
   #byteCount = 0;
   #isClosed = false;
-  /** A message that waits for its `origin`, and the later ones that are otherwise ready. */
-  #blockedMessages: Queue<Message> | undefined;
 
   /** @internal */
   constructor(session: Session, socket: GateSocket, options: OutputGateOptions) {
-    checkOptions(options, ["maxMessageCount", "maxBytes"]);
-    const { maxMessageCount = 4096, maxBytes = 16 << 20 } = options;
+    checkOptions(options, ["maxMessageCount", "maxBytes", "closeCodes"]);
+    const { maxMessageCount = 4096, maxBytes = 16 << 20, closeCodes = {} } = options;
     this.#maxMessageCount = checkInteger("maxMessageCount", maxMessageCount, 1, 2 ** 31);
     this.#maxBytes = checkInteger("maxBytes", maxBytes, 1, 2 ** 40);
-    if (socket.readyState === SOCKET_CONNECTING) throw new UsageError("socket is not open yet");
+    checkOptions(closeCodes, ["stopped", "closed", "overflow"]);
+    const { stopped = CLOSE_CODE_STOPPED, closed = stopped } = closeCodes;
+    this.#closeCodes = {
+      stopped: checkCloseCode("closeCodes.stopped", stopped),
+      closed: checkCloseCode("closeCodes.closed", closed),
+      overflow: checkCloseCode("closeCodes.overflow", closeCodes.overflow ?? CLOSE_CODE_OVERFLOW),
+    };
+    const methods = socket as Partial<Record<"send" | "close", unknown>> | null | undefined;
+    checkFunction("socket.send", methods?.send);
+    checkFunction("socket.close", methods?.close);
+    const { readyState = SOCKET_OPEN } = socket;
+    if (readyState === SOCKET_CONNECTING) throw new UsageError("socket is not open yet");
     this.#session = session;
     this.#socket = socket;
-    if (session.stopError || socket.readyState !== SOCKET_OPEN) {
-      this.#handleStop();
-      return;
-    }
-    session.stopListeners.add(this.#handleStop);
-    socket.addEventListener("close", () => {
+    const { gates, error } = session.outputs;
+    if (error) {
+      this.handleStop(error);
+    } else if (readyState === SOCKET_OPEN) {
+      gates.add(this);
+      socket.addEventListener?.("close", () => this.#markClosed());
+    } else {
       this.#markClosed();
-    });
+    }
   }
 
   /** Whether the socket has been closed. Later messages are discarded. */
@@ -96,136 +105,76 @@ export class OutputGate {
   }
 
   /**
-   * Queues `data` behind every transaction that was started before. Inside a body, or a callback
-   * that a body scheduled, it is queued only if that transaction commits.
+   * Sends `data` once the commits of all earlier calls, and of those made before the next
+   * `setImmediate`, are durable. It claims nothing about a call whose result was asked for, so reply
+   * to such a call with `tx.send`.
    */
-  send(data: string | Uint8Array): void {
-    if (typeof data !== "string" && !isUint8Array(data)) {
-      throw new UsageError("data must be a string or a Uint8Array");
-    }
-    // The caller may reuse its buffer before the ticket resolves.
-    const copy = typeof data === "string" ? data : new Uint8Array(data);
-    this.#schedule(Buffer.byteLength(copy), () => {
-      this.#socket.send(copy);
-    });
+  sendAfterFlush(data: MessageData): void {
+    checkArgumentCount("sendAfterFlush()", arguments.length, 1);
+    const message = this.#createMessage(data);
+    if (!this.#isClosed) this.#session.addBarrier(message);
   }
 
-  /** Closes the socket after the messages that were sent before. */
+  /** Closes the socket after the earlier messages, at the time of `sendAfterFlush`. */
   close(code = 1000, reason = ""): void {
-    this.#schedule(0, () => {
+    checkArgumentCount("close()", arguments.length, 2);
+    checkCloseCode("code", code);
+    checkString("reason", reason);
+    const output = this.#createOutput(0, () => {
       this.#socket.close(code, reason);
       this.#markClosed();
     });
+    if (!this.#isClosed) this.#session.addBarrier(output);
   }
 
-  #schedule(byteCount: number, release: () => void): void {
-    const scope = getUnconfirmedScope();
-    const isInBody = scope?.owner.session === this.#session && !scope.isApplied;
-    const { reportedCount: ignoredCallCount, nextCallIndex } = this.#session.unhandledCalls;
-    const endCallIndex = isInBody ? 0 : nextCallIndex;
-    if (scope && scope.owner.session !== this.#session && scope.owner.isRunning)
-      throw new UsageError("a body cannot use the gate of another database");
-    const origin = getMessageOrigin();
-    const message = {
-      release,
-      byteCount,
-      ignoredCallCount,
-      endCallIndex,
-      origin,
-      isReleased: false,
+  /** @internal */
+  send(): never {
+    throw new UsageError(
+      "gate.send() has been replaced by tx.send(gate, data), for a message that depends on a " +
+        "transaction, and by gate.sendAfterFlush(data) for any other",
+    );
+  }
+
+  /** @internal Returns the output of `tx.send`, in a body of `session`. */
+  static createMessage(session: Session, gate: unknown, data: MessageData): Output {
+    if (gate instanceof OutputGate && gate.#session === session) return gate.#createMessage(data);
+    throw new UsageError(
+      "gate must be a gate of this transaction's database; for another, write " +
+        "tx.afterDurable(() => gate.sendAfterFlush(data))",
+    );
+  }
+
+  #createMessage(data: MessageData): Output {
+    if (typeof data !== "string" && !isUint8Array(data))
+      throw new UsageError("data must be a string or a Uint8Array");
+    // The caller may reuse its buffer before the message leaves.
+    const copy = typeof data === "string" ? data : new Uint8Array(data);
+    return this.#createOutput(Buffer.byteLength(copy), () => this.#socket.send(copy));
+  }
+
+  #createOutput(byteCount: number, useSocket: () => void): Output {
+    const reserve = () => {
+      const totalBytes = (this.#byteCount += byteCount) + (this.#socket.bufferedAmount ?? 0);
+      if (++this.#messageCount > this.#maxMessageCount || totalBytes > this.#maxBytes)
+        this.#abort(this.#closeCodes.overflow, "the output gate is full");
     };
-    if (isInBody) {
-      scope.owner.addEffect(scope, () => {
-        if (!isWithdrawn(message) && this.#admitMessage(message)) this.#awaitCommits(message);
-      });
-    } else if (isWithdrawn(message)) {
-      const warning =
-        "a message was not sent: the body that scheduled its callback was rolled back";
-      process.emitWarning(warning, "PagegateWarning");
-    } else if (this.#admitMessage(message)) {
-      this.#session.runAfterCalls((isInterrupted) => {
-        // After an interrupted call the generation stops, which closes the socket.
-        if (!isInterrupted) this.#awaitCommits(message);
-      });
-    }
-  }
-
-  #removeMessage({ byteCount }: Message): void {
-    this.#messageCount--;
-    this.#byteCount -= byteCount;
-  }
-
-  #admitMessage({ byteCount }: Message): boolean {
-    if (this.#isClosed) return false;
-    this.#messageCount++;
-    this.#byteCount += byteCount;
-    const totalBytes = this.#byteCount + this.#socket.bufferedAmount;
-    if (this.#messageCount <= this.#maxMessageCount && totalBytes <= this.#maxBytes) return true;
-    this.#abort(CLOSE_CODE_OVERFLOW, "the output gate is full");
-    return false;
-  }
-
-  /** `committed` never falls, and waiters run in order, so messages need no queue of their own. */
-  #awaitCommits(message: Message): void {
-    const session = this.#session;
-    session.addWaiter(session.committed, message, this.#handleDurable, this.#handleStop);
-  }
-
-  readonly #handleDurable = (message: Message): void => {
-    this.#session.unhandledCalls.runWhenDecided(() => {
-      if (this.#blockedMessages) {
-        this.#blockedMessages.push(message);
-      } else if (message.origin?.some(({ scope }) => !scope.isDurable)) {
-        (this.#blockedMessages = new Queue()).push(message);
-        this.#releaseBlockedMessages();
-      } else {
-        this.#releaseMessage(message);
+    const release = () => {
+      this.#messageCount--;
+      this.#byteCount -= byteCount;
+      try {
+        if (!this.#isClosed) useSocket();
+      } catch {
+        this.#abort(this.#closeCodes.overflow, "the socket failed");
       }
-    });
-  };
-
-  readonly #releaseBlockedMessages = (): void => {
-    for (let message; (message = this.#blockedMessages?.first); this.#blockedMessages.shift()) {
-      const unconfirmed = message.origin?.filter(({ scope }) => !scope.isDurable) ?? [];
-      const pending = unconfirmed.find((condition) => !hasFailed(condition));
-      if (isWithdrawn(message)) {
-        this.#removeMessage(message);
-      } else if (pending) {
-        pending.scope.owner.addProgressWaiter(this.#releaseBlockedMessages, this.#handleStop);
-        return;
-      } else if (unconfirmed.length === 0) {
-        this.#releaseMessage(message);
-      } else if (!this.#isClosed) {
-        process.emitWarning(INDIRECT_ORIGIN_WARNING, "PagegateWarning");
-        this.#abort(CLOSE_CODE_STOPPED, "a message may describe a call that failed");
-      }
-    }
-    this.#blockedMessages = undefined;
-  };
-
-  #releaseMessage(message: Message): void {
-    if (this.#isClosed) return;
-    const { unhandledCalls } = this.#session;
-    if (unhandledCalls.hasGateClosingCall(message.ignoredCallCount, message.endCallIndex)) {
-      this.#abort(CLOSE_CODE_STOPPED, "an earlier call failed");
-      return;
-    }
-    this.#removeMessage(message);
-    if (message.isReleased) return;
-    message.isReleased = true;
-    try {
-      message.release();
-    } catch {
-      this.#abort(CLOSE_CODE_OVERFLOW, "the socket failed");
-    }
+    };
+    return { reserve, release };
   }
 
-  /** The messages that are already durable leave first. */
-  readonly #handleStop = (): void => {
-    this.#session.unhandledCalls.runWhenDecided(() => {
-      this.#abort(CLOSE_CODE_STOPPED, "the database stopped");
-    });
-  };
+  /** @internal */
+  handleStop({ code }: StoppedError): void {
+    if (code === "STOPPED_CLOSED") this.#abort(this.#closeCodes.closed, "the database was closed");
+    else this.#abort(this.#closeCodes.stopped, "the database stopped");
+  }
 
   #abort(code: number, reason: string): void {
     if (this.#isClosed) return;
@@ -233,13 +182,13 @@ export class OutputGate {
     try {
       this.#socket.close(code, reason);
     } catch (error) {
-      // Throwing here would skip the waiters of other sockets.
+      // Throwing here would skip the outputs of other sockets.
       process.emitWarning(`pagegate cannot close a socket: ${String(error)}`);
     }
   }
 
   #markClosed(): void {
     this.#isClosed = true;
-    this.#session.stopListeners.delete(this.#handleStop);
+    this.#session.outputs.gates.delete(this);
   }
 }

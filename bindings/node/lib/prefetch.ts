@@ -1,3 +1,4 @@
+import { checkArgumentCount } from "./arguments.js";
 import type { NativePrefetch } from "./native.js";
 
 /**
@@ -20,6 +21,7 @@ export class Prefetch implements Disposable {
 
   /** Frees the copy, unless another `Prefetch` or an open of this host uses it. */
   close(): void {
+    checkArgumentCount("close()", arguments.length, 0);
     this.#native.release();
     this.#handleClose();
   }

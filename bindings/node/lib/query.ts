@@ -1,23 +1,16 @@
 /** The request of a statement, and the decoding of its result. */
 
-import { UsageError } from "./errors.js";
-import { IS_SCRIPT, READS_ALL_ROWS, READS_FIRST_ROW } from "./native.js";
-import { OWN_SAVEPOINT_PREFIX } from "./sql-savepoints.js";
-import {
-  checkSql,
-  type Columns,
-  getSqlText,
-  parseSavepointCommands,
-  type SavepointCommand,
-  type SqlText,
-} from "./sql-text.js";
+import { checkString } from "./arguments.js";
+import { createError, UsageError } from "./errors.js";
+import { IS_OWN_SAVEPOINT, IS_SCRIPT, READS_ALL_ROWS, READS_FIRST_ROW } from "./native.js";
+import { type Columns, getSqlText, type SqlText } from "./sql-text.js";
 import type { SqlValue } from "./types.js";
 import { sharedWords, type WordBuffer } from "./words.js";
 
 /** The flags of a mode that the addon ignores. */
-export const RETURNS_COUNTS = 16;
-export const PLUCKS_ROWS = 32;
-export const RETURNS_RAW_ROWS = 64;
+export const RETURNS_COUNTS = 32;
+export const PLUCKS_ROWS = 64;
+export const RETURNS_RAW_ROWS = 128;
 
 export const MODE_RUN = RETURNS_COUNTS;
 export const MODE_GET = READS_FIRST_ROW;
@@ -26,11 +19,14 @@ export const MODE_QUERY = READS_ALL_ROWS | RETURNS_COUNTS;
 export const ROW_FORMAT_FLAGS = PLUCKS_ROWS | RETURNS_RAW_ROWS;
 
 export interface ResultReader {
+  /** Whether an error names the index of its statement. */
+  readonly isList?: boolean;
   readResult(response: WordBuffer): unknown;
 }
 
 export interface Operation extends ResultReader {
-  readonly savepointCommands: SavepointCommand[] | undefined;
+  /** Returns one value for each parameter. It may run getters of the application. */
+  arrangeParameters(sqlArguments: unknown[]): unknown[];
   /** Appends the request. It runs no code of the application, which could reuse `words`. */
   writeRequest(words: WordBuffer, parameters?: unknown[]): void;
 }
@@ -40,21 +36,34 @@ export function writeSharedRequest(operation: Operation, parameters?: unknown[])
   operation.writeRequest(sharedWords.clear(), parameters);
 }
 
+/** Reads the rest of a response whose status is not `STATUS_OK`. */
+export function readError(response: WordBuffer, namesStatement = false): Error {
+  const [code, message] = [response.readValue() as string, response.readValue() as string];
+  const index = response.readNumber();
+  if (!namesStatement || index < 0) return createError(code, message);
+  return Object.assign(createError(code, `statement ${index}: ${message}`), {
+    statementIndex: index,
+  });
+}
+
 /** Any number of statements without parameters. Their rows are discarded. */
 export class Script implements Operation {
-  readonly savepointCommands: SavepointCommand[] | undefined;
-
-  /** `extraArguments` are those that a JavaScript caller passed after `sql`. */
+  /** `argumentCount` is that of the public function, whose only parameter is `sql`. */
   constructor(
     private readonly sql: string,
-    extraArguments: unknown[] = [],
+    argumentCount: number,
+    private readonly flags = 0,
   ) {
-    this.savepointCommands = parseSavepointCommands(checkSql(sql));
-    if (extraArguments.length > 0) throw new UsageError("a script takes no parameters");
+    checkString("sql", sql);
+    if (argumentCount > 1) throw new UsageError("a script takes no parameters");
+  }
+
+  arrangeParameters(): unknown[] {
+    return [];
   }
 
   writeRequest(words: WordBuffer): void {
-    words.writeNumber(IS_SCRIPT);
+    words.writeNumber(IS_SCRIPT | this.flags);
     words.writeText(this.sql);
   }
 
@@ -75,8 +84,8 @@ export class Query implements Operation {
     this.columns = text.columns;
   }
 
-  get savepointCommands(): SavepointCommand[] | undefined {
-    return this.text.savepointCommands;
+  arrangeParameters(sqlArguments: unknown[]): unknown[] {
+    return this.text.arrangeParameters(sqlArguments);
   }
 
   writeRequest(words: WordBuffer, parameters: unknown[] = [], expectedRowCount = -1): void {
@@ -142,7 +151,8 @@ export function getSavepointOperation(
   verb: "SAVEPOINT" | "RELEASE" | "ROLLBACK",
   depth: number,
 ): Operation {
-  const name = `${OWN_SAVEPOINT_PREFIX}${depth}`;
-  if (verb === "ROLLBACK") return new Script(`ROLLBACK TO ${name}; RELEASE ${name}`);
-  return getQuery(getSqlText(`${verb} ${name}`), 0);
+  const name = `pagegate_${depth}`;
+  if (verb === "ROLLBACK")
+    return new Script(`ROLLBACK TO ${name}; RELEASE ${name}`, 1, IS_OWN_SAVEPOINT);
+  return getQuery(getSqlText(`${verb} ${name}`), IS_OWN_SAVEPOINT);
 }

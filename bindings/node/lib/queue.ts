@@ -32,11 +32,6 @@ export class Queue<T> {
     node.next = undefined;
     return item;
   }
-
-  *[Symbol.iterator](): Iterator<T> {
-    if (this.length > 0) yield this.first as T;
-    for (let node = this.#second; node; node = node.next) yield node.item;
-  }
 }
 
 interface Node<T> {

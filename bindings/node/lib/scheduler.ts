@@ -1,31 +1,38 @@
 /**
- * Starts asynchronous bodies one at a time, so that thousands of databases share one connection.
+ * Decides when bodies start, and when a run of the event loop has ended.
  *
- * It works in rounds, each of which runs once the microtask queue is empty. A statement on the
- * event loop resolves in a microtask, so by then the previous body has either finished or awaits
- * something else. Either way the next one may start.
+ * A *round* runs once the microtask queue is empty. A statement on the event loop resolves in a
+ * microtask, so by then the running body has either finished or awaits something else, and the next
+ * one may start. Starting them one at a time lets thousands of databases share one connection.
  *
- * Rounds and microtasks do not return to the event loop. So after a time slice no body starts until
- * the loop has had a turn, in which it delivers the acknowledgements of other databases.
+ * A *run* lasts from a call or a barrier until the next `setImmediate`. Rounds do not return to the
+ * event loop, so once a run has used its time slice, no queued body starts until the next run.
  *
- * A `vm` timeout or a stack overflow can end a function at any call. So a flag that says that a
- * callback has been requested is set after the request, and each callback tolerates a repetition.
+ * A *section* is code that changes a database's state on the stack of the application. A `vm`
+ * timeout or a stack overflow can end it at any call, without running `finally`. A section that is
+ * found open after its frame has ended stops that database. For the same reason, a flag that says
+ * that a callback has been requested is set after the request.
  */
 
 import { performance } from "node:perf_hooks";
 import { setImmediate } from "node:timers";
-import { Queue } from "./queue.js";
-import { clearCallbackOrigin, isBodyOnStack } from "./scope.js";
 import type { WordBuffer } from "./words.js";
 
+/** No method of these interfaces may throw. */
+export interface ReadyBody {
+  begin(): void;
+}
+
 export interface RoundListener {
-  /** Must not throw. */
   handleRound(): void;
 }
 
-export interface StartListener {
-  /** Called, with no other code on the stack, if a start of a task may have been interrupted. */
-  recoverStart(): void;
+export interface RunListener {
+  handleRunEnd(): void;
+}
+
+export interface SectionOwner {
+  handleInterruption(): void;
 }
 
 const TIME_SLICE_MS = 1;
@@ -33,24 +40,28 @@ const PREFETCH_DISTANCE = 3;
 
 /** Captured now, because a test's fake timers may replace them. */
 const nextTick = process.nextTick.bind(process);
-const resolvedPromise = Promise.resolve();
+export const resolvedPromise = Promise.resolve();
 
-/** The bodies that have made progress since the previous round. */
-const changedBodies = new Queue<RoundListener>();
-/** The databases whose next call can start, from `readyIndex` on, and their identifiers. */
-const readySessions: RoundListener[] = [];
+let roundListeners: RoundListener[] = [];
+let spareRoundListeners: RoundListener[] = [];
+let isRoundRequested = false;
+/** Whether an asynchronous body may have microtasks left. */
+let isBodyRunning = false;
+
+/** The bodies whose turn has come, from `readyIndex` on, and the identifiers of their databases. */
+const readyBodies: ReadyBody[] = [];
 const readyIds: number[] = [];
 let readyIndex = 0;
-/** The databases that are starting a task on the stack of its caller, or were interrupted there. */
-const startingSessions: StartListener[] = [];
-let isRoundRequested = false;
-let hasStartedBody = false;
-/** Whether only the scheduler, and no code of the application, is on the stack. */
-let isStartingBodies = false;
-/** Undefined if no time slice has begun in this turn of the event loop. */
-let timeSliceEndMs: number | undefined;
+
+let runIndex = 0;
+let isRunOpen = false;
+let runListeners: RunListener[] = [];
+/** Infinite until a body has asked for it in this run. */
+let timeSliceEndMs = Infinity;
 /** Whether a synchronous body has started, and its caller has not yielded to microtasks since. */
 let isInSynchronousSequence = false;
+
+const openSections: SectionOwner[] = [];
 
 /** A tick that a microtask requests runs after all microtasks; one that a tick requests does not. */
 function requestTick(): void {
@@ -63,96 +74,122 @@ function requestRound(): void {
   isRoundRequested = true;
 }
 
-/** Unless `recordStartEnd` follows, the next round calls `session.recoverStart`. */
-export function recordStart(session: StartListener): void {
-  requestRound();
-  startingSessions.push(session);
-}
-
-export function recordStartEnd(session: StartListener): void {
-  if (startingSessions.at(-1) === session) startingSessions.pop();
-}
-
-/** The caller is at the bottom of the stack. */
-export function recoverInterruptedStarts(): void {
-  isBodyOnStack();
-  for (let session; (session = startingSessions.pop());) session.recoverStart();
-}
-
 function runRound(): void {
-  isRoundRequested = hasStartedBody = false;
-  clearCallbackOrigin();
-  recoverInterruptedStarts();
-  for (let count = changedBodies.length; count > 0; count--) changedBodies.shift()?.handleRound();
-  startReadySessions();
+  isRoundRequested = isBodyRunning = false;
+  leaveSections(0);
+  const listeners = roundListeners;
+  roundListeners = spareRoundListeners;
+  spareRoundListeners = listeners;
+  for (let listener; (listener = listeners.pop());) listener.handleRound();
+  beginReadyBodies();
 }
 
-function startReadySessions(): void {
-  isStartingBodies = true;
-  while (readyIndex < readySessions.length && canStartBody(false, true))
-    readySessions[readyIndex++]?.handleRound();
-  isStartingBodies = false;
-  if (2 * readyIndex <= readySessions.length) return;
-  for (const items of [readySessions, readyIds]) {
-    items.copyWithin(0, readyIndex);
-    items.length -= readyIndex;
+function beginReadyBodies(): void {
+  while (readyIndex < readyBodies.length && !isBodyRunning && !isTimeSliceOver())
+    readyBodies[readyIndex++]?.begin();
+  if (2 * readyIndex <= readyBodies.length) return;
+  for (let index = readyIndex; index < readyBodies.length; index++) {
+    readyBodies[index - readyIndex] = readyBodies[index] as ReadyBody;
+    readyIds[index - readyIndex] = readyIds[index] as number;
   }
-  readyIndex = 0;
+  for (; readyIndex > 0; readyIndex--) {
+    readyBodies.pop();
+    readyIds.pop();
+  }
 }
 
-/** Appends to the request of `BEGIN` the databases of the next bodies, whose state the addon prefetches. */
+/** Calls `listener` in the next round, and starts no other asynchronous body before that. */
+export function addRoundListener(listener: RoundListener): void {
+  requestRound();
+  roundListeners.push(listener);
+  isBodyRunning = true;
+}
+
+export function addReadyBody(body: ReadyBody, databaseId: number): void {
+  requestRound();
+  readyIds[readyBodies.length] = databaseId;
+  readyBodies.push(body);
+}
+
+/** Writes the databases of the next bodies, whose state the addon prefetches. */
 export function writeNextDatabaseIds(words: WordBuffer): void {
   const endIndex = Math.min(readyIndex + PREFETCH_DISTANCE, readyIds.length);
   for (let index = readyIndex; index < endIndex; index++) words.writeNumber(readyIds[index] ?? 0);
 }
 
-/** If so, no `vm` timeout can terminate a body that starts now. */
-export function isSchedulerOnStack(): boolean {
-  return isStartingBodies;
-}
-
-function endTimeSlice(): void {
-  timeSliceEndMs = undefined;
-  if (readyIndex < readySessions.length) requestRound();
-}
-
-/** Begins a time slice if none has begun. */
-export function isTimeSliceOver(): boolean {
-  if (timeSliceEndMs !== undefined) return performance.now() > timeSliceEndMs;
-  setImmediate(endTimeSlice);
-  timeSliceEndMs = performance.now() + TIME_SLICE_MS;
-  return false;
-}
-
-export function canStartBody(isSynchronous: boolean, isQueued: boolean): boolean {
-  if (isBodyOnStack()) return false;
+/** Returns whether a body whose turn has come may start on the stack of its caller. */
+export function canBeginAtOnce(isSynchronous: boolean): boolean {
+  if (isInsideSection()) return false;
+  if (!isSynchronous)
+    return !isBodyRunning && readyIndex === readyBodies.length && !isTimeSliceOver();
   // A caller that does not await would go on regardless, and fill its database's queue.
-  if (isSynchronous) return (isInSynchronousSequence && !isQueued) || !isTimeSliceOver();
-  return !hasStartedBody && !isTimeSliceOver();
+  if (isInSynchronousSequence) return true;
+  if (isTimeSliceOver()) return false;
+  void resolvedPromise.then(endSynchronousSequence);
+  return (isInSynchronousSequence = true);
 }
 
 function endSynchronousSequence(): void {
   isInSynchronousSequence = false;
 }
 
-/** The round also notices if V8 terminates the body. */
-export function recordBodyStart(isSynchronous: boolean): void {
-  if (!isSynchronous) {
-    hasStartedBody = true;
-  } else if (!isInSynchronousSequence) {
-    void resolvedPromise.then(endSynchronousSequence);
-    isInSynchronousSequence = true;
+export function isTimeSliceOver(): boolean {
+  const nowMs = performance.now();
+  if (timeSliceEndMs !== Infinity) return nowMs > timeSliceEndMs;
+  openRun();
+  timeSliceEndMs = nowMs + TIME_SLICE_MS;
+  return false;
+}
+
+/** Begins a run unless one is open, and returns its index. */
+export function openRun(): number {
+  if (!isRunOpen) {
+    setImmediate(endRun);
+    isRunOpen = true;
   }
-  requestRound();
+  return runIndex;
 }
 
-export function addChangedBody(body: RoundListener): void {
-  requestRound();
-  changedBodies.push(body);
+export function isCurrentRun(index: number): boolean {
+  return index === runIndex;
 }
 
-export function addReadySession(session: RoundListener, databaseId: number): void {
+export function addRunListener(listener: RunListener): void {
+  openRun();
+  runListeners.push(listener);
+}
+
+function endRun(): void {
+  leaveSections(0);
+  const listeners = runListeners;
+  runListeners = [];
+  runIndex++;
+  isRunOpen = false;
+  timeSliceEndMs = Infinity;
+  for (const listener of listeners) listener.handleRunEnd();
+  if (readyIndex < readyBodies.length) requestRound();
+}
+
+/** Returns the argument of `leaveSection`. */
+export function enterSection(owner: SectionOwner): number {
   requestRound();
-  readyIds[readySessions.length] = databaseId;
-  readySessions.push(session);
+  return openSections.push(owner);
+}
+
+export function leaveSection(depth: number): void {
+  if (openSections.length > depth) leaveSections(depth);
+  openSections.pop();
+}
+
+/** The caller's frame has `depth` sections below it, so any others were interrupted. */
+export function leaveSections(depth: number): void {
+  while (openSections.length > depth) {
+    openSections.at(-1)?.handleInterruption();
+    openSections.pop();
+  }
+}
+
+/** The only code of the application that runs in a section is a body's function. */
+export function isInsideSection(): boolean {
+  return openSections.length > 0;
 }

@@ -1,235 +1,172 @@
 /**
- * Runs the calls of one generation in order, and follows its progress. Not part of the API.
+ * Follows the calls of one generation from their admission to their results. Not part of the API.
+ *
+ * The library's queue admits and orders the calls. This list only mirrors it, in three parts:
+ *
+ *     #firstEntry            #runningEntry
+ *     ended, not durable ... running or queued ... #lastEntry
  *
  * Invariants:
- * 1. Tasks start in the order of `enqueueTask`. A body or a barrier starts only once every earlier
- *    call has ended. A batch needs only every earlier task to have started and no body to be
- *    running, because the library's queue keeps batches in order.
- * 2. A batch is in `#batches` before the addon receives its index, and its response names that index.
- *    Responses are handled in the order of the indexes. Any other response is the active body's.
- * 3. After a stop, the addon's database is released only once every step that may have committed
- *    has responded, so each call learns whether it was applied.
- * 4. A `vm` timeout or a stack overflow can interrupt a task that starts on its caller's stack. It then
- *    remains in `#startingTask`, and no other starts until `recoverStart` has completed or failed it.
+ * 1. Calls end, and are then resolved, in the order of their indexes. A body begins only as
+ *    `#runningEntry`, so any response other than a batch's is its own.
+ * 2. A barrier is released only once each failure that it covers has been *decided*: the call was
+ *    observed in its run, or it has stopped the generation.
+ * 3. After a stop, the addon's database is released only once every call that may have committed has
+ *    responded, so each call learns whether it was applied.
  */
 
-import { checkNativeResult, type PagegateError, RetryableError, StoppedError } from "./errors.js";
+import { callSynchronously } from "./arguments.js";
+import type { Call, CallOwner } from "./call.js";
+import { EncodedResult } from "./encoded-result.js";
+import { checkNativeResult, RetryableError, type StopCode, StoppedError } from "./errors.js";
 import { addListener, removeListener, setBusy } from "./event-loop.js";
-import { type NativeDatabase, type NativeStop, POLL, submit } from "./native.js";
-import { Progress } from "./progress.js";
-import { Queue } from "./queue.js";
-import { addReadySession, canStartBody, recordStart, recordStartEnd } from "./scheduler.js";
-import type { UnhandledCalls } from "./unhandled-calls.js";
+import {
+  ADMIT_BODY,
+  CANCEL_BODIES,
+  IS_REQUIRED,
+  type NativeDatabase,
+  POLL,
+  STATUS_FAILED,
+  STATUS_OK,
+  submit,
+} from "./native.js";
+import { type Output, OutputQueue } from "./outputs.js";
+import { type Operation, readError, type ResultReader } from "./query.js";
+import {
+  addRunListener,
+  canBeginAtOnce,
+  enterSection,
+  isCurrentRun,
+  isInsideSection,
+  leaveSection,
+  resolvedPromise,
+} from "./scheduler.js";
 import { sharedWords, WordBuffer } from "./words.js";
 
-/** The bounds of the library's own queues: a database's, and the host's beyond the reserved calls. */
-const MAX_QUEUED_CALL_COUNT = 1 << 16;
-const RESERVED_CALL_COUNT = 64;
-const MAX_EXCESS_CALL_COUNT = 1 << 20;
-
-/** The counters of one host. */
-export interface QueuedCalls {
-  /** The sum, over its databases, of the calls beyond `RESERVED_CALL_COUNT`. */
-  excessCount: number;
-  refusalCount: number;
-}
-
-export interface Task {
-  readonly kind: "synchronous" | "asynchronous" | "batch" | "barrier";
-  /** Called if the task cannot start at once. */
-  handleQueued?(): void;
-  /** Must not throw. A body holds the session until it calls `endBody`. */
-  start(): void;
-  /** Called if `start` did not return. The task's caller has not received its call. */
-  recoverStart?(): void;
-}
-
-export interface StepHandler {
-  /** Must not throw. `response` is valid until the next request. */
+/** No method may throw. A body ends by calling `recordCommit`, `recordRollback` or `recordFailure`. */
+export interface QueuedBody {
+  readonly isSynchronous: boolean;
+  /** Called if it cannot begin on the stack of its caller. */
+  captureContext(): void;
+  /** Called when every earlier call has ended. */
+  schedule(): void;
+  begin(): void;
+  /** `response` is valid until the next request. */
   handleResponse(response: WordBuffer): void;
-}
-
-export interface ActiveBody extends StepHandler {
   handleStop(error: StoppedError): void;
 }
 
-export class Session extends Progress {
+/** A body whose function is on the stack. */
+export interface InvokedBody {
+  readonly isSynchronous: boolean;
+  /** Only a synchronous body has it. */
+  readonly synchronous?: {
+    runOperation(operation: Operation, sqlArguments?: unknown[]): unknown;
+    rejectStatement(error: unknown): never;
+  };
+}
+
+/** A call that was not applied. */
+interface Failure {
+  readonly entry: CallEntry;
+  readonly error: unknown;
+  /** Set if the end of the generation alone would have kept it from being applied. */
+  readonly stop: StoppedError | undefined;
+}
+
+export class CallEntry {
+  /** Its position among the calls of the generation, refused ones included. */
+  index = 0;
+  next: CallEntry | undefined;
+  /** `rolled-back` waits, like `committed`, until `sequence` is durable. `failed` has been reported. */
+  state: "queued" | "committed" | "rolled-back" | "failed" = "queued";
+  sequence = 0;
+  /** Until it ends, a call has either of these two. */
+  body: QueuedBody | undefined;
+  reader: ResultReader | undefined;
+  /** The response of a batch that overtook that of an earlier call. */
+  response: WordBuffer | undefined;
+  error: unknown;
+  outputs: readonly Output[] | undefined;
+
+  constructor(
+    readonly call: Call<unknown>,
+    readonly isRequired: boolean,
+  ) {}
+}
+
+export interface SessionListener {
+  /** Called once, after every call has its result and every output has been released. */
+  handleStop(error: StoppedError): void;
+  handleDiscardedCall(call: Call<unknown>): void;
+}
+
+/** The database whose `beforeFlush` hook is on the stack. */
+let hookSession: Session | undefined;
+
+export function isCalledByHook(): boolean {
+  return hookSession !== undefined && !isInsideSection();
+}
+
+export class Session implements CallOwner {
   isBusy = false;
-  /** Why new calls are refused although the generation has not stopped yet. */
-  closingError: StoppedError | undefined;
-  /** Each is called once, when the generation stops, and must not throw. */
-  readonly stopListeners = new Set<(error: StoppedError) => void>();
-  /** Whether a call that had its turn was lost to a stop, or caused one. */
-  hasInterruptedCall = false;
-  /** The calls that the stop itself rejected. Only `drain` needs them, since every later ticket fails. */
-  stoppedCalls: UnhandledCalls | undefined;
-  /** Whether a call was refused for `closingError`. Earlier calls may still be queued. */
-  #hasRefusedCall = false;
-  readonly #tasks = new Queue<Task>();
-  /** The batches that have not responded, by index. */
-  readonly #batches = new Map<number, StepHandler>();
-  #startingTask: Task | undefined;
-  #endedBatchCount = 0;
-  /** The responses that overtook that of an earlier batch, by the index of their batch. */
-  #earlyResponses: Map<number, WordBuffer> | undefined;
-  #queuedBarrierCount = 0;
-  /** This database's part of `hostCalls.excessCount`. */
-  #excessCount = 0;
-  #activeBody: ActiveBody | undefined;
-  #isReady = false;
+  committed: number;
+  flushed: number;
+  stopError: StoppedError | undefined;
+  invokedBody: InvokedBody | undefined;
+  #nextIndex = 0;
+  #firstEntry: CallEntry | undefined;
+  #runningEntry: CallEntry | undefined;
+  #lastEntry: CallEntry | undefined;
+  /** The latest batch whose response came early, from which the search for the next one starts. */
+  #earlyEntry: CallEntry | undefined;
+  /** Created by the first output or gate. */
+  #outputs: OutputQueue | undefined;
+  #isReleaseRequested = false;
+  #isRunListener = false;
+  /** The failed calls that the current run may still observe. */
+  readonly #undecidedFailures: Failure[] = [];
+  /** Set once `close` has begun. New calls and barriers fail with it. */
+  #closeError: StoppedError | undefined;
+  /** Why this package is stopping the generation. The library knows only that a call was required. */
+  #stopCause: { error: StoppedError; cause: unknown } | undefined;
+  /** Set after an interruption. No body can begin any more. */
+  #interruptionError: StoppedError | undefined;
   #isReleased = false;
+  /** Whether a call was kept from committing by the stop, or caused it. */
+  hasLostCall = false;
+  listener: SessionListener | undefined;
+  readonly hooks = new Set<() => void>();
 
   constructor(
     readonly id: number,
     readonly name: string,
-    native: NativeDatabase,
+    readonly native: NativeDatabase,
     readonly durabilityTimeoutMs: number,
-    private readonly hostCalls: QueuedCalls,
   ) {
-    super(native);
+    this.committed = this.flushed = native.getFlushed();
     addListener(this);
   }
 
-  get activeBody(): object | undefined {
-    return this.#activeBody;
+  get outputs(): OutputQueue {
+    return (this.#outputs ??= new OutputQueue());
   }
 
-  get hasCalls(): boolean {
-    return this.#tasks.length > this.#queuedBarrierCount || !this.#isIdle;
+  get hasRunningCalls(): boolean {
+    return this.#runningEntry !== undefined;
   }
 
-  get #queuedCallCount(): number {
-    return this.#tasks.length - this.#queuedBarrierCount + this.#batches.size;
+  get hasUnresolvedCalls(): boolean {
+    return this.#firstEntry !== undefined;
   }
 
-  get #isIdle(): boolean {
-    return this.#batches.size === 0 && !this.#activeBody && !this.#startingTask;
-  }
-
-  /** Returns the error that a new call would fail with. It may precede the `stop` event. */
-  getStopError(): StoppedError | undefined {
-    try {
-      if (!this.stopError) checkNativeResult(this.native.checkRunning());
-      return this.stopError;
-    } catch (error) {
-      const { code, message } = error as NativeStop;
-      return new StoppedError(code, message);
-    }
-  }
-
-  /** Returns why a new call cannot be admitted. */
-  getRefusal(): PagegateError | undefined {
-    const stopError = this.stopError ?? this.closingError;
-    if (stopError) {
-      this.#hasRefusedCall = true;
-      return this.describeStop(stopError, this.committed, false);
-    }
-    const count = this.#queuedCallCount;
-    const isHostFull = this.hostCalls.excessCount >= MAX_EXCESS_CALL_COUNT;
-    if (count < (isHostFull ? RESERVED_CALL_COUNT : MAX_QUEUED_CALL_COUNT)) return undefined;
-    this.hostCalls.refusalCount++;
-    const [owner, limit] = isHostFull
-      ? ["host", MAX_EXCESS_CALL_COUNT]
-      : ["database", MAX_QUEUED_CALL_COUNT];
-    const message = `the ${owner} has ${limit} queued calls, the limit; nothing was applied`;
-    return new RetryableError("REFUSED", message);
-  }
-
-  /** Stops the generation after the calls made so far, because a required call was refused. */
-  stopForRefusal(error: unknown): void {
-    this.#hasRefusedCall = true;
-    if (this.stopError ?? this.closingError) return;
-    const message = `the generation stopped: a required call was refused: ${String(error)}`;
-    this.closingError = new StoppedError("STOPPED_REQUIRED_CALL", message);
-    this.runAfterCalls(() => {
-      this.hasInterruptedCall = true;
-      this.native.stopAfterCalls();
-    });
-  }
-
-  enqueueTask(task: Task): void {
-    const isFirst = this.#tasks.length === 0;
-    recordStart(this);
-    if (isFirst && this.#isTurnOf(task) && this.#isSchedulable(task, false)) {
-      this.#startingTask = task;
-      task.start();
-      this.#startingTask = undefined;
-      if (this.#tasks.length > 0) this.#requestRound();
-    } else {
-      task.handleQueued?.();
-      this.#tasks.push(task);
-      if (task.kind === "barrier") this.#queuedBarrierCount++;
-      if (isFirst && this.#isTurnOf(task)) this.#requestRound();
-    }
-    this.#updateBusy();
-    recordStartEnd(this);
-  }
-
-  recoverStart(): void {
-    const task = this.#startingTask;
-    this.#startingTask = undefined;
-    task?.recoverStart?.();
-    this.#continueTasks();
-  }
-
-  /**
-   * Runs `action`, which must not throw, once every earlier call has ended. `isInterrupted` tells
-   * whether the stop of the generation kept one of them from being applied.
-   */
-  runAfterCalls(action: (isInterrupted: boolean) => void): void {
-    const followsRefusal = this.#hasRefusedCall;
-    const start = () => action(followsRefusal || this.hasInterruptedCall);
-    this.enqueueTask({ kind: "barrier", start });
-  }
-
-  #isTurnOf({ kind }: Task): boolean {
-    return kind === "batch" ? !this.#activeBody && !this.#startingTask : this.#isIdle;
-  }
-
-  #isSchedulable({ kind }: Task, isQueued: boolean): boolean {
-    if (kind === "batch" || kind === "barrier" || this.stopError) return true;
-    return canStartBody(kind === "synchronous", isQueued);
-  }
-
-  #requestRound(): void {
-    if (this.#isReady) return;
-    addReadySession(this, this.id);
-    this.#isReady = true;
-  }
-
-  handleRound(): void {
-    this.#isReady = false;
-    this.#startTasks(true);
-  }
-
-  /** `isScheduled` tells that the scheduler has just allowed a body to start. */
-  #startTasks(isScheduled = false): void {
-    for (let task; (task = this.#tasks.first) && this.#isTurnOf(task); isScheduled = false) {
-      if (!isScheduled && !this.#isSchedulable(task, true)) {
-        this.#requestRound();
-        break;
-      }
-      this.#tasks.shift();
-      if (task.kind === "barrier") this.#queuedBarrierCount--;
-      task.start();
-    }
-    this.#updateBusy();
-  }
-
-  beginBody(body: ActiveBody): void {
-    this.#activeBody = body;
-    this.#updateBusy();
-  }
-
-  endBody(): void {
-    this.#activeBody = undefined;
-    if (this.#tasks.length > 0) this.#requestRound();
-    this.#updateBusy();
+  formatTicketId(sequence: number): string {
+    return this.native.formatTicketId(sequence, true);
   }
 
   /**
    * Runs `operation` with the request in `sharedWords`. Returns its response, or `undefined` if
-   * that will arrive at the active body instead.
+   * that will arrive later.
    */
   submitOperation(operation: number): WordBuffer | undefined {
     const result = submit(this.id, operation, sharedWords.memory, sharedWords.index);
@@ -238,93 +175,362 @@ export class Session extends Progress {
     return result ? sharedWords : undefined;
   }
 
-  get #nextBatchIndex(): number {
-    return this.#endedBatchCount + this.#batches.size;
+  // Admission.
+
+  /** The request is in `sharedWords`. `operation` is `RUN_BATCH` or `RUN_AUTOCOMMIT`. */
+  submitBatch(entry: CallEntry, operation: number, reader: ResultReader): void {
+    entry.reader = reader;
+    sharedWords.writeNumber(this.#nextIndex);
+    const depth = enterSection(this);
+    this.#admitEntry(entry, operation);
+    leaveSection(depth);
   }
 
-  /** As `submitOperation`, for a batch. Its response always arrives at `batch`. */
-  submitBatch(operation: number, batch: StepHandler): void {
-    const index = this.#nextBatchIndex;
-    sharedWords.writeNumber(index);
-    this.#batches.set(index, batch);
-    const refusal = this.submitOperation(operation);
-    if (!refusal) return;
-    this.#batches.delete(index);
-    batch.handleResponse(refusal);
+  submitBody(entry: CallEntry, body: QueuedBody): void {
+    entry.body = body;
+    const beginsAtOnce = !this.#runningEntry && canBeginAtOnce(body.isSynchronous);
+    if (!beginsAtOnce) body.captureContext();
+    const depth = enterSection(this);
+    sharedWords.clear();
+    if (this.#admitEntry(entry, ADMIT_BODY) && this.#runningEntry === entry) {
+      if (beginsAtOnce) body.begin();
+      else body.schedule();
+    }
+    leaveSection(depth);
   }
 
-  /** Returns whether the addon has received `batch`, whose start was interrupted. If not, forgets it. */
-  recoverBatch(batch: StepHandler): boolean {
-    if (this.#isReleased) return false;
-    const count = this.native.getBatchCount();
-    this.#batches.delete(count);
-    return this.#batches.get(count - 1) === batch;
+  /** Returns false if the call is refused. */
+  #admitEntry(entry: CallEntry, operation: number): boolean {
+    entry.index = this.#nextIndex++;
+    let refusal: Error | undefined = this.stopError ?? this.#closeError;
+    if (!refusal) {
+      const response = this.submitOperation(operation | (entry.isRequired ? IS_REQUIRED : 0));
+      if (response) {
+        response.index += 2;
+        refusal = readError(response);
+      }
+    }
+    if (refusal) {
+      this.#rejectCall(entry, this.#handleFailure(entry, refusal));
+      return false;
+    }
+    if (this.#lastEntry) this.#lastEntry.next = entry;
+    else this.#firstEntry = entry;
+    this.#lastEntry = entry;
+    this.#runningEntry ??= entry;
+    if (!this.isBusy) setBusy(this, true);
+    return true;
   }
 
-  recordCommitted(sequence: number): void {
+  /** Fails a call whose arguments are invalid. */
+  refuseCall(entry: CallEntry, error: unknown): void {
+    entry.index = this.#nextIndex++;
+    this.#recordUnappliedCall({ entry, error, stop: this.stopError ?? this.#closeError });
+    entry.call.recordError(error);
+  }
+
+  #rejectCall({ call }: CallEntry, error: Error): void {
+    // A caller that retries at once would otherwise keep the event loop from emptying the queue.
+    if (error instanceof RetryableError)
+      addRunListener({ handleRunEnd: () => call.recordError(error) });
+    else call.recordError(error);
+  }
+
+  // The end of `#runningEntry`. Each method is followed by `continueCalls`.
+
+  recordCommit(entry: CallEntry, sequence: number, value: unknown, outputs?: Output[]): void {
+    entry.outputs = outputs;
+    this.#endEntry(entry, "committed", sequence);
+    entry.call.recordCommit(sequence, value);
+    if (outputs) for (const output of outputs) output.reserve?.();
+  }
+
+  /** An error can reveal a commit that is not durable, so it waits for `sequence` like a value. */
+  recordRollback(entry: CallEntry, sequence: number, error: unknown): void {
+    // A body can throw the error of another call, whose outcome is not that of this one.
+    const isForeign = error instanceof StoppedError && error.outcome === "unknown";
+    entry.error = isForeign ? this.#describeStop(error, sequence, false, error) : error;
+    this.#recordUnappliedCall({ entry, error, stop: undefined });
+    this.#endEntry(entry, "rolled-back", sequence);
+  }
+
+  /** Handles a response whose status is not `STATUS_OK`. */
+  recordErrorResponse(entry: CallEntry, status: number, sequence: number, error: Error): void {
+    if (status === STATUS_FAILED) this.recordFailure(entry, error);
+    else this.recordRollback(entry, sequence, error);
+  }
+
+  /** The call was not applied, and `error` reveals nothing that it read. */
+  recordFailure(entry: CallEntry, error: Error): void {
+    this.hasLostCall ||= error instanceof StoppedError;
+    this.#rejectCall(entry, this.#handleFailure(entry, error));
+    this.#endEntry(entry, "failed", 0);
+  }
+
+  #endEntry(entry: CallEntry, state: CallEntry["state"], sequence: number): void {
+    entry.state = state;
+    entry.sequence = sequence;
+    entry.body = entry.reader = entry.response = undefined;
     if (sequence > this.committed) this.committed = sequence;
+    if (entry === this.#earlyEntry) this.#earlyEntry = undefined;
+    this.#runningEntry = entry.next;
   }
 
-  #updateBusy(): void {
-    const excessCount = Math.max(0, this.#queuedCallCount - RESERVED_CALL_COUNT);
-    this.hostCalls.excessCount += excessCount - this.#excessCount;
-    this.#excessCount = excessCount;
-    const hasWork = this.#tasks.length > 0 || !this.#isIdle;
-    const isBusy = hasWork || (this.flushed < this.committed && !this.stopError);
-    if (isBusy !== this.isBusy) setBusy(this, isBusy);
+  /** Ends the next calls if they need not run, and resolves those that are durable. */
+  continueCalls(): void {
+    const abortError = this.stopError ?? this.#interruptionError;
+    for (let entry; (entry = this.#runningEntry);) {
+      if (entry.response) this.#endBatch(entry, entry.response);
+      else if (abortError) entry.body?.handleStop(abortError);
+      else entry.body?.schedule();
+      if (entry === this.#runningEntry) break;
+    }
+    this.#resolveCalls();
   }
 
-  handleFlushed(flushed: number): void {
-    // A batch's acknowledgement can overtake its response.
-    this.recordCommitted(flushed);
-    this.advance(flushed);
+  /** A successful response is an event, whose memory is never reused. */
+  #endBatch(entry: CallEntry, response: WordBuffer): void {
+    const status = response.readNumber();
+    const sequence = response.readNumber();
+    const reader = entry.reader as ResultReader;
+    if (status === STATUS_OK)
+      this.recordCommit(entry, sequence, new EncodedResult(reader, response));
+    else this.recordErrorResponse(entry, status, sequence, readError(response, reader.isList));
+  }
+
+  #resolveCalls(): void {
+    const { flushed, stopError } = this;
+    for (let entry; (entry = this.#firstEntry) && entry !== this.#runningEntry;) {
+      const isDurable = entry.sequence <= flushed;
+      if (!isDurable && !stopError) break;
+      this.#firstEntry = entry.next;
+      if (!entry.next) this.#lastEntry = undefined;
+      // A promoted entry would otherwise keep its successors alive until a full collection.
+      entry.next = undefined;
+      if (stopError && !isDurable) {
+        this.outputs.recordFailure(entry.index, stopError);
+        const isApplied = entry.state === "committed";
+        entry.call.recordError(this.#describeStop(stopError, entry.sequence, isApplied));
+        continue;
+      }
+      if (entry.outputs) this.outputs.addDurableCall(entry.index, entry.outputs);
+      // The outputs leave before the call's promise continues.
+      this.#requestRelease();
+      if (entry.state === "committed") entry.call.recordDurable();
+      else if (entry.state === "rolled-back") entry.call.recordError(entry.error);
+    }
+    if (stopError && !this.#firstEntry) this.#release(stopError);
     this.#updateBusy();
   }
 
-  handleBatchEnd(batchIndex: number, events: WordBuffer): void {
-    if (batchIndex !== this.#endedBatchCount) {
-      const response = Object.assign(new WordBuffer(events.memory), { index: events.index });
-      (this.#earlyResponses ??= new Map()).set(batchIndex, response);
+  #updateBusy(): void {
+    const isStopping = this.#stopCause !== undefined && !this.#isReleased;
+    const isBusy = this.#firstEntry !== undefined || isStopping;
+    if (isBusy !== this.isBusy) setBusy(this, isBusy);
+  }
+
+  // Failures.
+
+  /** Records an error of the library that is not gated, and returns the one to reject with. */
+  #handleFailure(entry: CallEntry, error: Error): Error {
+    const stop = error instanceof StoppedError ? this.explainStop(error) : undefined;
+    this.#recordUnappliedCall({ entry, error, stop });
+    return stop ? this.#describeStop(stop, this.committed, false) : error;
+  }
+
+  #recordUnappliedCall(failure: Failure): void {
+    const { call, isRequired } = failure.entry;
+    if (isRequired || (failure.stop && failure.stop !== this.#closeError))
+      this.#failBarriers(failure, "STOPPED_REQUIRED_CALL", "a required call failed");
+    if (call.isObserved) return;
+    if (!isCurrentRun(call.runIndex)) {
+      this.#discardCall(failure);
       return;
     }
-    for (let response: WordBuffer | undefined = events; response;) {
-      const index = this.#endedBatchCount++;
-      const batch = this.#batches.get(index);
-      this.#batches.delete(index);
-      this.#earlyResponses?.delete(index);
-      batch?.handleResponse(response);
-      response = this.#earlyResponses?.get(this.#endedBatchCount);
+    this.#listenToRunEnd();
+    this.#undecidedFailures.push(failure);
+  }
+
+  #discardCall(failure: Failure): void {
+    const reason =
+      "a call failed, and nothing had asked for its result; await it or catch its error";
+    this.#failBarriers(failure, "STOPPED_DISCARDED_CALL", reason);
+    if (!this.#interruptionError) this.listener?.handleDiscardedCall(failure.entry.call);
+  }
+
+  /** Also stops the generation with `code`, unless it is ending already. */
+  #failBarriers({ entry, error, stop }: Failure, code: StopCode, reason: string): void {
+    if (stop) this.outputs.recordFailure(entry.index, stop);
+    else this.#stopAt(entry.index, code, reason, error);
+  }
+
+  /** Stops the generation after the admitted calls, and fails the barriers that cover call `index`. */
+  #stopAt(index: number, code: StopCode, reason: string, cause: unknown): StoppedError {
+    const error = new StoppedError(code, `the generation stopped: ${reason}`);
+    this.#stopCause ??= { error, cause };
+    this.hasLostCall = true;
+    this.outputs.recordFailure(index, this.#stopCause.error);
+    this.native.stopAfterCalls();
+    this.#updateBusy();
+    return error;
+  }
+
+  handleInterruption(): void {
+    const reason = "a vm timeout or a stack overflow interrupted a call";
+    this.#interruptionError = this.#stopAt(-1, "STOPPED_INTERRUPTED", reason, undefined);
+    this.invokedBody = undefined;
+    this.#cancelBodies();
+    this.continueCalls();
+  }
+
+  #cancelBodies(): void {
+    sharedWords.clear();
+    this.submitOperation(CANCEL_BODIES);
+  }
+
+  /** Replaces the library's reason with the one for which this package has requested the stop. */
+  explainStop(error: StoppedError): StoppedError {
+    return (error.code === "STOPPED_REQUIRED_CALL" && this.#stopCause?.error) || error;
+  }
+
+  /** Returns the error of one call. If it was applied locally, `sequence` is that of its ticket. */
+  #describeStop(stop: StoppedError, sequence: number, isApplied: boolean, cause?: unknown) {
+    const ticketId = this.native.formatTicketId(sequence, isApplied);
+    const outcome = isApplied ? "unknown" : "not-applied";
+    const error = new StoppedError(stop.code, stop.message, outcome, ticketId);
+    return cause === undefined ? error : Object.assign(error, { cause });
+  }
+
+  // Barriers.
+
+  addBarrier(output: Output): void {
+    const error = this.stopError ?? this.#closeError;
+    if (error) {
+      output.fail?.(error);
+      return;
     }
-    this.#continueTasks();
+    this.#listenToRunEnd();
+    output.reserve?.();
+    this.outputs.addBarrier(output, this.#nextIndex);
+  }
+
+  #listenToRunEnd(): void {
+    if (this.#isRunListener) return;
+    addRunListener(this);
+    this.#isRunListener = true;
+  }
+
+  #runHooks(): void {
+    if (this.hooks.size === 0 || this.stopError || hookSession === this) return;
+    const outerSession = hookSession;
+    // eslint-disable-next-line @typescript-eslint/no-this-alias -- it is a stack of sessions
+    hookSession = this;
+    try {
+      for (const hook of [...this.hooks])
+        callSynchronously("a beforeFlush hook", hook, "make its calls without awaiting them");
+    } catch (error) {
+      this.#stopAt(this.#nextIndex++, "STOPPED_REQUIRED_CALL", "a beforeFlush hook threw", error);
+    }
+    hookSession = outerSession;
+  }
+
+  handleRunEnd(): void {
+    if (this.#outputs?.hasOpenBarrier && !this.#closeError) this.#runHooks();
+    this.#outputs?.sealBarriers(this.#nextIndex);
+    this.#isRunListener = false;
+    for (const failure of this.#undecidedFailures.splice(0)) {
+      const { call } = failure.entry;
+      // Hooks and callbacks at the end of a run make calls that belong to the next one.
+      if (isCurrentRun(call.runIndex)) this.#undecidedFailures.push(failure);
+      else if (!call.isObserved) this.#discardCall(failure);
+    }
+    if (this.#undecidedFailures.length > 0) this.#listenToRunEnd();
+    this.#releaseOutputs();
+  }
+
+  /** No output is released on the stack of a call. */
+  #requestRelease(): void {
+    if (this.#isReleaseRequested || !this.#outputs || this.#outputs.isEmpty) return;
+    void resolvedPromise.then(() => this.#releaseOutputs());
+    this.#isReleaseRequested = true;
+  }
+
+  #releaseOutputs(): void {
+    this.#isReleaseRequested = false;
+    let resolvedCount = this.#firstEntry?.index ?? this.#nextIndex;
+    for (const { entry } of this.#undecidedFailures)
+      resolvedCount = Math.min(resolvedCount, entry.index);
+    this.#outputs?.releaseOutputs(resolvedCount);
+  }
+
+  /** Refuses further calls. Resolves once the earlier calls and barriers have their results. */
+  finishCalls(): Promise<unknown> {
+    this.#runHooks();
+    const promise = new Promise((resolve) => {
+      this.addBarrier({ release: () => resolve(undefined), fail: resolve });
+    });
+    this.#closeError = new StoppedError("STOPPED_CLOSED", "the database was closed");
+    return promise;
+  }
+
+  // The addon's events.
+
+  handleFlushed(flushed: number): void {
+    // A batch's acknowledgement can overtake its response.
+    if (flushed > this.committed) this.committed = flushed;
+    this.flushed = flushed;
+    this.#resolveCalls();
+  }
+
+  handleBatchEnd(index: number, events: WordBuffer): void {
+    let entry = this.#runningEntry;
+    if (entry?.index === index) {
+      this.#endBatch(entry, events);
+      this.continueCalls();
+      return;
+    }
+    if (this.#earlyEntry && this.#earlyEntry.index < index) entry = this.#earlyEntry;
+    while (entry && entry.index !== index) entry = entry.next;
+    // Only a batch whose admission was interrupted has no entry.
+    if (!entry) return;
+    entry.response = Object.assign(new WordBuffer(events.memory), { index: events.index });
+    this.#earlyEntry = entry;
   }
 
   pollStep(): void {
-    const response = this.#activeBody && this.submitOperation(POLL);
-    if (response) this.#activeBody?.handleResponse(response);
-    this.#continueTasks();
+    const body = this.#runningEntry?.body;
+    sharedWords.clear();
+    const response = body && this.submitOperation(POLL);
+    if (response) body.handleResponse(response);
   }
 
-  #continueTasks(): void {
-    this.#startTasks();
-    if (this.stopError && this.#isIdle) this.#release(this.stopError);
+  /** Returns the reason of a stop, even if its event has not arrived. */
+  findStopError(): StoppedError | undefined {
+    const stop = this.stopError ? undefined : this.native.getStop();
+    return stop ? new StoppedError(stop.code, stop.message) : this.stopError;
   }
 
   pollStop(): void {
-    const stop = this.stopError ? null : this.native.getStop();
+    const stop = this.stopError ? undefined : this.native.getStop();
     if (!stop) return;
-    const error = new StoppedError(stop.code, stop.message);
+    this.stopError = this.explainStop(new StoppedError(stop.code, stop.message));
+    this.#cancelBodies();
     this.handleFlushed(stop.flushed);
-    this.stop(error);
-    this.#activeBody?.handleStop(error);
+    this.continueCalls();
     this.pollStep();
   }
 
   #release(error: StoppedError): void {
     if (this.#isReleased) return;
     this.#isReleased = true;
+    // Like any error of a call, the cause may be revealed only once what it read is durable.
+    const { error: ownError, cause } = this.#stopCause ?? {};
+    if (error === ownError && cause !== undefined) error.cause = cause;
     this.native.release();
     removeListener(this);
-    for (const listener of this.stopListeners) listener(error);
-    this.stopListeners.clear();
+    this.#releaseOutputs();
+    this.outputs.closeGates(error);
+    this.#releaseOutputs();
+    this.listener?.handleStop(error);
   }
 }

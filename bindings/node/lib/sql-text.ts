@@ -1,6 +1,7 @@
 /** What JavaScript knows about the text of a statement. All databases of a thread share it. */
 
-import { checkWellFormed, UsageError } from "./errors.js";
+import { checkString } from "./arguments.js";
+import { UsageError } from "./errors.js";
 import { WordBuffer } from "./words.js";
 
 const MAX_CACHED_TEXT_COUNT = 4096;
@@ -43,38 +44,6 @@ function parseParameterNames(sql: string): string[] {
   return Array.from(names, (name) => name ?? "");
 }
 
-export interface SavepointCommand {
-  readonly verb: "savepoint" | "release" | "rollback";
-  /** Without quotes, and with ASCII letters in lower case, as SQLite compares it. */
-  readonly name: string;
-}
-
-const COMMAND_TOKEN_PATTERN =
-  /(?:'[^']*')+|(?:"[^"]*")+|(?:`[^`]*`)+|\[[^\]]*\]|--[^\n]*|\/\*[^]*?(?:\*\/|$)|\ufeff|[\w$\x80-\uffff]+|;/g;
-
-function normalizeName(token: string): string {
-  const quote = token.charAt(0);
-  const text = /['"`[]/.test(quote) ? token.slice(1, -1) : token;
-  const name = /['"`]/.test(quote) ? text.replaceAll(quote + quote, quote) : text;
-  return name.replace(/[A-Z]+/g, (letters) => letters.toLowerCase());
-}
-
-/** Returns `undefined` if `sql` has none. The name is the last token of each such statement. */
-export function parseSavepointCommands(sql: string): SavepointCommand[] | undefined {
-  if (!/savepoint|release|rollback/i.test(sql)) return undefined;
-  const commands: SavepointCommand[] = [];
-  let [verb, lastToken] = ["", ""];
-  for (const [token] of `${sql}\n/**/;`.matchAll(COMMAND_TOKEN_PATTERN)) {
-    if (/^(--|\/\*|\ufeff)/.test(token)) continue;
-    if (token !== ";") verb ||= token.toLowerCase();
-    else if (verb === "savepoint" || verb === "release" || verb === "rollback")
-      commands.push({ verb, name: normalizeName(lastToken) });
-    if (token === ";") verb = "";
-    lastToken = token;
-  }
-  return commands.length > 0 ? commands : undefined;
-}
-
 /** The column names of one compilation. Databases with different schemas have different ones. */
 export interface Columns {
   readonly names: readonly string[];
@@ -94,14 +63,12 @@ function isContainer(argument: unknown): argument is Record<string, unknown> {
 export class SqlText {
   /** The most recently reported columns. The addon reports them only if they differ from these. */
   columns: Columns;
-  readonly savepointCommands: SavepointCommand[] | undefined;
   readonly #parameterCount: number;
   /** Undefined if every parameter is positional. */
   readonly #parameterNames: readonly string[] | undefined;
 
   constructor(readonly sql: string) {
     const names = parseParameterNames(sql);
-    this.savepointCommands = parseSavepointCommands(sql);
     this.#parameterCount = names.length;
     this.#parameterNames = names.some((name) => name !== "") ? names : undefined;
     this.columns = this.updateColumns(Buffer.alloc(0));
@@ -152,15 +119,10 @@ export class SqlText {
 
 const texts = new Map<string, SqlText>();
 
-export function checkSql(sql: unknown): string {
-  if (typeof sql !== "string") throw new UsageError(`sql must be a string, not ${typeof sql}`);
-  return checkWellFormed("sql", sql);
-}
-
 export function getSqlText(sql: string): SqlText {
   let text = texts.get(sql);
   if (text) return text;
-  text = new SqlText(checkSql(sql));
+  text = new SqlText(checkString("sql", sql));
   if (texts.size >= MAX_CACHED_TEXT_COUNT) texts.clear();
   if (sql.length <= MAX_CACHED_TEXT_LENGTH) texts.set(sql, text);
   return text;

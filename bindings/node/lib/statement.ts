@@ -1,3 +1,4 @@
+import { checkArgumentCount, checkBoolean } from "./arguments.js";
 import { UsageError } from "./errors.js";
 import { PREFERS_BIGINT } from "./native.js";
 import {
@@ -12,8 +13,17 @@ import {
 } from "./query.js";
 import type { Session } from "./session.js";
 import { getSqlText, type SqlText } from "./sql-text.js";
-import { getSynchronousBody } from "./synchronous-body.js";
 import type { RunResult, SqlArgument, SqlRow, SqlValue } from "./types.js";
+
+/** @internal Throws unless a synchronous body of `session` is on the stack. */
+export function getSynchronousBody(session: Session, operation: string) {
+  const body = session.invokedBody?.synchronous;
+  if (body) return body;
+  throw new UsageError(
+    `${operation} must be called inside a synchronous body of its database; ` +
+      "in an asynchronous one, await the method of tx instead",
+  );
+}
 
 /**
  * One SQL statement and the format of its rows. It can be created anywhere, and is compiled on
@@ -59,24 +69,26 @@ export class Statement<Row = SqlRow> {
 
   /** Makes each row the value of its first column. `false` restores objects. */
   pluck<Value = SqlValue>(isEnabled = true): Statement<Value> {
+    checkArgumentCount("pluck()", arguments.length, 1);
     this.#setFlag(PLUCKS_ROWS, isEnabled, ROW_FORMAT_FLAGS);
     return this as Statement<unknown> as Statement<Value>;
   }
 
   /** Makes each row an array. `false` restores objects. */
   raw<Values = SqlValue[]>(isEnabled = true): Statement<Values> {
+    checkArgumentCount("raw()", arguments.length, 1);
     this.#setFlag(RETURNS_RAW_ROWS, isEnabled, ROW_FORMAT_FLAGS);
     return this as Statement<unknown> as Statement<Values>;
   }
 
   /** Makes every integer a `bigint`, not only those beyond `Number.MAX_SAFE_INTEGER`. */
   safeIntegers(isEnabled = true): this {
+    checkArgumentCount("safeIntegers()", arguments.length, 1);
     return this.#setFlag(PREFERS_BIGINT, isEnabled, PREFERS_BIGINT);
   }
 
   #setFlag(flag: number, isEnabled: unknown, replacedFlags: number): this {
-    if (typeof isEnabled !== "boolean")
-      throw new UsageError(`isEnabled must be a boolean, not ${typeof isEnabled}`);
+    checkBoolean("isEnabled", isEnabled);
     const flags = this.#formatFlags;
     this.#formatFlags = isEnabled ? (flags & ~replacedFlags) | flag : flags & ~flag;
     return this;
@@ -85,10 +97,9 @@ export class Statement<Row = SqlRow> {
   #execute(mode: number, sqlArguments: unknown[]): unknown {
     const body = getSynchronousBody(this.#session, "a statement's run(), get() or all()");
     try {
-      const query = getQuery(this.#text, mode | this.#formatFlags);
-      return body.runOperation(query, this.#text.arrangeParameters(sqlArguments));
+      return body.runOperation(getQuery(this.#text, mode | this.#formatFlags), sqlArguments);
     } catch (error) {
-      throw body.recordDelivery(error);
+      return body.rejectStatement(error);
     }
   }
 }

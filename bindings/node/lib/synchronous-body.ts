@@ -1,161 +1,115 @@
-/**
- * A body that runs to its end on the event loop, once every page of its database is local.
- *
- * An async function that the body calls turns a statement's error into a rejection. Node.js reports
- * an unhandled one after the microtasks, so a body that has created a promise commits in the next
- * phase of the event loop. It is rolled back if by then one of its errors or promises was reported, or
- * such a function has tried to run a further statement, or a promise is pending and so still could.
- */
+/** A body that runs to its end on the event loop, once every page of its database is local. */
 
-import { setImmediate } from "node:timers";
-import { Body } from "./body.js";
-import { createTerminationError, UsageError } from "./errors.js";
-import { RUN_STATEMENT, STATUS_OK } from "./native.js";
-import { getPromiseState } from "./promise-graph.js";
+import { callSynchronously } from "./arguments.js";
+import { Body, Scope } from "./body.js";
+import { PagegateError } from "./errors.js";
+import { RUN_STATEMENT } from "./native.js";
+import type { Output } from "./outputs.js";
 import { getSavepointOperation, type Operation, writeSharedRequest } from "./query.js";
-import {
-  clearCallbackOrigin,
-  getCurrentScope,
-  getUnconfirmedOrigin,
-  runInScope,
-  Scope,
-} from "./scope.js";
-import type { Session } from "./session.js";
-import { addRejectionObserver, removeRejectionObserver } from "./unhandled-rejections.js";
+import { enterSection, leaveSection } from "./scheduler.js";
+import type { CallEntry, Session } from "./session.js";
+import { SynchronousTransaction, type TransactionScope } from "./transaction.js";
+import type { SavepointResult } from "./types.js";
 
-const PENDING_PROMISE_MESSAGE =
-  "the synchronous body left a promise pending, whose code would run after the commit, and was " +
-  "rolled back; start that work after the call, or write db.transaction(async (tx) => ...)";
+type BodyFunction = (tx: SynchronousTransaction) => unknown;
 
-function callSynchronously<T>(body: () => T): T {
-  const value = body();
-  if (typeof (value as Partial<PromiseLike<unknown>> | undefined)?.then !== "function")
-    return value;
-  // The rest of an async function fails at its next statement; the error below reports the cause.
-  if (value instanceof Promise) value.catch(() => undefined);
-  throw new UsageError(
-    "the body returned a promise; it must be synchronous, and was rolled back. " +
-      "For an asynchronous one, write db.transaction(async (tx) => ...)",
-  );
-}
+const PROMISE_ADVICE = "for an asynchronous body, write db.transaction(async (tx) => ...)";
 
-export class SynchronousBody extends Body {
-  /** The errors that statements and savepoints have thrown to the function. */
-  #deliveredErrors: unknown[] | undefined;
-  promises: object[] | undefined;
-  /** A savepoint stays here if a `vm` timeout or a stack overflow skips its end. */
-  #innermostScope = this.scope;
+/** No other code runs beside it, so its one `tx` always stands for the innermost scope. */
+export class SynchronousBody extends Body implements TransactionScope {
+  protected readonly root = new Scope();
+  #innermostScope = this.root;
+  #hasReturned = false;
+  readonly #tx = new SynchronousTransaction(this);
 
   constructor(
     session: Session,
-    private readonly body: () => unknown,
-    isRequired: boolean,
+    entry: CallEntry,
+    private readonly body: BodyFunction,
   ) {
-    super(session, "synchronous", isRequired);
+    super(session, entry, true);
   }
 
-  callFunction(): void {
-    this.promises = [];
+  get synchronous(): this {
+    return this;
+  }
+
+  protected callFunction(): void {
+    this.#invokeScope(this.root, this.body);
+    this.#hasReturned = true;
+  }
+
+  #invokeScope(scope: Scope, body: BodyFunction): void {
     try {
-      this.recordValue(callSynchronously(this.body));
+      scope.result = callSynchronously("the body", () => body(this.#tx), PROMISE_ADVICE);
     } catch (error) {
-      this.recordFailure(error);
+      scope.hasThrown = true;
+      scope.result = error;
     }
-    this.hasSettled = true;
+    if (this.#innermostScope === scope) return;
+    scope.hasThrown = true;
+    scope.result = new PagegateError("INTERRUPTED", "a vm timeout interrupted a savepoint");
+    this.#innermostScope = scope;
   }
 
-  protected handleReturn(): void {
-    if (this.#innermostScope !== this.scope) this.recordFailure(createTerminationError());
-    if (this.hasFailed || !this.promises?.length) {
-      this.#finishTransaction();
-      return;
-    }
-    setImmediate(() => {
-      clearCallbackOrigin();
-      removeRejectionObserver(this);
-      if (this.promises?.some((promise) => getPromiseState(promise) === "pending"))
-        this.recordFailure(new UsageError(PENDING_PROMISE_MESSAGE));
-      this.#finishTransaction();
-    });
-    addRejectionObserver(this);
+  protected handleAbort(): void {
+    this.#hasReturned = true;
   }
 
-  #finishTransaction(): void {
-    this.#deliveredErrors = this.promises = undefined;
-    if (this.state === "open") this.endTransaction();
+  #checkOpen(): void {
+    if (this.#hasReturned) throw this.createEndError();
   }
 
-  hasCreatedPromise(promise: object): boolean {
-    return this.promises?.includes(promise) ?? false;
+  recordMisuse(error: unknown): void {
+    if (!this.#hasReturned) this.#innermostScope.recordError(error);
   }
 
-  hasDeliveredError(isReason: (error: unknown) => boolean): boolean {
-    return this.#deliveredErrors?.some(isReason) ?? false;
-  }
-
-  handleUnhandledRejection(error: unknown, isReason: (error: unknown) => boolean): void {
-    this.recordFailure(this.#deliveredErrors?.find(isReason) ?? error);
-  }
-
-  /** Rolls the body back with `error`, unless its transaction has ended. */
-  handleLateStatement(error: UsageError): void {
-    if (this.state === "open") this.recordFailure(error);
-  }
-
-  /** Records that `error` is about to be thrown to the function, and returns it. */
-  recordDelivery(error: unknown): unknown {
-    (this.#deliveredErrors ??= []).push(error);
-    return error;
-  }
-
-  runOperation(operation: Operation, parameters?: unknown[]): unknown {
-    writeSharedRequest(operation, parameters);
-    const record = this.recordSubmission(operation);
-    const response = this.session.submitOperation(RUN_STATEMENT);
-    if (!response) throw new Error("a statement of a synchronous body left the event loop");
-    const status = response.readNumber();
-    response.readNumber();
-    if (status !== STATUS_OK) throw this.readStatementError(response);
-    return this.readResult(operation, record, response);
-  }
-
-  runSavepoint<T>(body: () => T): T {
-    const parent = this.#innermostScope;
-    const scope = (this.#innermostScope = new Scope(this, parent));
-    this.runOperation(getSavepointOperation("SAVEPOINT", scope.depth));
-    try {
-      const value = runInScope(scope, () => callSynchronously(body));
-      if (this.#innermostScope !== scope) throw createTerminationError();
-      this.runOperation(getSavepointOperation("RELEASE", scope.depth));
-      this.#innermostScope = parent;
-      return value;
-    } catch (error) {
-      scope.markRolledBack();
-      try {
-        this.runOperation(getSavepointOperation("ROLLBACK", scope.depth));
-        this.#innermostScope = parent;
-      } catch {
-        // The savepoint's changes cannot be undone alone, so the whole call must fail.
-        this.recordFailure(error);
-      }
-      throw error;
-    }
-  }
-}
-
-/** Throws unless the running code is a synchronous body of `session`. */
-export function getSynchronousBody(session: Session, operation: string): SynchronousBody {
-  const owner = getCurrentScope()?.owner;
-  if (owner?.session !== session) {
-    const message = `${operation} must be called inside a synchronous body of its database`;
-    const error = new UsageError(message);
-    for (const { scope } of getUnconfirmedOrigin() ?? [])
-      if (scope.owner instanceof SynchronousBody && scope.owner.session === session)
-        scope.owner.handleLateStatement(error);
+  rejectStatement(error: unknown): never {
+    this.recordMisuse(error);
     throw error;
   }
-  if (owner instanceof SynchronousBody) return owner;
-  throw new UsageError(
-    `${operation} cannot be called in an asynchronous body; await the method of tx instead`,
-  );
+
+  runOperation(operation: Operation, sqlArguments?: unknown[]): unknown {
+    const parameters = sqlArguments && operation.arrangeParameters(sqlArguments);
+    this.#checkOpen();
+    const scope = this.#innermostScope;
+    const abortError = scope.findAbortError();
+    if (abortError) throw abortError;
+    writeSharedRequest(operation, parameters);
+    const depth = enterSection(this.session);
+    const response = this.session.submitOperation(RUN_STATEMENT);
+    if (!response) throw new Error("a statement of a synchronous body left the event loop");
+    const error = this.readStatementError(response);
+    const result = error ? scope.recordError(error) : operation.readResult(response);
+    leaveSection(depth);
+    if (error) throw error;
+    return result;
+  }
+
+  addOutput(output: Output): void {
+    this.#checkOpen();
+    this.pushOutput(output);
+  }
+
+  runSavepoint(body: BodyFunction): SavepointResult<unknown> {
+    const parent = this.#innermostScope;
+    const scope = new Scope(parent, this.outputCount);
+    this.runOperation(getSavepointOperation("SAVEPOINT", scope.depth));
+    this.#innermostScope = scope;
+    this.#invokeScope(scope, body);
+    const { hasFailed } = scope;
+    if (hasFailed) this.withdrawOutputs(scope);
+    const wasParentIntact = !parent.findAbortError();
+    const depth = enterSection(this.session);
+    this.#innermostScope = parent;
+    try {
+      this.runOperation(getSavepointOperation(hasFailed ? "ROLLBACK" : "RELEASE", scope.depth));
+    } catch (error) {
+      if (hasFailed && wasParentIntact) scope.failTransaction(this.root);
+      leaveSection(depth);
+      throw parent.findAbortError() ?? error;
+    }
+    leaveSection(depth);
+    return scope.toResult();
+  }
 }

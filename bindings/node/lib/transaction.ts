@@ -1,29 +1,115 @@
-import type { AsynchronousBody } from "./asynchronous-body.js";
-import { checkFunction } from "./errors.js";
-import { MODE_ALL, MODE_GET, MODE_QUERY, MODE_RUN, Script } from "./query.js";
-import type { Scope } from "./scope.js";
+/** The argument of a body. A method that fails, for any reason, fails its transaction or savepoint. */
+
+import { checkArgumentCount, checkFunction } from "./arguments.js";
+import { UsageError } from "./errors.js";
+import { type MessageData, OutputGate } from "./output-gate.js";
+import type { Output } from "./outputs.js";
+import { MODE_ALL, MODE_GET, MODE_QUERY, MODE_RUN, type Operation, Script } from "./query.js";
+import type { Session } from "./session.js";
 import { Statement } from "./statement.js";
-import type { QueryResult, RunResult, SqlArgument, SqlRow } from "./types.js";
+import type { QueryResult, RunResult, SavepointResult, SqlArgument, SqlRow } from "./types.js";
 
 export type TransactionBody<T> = (tx: Transaction) => T | PromiseLike<T>;
 
-/**
- * The argument of an asynchronous body. Each method takes SQL, or a `Statement` of the same database.
- * If a statement fails and the body does not await it, the transaction is rolled back.
- */
-export class Transaction {
-  readonly #body: AsynchronousBody;
-  readonly #scope: Scope;
+/** Rejects an async function at compile time. */
+export type SynchronousBody<T> = (
+  tx: SynchronousTransaction,
+) => T extends PromiseLike<unknown> ? never : T;
+
+/** @internal The body or savepoint behind a `tx`. An asynchronous one returns promises. */
+export interface TransactionScope {
+  readonly session: Session;
+  runOperation(operation: Operation, sqlArguments?: unknown[]): unknown;
+  /** `body` is a function of the same kind of `tx`. */
+  runSavepoint(body: unknown): unknown;
+  addOutput(output: Output): void;
+  /** Fails the scope with an error that a method has thrown. */
+  recordMisuse(error: unknown): void;
+  /** As `recordMisuse`. It then throws `error`, or returns a promise that rejects with it. */
+  rejectStatement(error: unknown): unknown;
+}
+
+export const SAVEPOINT_REPLACEMENT =
+  "savepoint() has been replaced by tx.trySavepoint(), which returns { value } or { error }";
+
+/** What both kinds of `tx` have. */
+export abstract class BaseTransaction {
+  readonly #scope: TransactionScope;
 
   /** @internal */
-  constructor(body: AsynchronousBody, scope: Scope) {
-    this.#body = body;
+  constructor(scope: TransactionScope) {
     this.#scope = scope;
   }
 
+  /** Sends `data` once this transaction is durable, and never if it or its savepoint is rolled back. */
+  send(gate: OutputGate, data: MessageData): void {
+    const scope = this.#scope;
+    try {
+      checkArgumentCount("send()", arguments.length, 2);
+      scope.addOutput(OutputGate.createMessage(scope.session, gate, data));
+    } catch (error) {
+      scope.recordMisuse(error);
+      throw error;
+    }
+  }
+
+  /** As `send`, for a callback. It runs in order with the database's messages and other callbacks. */
+  afterDurable(callback: () => void): void {
+    const scope = this.#scope;
+    try {
+      checkArgumentCount("afterDurable()", arguments.length, 1);
+      scope.addOutput(scope.session.outputs.createCallback(checkFunction("callback", callback)));
+    } catch (error) {
+      scope.recordMisuse(error);
+      throw error;
+    }
+  }
+
+  /** @internal */
+  savepoint(): never {
+    const error = new UsageError(SAVEPOINT_REPLACEMENT);
+    this.#scope.recordMisuse(error);
+    throw error;
+  }
+
+  /** @internal */
+  protected runQuery(statement: Statement<unknown> | string, mode: number, values: unknown[]) {
+    const scope = this.#scope;
+    try {
+      return scope.runOperation(Statement.getQuery(scope.session, statement, mode), values);
+    } catch (error) {
+      return scope.rejectStatement(error);
+    }
+  }
+
+  /** @internal */
+  protected runScript(sql: string, argumentCount: number): unknown {
+    try {
+      return this.#scope.runOperation(new Script(sql, argumentCount));
+    } catch (error) {
+      return this.#scope.rejectStatement(error);
+    }
+  }
+
+  /** @internal */
+  protected runSavepoint(body: (tx: never) => unknown, argumentCount: number): unknown {
+    try {
+      checkArgumentCount("trySavepoint()", argumentCount, 1);
+      return this.#scope.runSavepoint(checkFunction("body", body));
+    } catch (error) {
+      return this.#scope.rejectStatement(error);
+    }
+  }
+}
+
+/**
+ * The argument of an asynchronous body. Each method takes SQL, or a `Statement` of the same database.
+ * The first statement that fails rolls the transaction back, even if its error is caught.
+ */
+export class Transaction extends BaseTransaction {
   /** Runs a statement and discards any rows. */
   run(statement: Statement<unknown> | string, ...parameters: SqlArgument[]): Promise<RunResult> {
-    return this.#runQuery(statement, MODE_RUN, parameters) as Promise<RunResult>;
+    return this.runQuery(statement, MODE_RUN, parameters) as Promise<RunResult>;
   }
 
   /** Resolves with the first row. */
@@ -31,7 +117,7 @@ export class Transaction {
     statement: Statement<Row> | string,
     ...parameters: SqlArgument[]
   ): Promise<Row | undefined> {
-    return this.#runQuery(statement, MODE_GET, parameters) as Promise<Row | undefined>;
+    return this.runQuery(statement, MODE_GET, parameters) as Promise<Row | undefined>;
   }
 
   /** Resolves with every row. */
@@ -39,7 +125,7 @@ export class Transaction {
     statement: Statement<Row> | string,
     ...parameters: SqlArgument[]
   ): Promise<Row[]> {
-    return this.#runQuery(statement, MODE_ALL, parameters) as Promise<Row[]>;
+    return this.runQuery(statement, MODE_ALL, parameters) as Promise<Row[]>;
   }
 
   /** Resolves with the rows and the counts, for a query builder that does not know which it needs. */
@@ -47,40 +133,53 @@ export class Transaction {
     statement: Statement<Row> | string,
     ...parameters: SqlArgument[]
   ): Promise<QueryResult<Row>> {
-    return this.#runQuery(statement, MODE_QUERY, parameters) as Promise<QueryResult<Row>>;
+    return this.runQuery(statement, MODE_QUERY, parameters) as Promise<QueryResult<Row>>;
   }
 
   /** Runs any number of statements that have no parameters. */
-  exec(sql: string, ...extraArguments: never[]): Promise<void> {
-    return this.#start(() =>
-      this.#body.runOperation(new Script(sql, extraArguments)),
-    ) as Promise<void>;
+  exec(sql: string): Promise<void> {
+    return this.runScript(sql, arguments.length) as Promise<void>;
   }
 
-  /** Runs `body`, and undoes only its statements and messages if it throws. */
-  savepoint<T>(body: TransactionBody<T>): Promise<T> {
-    const start = () => this.#body.runSavepoint(checkFunction("body", body));
-    return this.#start(start) as Promise<T>;
+  /**
+   * Runs `body` with a `tx` of its own. If it throws or one of its statements fails, only its
+   * statements, messages and callbacks are undone, and the result has the `error`. The promise
+   * rejects only if the transaction around it has failed.
+   */
+  trySavepoint<T>(body: TransactionBody<T>): Promise<SavepointResult<T>> {
+    return this.runSavepoint(body, arguments.length) as Promise<SavepointResult<T>>;
+  }
+}
+
+/** The argument of a synchronous body. It has the methods of `Transaction`, without promises. */
+export class SynchronousTransaction extends BaseTransaction {
+  run(statement: Statement<unknown> | string, ...parameters: SqlArgument[]): RunResult {
+    return this.runQuery(statement, MODE_RUN, parameters) as RunResult;
   }
 
-  /** As `#start`, without a closure. */
-  #runQuery(statement: Statement<unknown> | string, mode: number, sqlArguments: unknown[]) {
-    const body = this.#body;
-    try {
-      body.checkScope(this.#scope);
-      const query = Statement.getQuery(body.session, statement, mode);
-      return body.runOperation(query, query.text.arrangeParameters(sqlArguments));
-    } catch (error) {
-      return body.failStatement(error, this.#scope);
-    }
+  get<Row = SqlRow>(
+    statement: Statement<Row> | string,
+    ...parameters: SqlArgument[]
+  ): Row | undefined {
+    return this.runQuery(statement, MODE_GET, parameters) as Row | undefined;
   }
 
-  #start(startStatement: () => Promise<unknown>): Promise<unknown> {
-    try {
-      this.#body.checkScope(this.#scope);
-      return startStatement();
-    } catch (error) {
-      return this.#body.failStatement(error, this.#scope);
-    }
+  all<Row = SqlRow>(statement: Statement<Row> | string, ...parameters: SqlArgument[]): Row[] {
+    return this.runQuery(statement, MODE_ALL, parameters) as Row[];
+  }
+
+  query<Row = SqlRow>(
+    statement: Statement<Row> | string,
+    ...parameters: SqlArgument[]
+  ): QueryResult<Row> {
+    return this.runQuery(statement, MODE_QUERY, parameters) as QueryResult<Row>;
+  }
+
+  exec(sql: string): void {
+    this.runScript(sql, arguments.length);
+  }
+
+  trySavepoint<T>(body: SynchronousBody<T>): SavepointResult<T> {
+    return this.runSavepoint(body, arguments.length) as SavepointResult<T>;
   }
 }

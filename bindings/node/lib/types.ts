@@ -19,6 +19,10 @@ export interface QueryResult<Row = SqlRow> extends RunResult {
   rows: Row[];
 }
 
+/** The result of `trySavepoint`. A thrown value that is not an `Error` is the `cause` of one. */
+export type SavepointResult<T> =
+  { value: T; error?: undefined } | { value?: undefined; error: Error };
+
 /**
  * What became of a ticket. `expired`: the database has no record of that generation. `pending`:
  * it belongs to the current generation and has not resolved.

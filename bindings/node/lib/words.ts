@@ -1,7 +1,8 @@
 /** The encoding of requests and responses. `native/words.rs` describes it. */
 
 import { isUint8Array } from "node:util/types";
-import { checkWellFormed, UsageError } from "./errors.js";
+import { checkString } from "./arguments.js";
+import { UsageError } from "./errors.js";
 import type { SqlValue } from "./types.js";
 
 const TAG_NULL = 0x7ff80001;
@@ -97,9 +98,7 @@ export class WordBuffer {
         throw new UsageError(`parameter ${position} is NaN, which SQLite would store as NULL`);
       this.writeNumber(value);
     } else if (typeof value === "string") {
-      this.writeText(
-        value.isWellFormed() ? value : checkWellFormed(`parameter ${position}`, value),
-      );
+      this.writeText(value.isWellFormed() ? value : checkString(`parameter ${position}`, value));
     } else if (value === null) {
       this.#reserve(0);
       this.#writeTag(TAG_NULL, 0);

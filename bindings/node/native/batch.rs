@@ -8,48 +8,47 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 
+use pagegate::binding::{self, CallMode};
 use pagegate::{Call, Database, Transaction};
 use parking_lot::Mutex;
 
 use crate::error::Failure;
 use crate::notifier::Notifier;
 use crate::response::{create_response, write_call_end};
-use crate::statement::run_statements;
+use crate::statement::{SavepointPolicy, run_statements};
 use crate::words::{Word, Writer};
-
-#[derive(Clone, Copy)]
-pub enum BatchKind {
-    Transaction,
-    RequiredTransaction,
-    Autocommit,
-}
 
 /// Its call holds it, as its waker, until the call has ended.
 pub struct Batch {
     call: Mutex<Option<Call<Writer, Failure>>>,
     notifier: Arc<Notifier>,
     database_id: u32,
-    index: u64,
+    index: f64,
 }
 
 impl Batch {
+    /// Fails if the call is refused. Otherwise it ends with an event.
     pub fn submit(
         database: &Database,
-        kind: BatchKind,
+        mode: CallMode,
+        is_required: bool,
         request: &[Word],
-        (notifier, database_id, index): (Arc<Notifier>, u32, u64),
-    ) {
+        (notifier, database_id, index): (Arc<Notifier>, u32, f64),
+    ) -> Result<(), Failure> {
         let request = request.to_vec();
         let closure = move |transaction: &Transaction<'_>| {
             let mut results = create_response();
-            run_statements(transaction, &request, &mut results).map(|()| results)
+            run_statements(transaction, SavepointPolicy::Any, &request, &mut results)
+                .map(|()| results)
         };
-        let call = match kind {
-            BatchKind::Transaction => database.transaction(closure),
-            BatchKind::RequiredTransaction => database.required_transaction(closure),
-            BatchKind::Autocommit => database.execute(closure),
-        };
+        let mut call = binding::submit_call(database, mode, is_required, closure);
+        if !call.is_admitted() {
+            let poll = Pin::new(&mut call).poll(&mut Context::from_waker(Waker::noop()));
+            let Poll::Ready(Err(error)) = poll else { unreachable!("a refused call has failed") };
+            return Err(error.into());
+        }
         Arc::new(Self { call: Mutex::new(Some(call)), notifier, database_id, index }).wake();
+        Ok(())
     }
 }
 

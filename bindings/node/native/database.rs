@@ -97,13 +97,9 @@ impl NativeDatabase {
         Self { database_id: Cell::new(insert_runner(database, notifier)), ticket_id, timeline }
     }
 
-    fn read_runner<T>(&self, read: impl FnOnce(&mut Runner) -> T) -> CodedResult<T> {
-        let value = self.database_id.get().and_then(|id| with_runner(id, read));
-        value.ok_or_else(|| convert_error(StopReason::Closed.into()))
-    }
-
     fn read_database<T>(&self, read: impl FnOnce(&Database) -> T) -> CodedResult<T> {
-        self.read_runner(|runner| read(&runner.database))
+        let value = self.database_id.get().and_then(|id| with_runner(id, |it| read(&it.database)));
+        value.ok_or_else(|| convert_error(StopReason::Closed.into()))
     }
 
     fn spawn_operation<
@@ -151,23 +147,10 @@ impl NativeDatabase {
         self.database_id.get().ok_or_else(|| CodedError::new("USAGE", message()))
     }
 
-    /// Returns the index that the next batch must have.
-    #[napi]
-    pub fn get_batch_count(&self) -> Result<f64, &'static str> {
-        self.read_runner(|runner| runner.batch_count as f64)
-    }
-
-    /// Stops the generation, after a flush, because a required call was refused.
+    /// Refuses new calls, and stops the generation once the admitted ones are durable.
     #[napi(catch_unwind)]
     pub fn stop_after_calls(&self) {
         let _ = self.read_database(binding::stop_after_calls);
-    }
-
-    /// Returns true, or throws if the generation has stopped or is being closed.
-    #[napi]
-    pub fn check_running(&self) -> Result<bool, &'static str> {
-        let reason = self.read_database(Database::get_stop_reason)?;
-        reason.map_or(Ok(true), |reason| Err(convert_error(reason.into())))
     }
 
     #[napi]
@@ -186,15 +169,9 @@ impl NativeDatabase {
     }
 
     #[napi]
-    pub fn format_ticket_id(
-        &self,
-        sequence: f64,
-        is_applied: bool,
-        first_sequence: Option<f64>,
-    ) -> String {
+    pub fn format_ticket_id(&self, sequence: f64, is_applied: bool) -> String {
         let id = self.ticket_id.with_sequence(sequence as u64);
-        let id = if is_applied { id } else { id.to_not_applied() };
-        first_sequence.map_or(id, |first| id.with_first_sequence(first as u64)).to_string()
+        if is_applied { id } else { id.to_not_applied() }.to_string()
     }
 
     #[napi]

@@ -34,7 +34,6 @@ impl From<Error> for Failure {
             }
             Error::Stopped(StopReason::Closed) => "STOPPED_CLOSED",
             Error::Stopped(StopReason::RequiredCallFailed) => "STOPPED_REQUIRED_CALL",
-            Error::Stopped(StopReason::ConnectionStateLost) => "STOPPED_CONNECTION_STATE",
             Error::Stopped(_) => "STOPPED_INTERNAL_FAILURE",
             Error::Refused => "REFUSED",
             Error::Unavailable(_) => "UNAVAILABLE",
@@ -46,7 +45,7 @@ impl From<Error> for Failure {
             Error::StaleEpoch { .. } => "STALE_EPOCH",
             Error::InvalidName(_) => "INVALID_NAME",
             Error::InvalidTicket(_) => "INVALID_TICKET",
-            Error::PartlyApplied(_) | Error::FailedAfterFileCommit { .. } => "PARTLY_APPLIED",
+            Error::PartlyApplied(_) => "PARTLY_APPLIED",
             Error::InvalidFile { .. } => "INVALID_FILE",
             Error::Config(_) => "CONFIG",
             Error::Connect(_) => "CONNECT",

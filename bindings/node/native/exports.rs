@@ -1,7 +1,7 @@
-//! The functions of the hot path, as plain Node-API callbacks. They find a database by an integer,
+//! The function of the hot path, as a plain Node-API callback. It finds a database by an integer,
 //! because unwrapping a Node-API object takes several cache misses.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::ptr::null_mut;
 
@@ -20,17 +20,16 @@ use crate::words::{RETAINED_WORD_COUNT, Word, Writer};
 
 thread_local! {
     static RESPONSE: RefCell<Writer> = RefCell::default();
-    static IS_INSIDE_BODY: Cell<bool> = const { Cell::new(false) };
 }
 
-/// A panic fails only the operation's own call.
+/// A panic stops only the operation's own database.
 fn run_operation(database_id: u32, operation: u32, request: &[Word], response: &mut Writer) {
     if operation & OPERATION_MASK == BEGIN {
-        prefetch_databases(request.get(1..).unwrap_or_default());
+        prefetch_databases(request);
     }
     let result = with_runner(database_id, |runner| {
         let run = AssertUnwindSafe(|| runner.run_operation(operation, request, response));
-        catch_unwind(run).map_err(|_| runner.abandon_body())
+        catch_unwind(run).map_err(|_| runner.cancel_bodies())
     });
     match result {
         Some(Ok(())) => {}
@@ -74,47 +73,15 @@ unsafe fn submit(
     }
 }
 
-/// `invokeBody(function)` calls it. V8 skips `finally` blocks when it terminates a script, as
-/// after a `vm` timeout, but it does return here, so `isInsideBody()` is always right.
-///
-/// # Safety
-/// As for [`submit`].
-unsafe fn invoke_body(env: napi_env, [function]: [napi_value; 1]) -> napi::Result<napi_value> {
-    let was_inside_body = IS_INSIDE_BODY.replace(true);
-    // SAFETY: the caller's contract. An exception of the function stays pending.
-    let _ = unsafe { sys::napi_call_function(env, function, function, 0, null_mut(), null_mut()) };
-    IS_INSIDE_BODY.set(was_inside_body);
-    Ok(null_mut())
-}
-
-/// # Safety
-/// As for [`submit`].
-unsafe fn is_inside_body(env: napi_env, []: [napi_value; 0]) -> napi::Result<napi_value> {
-    // SAFETY: the caller's contract.
-    unsafe { call_api!(napi_get_boolean(env, IS_INSIDE_BODY.get()) -> null_mut()) }
-}
-
 /// # Safety
 /// `env` and `info` are those of the native call that is running.
-unsafe fn dispatch_call<const COUNT: usize>(
-    env: napi_env,
-    info: napi_callback_info,
-    function: unsafe fn(napi_env, [napi_value; COUNT]) -> napi::Result<napi_value>,
-) -> napi_value {
-    let (mut arguments, mut count) = ([null_mut(); COUNT], COUNT);
+unsafe extern "C" fn handle_submit(env: napi_env, info: napi_callback_info) -> napi_value {
+    let mut arguments = [null_mut(); 4];
+    let (pointer, mut count) = (arguments.as_mut_ptr(), arguments.len());
     // SAFETY: the caller's contract. Node-API fills missing arguments with `undefined`.
     unsafe {
-        let pointer = arguments.as_mut_ptr();
-        napi::check_status!(sys::napi_get_cb_info(
-            env,
-            info,
-            &mut count,
-            pointer,
-            null_mut(),
-            null_mut()
-        ))
-        .and_then(|()| function(env, arguments))
-        .unwrap_or_else(|error| {
+        let status = sys::napi_get_cb_info(env, info, &mut count, pointer, null_mut(), null_mut());
+        napi::check_status!(status).and_then(|()| submit(env, arguments)).unwrap_or_else(|error| {
             JsError::from(error).throw_into(env);
             null_mut()
         })
@@ -125,20 +92,6 @@ unsafe fn dispatch_call<const COUNT: usize>(
 pub fn export_functions(mut exports: Object, env: Env) -> napi::Result<()> {
     #[cfg(target_os = "linux")]
     crate::huge_pages::restore_setting();
-    macro_rules! export {
-        ($name:literal, $function:path) => {{
-            unsafe extern "C" fn handle_call(
-                env: napi_env,
-                info: napi_callback_info,
-            ) -> napi_value {
-                // SAFETY: Node.js passes the arguments of the current call.
-                unsafe { dispatch_call(env, info, $function) }
-            }
-            let function: Function<'_> = env.create_function($name, handle_call)?;
-            exports.set($name, function)
-        }};
-    }
-    export!("submit", submit)?;
-    export!("invokeBody", invoke_body)?;
-    export!("isInsideBody", is_inside_body)
+    let function: Function<'_> = env.create_function("submit", handle_submit)?;
+    exports.set("submit", function)
 }

@@ -206,14 +206,23 @@ impl NativeHost {
     }
 
     #[napi]
-    pub fn list<'env>(&self, env: &'env Env) -> Result<PromiseRaw<'env, Vec<ListedDatabase>>> {
+    pub fn list<'env>(
+        &self,
+        env: &'env Env,
+        prefix: String,
+    ) -> Result<PromiseRaw<'env, Vec<ListedDatabase>>> {
         let host = self.host.clone();
         let convert = |info: DatabaseInfo| ListedDatabase {
             name: info.name.as_str().to_owned(),
             file_size: info.file_size as f64,
         };
         let future = async move { host.list().await };
-        spawn_promise(env, future, move |list| list.into_iter().map(convert).collect())
+        spawn_promise(env, future, move |list| {
+            list.into_iter()
+                .filter(|info| info.name.as_str().starts_with(&prefix))
+                .map(convert)
+                .collect()
+        })
     }
 
     #[napi]

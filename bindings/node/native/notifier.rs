@@ -18,7 +18,7 @@ use crate::words::{RETAINED_WORD_COUNT, Writer};
 /// The database's step can continue. `lib/native.ts` repeats these constants.
 const EVENT_POLL: f64 = -1.0;
 const EVENT_STOP: f64 = -2.0;
-/// It is followed by the batch's index, the word count of its response, and that response.
+/// It is followed by the call's index, the word count of its response, and that response.
 const EVENT_BATCH_END: f64 = -3.0;
 
 /// Weak: `lib/event-loop.ts` decides whether the process may exit.
@@ -66,9 +66,9 @@ impl Notifier {
         }
     }
 
-    pub fn report_batch_end(&self, database_id: u32, batch_index: u64, response: &Writer) {
+    pub fn report_batch_end(&self, database_id: u32, call_index: f64, response: &Writer) {
         self.push_event(database_id, EVENT_BATCH_END, |events| {
-            events.write_number(batch_index as f64);
+            events.write_number(call_index);
             events.write_number(response.0.len() as f64);
             events.0.extend_from_slice(&response.0);
         });

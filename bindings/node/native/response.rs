@@ -14,10 +14,7 @@ const STATUS_OK: f64 = 0.0;
 const STATUS_ROLLED_BACK: f64 = 1.0;
 /// The statement failed, or the call was not applied for a reason that reveals no data.
 const STATUS_FAILED: f64 = 2.0;
-/// As `STATUS_OK`, for the end of a call that has committed to an attached file.
-const STATUS_FILE_COMMITTED: f64 = 3.0;
 
-const STATUS_INDEX: usize = 0;
 const NUMBER_INDEX: usize = 1;
 
 /// Enough for the results of a few small statements.
@@ -49,12 +46,7 @@ pub fn write_call_end<T, E: Into<Failure>>(
     match result.map(Gated::into_parts_without_durability) {
         Ok((Ok(value), ticket)) => {
             write_value(response, value);
-            let id = ticket.id();
-            response.replace_number(NUMBER_INDEX, id.sequence as f64);
-            // Only a commit to an attached file gives a single call a first sequence.
-            if id.first_sequence.is_some() {
-                response.replace_number(STATUS_INDEX, STATUS_FILE_COMMITTED);
-            }
+            response.replace_number(NUMBER_INDEX, ticket.sequence() as f64);
         }
         Ok((Err(error), ticket)) => {
             write_header(response, STATUS_ROLLED_BACK, ticket.sequence());

@@ -1,44 +1,43 @@
 //! Runs the operations of one database for the event loop, whose thread never waits.
 //!
-//! An operation of a body either responds at once or becomes the *step*: a future that JavaScript
-//! polls after each `EVENT_POLL`. A batch responds with an event.
+//! Every call waits in the library's queue, which alone admits and orders it. A batch then runs on
+//! a library thread and responds with an event. A body is begun by JavaScript. Each of its operations
+//! either responds at once or becomes the *step*: a future that JavaScript polls after `EVENT_POLL`.
 //!
 //! Invariants, which `lib/session.ts` keeps and this module checks:
-//! 1. Between `BEGIN` and `COMMIT` or `ROLL_BACK`, a body holds the lease. It is in `body` or in `step`.
-//! 2. A statement runs on this thread only if every page is on this host when it starts.
-//! 3. Batches arrive in the order of the indexes that JavaScript has given them.
-//!
-//! V8 can terminate JavaScript before it has read a response. It then repeats `COMMIT` or
-//! `ROLL_BACK`, which gives the same response again, or sends `ABANDON` in place of any other.
+//! 1. Bodies begin in the order of their admission, each after the previous one has ended.
+//! 2. Between `BEGIN` and `COMMIT` or `ROLL_BACK`, a body holds the lease. It is in `body` or in `step`.
+//! 3. A statement runs on this thread only if every page is on this host when it starts.
 
+use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 
-use pagegate::binding::{self, CallMode, Commit, Lease, WorkingSet};
+use pagegate::binding::{self, CallMode, Commit, Lease, LeaseRequest, WorkingSet};
 use pagegate::{Database, Error, Gated, rusqlite};
 use tokio::sync::oneshot;
 
-use crate::batch::{Batch, BatchKind};
+use crate::batch::Batch;
 use crate::error::Failure;
 use crate::notifier::{Notifier, StepWaker};
 use crate::response::{create_response, write_call_end, write_failure, write_success};
-use crate::statement::run_statements;
-use crate::words::{Reader, Word, Writer, build_malformed_failure};
+use crate::statement::{SavepointPolicy, run_statements};
+use crate::words::{Word, Writer, build_malformed_failure};
 
 /// The operations, and the flags that are added to them. `lib/native.ts` repeats them.
-pub const BEGIN: u32 = 0;
-const RUN_STATEMENT: u32 = 1;
-const COMMIT: u32 = 2;
-const ROLL_BACK: u32 = 3;
-const RUN_BATCH: u32 = 4;
-const RUN_AUTOCOMMIT: u32 = 5;
-const POLL: u32 = 6;
-const ABANDON: u32 = 7;
-const IS_REQUIRED: u32 = 8;
-const NEEDS_LOCAL: u32 = 16;
-pub const OPERATION_MASK: u32 = 7;
+const ADMIT_BODY: u32 = 0;
+pub const BEGIN: u32 = 1;
+const RUN_STATEMENT: u32 = 2;
+const COMMIT: u32 = 3;
+const ROLL_BACK: u32 = 4;
+const RUN_BATCH: u32 = 5;
+const RUN_AUTOCOMMIT: u32 = 6;
+const POLL: u32 = 7;
+const CANCEL_BODIES: u32 = 8;
+pub const OPERATION_MASK: u32 = 15;
+const IS_REQUIRED: u32 = 16;
+const IS_SYNCHRONOUS: u32 = 32;
 
 /// The lease of a running body.
 struct BodyLease {
@@ -51,6 +50,27 @@ struct BodyLease {
 }
 
 impl BodyLease {
+    fn new(mut lease: Lease, flags: u32) -> Self {
+        if flags & IS_REQUIRED != 0 {
+            lease.set_required();
+        }
+        let is_synchronous = flags & IS_SYNCHRONOUS != 0;
+        Self { is_local: lease.pin_if_local(), lease, is_synchronous, has_begun: false }
+    }
+
+    fn can_start(&self) -> bool {
+        self.is_local || !self.is_synchronous
+    }
+
+    /// A synchronous body first waits for every page.
+    async fn wait_until_startable(mut self) -> StepOutput {
+        while !self.can_start() {
+            self.lease.make_local().await?;
+            self.is_local = self.lease.pin_if_local();
+        }
+        Ok((create_response(), Some(self)))
+    }
+
     /// Returns whether the next step runs on the event loop. The cache gives up pinned pages that
     /// exceed its limits, as it may have while the body awaited.
     fn check_local(&mut self) -> bool {
@@ -69,7 +89,9 @@ impl BodyLease {
     fn run_statement(&mut self, request: &[Word], response: &mut Writer) {
         write_success(response, 0);
         let result = self.begin_once().map_err(Failure::from).and_then(|()| {
-            self.lease.run(|transaction| run_statements(transaction, request, response))
+            self.lease.run(|transaction| {
+                run_statements(transaction, SavepointPolicy::OnlyOwn, request, response)
+            })
         });
         result.unwrap_or_else(|failure| write_failure(response, failure));
     }
@@ -93,13 +115,12 @@ type StepOutput = Result<(Writer, Option<BodyLease>), Failure>;
 pub struct Runner {
     body: Option<BodyLease>,
     step: Option<Pin<Box<dyn Future<Output = StepOutput>>>>,
+    /// Whether the last body has been asked to commit. Only its response can then tell its outcome.
+    is_committing: bool,
+    /// The bodies that have been admitted and have not begun.
+    requests: VecDeque<LeaseRequest>,
     waker: Waker,
     notifier: Arc<Notifier>,
-    /// Set once the last body's `COMMIT` or `ROLL_BACK` has arrived.
-    is_ending: bool,
-    /// The response to that operation, once it has one.
-    end_response: Writer,
-    pub batch_count: u64,
     pub database_id: u32,
     pub database: Database,
     pub working_set: WorkingSet,
@@ -113,52 +134,46 @@ impl Runner {
         Self {
             body: None,
             step: None,
+            is_committing: false,
+            requests: VecDeque::new(),
             waker,
             notifier,
-            is_ending: false,
-            end_response: Writer::default(),
-            batch_count: 0,
             database_id,
             database,
             working_set,
         }
     }
 
-    /// Leaves `response` empty if it comes later.
+    /// Leaves `response` empty if it comes later. An admission responds only if it is refused.
     pub fn run_operation(&mut self, operation: u32, request: &[Word], response: &mut Writer) {
         response.0.clear();
         let is_required = operation & IS_REQUIRED != 0;
-        let kind = operation & OPERATION_MASK;
-        let is_end = matches!(kind, COMMIT | ROLL_BACK);
-        let is_repeated = is_end && std::mem::replace(&mut self.is_ending, true);
-        if is_repeated && !self.end_response.0.is_empty() {
-            return response.0.clone_from(&self.end_response.0);
-        }
-        let result = match kind {
-            _ if is_repeated => self.poll_step(response),
-            BEGIN => self.begin_body(is_required, operation & NEEDS_LOCAL != 0, request, response),
+        let result = match operation & OPERATION_MASK {
+            ADMIT_BODY => self.admit_body(),
+            BEGIN => self.begin_body(operation, response),
             RUN_STATEMENT => self.run_statement(request, response),
             COMMIT => self.commit_body(response),
             ROLL_BACK => self.roll_back_body(response),
-            RUN_BATCH if is_required => self.submit_batch(BatchKind::RequiredTransaction, request),
-            RUN_BATCH => self.submit_batch(BatchKind::Transaction, request),
-            RUN_AUTOCOMMIT => self.submit_batch(BatchKind::Autocommit, request),
+            RUN_BATCH => self.submit_batch(CallMode::Transaction, is_required, request),
+            RUN_AUTOCOMMIT => self.submit_batch(CallMode::Autocommit, is_required, request),
             POLL => self.poll_step(response),
-            ABANDON => {
-                self.abandon_body();
+            CANCEL_BODIES => {
+                self.cancel_bodies();
                 Ok(())
             }
             _ => Err(build_malformed_failure()),
         };
         result.unwrap_or_else(|failure| write_failure(response, failure));
-        if is_end {
-            self.end_response.0.clone_from(&response.0);
-        }
     }
 
-    /// Rolls back a body whose operation has panicked or was interrupted. One that is ending may commit.
-    pub fn abandon_body(&mut self) {
-        (self.body, self.step) = (None, None);
+    /// Drops every body that is not committing. The generation stops first, because the batches
+    /// behind those bodies would otherwise commit without them.
+    pub fn cancel_bodies(&mut self) {
+        binding::stop_after_flush(&self.database);
+        self.requests.clear();
+        if !self.is_committing {
+            (self.body, self.step) = (None, None);
+        }
     }
 
     fn take_body(&mut self) -> Result<BodyLease, Failure> {
@@ -184,51 +199,28 @@ impl Runner {
         Ok(())
     }
 
-    /// `request` starts with the microseconds for which the call was queued in JavaScript.
-    fn begin_body(
-        &mut self,
-        is_required: bool,
-        needs_local: bool,
-        request: &[Word],
-        response: &mut Writer,
-    ) -> Result<(), Failure> {
+    fn admit_body(&mut self) -> Result<(), Failure> {
+        self.requests.push_back(binding::request_lease(&self.database).check_admission()?);
+        Ok(())
+    }
+
+    fn begin_body(&mut self, flags: u32, response: &mut Writer) -> Result<(), Failure> {
         assert!(self.body.is_none() && self.step.is_none(), "a body began during another call");
-        self.is_ending = false;
-        self.end_response.0.clear();
-        let queue_duration = Duration::from_micros(Reader(request).read_integer()?.max(0) as u64);
-        let prepare_lease = move |mut lease: Lease| {
-            lease.add_queue_duration(queue_duration);
-            if is_required {
-                lease.set_required();
-            }
-            BodyLease {
-                is_local: lease.pin_if_local(),
-                lease,
-                is_synchronous: needs_local,
-                has_begun: false,
-            }
+        self.is_committing = false;
+        let mut request = self.requests.pop_front().ok_or_else(build_malformed_failure)?;
+        let poll = Pin::new(&mut request).poll(&mut Context::from_waker(Waker::noop()));
+        let Poll::Ready(lease) = poll else {
+            let step =
+                async move { BodyLease::new(request.await?, flags).wait_until_startable().await };
+            return self.start_step(step, response);
         };
-        let lease = match binding::try_lease(&self.database)?.map(prepare_lease) {
-            Some(body) if body.is_local || !needs_local => {
-                self.body = Some(body);
-                write_success(response, 0);
-                return Ok(());
-            }
-            Some(body) => Ok(body),
-            None => Err(binding::request_lease(&self.database)),
-        };
-        let step = async move {
-            let mut body = match lease {
-                Ok(body) => body,
-                Err(request) => prepare_lease(request.await?),
-            };
-            while needs_local && !body.is_local {
-                body.lease.make_local().await?;
-                body.is_local = body.lease.pin_if_local();
-            }
-            Ok((create_response(), Some(body)))
-        };
-        self.start_step(step, response)
+        let body = BodyLease::new(lease?, flags);
+        if !body.can_start() {
+            return self.start_step(body.wait_until_startable(), response);
+        }
+        self.body = Some(body);
+        write_success(response, 0);
+        Ok(())
     }
 
     fn run_statement(&mut self, request: &[Word], response: &mut Writer) -> Result<(), Failure> {
@@ -250,6 +242,7 @@ impl Runner {
     fn commit_body(&mut self, response: &mut Writer) -> Result<(), Failure> {
         let start_commit = |mut body: BodyLease| body.begin_once().map(|()| body.lease.commit());
         let mut body = self.take_body()?;
+        self.is_committing = true;
         if !body.check_local() {
             let action = body.spawn_action(start_commit);
             return self.start_step(async { finish_commit(action.await??).await }, response);
@@ -269,16 +262,25 @@ impl Runner {
         Ok(())
     }
 
-    /// `request` ends with the batch's index.
-    fn submit_batch(&mut self, kind: BatchKind, request: &[Word]) -> Result<(), Failure> {
+    /// `request` ends with the index of the call, which its event repeats.
+    fn submit_batch(
+        &mut self,
+        mode: CallMode,
+        is_required: bool,
+        request: &[Word],
+    ) -> Result<(), Failure> {
         let (index, request) = request.split_last().ok_or_else(build_malformed_failure)?;
-        if f64::from_bits(*index) != self.batch_count as f64 {
-            return Err(build_malformed_failure());
+        let destination = (self.notifier.clone(), self.database_id, f64::from_bits(*index));
+        Batch::submit(&self.database, mode, is_required, request, destination)
+    }
+}
+
+/// A worker thread can end while it has bodies.
+impl Drop for Runner {
+    fn drop(&mut self) {
+        if self.body.is_some() || self.step.is_some() || !self.requests.is_empty() {
+            self.cancel_bodies();
         }
-        let destination = (self.notifier.clone(), self.database_id, self.batch_count);
-        Batch::submit(&self.database, kind, request, destination);
-        self.batch_count += 1;
-        Ok(())
     }
 }
 

@@ -16,7 +16,7 @@ use pagegate::rusqlite::ffi::{self, sqlite3, sqlite3_stmt};
 use pagegate::{Transaction, binding, rusqlite};
 
 use crate::error::Failure;
-use crate::statement_cache::{CompiledStatement, StatementCache, skip_separators};
+use crate::statement_cache::{CompiledStatement, StatementCache, StatementKind, skip_separators};
 use crate::words::{Reader, Value, Word, Writer};
 
 /// The flags of a statement. `lib/native.ts` repeats them.
@@ -24,6 +24,15 @@ const READS_FIRST_ROW: i64 = 1;
 const READS_ALL_ROWS: i64 = 2;
 const PREFERS_BIGINT: i64 = 4;
 const IS_SCRIPT: i64 = 8;
+const IS_OWN_SAVEPOINT: i64 = 16;
+
+/// Which statements may begin, release or roll back a savepoint.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SavepointPolicy {
+    Any,
+    /// Only those of `trySavepoint`. Any other would undo a body's rows and keep its messages.
+    OnlyOwn,
+}
 
 /// The length of V8's longest string. A longer text would fail only after its call had committed.
 const MAX_TEXT_BYTES: usize = (1 << 29) - 24;
@@ -31,12 +40,13 @@ const MAX_TEXT_BYTES: usize = (1 << 29) - 24;
 /// Runs every statement of `request`, until one fails, and appends their results to `response`.
 pub fn run_statements(
     transaction: &Transaction<'_>,
+    policy: SavepointPolicy,
     request: &[Word],
     response: &mut Writer,
 ) -> Result<(), Failure> {
     // SAFETY: the handle only runs statements, and each is reset before this function returns.
     let handle = unsafe { binding::get_raw_handle(transaction) };
-    let (connection, mut request) = (Connection { transaction, handle }, Reader(request));
+    let (connection, mut request) = (Connection { transaction, handle, policy }, Reader(request));
     binding::with_connection_state(transaction, |cache: &RefCell<StatementCache>| {
         let (mut cache, mut index) = (cache.borrow_mut(), 0);
         while !request.is_empty() {
@@ -52,6 +62,7 @@ pub fn run_statements(
 struct Connection<'a> {
     transaction: &'a Transaction<'a>,
     handle: *mut sqlite3,
+    policy: SavepointPolicy,
 }
 
 impl Connection<'_> {
@@ -81,7 +92,7 @@ impl Connection<'_> {
     ) -> Result<(), Failure> {
         let flags = request.read_integer()?;
         if flags & IS_SCRIPT != 0 {
-            return self.run_script(request.read_bytes()?);
+            return self.run_script(flags, request.read_bytes()?);
         }
         let (expected_row_count, sql) = (request.read_integer()?, request.read_bytes()?);
         // SQLite does not check the schema in a cached statement that opens no table.
@@ -104,35 +115,55 @@ impl Connection<'_> {
         Err(Failure::new("ROW_COUNT_MISMATCH", message))
     }
 
-    fn run_script(&self, sql: &[u8]) -> Result<(), Failure> {
-        let sql = terminate_sql(sql)?;
-        // SAFETY: this thread holds the connection.
-        let code =
-            unsafe { ffi::sqlite3_exec(self.handle, sql.as_ptr(), None, null_mut(), null_mut()) };
-        self.check_code(code).map(drop)
+    fn check_policy(&self, statement: &CompiledStatement, flags: i64) -> Result<(), Failure> {
+        let is_allowed = self.policy == SavepointPolicy::Any || flags & IS_OWN_SAVEPOINT != 0;
+        if is_allowed || statement.kind != StatementKind::Savepoint {
+            return Ok(());
+        }
+        let message = "a body cannot run SAVEPOINT, RELEASE or ROLLBACK TO; use tx.trySavepoint()";
+        Err(Failure::new("USAGE", message))
     }
 
-    fn compile_statement(&self, sql: &[u8]) -> Result<CompiledStatement, Failure> {
-        let (sql, mut handle, mut tail) = (terminate_sql(sql)?, null_mut(), null());
-        // SAFETY: this thread holds the connection, and `tail` points into `sql`. The cache is
+    fn run_script(&self, flags: i64, sql: &[u8]) -> Result<(), Failure> {
+        let sql = terminate_sql(sql)?;
+        let mut rest = sql.as_c_str();
+        while !rest.is_empty() {
+            let Some(statement) = self.compile_next(&mut rest)? else { continue };
+            self.check_policy(&statement, flags)?;
+            // SAFETY: the statement is valid, and this thread holds its connection.
+            while self.check_code(unsafe { ffi::sqlite3_step(statement.handle) })?
+                == ffi::SQLITE_ROW
+            {}
+        }
+        Ok(())
+    }
+
+    /// Compiles the first statement of `sql`, unless that is empty, and removes it from `sql`.
+    fn compile_next(&self, sql: &mut &CStr) -> Result<Option<CompiledStatement>, Failure> {
+        let (text, mut handle, mut tail) = (*sql, null_mut(), null());
+        // SAFETY: this thread holds the connection, and `tail` points into `text`. The cache is
         // dropped before its connection closes.
         unsafe {
-            let text = sql.as_ptr();
+            let start = text.as_ptr();
             self.check_code(ffi::sqlite3_prepare_v2(
                 self.handle,
-                text,
+                start,
                 -1,
                 &mut handle,
                 &mut tail,
             ))?;
-            if handle.is_null() {
-                return Err(Failure::new("USAGE", "sql contains no statement"));
-            }
-            let statement = CompiledStatement::new(handle);
-            match skip_separators(CStr::from_ptr(tail).to_bytes()) {
-                [] => Ok(statement),
-                _ => Err(Failure::new("USAGE", "sql contains more than one statement; use exec()")),
-            }
+            *sql = &text[tail.offset_from_unsigned(start)..];
+            Ok((!handle.is_null()).then(|| CompiledStatement::new(handle, text.to_bytes())))
+        }
+    }
+
+    fn compile_statement(&self, sql: &[u8]) -> Result<CompiledStatement, Failure> {
+        let sql = terminate_sql(sql)?;
+        let mut rest = sql.as_c_str();
+        match (self.compile_next(&mut rest)?, skip_separators(rest.to_bytes())) {
+            (None, _) => Err(Failure::new("USAGE", "sql contains no statement")),
+            (Some(statement), []) => Ok(statement),
+            _ => Err(Failure::new("USAGE", "sql contains more than one statement; use exec()")),
         }
     }
 
@@ -144,6 +175,7 @@ impl Connection<'_> {
         request: &mut Reader<'_>,
         response: &mut Writer,
     ) -> Result<i64, Failure> {
+        self.check_policy(statement, flags)?;
         let handle = statement.handle;
         // SAFETY: the statement is valid and belongs to this connection. Its bindings, which refer
         // to `request`, are cleared before this function returns.

@@ -9,23 +9,38 @@ use rustc_hash::FxHashMap;
 /// The statements that one connection keeps. Many databases share it, and so their statements.
 const MAX_STATEMENT_COUNT: usize = 1024;
 
-/// Only the statements that start with these are kept. SQLite executes many pragmas while it
-/// compiles them, and the library's authorizer must see each `BEGIN`, `ATTACH` and schema change.
-const CACHED_KEYWORDS: [&[u8]; 9] = [
-    b"SELECT",
-    b"INSERT",
-    b"UPDATE",
-    b"DELETE",
-    b"REPLACE",
-    b"WITH",
-    b"VALUES",
-    b"SAVEPOINT",
-    b"RELEASE",
-];
+const DATA_KEYWORDS: [&[u8]; 7] =
+    [b"SELECT", b"INSERT", b"UPDATE", b"DELETE", b"REPLACE", b"WITH", b"VALUES"];
+const SAVEPOINT_KEYWORDS: [&[u8]; 3] = [b"SAVEPOINT", b"RELEASE", b"ROLLBACK"];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StatementKind {
+    Data,
+    Savepoint,
+    Other,
+}
+
+/// Returns the first word of `sql`, which starts with a statement that has compiled.
+fn find_keyword(sql: &[u8]) -> &[u8] {
+    skip_separators(sql).split(|byte| !byte.is_ascii_alphabetic()).next().unwrap_or_default()
+}
+
+impl StatementKind {
+    fn from_sql(sql: &[u8]) -> Self {
+        let keyword = find_keyword(sql);
+        let is_in = |list: &[&[u8]]| list.iter().any(|it| keyword.eq_ignore_ascii_case(it));
+        match (is_in(&DATA_KEYWORDS), is_in(&SAVEPOINT_KEYWORDS)) {
+            (true, _) => Self::Data,
+            (_, true) => Self::Savepoint,
+            _ => Self::Other,
+        }
+    }
+}
 
 /// Owns a statement, and finalizes it when dropped.
 pub struct CompiledStatement {
     pub handle: *mut sqlite3_stmt,
+    pub kind: StatementKind,
     /// Each name is followed by a NUL.
     column_names: Vec<u8>,
     /// The statement's count of recompilations when `column_names` was read.
@@ -39,8 +54,9 @@ unsafe impl Send for CompiledStatement {}
 impl CompiledStatement {
     /// # Safety
     /// `handle` is a valid statement that has no other owner, and its connection outlives the result.
-    pub unsafe fn new(handle: *mut sqlite3_stmt) -> Self {
-        Self { handle, column_names: Vec::new(), column_names_version: None, was_used: false }
+    pub unsafe fn new(handle: *mut sqlite3_stmt, sql: &[u8]) -> Self {
+        let kind = StatementKind::from_sql(sql);
+        Self { handle, kind, column_names: Vec::new(), column_names_version: None, was_used: false }
     }
 
     /// A step recompiles the statement after a schema change, so call this after the first step.
@@ -82,9 +98,11 @@ impl StatementCache {
     /// Keeps `statement` if its kind may be cached. A full cache first drops every statement that
     /// was not reused since it was last full, or half of them if that frees fewer.
     pub fn offer_statement(&mut self, sql: &[u8], statement: CompiledStatement) {
-        let mut words = skip_separators(sql).split(|byte| !byte.is_ascii_alphabetic());
-        let keyword = words.next().unwrap_or_default();
-        if !CACHED_KEYWORDS.iter().any(|cached| keyword.eq_ignore_ascii_case(cached)) {
+        // SQLite executes many pragmas while it compiles them, and the library's authorizer must
+        // see each `BEGIN`, `ROLLBACK`, `ATTACH` and schema change.
+        if statement.kind == StatementKind::Other
+            || find_keyword(sql).eq_ignore_ascii_case(b"ROLLBACK")
+        {
             return;
         }
         if self.0.len() >= MAX_STATEMENT_COUNT {
@@ -107,7 +125,8 @@ pub fn skip_separators(mut sql: &[u8]) -> &[u8] {
     };
     loop {
         sql = match sql.trim_ascii_start() {
-            [b';', rest @ ..] => rest,
+            // SQLite also skips a vertical tab after other white space, and a byte order mark.
+            [b';' | 0x0b, rest @ ..] | [0xef, 0xbb, 0xbf, rest @ ..] => rest,
             [b'-', b'-', rest @ ..] => &rest[skip_past(rest, b"\n")..],
             [b'/', b'*', rest @ ..] => &rest[skip_past(rest, b"*/")..],
             rest => return rest,

@@ -101,8 +101,6 @@ export async function isPending(promise: PromiseLike<unknown>): Promise<boolean>
 
 /** An open socket that keeps what a gate sends. */
 export class RecordingSocket implements GateSocket {
-  readonly readyState = 1;
-  readonly bufferedAmount = 0;
   readonly messages: string[] = [];
   closeCode: number | undefined;
 
@@ -112,10 +110,6 @@ export class RecordingSocket implements GateSocket {
 
   close(code?: number): void {
     this.closeCode = code;
-  }
-
-  addEventListener(): void {
-    // Only the gate closes this socket.
   }
 }
 

@@ -7,15 +7,22 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setImmediate as yieldEventLoop } from "node:timers/promises";
-import type { Database, Statement, Transaction } from "pagegate";
+import type {
+  Database,
+  SavepointResult,
+  Statement,
+  SynchronousTransaction,
+  Transaction,
+} from "pagegate";
 import { Cluster, PADDING_SQL, REMOTE_HOST_TABLE } from "./cluster.js";
+import { Random } from "./random.js";
 import {
   APPLICATION_ERROR,
   type CallRecord,
   createBlock,
   describeError,
   END_ABORTED,
-  Random,
+  isContained,
   type RandomBlock,
   type RandomStatement,
   Reference,
@@ -54,49 +61,43 @@ function prepareStatement(db: Database, { sql, format }: RandomStatement): State
 const WRITE_AFTER_ABORT = "CREATE TABLE written_after_abort (n)";
 
 /**
- * Once SQLite has rolled the transaction back, which `expected` tells, the body ignores that, tries
- * one more write and returns.
+ * A statement whose error is ignored runs in a savepoint of its own. Once SQLite has rolled the
+ * transaction back, the body ignores that, tries one more write and returns.
  */
-async function runCall(
-  db: Database,
-  form: Form,
-  block: RandomBlock,
-  expected: CallRecord,
-): Promise<CallRecord> {
+async function runCall(db: Database, form: Form, block: RandomBlock): Promise<CallRecord> {
   const results: unknown[] = [];
-  const isAborted = () => expected.end === END_ABORTED && results.length > expected.results.length;
-  const recordError = (step: RandomBlock | RandomStatement, error: unknown) => {
-    results.push(describeError(error));
-    if ("sql" in step && !step.ignoresError && !isAborted()) throw error;
+  const recordError = ({ error }: SavepointResult<unknown>) => {
+    if (error) results.push(describeError(error));
   };
-  const runSynchronously = ({ steps, throwsAtEnd }: RandomBlock): void => {
+  const runSynchronously = (tx: SynchronousTransaction, { steps, throwsAtEnd }: RandomBlock) => {
     for (const step of steps) {
-      try {
-        if ("steps" in step) db.savepoint(() => runSynchronously(step));
+      const runStep = (): void => {
+        if ("steps" in step) runSynchronously(tx, step);
         else results.push(prepareStatement(db, step)[step.method](...step.parameters));
-      } catch (error) {
-        recordError(step, error);
+      };
+      if (!isContained(step)) {
+        runStep();
+        continue;
       }
-      if (!isAborted()) continue;
       try {
-        db.exec(WRITE_AFTER_ABORT);
+        recordError(tx.trySavepoint(runStep));
       } catch {
-        // The call must fail even so.
+        assert.throws(() => db.exec(WRITE_AFTER_ABORT));
+        return;
       }
-      return;
     }
     if (throwsAtEnd) throw APPLICATION_ERROR;
   };
   const runAsynchronously = async (tx: Transaction, { steps, throwsAtEnd }: RandomBlock) => {
     for (const step of steps) {
       if (form === "yielding") await yieldEventLoop();
-      try {
-        if ("steps" in step) await tx.savepoint((inner) => runAsynchronously(inner, step));
+      const runStep = async (tx: Transaction): Promise<void> => {
+        if ("steps" in step) await runAsynchronously(tx, step);
         else results.push(await tx[step.method](prepareStatement(db, step), ...step.parameters));
-      } catch (error) {
-        recordError(step, error);
-      }
-      if (isAborted()) return tx.exec(WRITE_AFTER_ABORT).catch(() => undefined);
+      };
+      if (!isContained(step)) await runStep(tx);
+      else if (await tx.trySavepoint(runStep).then(recordError, () => true))
+        return tx.exec(WRITE_AFTER_ABORT).catch(() => undefined);
     }
     if (throwsAtEnd) throw APPLICATION_ERROR;
   };
@@ -109,7 +110,7 @@ async function runCall(
       for (const [index, { rows, ...counts }] of (await db.batch(entries).durable()).entries())
         results.push(statements[index]?.method === "all" ? rows : counts);
     } else if (form === "synchronous") {
-      await (await db.transaction(() => runSynchronously(block))).durable();
+      await (await db.synchronousTransaction((tx) => runSynchronously(tx, block))).durable();
     } else {
       await db.transaction((tx) => runAsynchronously(tx, block)).durable();
     }
@@ -157,7 +158,7 @@ async function runSeed(seed: number): Promise<void> {
       name: `differential/${seed}/${index}`,
       pragmas,
       reference,
-      changesConnection: index >= 3,
+      changesSchema: index >= 3,
     };
   });
   const creator = await cluster.connectHost();
@@ -177,11 +178,11 @@ async function runSeed(seed: number): Promise<void> {
     );
     const checks: (() => Promise<void>)[] = [];
     for (let index = 0; index < CALLS_PER_PHASE; index++) {
-      const { db, reference, changesConnection } = random.pick(openRooms);
-      const [form, fullBlock] = [random.pick(forms), createBlock(random, changesConnection)];
+      const { db, reference, changesSchema } = random.pick(openRooms);
+      const [form, fullBlock] = [random.pick(forms), createBlock(random, changesSchema)];
       const block = form === "batch" ? restrictToBatch(fullBlock) : fullBlock;
       const expected = reference.runCall(block);
-      const actual = runCall(db, form, block, expected);
+      const actual = runCall(db, form, block);
       const end = expected.end.split(":")[0] ?? "";
       endCounts.set(end, (endCounts.get(end) ?? 0) + 1);
       checks.push(async () => {

@@ -25,7 +25,7 @@ function queueCalls(db: Database, count: number): void {
 test("a caller that repeats a refused call lets the queue drain", async () => {
   const db = await createDatabase();
   const unblock = await blockQueue(db);
-  queueCalls(db, 2 ** 16);
+  queueCalls(db, 2 ** 16 - 1);
   setImmediate(unblock);
   const initialCount = host.getStatistics().refusalCount;
   let refusalCount = 0;
@@ -46,11 +46,11 @@ test("the host bounds the queued calls of all databases, beyond 64 for each", as
   const [quiet, ...databases] = await Promise.all(names.map((name) => owner.openOrCreate(name)));
   assert(quiet);
   const unblocks = await Promise.all([quiet, ...databases].map(blockQueue));
-  for (const [index, db] of databases.entries()) queueCalls(db, 64 + (index > 0 ? 65_472 : 1024));
-  queueCalls(quiet, 64);
+  for (const [index, db] of databases.entries()) queueCalls(db, 63 + (index > 0 ? 65_472 : 1024));
+  queueCalls(quiet, 63);
   const call = quiet.batch([]);
   for (const unblock of unblocks) unblock();
-  await assert.rejects(call, { code: "REFUSED", message: /the host has 1048576 queued calls/ });
+  await assert.rejects(call, { code: "REFUSED" });
   assert.deepEqual(await owner.drain(600_000), []);
 });
 

@@ -6,6 +6,7 @@ import {
   CLOSE_CODE_OVERFLOW,
   CLOSE_CODE_STOPPED,
   type Database,
+  type OutputGate,
   type OutputGateOptions,
 } from "pagegate";
 import { WebSocket, WebSocketServer } from "ws";
@@ -41,33 +42,34 @@ function writeBytes(db: Database, byteCount: number): void {
 test("messages wait for their commits, keep their order and are sent once", async () => {
   const db = await host.openOrCreate("order");
   const { gate, messages, closeCode } = await connectClient(db);
-  gate.send("at once");
+  gate.sendAfterFlush("at once");
   await waitUntil(() => messages.length === 1);
   let runCount = 0;
   const { calls } = await cluster.runStalled(async () => {
     await db.transaction(() => writeBytes(db, 700_000));
     const buffer = Buffer.from("binary");
-    gate.send(buffer);
+    gate.sendAfterFlush(buffer);
     buffer.fill(0);
-    const rolledBack = db.transaction(() => {
-      gate.send("rolled back");
+    const rolledBack = db.synchronousTransaction((tx) => {
+      tx.send(gate, "rolled back");
       assert.fail("refused");
     });
-    const delayed = db.transaction(() => {
+    const failure = assert.rejects(rolledBack, /refused/);
+    const delayed = db.synchronousTransaction((tx) => {
       runCount++;
       writeBytes(db, 700_000);
-      gate.send("delayed");
+      tx.send(gate, "delayed");
       const sendAndThrow = () => {
-        gate.send("savepoint");
+        tx.send(gate, "savepoint");
         assert.fail();
       };
-      assert.throws(() => db.savepoint(sendAndThrow));
+      assert(tx.trySavepoint(sendAndThrow).error);
     });
-    gate.send("after the waiting call");
+    gate.sendAfterFlush("after the waiting call");
     gate.close();
     assert(await isPending(delayed));
     assert.deepEqual(messages, ["at once"]);
-    return { calls: [assert.rejects(rolledBack, /refused/), delayed] };
+    return { calls: [failure, delayed] };
   });
   await Promise.all(calls);
   assert.equal(await closeCode, 1000);
@@ -81,12 +83,12 @@ test("a socket that uses its gate from send does not overtake earlier messages",
   const gate = db.gate(socket);
   socket.send = (data) => {
     if (socket.messages.push(String(data)) > 1) return;
-    gate.send("third");
+    gate.sendAfterFlush("third");
     gate.close();
   };
-  await db.transaction(() => {
+  await db.synchronousTransaction((tx) => {
     writeBytes(db, 1);
-    for (const text of ["first", "second"]) gate.send(text);
+    for (const text of ["first", "second"]) tx.send(gate, text);
   });
   await waitUntil(() => gate.isClosed);
   assert.deepEqual([socket.messages, socket.closeCode], [["first", "second", "third"], 1000]);
@@ -98,7 +100,7 @@ test("a failed ticket closes the socket and sends nothing", async () => {
   const [waiting, idle] = [await connectClient(db), await connectClient(db)];
   await cluster.runStalled(async () => {
     await db.transaction(() => writeBytes(db, 1));
-    waiting.gate.send("not durable");
+    waiting.gate.sendAfterFlush("not durable");
     assert.equal(await waiting.closeCode, CLOSE_CODE_STOPPED);
   });
   assert.deepEqual(waiting.messages, []);
@@ -110,7 +112,7 @@ test("close() of the database delivers the pending messages first", async () => 
   const db = await host.openOrCreate("close");
   const { gate, messages, closeCode } = await connectClient(db);
   await db.transaction(() => writeBytes(db, 1));
-  gate.send("last");
+  gate.sendAfterFlush("last");
   await db.close();
   assert.equal(await closeCode, CLOSE_CODE_STOPPED);
   assert.deepEqual(messages, ["last"]);
@@ -121,16 +123,46 @@ test("each bound closes the socket", async () => {
   for (const options of [{ maxMessageCount: 3 }, { maxBytes: 12 }]) {
     const { gate, messages, closeCode } = await connectClient(db, options);
     await db.transaction(() => writeBytes(db, 1));
-    for (let count = 0; count < 3; count++) gate.send("four");
+    for (let count = 0; count < 3; count++) gate.sendAfterFlush("four");
     assert(!gate.isClosed);
-    gate.send("four");
+    gate.sendAfterFlush("four");
     assert.equal(await closeCode, CLOSE_CODE_OVERFLOW);
     assert.deepEqual(messages, []);
   }
-  await db.ticket();
+  await db.flush();
   const { gate, client } = await connectClient(db, { maxBytes: 1 << 20 });
   client.pause();
-  for (let count = 0; count < 1000 && !gate.isClosed; count++) gate.send(Buffer.alloc(1 << 18));
+  for (let count = 0; count < 1000 && !gate.isClosed; count++) {
+    gate.sendAfterFlush(Buffer.alloc(1 << 18));
+    await db.flush();
+  }
   assert(gate.isClosed, "a client that does not read must not grow the socket's buffer");
   client.terminate();
+});
+
+test("the messages of a transaction count towards the bounds too", async () => {
+  const db = await host.openOrCreate("transaction-bounds");
+  const { gate, messages, closeCode } = await connectClient(db, { maxMessageCount: 1 });
+  await db.transaction((tx) => ["first", "second"].forEach((text) => tx.send(gate, text)));
+  assert.deepEqual([await closeCode, messages], [CLOSE_CODE_OVERFLOW, []]);
+});
+
+test("a gate takes any send function, and its own close codes", async () => {
+  const closeCodes = { stopped: 4100, closed: 1001, overflow: 4102 };
+  const endings: Record<keyof typeof closeCodes, (db: Database, gate: OutputGate) => unknown> = {
+    stopped: (db) => host.open(db.name),
+    closed: (db) => db.close(),
+    overflow: (_db, gate) => gate.sendAfterFlush("unsendable"),
+  };
+  for (const [name, end] of Object.entries(endings)) {
+    const db = await host.openOrCreate(`codes/${name}`);
+    const events: unknown[] = [];
+    const send = (data: unknown) => (assert.equal(data, "sent"), events.push(data));
+    const gate = db.gate({ send, close: (code) => events.push(code) }, { closeCodes });
+    gate.sendAfterFlush("sent");
+    await db.flush();
+    await end(db, gate);
+    await waitUntil(() => gate.isClosed);
+    assert.deepEqual(events, ["sent", closeCodes[name as keyof typeof closeCodes]]);
+  }
 });

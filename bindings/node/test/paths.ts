@@ -35,20 +35,3 @@ export function testBothPaths(name: string, runCase: (db: Database) => Promise<v
 export function readLog(db: Database): Promise<number[]> {
   return db.execute(db.prepare("SELECT n FROM log").pluck<number>()).durable();
 }
-
-/** A task runner, which leaves a chain of promises pending so that V8 can extend a stack trace. */
-export function runLinkedTask(start: () => Promise<unknown>): Promise<unknown> {
-  return new Promise((resolve, reject) => {
-    const runTask = async () => {
-      try {
-        resolve(await start());
-      } catch (error) {
-        // eslint-disable-next-line @typescript-eslint/prefer-promise-reject-errors -- it is passed on
-        reject(error);
-      }
-    };
-    void runTask()
-      .then(() => new Promise(() => undefined))
-      .then(resolve);
-  });
-}

@@ -5,7 +5,7 @@ import { mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { fileURLToPath } from "node:url";
-import { assertKnownIssue, Cluster, isPending, runProgram } from "./cluster.js";
+import { Cluster, isPending, runProgram } from "./cluster.js";
 
 const packageDirectory = fileURLToPath(new URL("../..", import.meta.url));
 const cluster = await Cluster.start("25ms");
@@ -85,41 +85,12 @@ test("a statement that fails in a function which the body did not await rolls it
         await tx.run("UPDATE saved SET n = n + 1");
       });
       console.log(await call.durable().catch((error) => error.message));`;
-    assert.equal((await runNode(writeProgram(event, ending))).stdout, "no such column: missing\n");
+    assert.equal(
+      (await runNode(writeProgram(event, ending))).stdout.split(" (")[0],
+      "no such column: missing",
+    );
     await checkStoredRow(event);
   }
-});
-
-test("a call whose failure nothing handled fails the next ticket, message and close", async () => {
-  const ending = `
-    process.on("unhandledRejection", () => undefined);
-    const report = (promise) => promise.then(() => "ok", (error) => error.code + " " + error.cause.code);
-    const results = [];
-    const calls = [
-      () => db.transaction((tx) => tx.run("SELECT missing")),
-      () => db.transaction(() => db.exec("SELECT missing")).durable(),
-      () => db.batch([["SELECT missing"]]).then(String),
-      () => db.batch("not an array"),
-      () => db.batch([["SELECT missing"]]).catch(String),
-    ];
-    for (const startCall of calls) {
-      const socket = { readyState: 1, bufferedAmount: 0, addEventListener() {} };
-      socket.send = socket.close = (value) => results.push(value);
-      const held = startCall();
-      db.gate(socket).send("sent");
-      results.push(await report(db.ticket()), await report(db.ticket()));
-    }
-    const held = calls[0]();
-    results.push(await report(db.close()));
-    const other = await host.openOrCreate("unhandled-other");
-    other.batch([["SELECT missing"]]);
-    results.push(await host.drain(60_000));
-    console.log(JSON.stringify(results));`;
-  const failed = [4001, "DISCARDED_CALL SQLITE_ERROR", "ok"];
-  assert.deepEqual(JSON.parse((await runNode(writeProgram("unhandled", ending))).stdout), [
-    ...[...failed, ...failed, ...failed, 4001, "DISCARDED_CALL USAGE", "ok", "sent", "ok", "ok"],
-    ...[4001, "DISCARDED_CALL SQLITE_ERROR", ["unhandled-other"]],
-  ]);
 });
 
 /** Runs `statements` in a program that survives `eventName`, and returns what they have recorded. */
@@ -137,23 +108,6 @@ async function collectResults(name: string, statements: string, eventName = "unh
   return JSON.parse((await runNode(writeProgram(name, ending))).stdout) as unknown[];
 }
 
-test("an unhandled rejection counts even if its reason is not an Error", async () => {
-  const statements = `
-    for (const reason of ["refused", { reason: "refused" }]) {
-      db.transaction(() => { throw reason; }).durable();
-      db.gate(socket).send("sent");
-      await recordResult(db.ticket());
-    }
-    await recordResult(db.transaction(async (tx) => {
-      const report = waitForReport();
-      (async () => { await tx.savepoint(() => { throw "refused"; }); })();
-      await report;
-    }));`;
-  const failed = [4001, "DISCARDED_CALL"];
-  const results = await collectResults("unhandled-value", statements, "uncaughtException");
-  assert.deepEqual(results, [...failed, ...failed, "refused"]);
-});
-
 test("a synchronous body is rolled back if an async function drops a statement's error", async () => {
   const statements = `
     await db.execute("CREATE TABLE item (id INTEGER PRIMARY KEY)");
@@ -164,75 +118,27 @@ test("a synchronous body is rolled back if an async function drops a statement's
       () => insert.run(Symbol()),
       () => insert.run({ missing: 1 }),
       () => db.exec("SELECT missing"),
-      () => db.savepoint(() => { throw "refused"; }),
       () => { try { insert.run(1); } catch { insert.run(2); } },
     ];
     for (const action of actions) {
-      const call = db.transaction(() => {
+      const call = db.synchronousTransaction((tx) => {
         insert.run(1);
-        gate.send("sent");
+        tx.send(gate, "sent");
         [action].forEach(async (action) => action());
       });
       const count = db.transaction(() => db.prepare("SELECT count(*) AS n FROM item").get().n);
       await recordResult(call.durable());
       results.push(await count.durable());
     }`;
-  const errors = ["SQLITE_CONSTRAINT_PRIMARYKEY", "USAGE", "USAGE", "SQLITE_ERROR", "refused"];
-  const expected = [...errors.flatMap((error) => [error, 0]), "sent", "ok", 2];
+  const errors = [
+    "SQLITE_CONSTRAINT_PRIMARYKEY",
+    "USAGE",
+    "USAGE",
+    "SQLITE_ERROR",
+    "SQLITE_CONSTRAINT_PRIMARYKEY",
+  ];
+  const expected = errors.flatMap((error) => [error, 0]);
   assert.deepEqual(await collectResults("unhandled-synchronous", statements), expected);
-});
-
-test("a synchronous body is rolled back if an async function continues its statements", async () => {
-  const statements = `
-    const gate = db.gate(socket);
-    const call = db.transaction(() => {
-      [1].forEach(async () => {
-        await db.exec("UPDATE saved SET n = n - 1");
-        await db.exec("INSERT INTO saved VALUES (1)");
-      });
-      gate.send("transferred");
-    });
-    await recordResult(call.durable());
-    await recordResult(db.transaction(() => void Promise.resolve().then(recordValue)).durable());
-    results.push(await db.execute("SELECT n FROM saved").durable());`;
-  const expected = ["USAGE", null, "ok", [{ n: 42 }]];
-  assert.deepEqual(await collectResults("late-statement", statements), expected);
-});
-
-test("a rolled-back body's timer does not send through the first gate of the process", async () => {
-  const statements = `
-    let sending;
-    await recordResult(db.transaction(() => {
-      sending = new Promise((resolve) => setTimeout(() => resolve(db.gate(socket).send("sent")), 1));
-      throw "refused";
-    }));
-    await sending;
-    await recordResult(db.ticket());`;
-  assert.deepEqual(await collectResults("first-gate", statements), ["refused", "ok"]);
-});
-
-test("a message does not follow an unhandled call that failed in an earlier turn", async () => {
-  const statements = `
-    const [gate, idleGate] = [db.gate(socket), db.gate(socket)];
-    db.batch([["SELECT missing"]]);
-    await waitForReport();
-    gate.send("after the failure");
-    db.gate(socket).send("new gate");
-    await recordResult(db.ticket());
-    idleGate.send("after the ticket");
-    await recordResult(db.ticket());`;
-  const expected = [4001, 4001, "DISCARDED_CALL", "after the ticket", "ok"];
-  assert.deepEqual(await collectResults("unhandled-earlier", statements), expected);
-});
-
-test("a ticket does not take the failure of a later call", async () => {
-  const statements = `
-    db.batch([["SELECT 1"]]);
-    const earlier = recordResult(db.ticket());
-    db.batch("not an array");
-    await earlier;
-    await recordResult(db.ticket());`;
-  assert.deepEqual(await collectResults("unhandled-later", statements), ["ok", "DISCARDED_CALL"]);
 });
 
 test("a drain that times out lists a database with an unhandled call", async () => {
@@ -240,7 +146,7 @@ test("a drain that times out lists a database with an unhandled call", async () 
   const statements = `
     const { execFileSync } = await import("node:child_process");
     const injectFault = (...fault) => execFileSync(${command}, ["fault", ...fault, "--cluster", "${cluster.configPath}"]);
-    await db.ticket();
+    await db.flush();
     db.batch([["SELECT missing"]]);
     await waitForReport();
     injectFault("stall", "10m");
@@ -268,83 +174,13 @@ test("a drain lists a database that was fenced after an unhandled call", async (
 
 test("a drain lists a database whose fence interrupted an unhandled call", async () => {
   const ending = `
-    await db.ticket();
+    await db.flush();
     const rejection = new Promise((resolve) => process.on("unhandledRejection", resolve));
     db.transaction(async () => await rejection);
     await (await Host.connect()).open(db.name);
     console.log((await rejection).code, await host.drain(60_000));`;
   const { stdout } = await runNode(writeProgram("interrupted", ending));
   assert.equal(stdout, "STOPPED_FENCED [ 'interrupted' ]\n");
-});
-
-test("the identifier of a ticket behind a call whose failure nothing handled is lost", async () => {
-  const ending = `
-    process.on("unhandledRejection", () => undefined);
-    const tickets = [db.ticket()];
-    for (const isHandled of [false, true]) {
-      const call = db.batch([["SELECT missing"]]);
-      if (isHandled) call.catch(() => undefined);
-      tickets.push(db.ticket());
-      await tickets.at(-1).catch(() => undefined);
-    }
-    tickets.push(await db.batch([["SELECT missing"]]).catch(async () => {
-      const ticket = db.ticket();
-      await ticket;
-      return ticket.id;
-    }));
-    const dropped = db.batch([["SELECT missing"]]);
-    const barrier = db.ticket();
-    dropped.durable();
-    await dropped.catch(() => {
-      try {
-        console.log(barrier.id);
-      } catch (error) {
-        console.log(error.code, /just rejected/.test(error.message));
-      }
-    });
-    await barrier.catch(() => undefined);
-    tickets.push(barrier.id);
-    const successor = await host.open(db.name);
-    console.log(tickets.map((ticket) => successor.getOutcome(ticket)).join());`;
-  const { stdout } = await runNode(writeProgram("unhandled-outcome", ending));
-  assert.equal(stdout, "USAGE true\nsurvived,lost,survived,survived,lost\n");
-});
-
-test("a function that caught a statement's error still reports a later one", async () => {
-  const ending = `
-    let resume;
-    await db.transaction(async (tx) => {
-      await new Promise((reportCaught) => {
-        [1].forEach(async () => {
-          try {
-            await tx.run("SELECT missing");
-          } catch (error) {
-            reportCaught(error.code);
-          }
-          await new Promise((resolve) => (resume = resolve));
-          await tx.run("DELETE FROM saved");
-        });
-      });
-    });
-    resume();`;
-  await assert.rejects(runNode(writeProgram("later-error", ending)), /this tx has ended/);
-});
-
-test("an unhandled call does not fail another database that handled an equal reason", async () => {
-  const ending = `
-    process.on("unhandledRejection", () => undefined);
-    const other = await host.openOrCreate("equal-reason/other");
-    await db.ticket();
-    for (const subscribe of [() => undefined, (call) => call.durable()]) {
-      const request = new Promise((resolve) => setTimeout(resolve, 50));
-      const body = async () => { await request; throw "not enough gold"; };
-      db.transaction(body).catch(() => undefined);
-      subscribe(other.transaction(body));
-      const results = await Promise.allSettled([db.ticket(), other.ticket()]);
-      console.log(results.map(({ status }) => status).join());
-    }`;
-  const { stdout } = await runNode(writeProgram("equal-reason", ending));
-  assert.equal(stdout, "fulfilled,rejected\n".repeat(2));
 });
 
 test("it works in worker threads, and one can be terminated with a commit in flight", async () => {
@@ -358,6 +194,24 @@ test("it works in worker threads, and one can be terminated with a commit in fli
   writeFileSync(join(cwd, "workers.cjs"), source);
   await runNode("workers.cjs");
   await checkStoredRow("worker");
+});
+
+test("no call of a terminated worker commits without a body that was queued before it", async () => {
+  const ending = `
+    db.transaction(async () => new Promise(() => undefined));
+    db.transaction((tx) => tx.run("UPDATE saved SET n = 1"), { required: true });
+    db.batch([["UPDATE saved SET n = 2"]]);
+    (await import("node:worker_threads")).parentPort.postMessage(0);`;
+  const source = `
+    import { once } from "node:events";
+    import { Worker } from "node:worker_threads";
+    const worker = new Worker("./${writeProgram("abandoned", `await db.flush(); ${ending}`)}");
+    await once(worker, "message");
+    await worker.terminate();
+    setTimeout(() => undefined, 1000);`;
+  writeFileSync(join(cwd, "abandoning.js"), source);
+  await runNode("abandoning.js");
+  await checkStoredRow("abandoned");
 });
 
 test("a worker can load the addon after the only other one has ended", async () => {
@@ -392,14 +246,21 @@ test("process.exit() reports the unflushed commits of a worker thread", async ()
   assert.match(stderr, /may be lost in 1 database\(s\) of worker threads: \["exiting"\]/);
 });
 
-test("an unhandled call fails the next ticket in each mode that is not fatal", async () => {
+test("a discarded call fails the next flush in each mode that is not fatal", async () => {
   const ending = `
-    (async () => { await db.execute("SELECT missing"); })();
-    console.log(await db.ticket().catch((error) => error.code));`;
+    db.execute("SELECT missing");
+    console.log(await db.flush().catch((error) => error.code));`;
   const path = writeProgram("modes", ending, 'db.executeScript("DROP TABLE IF EXISTS saved");');
   for (const mode of ["warn", "none"])
-    assert.equal((await runNode("--unhandled-rejections", mode, path)).stdout, "DISCARDED_CALL\n");
-  const expected = { code: 1, stdout: "DISCARDED_CALL\n", stderr: /no such column: missing/ };
+    assert.equal(
+      (await runNode("--unhandled-rejections", mode, path)).stdout,
+      "STOPPED_DISCARDED_CALL\n",
+    );
+  const expected = {
+    code: 1,
+    stdout: "STOPPED_DISCARDED_CALL\n",
+    stderr: /no such column: missing/,
+  };
   await assert.rejects(runNode("--unhandled-rejections=warn-with-error-code", path), expected);
 });
 
@@ -412,106 +273,69 @@ test("an unhandled rejection is fatal again once the application's listener is g
   await assert.rejects(runNode(writeProgram("listener", ending)), { code: 1, stderr: /second/ });
 });
 
-const SAVE_WITH_CLEANUP = `
-  let endCleanup;
-  await new Promise((reportCleanup) => (async () => {
-    try {
-      await db.execute("SELECT missing");
-    } finally {
-      await new Promise((resolve) => reportCleanup(endCleanup = resolve));
-    }
-  })());
-  await waitForTimer().then(waitForTimer);`;
+test("no reply is false, whichever promise discards a call's error", async () => {
+  const statements = `
+    const gate = db.gate(socket);
+    const save = async () => {
+      try {
+        await db.transaction((tx) => (tx.send(gate, "saved"), tx.run("SELECT missing"))).durable();
+        gate.sendAfterFlush("saved");
+      } finally {
+        await waitForTimer();
+      }
+    };
+    const discards = [
+      (promise) => undefined,
+      (promise) => Promise.race([0, promise]),
+      (promise) => Promise.all([Promise.reject(new Error("first")), promise]).catch(String),
+    ];
+    for (const discard of discards) {
+      await discard(save());
+      await recordResult((async () => db.ticket())());
+      await recordResult((async () => gate.send("saved"))());
+      await db.flush();
+    }`;
+  assert.deepEqual(await collectResults("combinator", statements), Array(6).fill("USAGE"));
+});
 
-test("a failure that is reported as unhandled in a later turn fails the next ticket", async () => {
-  for (const eventName of ["unhandledRejection", "uncaughtException"]) {
-    const statements = `${SAVE_WITH_CLEANUP}
-      endCleanup();
-      await waitForReport();
-      db.gate(socket).send("saved");
-      await recordResult(db.ticket());
-      await recordResult(db.ticket());`;
-    const results = await collectResults(`late-${eventName}`, statements, eventName);
-    assert.deepEqual(results, [4001, "DISCARDED_CALL", "ok"]);
+test("a statement after the end of its body is an unhandled rejection", async () => {
+  const endings = [
+    'db.transaction((tx) => void setTimeout(() => tx.run("DELETE FROM saved")));',
+    'db.transaction(() => [0].forEach(async () => (await 0, db.exec("DELETE FROM saved"))));',
+  ];
+  for (const [index, ending] of endings.entries()) {
+    const program = runNode(writeProgram(`late-${index}`, `await db.flush(); ${ending}`));
+    await assert.rejects(program, /this tx has ended|inside a synchronous body/);
+    await checkStoredRow(`late-${index}`);
   }
 });
 
-test("expected failure: a ticket fails while a finally block holds an unhandled error", async () => {
-  const statements = `${SAVE_WITH_CLEANUP} await recordResult(db.ticket());`;
-  assertKnownIssue(await collectResults("finally", statements), ["DISCARDED_CALL"], ["ok"]);
+test("a callback that throws is an uncaught exception, and later ones still run", async () => {
+  const statements = `
+    process.on("uncaughtException", (error) => results.push(error.message));
+    db.afterFlush(() => { throw new Error("thrown"); });
+    db.afterFlush(() => results.push("next"));
+    await db.flush().then(waitForTimer);`;
+  assert.deepEqual(await collectResults("callback", statements), ["next", "thrown"]);
 });
 
-test("a ticket fails behind a call whose error a combinator discarded", async () => {
-  const statements = `
-    const gate = db.gate(socket);
-    const combinators = [
-      (call) => Promise.all([Promise.reject(new Error("first")), call]),
-      (call) => Promise.race([0, call]),
-      (call) => Promise.any([call, 0]),
-      (call) => Promise.any([call, db.batch("not an array")]),
-      (call) => Promise.all([0, call]),
-      (call) => Promise.race([call, new Promise(() => undefined)]),
-      (call) => Promise.allSettled([call, db.batch([])]),
-      async (call) => { await Promise.race([0, call]); await call; },
-      (call) => (call.catch(() => undefined), Promise.race([0, call])),
-      (call) => Promise.all([Promise.resolve().then(() => call).catch(() => undefined)]),
-    ];
-    const starters = [() => db.execute("SELECT missing"), () => db.transaction(() => db.exec("SELECT missing"))];
-    for (const startCall of [...starters, ...starters.map((start) => () => start().durable())])
-      for (const combine of combinators) {
-        await combine(startCall()).catch(() => undefined);
-        gate.send("refused");
-        await recordResult(db.ticket());
-      }`;
-  const codes = [...Array<string>(2).fill("DISCARDED_CALL"), ...Array<string>(8).fill("ok")];
-  const expected = Array<string[]>(4)
-    .fill(codes.flatMap((code) => ["refused", code]))
-    .flat();
-  assert.deepEqual(await collectResults("combinator", statements), expected);
-});
-
-test("expected failure: a ticket fails behind a helper whose error Promise.all discarded", async () => {
-  const statements = `
-    const save = async () => await db.execute("SELECT missing");
-    await Promise.all([Promise.reject(new Error("first")), save()]).catch(() => undefined);
-    await recordResult(db.ticket());`;
-  assertKnownIssue(await collectResults("helper", statements), ["DISCARDED_CALL"], ["ok"]);
-});
-
-test("expected failure: a gate closes behind a call whose error Promise.race discarded", async () => {
-  const statements = `
-    const gate = db.gate(socket);
-    await Promise.race([0, db.execute("SELECT missing")]);
-    gate.send("saved");
-    await recordResult(db.ticket());`;
-  const results = await collectResults("discarded-message", statements);
-  assertKnownIssue(results, [4001, "DISCARDED_CALL"], ["saved", "DISCARDED_CALL"]);
+test("the package installs no promise hook, and no listener for rejections", async () => {
+  const ending = `
+    const { executionAsyncId } = await import("node:async_hooks");
+    await db.transaction((tx) => tx.trySavepoint((inner) => inner.run("SELECT missing"))).durable();
+    await db.batch([["SELECT missing"]]).catch(String);
+    console.log(executionAsyncId(), process.listenerCount("unhandledRejection"));`;
+  // With a hook, a promise's job has an identifier of its own.
+  assert.equal((await runNode(writeProgram("no-hooks", ending))).stdout, "0 0\n");
 });
 
 test("a required call stops the generation even if nothing receives its error", async () => {
   const statements = `
     db.on("stop", () => undefined).gate(socket);
     await Promise.race([0, db.batch([["SELECT missing"]], { required: true })]);
-    await recordResult(db.ticket());`;
+    await recordResult(db.flush());`;
   const results = await collectResults("required-race", statements);
   assert(results.includes("STOPPED_REQUIRED_CALL"), String(results));
-});
-
-test("a synchronous body is rolled back if it leaves a promise pending or unhandled", async () => {
-  for (const eventName of ["unhandledRejection", "uncaughtException"]) {
-    const statements = `
-      const helpers = [
-        async () => { await new Promise(() => undefined); db.exec("DELETE FROM saved"); },
-        async () => { try { db.exec("SELECT missing"); } catch { throw new Error("wrapped"); } },
-      ];
-      for (const helper of helpers) {
-        const call = db.transaction(() => { db.exec("UPDATE saved SET n = 0"); helper(); });
-        results.push(await call.then(() => "ok", (error) => error.code ?? error.message));
-      }
-      results.push(await db.execute("SELECT n FROM saved").durable());`;
-    const results = await collectResults(`pending-${eventName}`, statements, eventName);
-    assert.deepEqual(results, ["USAGE", "wrapped", [{ n: 42 }]]);
-  }
 });
 
 test("a stack overflow in an async function can be caught after a body has run", async () => {
@@ -526,9 +350,9 @@ test("a stack overflow in an async function can be caught after a body has run",
   );
 });
 
-test("expected failure: the process survives a vm timeout inside a script's microtask", async () => {
+test("the process survives a vm timeout inside a script's microtask", async () => {
   const ending = `
-    await db.ticket();
+    await db.flush();
     const { runInNewContext } = await import("node:vm");
     const options = { microtaskMode: "afterEvaluate", timeout: 1000 };
     setImmediate(() => {
@@ -540,7 +364,7 @@ test("expected failure: the process survives a vm timeout inside a script's micr
     () => "survived",
     (error: unknown) => /async hook stack has become corrupted/.exec(String(error))?.[0],
   );
-  assertKnownIssue(result, "survived", "async hook stack has become corrupted");
+  assert.equal(result, "survived");
 });
 
 test("two instances of the package that share the addon keep their databases apart", async () => {
@@ -553,29 +377,15 @@ test("two instances of the package that share the addon keep their databases apa
   assert.equal((await runNode(writeProgram("instances", ending))).stdout, "42\n1\n");
 });
 
-test("a gate follows the bodies of another instance of the package", async () => {
-  await runProgram("cp", ["-al", "node_modules/pagegate", "node_modules/second"], { cwd });
-  const statements = `
-    const other = await (await (await import("second")).Host.connect()).openOrCreate("followed/other");
-    const gate = db.gate(socket);
-    for (const sql of ["SELECT missing", "SELECT 1"])
-      await other.transaction(async (tx) => { gate.send(sql); await tx.exec(sql); }).catch(String);
-    await other.ticket();
-    await db.ticket();
-    await waitForTimer();`;
-  assert.deepEqual(await collectResults("followed", statements), ["SELECT 1"]);
-});
-
 test("a method of the addon that returns nothing, as in a terminated worker, has failed", async () => {
   const statements = `
     const { createRequire } = await import("node:module");
     const addonName = "pagegate." + process.platform + "-" + process.arch + ".node";
     const { NativeDatabase } = createRequire(import.meta.url)("./node_modules/pagegate/dist/" + addonName);
-    for (const name of ["confirmOwnership", "checkRunning", "close"]) NativeDatabase.prototype[name] = () => undefined;
+    for (const name of ["confirmOwnership", "close"]) NativeDatabase.prototype[name] = () => undefined;
     await recordResult(db.confirmOwnership());
-    await recordResult(db.ticket());
     await recordResult(db.close());`;
-  assert.deepEqual(await collectResults("no-result", statements), Array(3).fill("INTERRUPTED"));
+  assert.deepEqual(await collectResults("no-result", statements), Array(2).fill("INTERRUPTED"));
 });
 
 test("an unreachable host ends its threads once its databases are closed", async () => {
@@ -603,7 +413,9 @@ test("an unreachable host ends its threads once its databases are closed", async
 test("the manual's snippets type-check and print what their comments say", async () => {
   const manual = readFileSync(join(packageDirectory, "../../docs/node.md"), "utf8");
   const source = [...manual.matchAll(/^```ts\n(.*?)^```/gms)].map(([, code]) => code).join("\n");
-  const expectedLines = [...source.matchAll(/console\.log.*\/\/ (.*)/g)].map(([, line]) => line);
+  const expectedLines = [...source.matchAll(/(?:console\.log.*\/\/|\/\/ Prints) (.*)/g)].map(
+    ([, line]) => line,
+  );
   assert(expectedLines.length > 0);
   writeFileSync(join(cwd, "manual.ts"), source);
   const compiler = join(packageDirectory, "node_modules/typescript/bin/tsc");

@@ -1,272 +1,285 @@
-/** Compares seeded random bodies with a model of their rows, messages and errors. */
+/**
+ * Seeded random programs that try to get a false ticket, message or flush. Each runs until its
+ * generation ends, by a close, a failure of its own or a fence, and the next generation's rows decide
+ * what was true. PAGEGATE_SEEDS times 20 is the number of seeds (default: 3).
+ */
 
 import assert from "node:assert/strict";
-import { AsyncResource } from "node:async_hooks";
-import { EventEmitter, on } from "node:events";
+import { once } from "node:events";
+import { after, test } from "node:test";
 import { setImmediate as waitForImmediate, setTimeout as sleep } from "node:timers/promises";
-import { CLOSE_CODE_STOPPED, type Database, type Transaction } from "pagegate";
-import { RecordingSocket, waitUntil } from "./cluster.js";
-import { FAILING_INSERT, INSERT, readLog, runLinkedTask, testBothPaths } from "./paths.js";
+import {
+  type Call,
+  type Database,
+  type OutputGate,
+  StoppedError,
+  type SynchronousTransaction,
+  type Transaction,
+} from "pagegate";
+import { Cluster, PADDING_SQL, RecordingSocket, REMOTE_HOST_TABLE } from "./cluster.js";
+import { Random } from "./random.js";
 
-const SEED_COUNT = 20 * Number(process.env.PAGEGATE_SEEDS ?? 8);
+const cluster = await Cluster.start("1ms..6ms");
+const [localHost, remoteHost, nextHost] = [
+  await cluster.connectHost(),
+  await cluster.connectHost(REMOTE_HOST_TABLE),
+  await cluster.connectHost(),
+];
+after(() => cluster.stop());
 
-type Action = () => Promise<unknown>;
-type Runner = (action: Action) => Promise<unknown>;
-
+const SEED_COUNT = 20 * Number(process.env.PAGEGATE_SEEDS ?? 3);
+const INSERT = "INSERT INTO log VALUES (?)";
 const ignoreError = () => undefined;
 
-function createPicker(seed: number) {
-  let state = (seed * 2654435761) % 2147483647;
-  return <T>(items: readonly T[]): T => {
-    state = (state * 48271) % 2147483647;
-    return items[(state >> 8) % items.length] as T;
-  };
-}
-
-/** Returns a function that passes a job to a loop, which began outside of any body. */
-function startEventLoop(): (job: () => void) => void {
-  const emitter = new EventEmitter();
-  void (async () => {
-    for await (const [job] of on(emitter, "job")) (job as () => void)();
-  })();
-  return (job) => void emitter.emit("job", job);
-}
-
-function createRunner(schedule: (job: () => void) => unknown): Runner {
-  return (action) =>
-    new Promise((resolve, reject) => schedule(() => void action().then(resolve, reject)));
-}
-
-/** Each runs `action` on behalf of a caller that awaits it. */
-const RUNNERS: Runner[] = [
-  (action) => action(),
-  async (action) => await action(),
-  (action) => waitForImmediate().then(action),
-  createRunner(setImmediate),
-  createRunner(queueMicrotask),
-];
-
-/** The messages and rows of a savepoint or a body. */
+/** A transaction or a savepoint. It inserts row `id` first. */
 interface Block {
-  readonly outer: Block | undefined;
-  isUndone: boolean;
+  readonly id: number;
+  readonly steps: (Block | "send" | "callback" | "wait" | "failure")[];
+  readonly throws: boolean;
 }
 
-function isKept(block: Block | undefined): boolean {
-  return !block || (!block.isUndone && isKept(block.outer));
+const isFailing = (block: Block) => block.throws || block.steps.includes("failure");
+
+/** Returns the blocks whose rows remain if the call of `block` commits. */
+function listKept(block: Block): Block[] {
+  if (isFailing(block)) return [];
+  return [
+    block,
+    ...block.steps.flatMap((step) => (typeof step === "string" ? [] : listKept(step))),
+  ];
 }
 
-/** With `isSequential`, the body awaits each step, and no message is in doubt. */
-async function checkMessages(db: Database, seed: number, isSequential: boolean): Promise<void> {
-  const pick = createPicker(seed);
-  const socket = new RecordingSocket();
-  const gate = db.gate(socket);
-  const [rows, messages]: [Block[], Block[]] = [[], []];
-  const outsideJobs: (() => void)[] = [];
-  const outsideTimer = setInterval(() => outsideJobs.splice(0).forEach((job) => job()), 1);
-  const emitJob = startEventLoop();
-  const statementRunners = [...RUNNERS, createRunner(emitJob)];
-  statementRunners.push(createRunner((job) => outsideJobs.push(job)));
-  const senders: ((send: () => void) => unknown)[] = [(send) => send()];
-  const lateJobs: (() => void)[] = [];
-  if (!isSequential)
-    senders.push(
-      setImmediate,
-      (send) => void sleep(2).then(send),
-      (send) => outsideJobs.push(AsyncResource.bind(send)),
-      (send) => lateJobs.push(AsyncResource.bind(send)),
-    );
-  let sentCount = 0;
-
-  const sendMessage = async (block: Block) => {
-    const text = String(messages.push(block) - 1);
-    await pick(senders)(() => {
-      sentCount++;
-      try {
-        gate.send(text);
-      } catch (error) {
-        assert.match(String(error), /was rolled back/);
-      }
-    });
-  };
-  const runSql = (action: Action) => pick(statementRunners)(action);
-  const runSqlSavepoint = async (tx: Transaction, block: Block, depth: number) => {
-    const name = pick(["a", "A", "b", `pagegate_${depth}`]);
-    await runSql(() => tx.exec(`SAVEPOINT ${name}`));
-    await runSteps(tx, block, depth);
-    const rollBack = () => runSql(() => tx.exec(`ROLLBACK TO ${name}; RELEASE ${name}`));
-    if (!block.isUndone) await runSql(() => tx.run(`RELEASE ${name}`));
-    else if (pick([true, false])) await rollBack();
-    else await tx.run(FAILING_INSERT).catch(rollBack);
-  };
-  const runOwnSavepoint = async (tx: Transaction, block: Block, depth: number) => {
-    const body = async (inner: Transaction) => {
-      await runSteps(inner, block, depth);
-      if (block.isUndone) throw new Error("refused");
-    };
-    await tx.savepoint(body).catch((error: unknown) => assert.match(String(error), /refused/));
-  };
-  const runFailingScript = async (tx: Transaction) => {
-    await tx.exec(`SAVEPOINT c; ${FAILING_INSERT}; RELEASE c`).catch(ignoreError);
-    await runSql(() => tx.exec("ROLLBACK TO c; RELEASE c"));
-  };
-  const runSteps = async (tx: Transaction, block: Block, depth: number) => {
-    for (let count = pick([1, 2, 3, 4]); count > 0; count--) {
-      const kind = pick(["row", "message", "message", "savepoint", "savepoint", "script"]);
-      if (kind === "row") await runSql(() => tx.run(INSERT, rows.push(block) - 1));
-      else if (kind === "script") await runFailingScript(tx);
-      else if (kind === "message" || depth === 3) await sendMessage(block);
-      else {
-        const inner = { outer: block, isUndone: pick([true, false]) };
-        const runSavepoint = pick([runSqlSavepoint, runOwnSavepoint]);
-        await pick(RUNNERS)(() => runSavepoint(tx, inner, depth + 1));
-      }
-    }
-  };
-
-  const root = { outer: undefined, isUndone: pick([true, false, false]) };
-  void db.execute("DELETE FROM log");
-  const call = db.transaction(async (tx) => {
-    await runSteps(tx, root, 0);
-    if (root.isUndone) throw new Error("refused");
+function listOutputs(block: Block): string[] {
+  if (isFailing(block)) return [];
+  return block.steps.flatMap((step, index) => {
+    if (typeof step !== "string") return listOutputs(step);
+    return step === "send" || step === "callback" ? `${step} ${block.id}.${index}` : [];
   });
-  const outcome = await call.durable().then(() => "durable", String);
-  assert.equal(outcome, root.isUndone ? "Error: refused" : "durable", `seed ${seed}`);
-  for (const job of lateJobs) job();
-  await waitUntil(() => sentCount === messages.length);
-  clearInterval(outsideTimer);
-  gate.close();
-  const listKept = (blocks: Block[]) => [...blocks.keys()].filter((n) => isKept(blocks[n]));
-  assert.deepEqual(await readLog(db), listKept(rows), `seed ${seed}`);
-  await waitUntil(() => gate.isClosed);
-  const sent = socket.messages.map(Number).sort((a, b) => a - b);
-  const mayBeIncomplete = !isSequential && socket.closeCode === CLOSE_CODE_STOPPED;
-  const expected = listKept(messages).filter((n) => !mayBeIncomplete || sent.includes(n));
-  assert.deepEqual(sent, expected, `seed ${seed}`);
-  assert(mayBeIncomplete || socket.closeCode === 1000, `seed ${seed}`);
 }
 
-testBothPaths("a sequential body sends exactly the messages that it has not undone", async (db) => {
-  for (let seed = 1; seed <= SEED_COUNT; seed++) await checkMessages(db, seed, true);
-});
-
-testBothPaths("a gate sends no undone message, and closes if it omits another", async (db) => {
-  for (let seed = 1; seed <= SEED_COUNT; seed++) await checkMessages(db, seed, false);
-});
-
-/** A query builder's query is such an object. */
-const THENABLE = { then: (resolve: () => void) => resolve() };
-
-/** Each passes the error of `action` on. */
-const LAYERS: Runner[] = [
-  // A limiter, which waits for the task and then starts the next one.
-  (action) =>
-    new Promise((resolve) => {
-      const result = (async () => action())();
-      resolve(result);
-      void result.catch(ignoreError).then(ignoreError);
-    }),
-  ...RUNNERS,
-  (action) => Promise.race([action(), new Promise(ignoreError)]),
-  (action) =>
-    new Promise(
-      (resolve, reject) =>
-        void action().then(
-          (value) => setImmediate(resolve, value),
-          (error: unknown) => setImmediate(reject, error),
-        ),
-    ),
-  async (action) => action(),
-  (action) => action().then(String),
-  (action) => action().catch((error: unknown) => Promise.reject(error as Error)),
-  (action) => action().finally(waitForImmediate),
-  (action) => Promise.all([Promise.resolve(), action()]),
-  (action) => new Promise((resolve, reject) => void action().then(resolve, reject)),
-];
-
-const HANDLERS: Runner[] = [
-  (action) => action().catch(ignoreError),
-  (action) => action().then(String, ignoreError),
-  async (action) => {
-    try {
-      await action();
-    } catch {
-      return THENABLE;
-    }
-    return undefined;
-  },
-  (action) => Promise.all([action().catch(ignoreError), sleep(2)]),
-];
-
-/** Each starts `loser`, and resolves without its result. */
-const DISCARDS: ((loser: Promise<unknown>) => Promise<unknown>)[] = [
-  (loser) => Promise.race([Promise.resolve(), loser]),
-  (loser) => Promise.any([loser, Promise.resolve()]),
-  (loser) => Promise.all([Promise.reject(new Error("first")), loser]).catch(ignoreError),
-  ...[
-    (forwarding: Promise<unknown>) => forwarding,
-    (forwarding: Promise<unknown>) => forwarding.then(String),
-    (forwarding: Promise<unknown>) => forwarding.finally(waitForImmediate),
-  ].flatMap((cleanUp) =>
-    [true, false].map(
-      (isWrapped) => (loser: Promise<unknown>) =>
-        new Promise((resolve, reject) => {
-          const wrapError = (cause: unknown) => reject(new Error("failed", { cause }));
-          void cleanUp(loser.then(resolve, isWrapped ? wrapError : reject));
-          resolve(undefined);
-        }),
-    ),
-  ),
-];
-
-async function checkErrors(
-  db: Database,
-  seed: number,
-  layers: Runner[],
-  loserLayers = layers,
-): Promise<void> {
-  const pick = createPicker(seed);
-  const isDiscarded = pick([true, false]);
-  const body = async (tx: Transaction) => {
-    await tx.run(INSERT, seed);
-    const failures: Action[] = [
-      () => tx.savepoint(() => Promise.reject(new Error("refused"))),
-      () =>
-        tx.run(FAILING_INSERT).catch((cause: unknown) => {
-          throw new Error("refused", { cause });
-        }),
-    ];
-    const addLayers = (action: Action, choices = layers): Action => {
-      const layer = pick([undefined, undefined, undefined, ...choices]);
-      return layer ? addLayers(() => layer(action), choices) : action;
-    };
-    const handleFailure = () => {
-      const [handler, failure] = [pick(HANDLERS), addLayers(pick(failures))];
-      return addLayers(() => handler(failure))();
-    };
-    if (pick([true, false])) await handleFailure();
-    if (isDiscarded) {
-      let hasFailed = false;
-      const failure = addLayers(pick(failures), loserLayers);
-      await pick(DISCARDS)(failure().finally(() => (hasFailed = true)));
-      await waitUntil(() => hasFailed);
-      for (let count = 0; count < 2; count++) await waitForImmediate();
-    }
-    if (pick([true, false])) await handleFailure();
-  };
-  const outcome = await db.transaction(body).then(() => "committed", String);
-  assert.match(outcome, isDiscarded ? /refused|CHECK/ : /committed/, `seed ${seed}: ${outcome}`);
-  assert.equal((await readLog(db)).includes(seed), !isDiscarded, `seed ${seed}`);
+interface CallRecord {
+  readonly block: Block;
+  readonly call: Call<unknown>;
+  readonly runIndex: number;
+  /** Whether a barrier claims that it was applied. */
+  readonly isClaimed: boolean;
+  readonly isRequired: boolean;
 }
 
-testBothPaths("a body commits if and only if it has discarded no error", async (db) => {
-  for (let seed = 1; seed <= SEED_COUNT; seed++) await checkErrors(db, seed, LAYERS);
-});
+class Program {
+  readonly socket = new RecordingSocket();
+  readonly calls: CallRecord[] = [];
+  /** The run of each barrier, and each call, in the order in which they were made. */
+  readonly positions: (CallRecord | { text: string; runIndex: number })[] = [];
+  readonly #gate: OutputGate;
+  #nextId = 0;
+  #runIndex = 0;
 
-testBothPaths("a runner's pending promises neither lose nor handle an error", async (db) => {
-  const addRunner = (runner: Runner) => [...LAYERS, ...LAYERS.map(() => runner)];
-  // A runner that awaits the savepoint itself is its handler. handled-errors.test.ts has that case.
-  const runHelper: Runner = (start) => runLinkedTask(async () => await start());
-  for (let seed = 1; seed <= SEED_COUNT; seed++)
-    await checkErrors(db, seed, addRunner(runLinkedTask), addRunner(runHelper));
-});
+  constructor(
+    readonly db: Database,
+    readonly random: Random,
+    readonly isLocal: boolean,
+  ) {
+    this.#gate = db.gate(this.socket);
+  }
+
+  #createBlock(mayFail: boolean, depth: number): Block {
+    const { random } = this;
+    const id = this.#nextId++;
+    const steps = Array.from({ length: random.getInteger(5) }, () => {
+      if (depth < 2 && random.isOneIn(4)) return this.#createBlock(true, depth + 1);
+      if (mayFail && random.isOneIn(6)) return "failure";
+      return random.pick(["send", "send", "callback", "wait"] as const);
+    });
+    return { id, steps, throws: mayFail && random.isOneIn(6) };
+  }
+
+  #addOutput(tx: Transaction | SynchronousTransaction, kind: string, text: string): void {
+    if (kind === "send") tx.send(this.#gate, `send ${text}`);
+    if (kind === "callback") tx.afterDurable(() => this.socket.send(`callback ${text}`));
+  }
+
+  #runSynchronously(tx: SynchronousTransaction, block: Block): void {
+    tx.run(INSERT, block.id);
+    for (const [index, step] of block.steps.entries()) {
+      if (typeof step !== "string") tx.trySavepoint((inner) => this.#runSynchronously(inner, step));
+      else if (step === "failure") assert.throws(() => tx.run(INSERT, -1));
+      else this.#addOutput(tx, step, `${block.id}.${index}`);
+    }
+    if (block.throws) throw new Error("refused");
+  }
+
+  /** It catches, races or forgets some of its statements. */
+  async #runAsynchronously(tx: Transaction, block: Block, random: Random): Promise<void> {
+    const handle = (promise: Promise<unknown>) =>
+      random.pick<() => unknown>([
+        ignoreError,
+        () => promise.catch(ignoreError),
+        () => Promise.race([sleep(0), promise]).catch(ignoreError),
+        () => Promise.allSettled([promise]),
+      ])();
+    await handle(tx.run(INSERT, block.id));
+    for (const [index, step] of block.steps.entries()) {
+      if (typeof step !== "string")
+        await tx.trySavepoint((inner) => this.#runAsynchronously(inner, step, random));
+      else if (step === "failure") await handle(tx.run(INSERT, random.pick([-1, NaN])));
+      else if (step === "wait") await (random.isOneIn(2) ? sleep(1) : waitForImmediate());
+      else this.#addOutput(tx, step, `${block.id}.${index}`);
+    }
+    if (block.throws) throw new Error("refused");
+  }
+
+  #makeCall(): void {
+    const { db, random } = this;
+    const [isAsked, isRequired] = [random.isOneIn(2), random.isOneIn(8)];
+    const isClaimed = isRequired || !isAsked;
+    let block = this.#createBlock(!isClaimed || random.isOneIn(isRequired ? 3 : 10), 0);
+    const options = { required: isRequired };
+    const form = random.pick([
+      "batch",
+      "asynchronous",
+      this.isLocal ? "synchronous" : "asynchronous",
+    ]);
+    let call;
+    if (form === "batch") {
+      block = { id: block.id, steps: [], throws: isFailing(block) };
+      call = db.batch(
+        [
+          [INSERT, block.id],
+          ["SELECT ?", block.throws && random.isOneIn(2) ? NaN : 1, Number(!block.throws)],
+        ],
+        options,
+      );
+    } else if (form === "synchronous") {
+      call = db.synchronousTransaction((tx) => this.#runSynchronously(tx, block), options);
+    } else {
+      const bodyRandom = new Random(random.getInteger(2 ** 30));
+      call = db.transaction((tx) => this.#runAsynchronously(tx, block, bodyRandom), options);
+    }
+    if (isAsked) (random.isOneIn(2) ? call : call.durable()).catch(ignoreError);
+    const record = { block, call, runIndex: this.#runIndex, isClaimed, isRequired };
+    this.calls.push(record);
+    this.positions.push(record);
+  }
+
+  #makeBarrier(): void {
+    const kind = this.random.pick(["message", "barrier", "flush"]);
+    const text = `${kind} ${this.#nextId++}`;
+    if (kind === "message") this.#gate.sendAfterFlush(text);
+    else if (kind === "barrier") this.db.afterFlush(() => this.socket.send(text));
+    else this.db.flush().then(() => this.socket.send(text), ignoreError);
+    this.positions.push({ text, runIndex: this.#runIndex });
+  }
+
+  async runTurn(): Promise<void> {
+    for (let count = this.random.getInteger(6); count > 0; count--) {
+      if (this.random.isOneIn(3)) this.#makeBarrier();
+      else this.#makeCall();
+      if (this.random.isOneIn(4)) await Promise.resolve();
+    }
+    this.#runIndex++;
+    await waitForImmediate();
+    if (this.random.isOneIn(3)) await sleep(this.random.getInteger(4));
+  }
+}
+
+/** Returns the code of the stop, and the kinds of results that the program got. */
+async function checkSeed(seed: number, isLocal: boolean): Promise<string[]> {
+  const [random, name] = [new Random(seed), `random/${String(isLocal)}/${seed}`];
+  let db = await localHost.openOrCreate(name);
+  await db
+    .executeScript(`CREATE TABLE log (n CHECK (n >= 0)); ${isLocal ? "" : PADDING_SQL}`)
+    .durable();
+  if (!isLocal) db = await db.close().then(() => remoteHost.open(name));
+  const stop = once(db.on("stop", ignoreError), "stop") as Promise<[StoppedError]>;
+  const program = new Program(db, random, isLocal);
+  const [fenceIndex, closeIndex] = [
+    seed % 2 ? random.getInteger(16) : -1,
+    8 + random.getInteger(8),
+  ];
+  let opening, mustStop;
+  for (let index = 0; index < 16; index++) {
+    if (index === fenceIndex) opening = nextHost.open(name);
+    if (index === closeIndex) {
+      mustStop = program.calls.some(({ isClaimed, block }) => isClaimed && isFailing(block));
+      db.close().catch(ignoreError);
+    }
+    await program.runTurn();
+  }
+  const [{ code }] = await stop;
+  if (!opening) assert.match(code, mustStop ? /REQUIRED|DISCARDED/ : /CLOSED/);
+  const successor = await (opening ?? nextHost.open(name));
+  const rows = await successor.execute(successor.prepare("SELECT n FROM log").pluck()).durable();
+  const kinds: string[] = [code];
+
+  const storedCalls = program.calls.filter(({ block }) => rows.includes(block.id));
+  const expectedRows = storedCalls.flatMap(({ block }) => listKept(block).map(({ id }) => id));
+  assert.deepEqual(
+    rows,
+    expectedRows,
+    "a call was applied in part, out of order or after a failure",
+  );
+  let isBehindRequiredFailure = false;
+  for (const record of program.calls) {
+    const isStored = storedCalls.includes(record);
+    assert(!(isStored && isBehindRequiredFailure), "a call is stored without a required one");
+    isBehindRequiredFailure ||= record.isRequired && !isStored;
+    const error = await record.call.durable().then(ignoreError, (error: unknown) => error);
+    const isStop = error instanceof StoppedError;
+    kinds.push(isStop ? String(error.outcome) : error ? "rolled-back" : "durable");
+    assert.equal(isStop ? successor.getOutcome(error) === "survived" : !error, isStored);
+    if (isStop && error.outcome === "not-applied") assert(!isStored);
+    if (error && !isStop) assert(isFailing(record.block), error as Error);
+  }
+
+  const trueOutputs = program.positions.flatMap((position) => {
+    if ("block" in position)
+      return storedCalls.includes(position) ? listOutputs(position.block) : [];
+    const covered = program.calls.filter((it) => it.isClaimed && it.runIndex <= position.runIndex);
+    return covered.every((it) => storedCalls.includes(it))
+      ? position.text
+      : `false ${position.text}`;
+  });
+  const { messages, closeCode } = program.socket;
+  for (const text of messages) assert(trueOutputs.includes(text), `${text} is false`);
+  const select = (texts: string[], pattern: RegExp) => texts.filter((text) => pattern.test(text));
+  const ordered = select(messages, /^(?!flush)/);
+  assert.deepEqual(
+    ordered,
+    trueOutputs.filter((text) => ordered.includes(text)),
+    "the order differs",
+  );
+  const [sent, expected] = [messages, trueOutputs].map((it) => select(it, /send|message/));
+  assert.deepEqual(sent, expected?.slice(0, sent?.length), "the gate skipped a message");
+  assert.equal(closeCode, 4001);
+  for (const { block, call } of program.calls) {
+    if (
+      await call.durable().then(
+        () => false,
+        () => true,
+      )
+    )
+      continue;
+    for (const text of select(listOutputs(block), /callback/))
+      assert(messages.includes(text), `${text} is missing`);
+  }
+  await successor.close();
+  return [...kinds, ...messages.map((text) => text.split(" ")[0] ?? "")];
+}
+
+const EXPECTED_KINDS = `STOPPED_CLOSED STOPPED_FENCED STOPPED_DISCARDED_CALL STOPPED_REQUIRED_CALL
+  durable rolled-back unknown not-applied send callback message barrier flush`.split(/\s+/);
+
+for (const isLocal of [true, false]) {
+  test(`no result, message or flush is false (${isLocal ? "local" : "remote"})`, async () => {
+    const kinds = new Set<string>();
+    for (let seed = 1; seed <= SEED_COUNT; seed++) {
+      const reportSeed = (cause: unknown) => Promise.reject(new Error(`seed ${seed}`, { cause }));
+      for (const kind of await checkSeed(seed, isLocal).catch(reportSeed)) kinds.add(kind);
+    }
+    assert.deepEqual(
+      EXPECTED_KINDS.filter((kind) => !kinds.has(kind)),
+      [],
+    );
+  });
+}

@@ -3,6 +3,7 @@
 import { createRequire } from "node:module";
 import type BetterSqlite from "better-sqlite3";
 import type { SqlArgument } from "pagegate";
+import type { Random } from "./random.js";
 
 /** The extension's tests compile it too, so both use one installation. */
 const requireDriver = createRequire(new URL("../../../sqlite-extension/", import.meta.url));
@@ -22,26 +23,6 @@ export const SCHEMA = `
   CREATE TRIGGER repeat AFTER INSERT ON audit WHEN new.depth < 3
     BEGIN INSERT INTO audit VALUES (new.player, new.depth + 1); END;`;
 
-export class Random {
-  constructor(private state: number) {}
-
-  /** Mulberry32. */
-  getInteger(limit: number): number {
-    const state = (this.state = (this.state + 0x6d2b79f5) | 0);
-    let bits = Math.imul(state ^ (state >>> 15), state | 1);
-    bits ^= bits + Math.imul(bits ^ (bits >>> 7), bits | 61);
-    return ((bits ^ (bits >>> 14)) >>> 0) % limit;
-  }
-
-  isOneIn(count: number): boolean {
-    return this.getInteger(count) === 0;
-  }
-
-  pick<T>(items: readonly T[]): T {
-    return items[this.getInteger(items.length)] as T;
-  }
-}
-
 export interface RandomStatement {
   sql: string;
   parameters: SqlArgument[];
@@ -57,28 +38,29 @@ export interface RandomBlock {
   throwsAtEnd: boolean;
 }
 
+/** Returns whether the step runs in a savepoint. */
+export function isContained(step: RandomStatement | RandomBlock): boolean {
+  return "steps" in step || step.ignoresError;
+}
+
 type Template = [sql: string, ...parameters: SqlArgument[]];
 
 /** Integers are bigints, because better-sqlite3 binds every number as a REAL. */
-function pickTemplate(random: Random, changesConnection: boolean): Template {
+function pickTemplate(random: Random, changesSchema: boolean): Template {
   const getId = () => BigInt(random.getInteger(12));
   const getGold = () => BigInt(random.getInteger(40) - 4);
   const values = [null, 1.5, -1e300, "", "é\0😀", Buffer.alloc(0), Buffer.alloc(5000, 1), -7n];
   const conflict = random.pick(["ABORT", "ABORT", "FAIL", "IGNORE", "REPLACE", "ROLLBACK"]);
-  if (changesConnection && random.isOneIn(12)) {
+  if (changesSchema && random.isOneIn(12)) {
     const setting = random.pick(["ON", "OFF"]);
     return random.pick<Template>([
-      [`PRAGMA recursive_triggers = ${setting}`],
-      [`PRAGMA case_sensitive_like = ${setting}`],
-      [`PRAGMA reverse_unordered_selects = ${setting}`],
       [`PRAGMA defer_foreign_keys = ${setting}`],
       [`PRAGMA user_version = ${getId()}`],
-      ["CREATE TEMP TABLE IF NOT EXISTS scratch (n)"],
-      ["INSERT INTO scratch VALUES (?) RETURNING rowid", getId()],
       [
-        `CREATE TEMP TRIGGER IF NOT EXISTS bonus AFTER INSERT ON player
+        `CREATE TRIGGER IF NOT EXISTS bonus AFTER INSERT ON player
         BEGIN UPDATE player SET gold = gold + 100 WHERE id = new.id; END`,
       ],
+      ["DROP TRIGGER IF EXISTS bonus"],
       ["ALTER TABLE team ADD motto DEFAULT 'none'"],
       ["ALTER TABLE team DROP motto"],
       ["CREATE INDEX IF NOT EXISTS by_gold ON player (gold)"],
@@ -126,8 +108,8 @@ function pickTemplate(random: Random, changesConnection: boolean): Template {
   ]);
 }
 
-export function createStatement(random: Random, changesConnection: boolean): RandomStatement {
-  const [sql, ...parameters] = pickTemplate(random, changesConnection);
+export function createStatement(random: Random, changesSchema: boolean): RandomStatement {
+  const [sql, ...parameters] = pickTemplate(random, changesSchema);
   const hasRows = /^SELECT|RETURNING/.test(sql);
   return {
     sql,
@@ -138,11 +120,11 @@ export function createStatement(random: Random, changesConnection: boolean): Ran
   };
 }
 
-export function createBlock(random: Random, changesConnection: boolean, depth = 0): RandomBlock {
+export function createBlock(random: Random, changesSchema: boolean, depth = 0): RandomBlock {
   const createStep = () =>
     depth < 2 && random.isOneIn(8)
-      ? createBlock(random, changesConnection, depth + 1)
-      : createStatement(random, changesConnection);
+      ? createBlock(random, changesSchema, depth + 1)
+      : createStatement(random, changesSchema);
   const steps = Array.from({ length: random.getInteger(6) }, createStep);
   return { steps, throwsAtEnd: random.isOneIn(6) };
 }
@@ -204,13 +186,15 @@ export class Reference {
   #runBlock({ steps, throwsAtEnd }: RandomBlock, results: unknown[]): void {
     const db = this.#db;
     for (const step of steps) {
-      try {
-        if ("steps" in step) db.transaction(() => this.#runBlock(step, results))();
+      const runStep = () => {
+        if ("steps" in step) this.#runBlock(step, results);
         else results.push(this.#runStatement(step));
+      };
+      try {
+        (isContained(step) ? db.transaction(runStep) : runStep)();
       } catch (error) {
-        if (!db.inTransaction) throw error;
+        if (!db.inTransaction || !isContained(step)) throw error;
         results.push(describeError(error));
-        if ("sql" in step && !step.ignoresError) throw error;
       }
     }
     if (throwsAtEnd) throw APPLICATION_ERROR;

@@ -16,7 +16,7 @@ const SHORT_TIMEOUT_HOST_TABLE = 'durability_timeout = "2s"\ndatabase_backlog_mi
 async function createDatabase(owner: Host, name: string): Promise<Database> {
   const db = await owner.openOrCreate(name);
   await db.transaction(() => db.exec("CREATE TABLE log (n CHECK (n >= 0), data)"));
-  await db.ticket();
+  await db.flush();
   return db;
 }
 
@@ -68,79 +68,36 @@ test("the next generation resolves each failed call from its error alone", async
   assert.deepEqual(survivors, await readLog(successor));
 });
 
-test("a ticket behind an interrupted call never resolves as survived", async () => {
+test("a flush behind an interrupted call fails, and only calls have outcomes", async () => {
   const db = await createDatabase(
     await cluster.connectHost(SHORT_TIMEOUT_HOST_TABLE),
     "interrupted",
   );
   db.on("stop", () => undefined);
   await cluster.injectFault("drop-acks", "10m");
-  await appendRow(db, 0, 700_000);
-  const before = db.ticket();
-  const call = appendRow(db, 1, 700_000);
-  const behind = db.ticket();
-  await Promise.all([before, call, behind].map(getStoppedError));
+  const { ticket } = await appendRow(db, 0, 700_000);
+  const results = [db.flush(), appendRow(db, 1, 700_000), db.flush()] as const;
+  const [before, error, behind] = await Promise.all(results.map(getStoppedError));
   await cluster.injectFault("clear");
   const successor = await host.open("interrupted");
   assert.deepEqual(await readLog(successor), [0]);
-  const outcomes = [before, behind, db.ticket()].map(({ id }) => successor.getOutcome(id));
-  assert.deepEqual(outcomes, ["survived", "lost", "lost"]);
-});
-
-test("a ticket is not lost if one of its calls has survived", async () => {
-  const db = await createDatabase(host, "partly-applied");
-  db.on("stop", () => undefined);
-  await db.ticket();
-  await appendRow(db, 1).durable();
-  const stopped = once(db, "stop");
-  const successor = await host.open("partly-applied");
-  await stopped;
-  await getStoppedError(appendRow(db, 2));
-  for (const ticket of [db.ticket(), db.ticket()]) {
-    const error = await getStoppedError(ticket);
-    assert.equal(error.outcome, "unknown");
-    for (const id of [error, ticket.id])
-      assert.throws(() => successor.getOutcome(id), { code: "PARTLY_APPLIED" });
-  }
-  await getStoppedError(appendRow(db, 3));
-  assert.equal(successor.getOutcome(await getStoppedError(db.ticket())), "lost");
-  assert.deepEqual(await readLog(successor), [1]);
-});
-
-test("a call that has committed to an attached file is never lost", async () => {
-  const db = await createDatabase(await cluster.connectHost(SHORT_TIMEOUT_HOST_TABLE), "attached");
-  db.on("stop", () => undefined);
-  await db.execute("ATTACH ? AS archive", `${cluster.directory}/archive.db`);
-  await db.execute("CREATE TABLE archive.payout (amount)").durable();
-  const sql = "INSERT INTO archive.payout VALUES (100)";
-  const errors = await cluster.runStalled(async () => {
-    cluster.runCommandSynchronously("fault", "partition", "--hosts", "10m");
-    await appendRow(db, 1);
-    void db.ticket();
-    const gated = await db.transaction((tx) => tx.exec(sql));
-    const results = [
-      db.execute(sql).durable(),
-      gated.map(String).durable(),
-      gated.ticket,
-      db.ticket(),
-    ];
-    return Promise.all([...results, appendRow(db, 2).durable()].map(getStoppedError));
-  });
-  const successor = await host.open("attached");
-  for (const error of errors.slice(0, -1))
-    assert.throws(() => successor.getOutcome(error), { code: "PARTLY_APPLIED" });
-  assert.equal(successor.getOutcome(errors.at(-1) ?? ""), "lost");
+  assert.deepEqual(
+    [ticket, error ?? ""].map((it) => successor.getOutcome(it)),
+    ["survived", "lost"],
+  );
+  for (const flushError of [before, behind, await getStoppedError(db.flush())])
+    assert.throws(() => successor.getOutcome(flushError ?? ""), /only the error of a call/);
 });
 
 test("a message behind a call that a stop refused is not sent", async () => {
-  const db = await createDatabase(host, "refused-message");
+  const owner = await cluster.connectHost();
+  const db = await createDatabase(owner, "refused-message");
   const socket = new RecordingSocket();
   const gate = db.gate(socket);
-  // The event loop is blocked meanwhile, so it has not seen the stop when it makes the call.
-  cluster.runCommandSynchronously("delete", "refused-message");
-  while (db.ticket().isDurable);
+  // The event loop has not seen the stop when it makes the call.
+  fenceWithoutEvent(owner, db.name);
   const call = appendRow(db, 1);
-  gate.send("done");
+  gate.sendAfterFlush("done");
   await getStoppedError(call);
   await waitUntil(() => socket.closeCode !== undefined);
   assert.deepEqual(socket.messages, []);
@@ -148,28 +105,29 @@ test("a message behind a call that a stop refused is not sent", async () => {
 
 /** Fences database `name`, and blocks the event loop until the addon of `owner` has stopped it. */
 function fenceWithoutEvent(owner: typeof host, name: string): void {
-  cluster.runCommandSynchronously("sql", name);
+  cluster.runCommandSynchronously("sql", name, "--create");
   const deadline = Date.now() + 60_000;
   while (!owner.renderMetrics().includes('stops_total{reason="fenced"} 1'))
     assert(Date.now() < deadline, "timed out waiting for the fence");
 }
 
-test("a ticket that stops in the turn of a handled failure is not lost", async () => {
-  const [owner, name] = [await cluster.connectHost(), "handled-stop"];
+test("a call whose acknowledgement arrives together with the stop is durable", async () => {
+  const [owner, name] = [await cluster.connectHost(), "late-acknowledgement"];
   const db = await createDatabase(owner, name);
-  await db.ticket();
+  const socket = new RecordingSocket();
+  const gate = db.gate(socket);
   await cluster.injectFault("stall", "10m");
-  await appendRow(db, 1);
-  const ticket = db.batch([["SELECT missing"]]).catch(() => db.ticket());
+  const call = await appendRow(db, 1);
+  gate.sendAfterFlush("saved");
+  const failure = assert.rejects(db.batch([["SELECT missing"]]), /no such column/);
   await db.batch([["SELECT 1"]]);
+  await new Promise(setImmediate);
   // The event loop is blocked, so it sees the acknowledgement only after the stop.
   cluster.runCommandSynchronously("fault", "clear");
   while (owner.getStatistics().backlogBytes > 0);
   fenceWithoutEvent(owner, name);
-  const errors = await Promise.all([db.ticket(), ticket].map(getStoppedError));
-  const successor = await host.open(name);
-  for (const error of errors)
-    assert.deepEqual([error.outcome, successor.getOutcome(error)], ["unknown", "survived"]);
+  await Promise.all([call.durable(), failure, once(db, "stop")]);
+  assert.deepEqual([socket.messages, socket.closeCode], [["saved"], 4001]);
 });
 
 test("a stop fails a running body and its later statements", async () => {
@@ -201,22 +159,21 @@ test("a body whose first statement precedes the stop event has an outcome", asyn
           fenceWithoutEvent(owner, name);
           await tx.run(INSERT, 1, 0).catch(() => assert.fail("the body's own error"));
         });
-    const errors = await Promise.all([getStoppedError(call), getStoppedError(db.ticket())]);
+    const errors = await Promise.all([getStoppedError(call), getStoppedError(db.flush())]);
     const successor = await host.open(name);
-    assert.equal(successor.getOutcome(errors[1]), "lost");
     assert.deepEqual([errors[0].outcome, successor.getOutcome(errors[0])], ["not-applied", "lost"]);
   }
 });
 
-test("a stop that hides a call's own error makes the ticket behind it not applied", async () => {
+test("a stop that hides a call's own error leaves that call not applied", async () => {
   const db = await createDatabase(await cluster.connectHost(SHORT_TIMEOUT_HOST_TABLE), "hidden");
   db.on("stop", () => undefined);
   const errors = await cluster.runStalled(async () => {
     await appendRow(db, 1);
-    return Promise.all([db.ticket(), appendRow(db, -1), db.ticket()].map(getStoppedError));
+    return Promise.all([db.flush(), appendRow(db, -1), db.flush()].map(getStoppedError));
   });
   const outcomes = errors.map((error) => error.outcome);
-  assert.deepEqual(outcomes, ["unknown", "not-applied", "not-applied"]);
+  assert.deepEqual(outcomes, [undefined, "not-applied", undefined]);
 });
 
 test("a body that throws the error of another call does not take its outcome", async () => {
@@ -265,13 +222,12 @@ test("a required call that fails, in any way, stops the generation before the ne
     const stop = once(db, "stop");
     const first = db.batch([[INSERT, [5, 0]]], required).durable();
     const failure = assert.rejects(makeFailingCall(db));
-    gate.send("tick 6");
-    const later = [db.ticket(), db.batch([[INSERT, [7, 0]]]), appendRow(db, 8)];
+    gate.sendAfterFlush("tick 6");
+    const later = [db.flush(), db.batch([[INSERT, [7, 0]]]), appendRow(db, 8)];
     const errors = await Promise.all(later.map(getStoppedError));
-    // The ticket also covers the first call, which has committed.
     assert.deepEqual(
       errors.map(({ code, outcome }) => [code, outcome]),
-      ["unknown", "not-applied", "not-applied"].map((outcome) => [
+      [undefined, "not-applied", "not-applied"].map((outcome) => [
         "STOPPED_REQUIRED_CALL",
         outcome,
       ]),
@@ -283,7 +239,6 @@ test("a required call that fails, in any way, stops the generation before the ne
 
 test("a full queue refuses a call at once, and keeps the earlier ones", async () => {
   const db = await createDatabase(host, "queue");
-  // The scheduler may defer the first body, which would then count as queued.
   let [isStarted, isRefused] = [false, false];
   const calls = [
     db.transaction(async (tx) => {
@@ -293,7 +248,7 @@ test("a full queue refuses a call at once, and keeps the earlier ones", async ()
     }),
   ];
   await waitUntil(() => isStarted);
-  while (calls.length <= 2 ** 16) calls.push(db.transaction((tx) => tx.run("SELECT 1")));
+  while (calls.length < 2 ** 16) calls.push(db.transaction((tx) => tx.run("SELECT 1")));
   await assert.rejects(db.batch([[INSERT, [2, 0]]]), RetryableError);
   isRefused = true;
   await Promise.all(calls);

@@ -14,7 +14,7 @@ after(async () => {
 });
 
 async function runDurably<T>(body: SynchronousBody<T>): Promise<T> {
-  return (await db.transaction<T>(body)).durable();
+  return (await db.synchronousTransaction<T>(body)).durable();
 }
 
 const echoValue = (value: unknown) =>
@@ -132,15 +132,15 @@ test("a failed body is rolled back, and a savepoint only in part", async () => {
     throw new RangeError("failed");
   };
   await assert.rejects(db.transaction(insertAndThrow), RangeError);
-  await runDurably(() => {
-    db.savepoint(() => insert.run(2));
-    assert.throws(() => db.savepoint(insertAndThrow), RangeError);
+  await runDurably((tx) => {
+    tx.trySavepoint(() => insert.run(2));
+    assert(tx.trySavepoint(insertAndThrow).error instanceof RangeError);
   });
   const ignoreRollback = () => {
     assert.throws(() => db.exec("INSERT OR ROLLBACK INTO log VALUES (2)"), SqliteError);
     assert.throws(() => insert.run(3), SqliteError);
   };
-  await assert.rejects(db.transaction(ignoreRollback), { code: "SQLITE_ABORT" });
+  await assert.rejects(db.transaction(ignoreRollback), { code: "SQLITE_CONSTRAINT_UNIQUE" });
   await assert.rejects(
     runDurably(() => db.exec("INSERT INTO log VALUES (4); COMMIT")),
     SqliteError,
@@ -216,14 +216,36 @@ test("pragmas that are declared at open hold for that database only", async () =
   await assert.rejects(host.open("pragmas", { pragmas: { foreign_key: 1 } }), /no such pragma/);
 });
 
-test("VACUUM INTO and ATTACH reach a local file, for that database only", async () => {
+test("a call that would leave connection state behind fails, and is not applied", async () => {
+  await db.executeScript("CREATE TABLE state (n)");
+  const path = join(cluster.directory, "attached.db");
+  const statements = [
+    "PRAGMA recursive_triggers = ON",
+    "CREATE TEMP TABLE scratch (n)",
+    `ATTACH '${path}' AS other`,
+  ];
+  for (const statement of statements) {
+    const sql = `INSERT INTO state VALUES (1); ${statement}`;
+    await assert.rejects(db.executeScript(sql), SqliteError);
+    await assert.rejects(
+      db.transaction((tx) => tx.exec(sql)),
+      SqliteError,
+    );
+  }
+  await db.executeScript(
+    "CREATE TEMP TABLE scratch AS SELECT 1; INSERT INTO state SELECT * FROM scratch; DROP TABLE scratch",
+  );
+  assert.equal(await countRows("state"), 1);
+});
+
+test("VACUUM INTO writes a local file", async () => {
   const path = join(cluster.directory, "copy-of-attaching.db");
   const attaching = await host.openOrCreate("attaching");
   await attaching.execute("CREATE TABLE item AS SELECT 7 AS n").durable();
   await attaching.execute("VACUUM INTO ?", path).durable();
-  await attaching.execute("ATTACH ? AS other", path).durable();
-  assert.deepEqual(await attaching.execute("SELECT n FROM other.item").durable(), [{ n: 7 }]);
-  await assert.rejects(db.execute("SELECT n FROM other.item"), /no such table/);
+  await host.import(path, "attaching/copy");
+  const copy = await host.open("attaching/copy");
+  assert.deepEqual(await copy.execute("SELECT n FROM item").durable(), [{ n: 7 }]);
 });
 
 test("execute runs one statement outside a transaction", async () => {
@@ -238,8 +260,8 @@ test("misuse gets a UsageError", async () => {
   assert.throws(() => db.exec("SELECT 1"), UsageError);
   const bodies: (() => unknown)[] = [
     () => other.prepare("SELECT 1").get(),
-    () => other.transaction(() => 1),
-    () => db.ticket(),
+    () => db.transaction(() => 1),
+    () => db.flush(),
     () => db.close(),
     () => db.prepare("SELECT 1; SELECT 2").get(),
     () => db.prepare("-- nothing").get(),

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { after, test } from "node:test";
-import { type Database, type Host, RetryableError, StoppedError, UsageError } from "pagegate";
+import { type Database, type Host, RetryableError, StoppedError } from "pagegate";
 import { Cluster, isPending } from "./cluster.js";
 
 const cluster = await Cluster.start();
@@ -13,7 +13,7 @@ after(() => cluster.stop());
 async function createDatabase(owner: Host, name: string): Promise<Database> {
   const db = await owner.openOrCreate(name);
   await db.transaction(() => db.exec("CREATE TABLE log (n, data)"));
-  await db.ticket();
+  await db.flush();
   return db;
 }
 
@@ -81,24 +81,22 @@ test("a full backlog delays calls in order, and close() finishes them", async ()
   assert.deepEqual(await readStoredRows("backlog"), listIntegers(13));
 });
 
-test("a ticket covers the earlier calls that are still waiting", async () => {
+test("a flush covers the earlier calls that are still waiting", async () => {
   const writer = await createDatabase(host, "queued");
   for (const n of listIntegers(8)) await appendRow(writer, n, 1_000_000);
   await writer.close();
   const coldHost = await cluster.connectHost('prefetch_mib_per_s = 0\ndurability_timeout = "60s"');
   const db = await coldHost.open("queued");
-  const { call, ticket } = await cluster.runStalled(async () => {
+  const { call, flush } = await cluster.runStalled(async () => {
     const call = db.transaction(() =>
       db.exec("INSERT INTO log SELECT 8, sum(length(hex(data))) FROM log"),
     );
-    const ticket = db.ticket();
-    assert(await isPending(ticket));
-    assert(!ticket.isDurable);
-    assert.throws(() => ticket.id, UsageError);
-    return { call, ticket };
+    const flush = db.flush();
+    assert(await isPending(flush));
+    return { call, flush };
   });
-  await ticket;
-  assert.equal(ticket.id, (await call).ticket.id);
+  await flush;
+  assert((await call).ticket.isDurable);
   assert.deepEqual(await readStoredRows("queued"), listIntegers(9));
 });
 
@@ -111,7 +109,7 @@ test("a refusal is retryable and applies nothing", async () => {
     await appendRow(db, 0, 700_000);
     await assert.rejects(appendRow(db, 1, 700_000), RetryableError);
   });
-  await db.ticket();
+  await db.flush();
   await appendRow(db, 2, 700_000);
   await db.close();
   assert.deepEqual(await readStoredRows("refusal"), [0, 2]);
@@ -160,7 +158,7 @@ test("a fenced generation emits stop, and the next one knows each ticket's outco
   const successor = await (await cluster.connectHost()).open("fenced");
   assert.equal(((await stop)[0] as StoppedError).code, "STOPPED_FENCED");
   await ticket;
-  const calls = [db.ticket(), appendRow(db, 1), db.confirmOwnership(), db.close()];
+  const calls = [db.flush(), appendRow(db, 1), db.confirmOwnership(), db.close()];
   await Promise.all(
     calls.map((call) => assert.rejects(async () => call, { code: "STOPPED_FENCED" })),
   );
@@ -176,16 +174,15 @@ test("a timeout fails every waiter, and warns if nobody listens", async () => {
   const warning = once(process, "warning");
   await cluster.runStalled(async () => {
     const gated = await appendRow(db, 0, 700_000);
-    // Neither of these is awaited. The test runner fails on an unhandled rejection.
-    const ignored = [gated.ticket, db.ticket()];
+    // It is not awaited. The test runner fails on an unhandled rejection.
+    const { ticket } = await appendRow(db, 0);
     await new Promise((resolve) => setTimeout(resolve, 2000));
-    const waits = [gated.durable(), appendRow(db, 1, 700_000), appendRow(db, 2), db.ticket()];
-    ignored.push(db.ticket());
+    const waits = [gated.durable(), appendRow(db, 1, 700_000), appendRow(db, 2), db.flush()];
     await Promise.all(waits.map((wait) => assert.rejects(async () => wait, StoppedError)));
-    assert(ignored.every((ticket) => !ticket.isDurable));
+    assert(!ticket.isDurable);
   });
   assert.equal(db.stopError?.code, "STOPPED_DURABILITY_TIMEOUT");
-  assert.match(String((await warning)[0]), /1 commit\(s\) of database "timeout" may be lost/);
+  assert.match(String((await warning)[0]), /2 commit\(s\) of database "timeout" may be lost/);
 });
 
 test("an import that times out has an unknown outcome", async () => {

@@ -62,13 +62,9 @@ export async function applyRequest(
   const select = "SELECT result FROM request WHERE player = ? AND id = ?";
   const stored = await tx.get<{ result: string }>(select, player, request.id);
   if (stored) return JSON.parse(stored.result) as Result;
-  let result: Result;
-  try {
-    result = { isAccepted: true, text: await tx.savepoint(() => applyAction(tx, player, request)) };
-  } catch (error) {
-    if (!(error instanceof RuleError)) throw error;
-    result = { isAccepted: false, text: error.message };
-  }
+  const { value, error } = await tx.trySavepoint((inner) => applyAction(inner, player, request));
+  if (error && !(error instanceof RuleError)) throw error;
+  const result: Result = { isAccepted: !error, text: error ? error.message : value };
   await tx.run("INSERT INTO request VALUES (?, ?, ?)", player, request.id, JSON.stringify(result));
   return result;
 }

@@ -38,12 +38,12 @@ export class Room {
       this.updateRoom(gate, async (tx) => {
         if (!isOwner) return;
         const result = await applyRequest(tx, name, request);
-        gate.send(encodeMessage({ type: "reply", id: request.id, ...result }));
+        tx.send(gate, encodeMessage({ type: "reply", id: request.id, ...result }));
       });
     });
     this.updateRoom(gate, async (tx) => {
       if (!(await claimName(tx, name, token))) {
-        gate.close(CLOSE_CODE_NAME_IN_USE, "the name is in use");
+        tx.afterDurable(() => gate.close(CLOSE_CODE_NAME_IN_USE, "the name is in use"));
         return;
       }
       await addPlayer(tx, name);
@@ -59,7 +59,7 @@ export class Room {
       .confirmOwnership()
       .finally(() => this.pingingGates.delete(gate))
       .then(
-        () => gate.send(encodeMessage({ type: "pong" })),
+        () => gate.sendAfterFlush(encodeMessage({ type: "pong" })),
         () => gate.close(CLOSE_CODE_TRY_AGAIN, "try again"),
       );
   }
@@ -70,7 +70,7 @@ export class Room {
       .transaction(async (tx) => {
         await update(tx);
         const message = encodeMessage({ type: "state", state: await readState(tx) });
-        for (const gate of this.gates) gate.send(message);
+        for (const gate of this.gates) tx.send(gate, message);
       })
       .catch((error) => {
         // Nothing was applied. The page reconnects and repeats its request.

@@ -5,11 +5,13 @@
 //! connections, the atomicity and the tickets of [`Database::transaction`]. A front end whose
 //! connections belong to another SQLite library uses a [`SharedDatabase`] instead.
 
+mod calls;
 mod shared;
 mod shared_file;
 
 use std::sync::Arc;
 
+pub use calls::{stop_after_flush, submit_call};
 use pagegate_host::{CallTiming, Task};
 pub use pagegate_host::{ProgressObserver, SlowCall, SlowCallObserver, block_on};
 use pagegate_protocol::cpu_cache::AddressRange;
