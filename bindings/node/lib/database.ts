@@ -8,6 +8,7 @@ import {
   MAX_TIMEOUT_MS,
 } from "./arguments.js";
 import { AsynchronousBody } from "./asynchronous-body.js";
+import { isCalledByHook } from "./barriers.js";
 import { type BatchEntry, writeBatchRequest } from "./batch.js";
 import { Call, type Ticket } from "./call.js";
 import { awaitNative, StoppedError, translateError, UsageError } from "./errors.js";
@@ -20,7 +21,7 @@ import {
   Script,
   writeSharedRequest,
 } from "./query.js";
-import { CallEntry, isCalledByHook, type QueuedBody, type Session } from "./session.js";
+import { CallEntry, type QueuedBody, type Session } from "./session.js";
 import { getSynchronousBody, Statement } from "./statement.js";
 import { SynchronousBody as SynchronousTask } from "./synchronous-body.js";
 import {
@@ -311,10 +312,10 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
    */
   flush(): Promise<void> {
     checkArgumentCount("flush()", arguments.length, 0);
-    const session = this.#session;
-    if (session.invokedBody) throw createNestingError("flush()");
+    const { barriers, invokedBody } = this.#session;
+    if (invokedBody) throw createNestingError("flush()");
     return new Promise((resolve, reject) => {
-      session.addBarrier(session.outputs.createCallback(resolve, reject));
+      barriers.addBarrier(barriers.outputs.createCallback(resolve, reject));
     });
   }
 
@@ -324,8 +325,8 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
    */
   afterFlush(callback: () => void): void {
     checkArgumentCount("afterFlush()", arguments.length, 1);
-    const session = this.#session;
-    session.addBarrier(session.outputs.createCallback(checkFunction("callback", callback)));
+    const { barriers } = this.#session;
+    barriers.addBarrier(barriers.outputs.createCallback(checkFunction("callback", callback)));
   }
 
   /**
@@ -337,7 +338,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     checkArgumentCount("beforeFlush()", arguments.length, 1);
     if (Symbol.toStringTag in checkFunction("hook", hook))
       throw new UsageError("hook must not be async, because a flush covers no later call");
-    const { hooks } = this.#session;
+    const { hooks } = this.#session.barriers;
     hooks.add(hook);
     return () => void hooks.delete(hook);
   }

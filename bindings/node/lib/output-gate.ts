@@ -88,7 +88,7 @@ export class OutputGate {
     if (readyState === SOCKET_CONNECTING) throw new UsageError("socket is not open yet");
     this.#session = session;
     this.#socket = socket;
-    const { gates, error } = session.outputs;
+    const { gates, error } = session.barriers.outputs;
     if (error) {
       this.handleStop(error);
     } else if (readyState === SOCKET_OPEN) {
@@ -112,7 +112,7 @@ export class OutputGate {
   sendAfterFlush(data: MessageData): void {
     checkArgumentCount("sendAfterFlush()", arguments.length, 1);
     const message = this.#createMessage(data);
-    if (!this.#isClosed) this.#session.addBarrier(message);
+    if (!this.#isClosed) this.#session.barriers.addBarrier(message);
   }
 
   /** Closes the socket after the earlier messages, at the time of `sendAfterFlush`. */
@@ -124,7 +124,7 @@ export class OutputGate {
       this.#socket.close(code, reason);
       this.#markClosed();
     });
-    if (!this.#isClosed) this.#session.addBarrier(output);
+    if (!this.#isClosed) this.#session.barriers.addBarrier(output);
   }
 
   /** @internal */
@@ -189,6 +189,6 @@ export class OutputGate {
 
   #markClosed(): void {
     this.#isClosed = true;
-    this.#session.outputs.gates.delete(this);
+    this.#session.barriers.outputs.gates.delete(this);
   }
 }

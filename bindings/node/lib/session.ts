@@ -9,13 +9,11 @@
  * Invariants:
  * 1. Calls end, and are then resolved, in the order of their indexes. A body begins only as
  *    `#runningEntry`, so any response other than a batch's is its own.
- * 2. A barrier is released only once each failure that it covers has been *decided*: the call was
- *    observed in its run, or it has stopped the generation.
- * 3. After a stop, the addon's database is released only once every call that may have committed has
+ * 2. After a stop, the addon's database is released only once every call that may have committed has
  *    responded, so each call learns whether it was applied.
  */
 
-import { callSynchronously } from "./arguments.js";
+import { type BarrierOwner, Barriers } from "./barriers.js";
 import type { Call, CallOwner } from "./call.js";
 import { EncodedResult } from "./encoded-result.js";
 import { checkNativeResult, RetryableError, type StopCode, StoppedError } from "./errors.js";
@@ -30,17 +28,9 @@ import {
   STATUS_OK,
   submit,
 } from "./native.js";
-import { type Output, OutputQueue } from "./outputs.js";
+import type { Output } from "./outputs.js";
 import { type Operation, readError, type ResultReader } from "./query.js";
-import {
-  addRunListener,
-  canBeginAtOnce,
-  enterSection,
-  isCurrentRun,
-  isInsideSection,
-  leaveSection,
-  resolvedPromise,
-} from "./scheduler.js";
+import { addRunListener, canBeginAtOnce, enterSection, leaveSection } from "./scheduler.js";
 import { sharedWords, WordBuffer } from "./words.js";
 
 /** No method may throw. A body ends by calling `recordCommit`, `recordRollback` or `recordFailure`. */
@@ -64,14 +54,6 @@ export interface InvokedBody {
     runOperation(operation: Operation, sqlArguments?: unknown[]): unknown;
     rejectStatement(error: unknown): never;
   };
-}
-
-/** A call that was not applied. */
-interface Failure {
-  readonly entry: CallEntry;
-  readonly error: unknown;
-  /** Set if the end of the generation alone would have kept it from being applied. */
-  readonly stop: StoppedError | undefined;
 }
 
 export class CallEntry {
@@ -101,31 +83,20 @@ export interface SessionListener {
   handleDiscardedCall(call: Call<unknown>): void;
 }
 
-/** The database whose `beforeFlush` hook is on the stack. */
-let hookSession: Session | undefined;
-
-export function isCalledByHook(): boolean {
-  return hookSession !== undefined && !isInsideSection();
-}
-
-export class Session implements CallOwner {
+export class Session implements CallOwner, BarrierOwner {
   isBusy = false;
   committed: number;
   flushed: number;
   stopError: StoppedError | undefined;
   invokedBody: InvokedBody | undefined;
-  #nextIndex = 0;
+  callCount = 0;
   #firstEntry: CallEntry | undefined;
   #runningEntry: CallEntry | undefined;
   #lastEntry: CallEntry | undefined;
   /** The latest batch whose response came early, from which the search for the next one starts. */
   #earlyEntry: CallEntry | undefined;
-  /** Created by the first output or gate. */
-  #outputs: OutputQueue | undefined;
-  #isReleaseRequested = false;
-  #isRunListener = false;
-  /** The failed calls that the current run may still observe. */
-  readonly #undecidedFailures: Failure[] = [];
+  /** Created by the first output, gate or failure. */
+  #barriers: Barriers | undefined;
   /** Set once `close` has begun. New calls and barriers fail with it. */
   #closeError: StoppedError | undefined;
   /** Why this package is stopping the generation. The library knows only that a call was required. */
@@ -136,7 +107,6 @@ export class Session implements CallOwner {
   /** Whether a call was kept from committing by the stop, or caused it. */
   hasLostCall = false;
   listener: SessionListener | undefined;
-  readonly hooks = new Set<() => void>();
 
   constructor(
     readonly id: number,
@@ -148,8 +118,16 @@ export class Session implements CallOwner {
     addListener(this);
   }
 
-  get outputs(): OutputQueue {
-    return (this.#outputs ??= new OutputQueue());
+  get barriers(): Barriers {
+    return (this.#barriers ??= new Barriers(this));
+  }
+
+  get resolvedCount(): number {
+    return this.#firstEntry?.index ?? this.callCount;
+  }
+
+  get endError(): StoppedError | undefined {
+    return this.stopError ?? this.#closeError;
   }
 
   get hasRunningCalls(): boolean {
@@ -177,10 +155,14 @@ export class Session implements CallOwner {
 
   // Admission.
 
+  takeCallIndex(): number {
+    return this.callCount++;
+  }
+
   /** The request is in `sharedWords`. `operation` is `RUN_BATCH` or `RUN_AUTOCOMMIT`. */
   submitBatch(entry: CallEntry, operation: number, reader: ResultReader): void {
     entry.reader = reader;
-    sharedWords.writeNumber(this.#nextIndex);
+    sharedWords.writeNumber(this.callCount);
     const depth = enterSection(this);
     this.#admitEntry(entry, operation);
     leaveSection(depth);
@@ -201,8 +183,8 @@ export class Session implements CallOwner {
 
   /** Returns false if the call is refused. */
   #admitEntry(entry: CallEntry, operation: number): boolean {
-    entry.index = this.#nextIndex++;
-    let refusal: Error | undefined = this.stopError ?? this.#closeError;
+    entry.index = this.takeCallIndex();
+    let refusal: Error | undefined = this.endError;
     if (!refusal) {
       const response = this.submitOperation(operation | (entry.isRequired ? IS_REQUIRED : 0));
       if (response) {
@@ -224,8 +206,8 @@ export class Session implements CallOwner {
 
   /** Fails a call whose arguments are invalid. */
   refuseCall(entry: CallEntry, error: unknown): void {
-    entry.index = this.#nextIndex++;
-    this.#recordUnappliedCall({ entry, error, stop: this.stopError ?? this.#closeError });
+    entry.index = this.takeCallIndex();
+    this.#recordUnappliedCall(entry, error, this.endError);
     entry.call.recordError(error);
   }
 
@@ -250,7 +232,7 @@ export class Session implements CallOwner {
     // A body can throw the error of another call, whose outcome is not that of this one.
     const isForeign = error instanceof StoppedError && error.outcome === "unknown";
     entry.error = isForeign ? this.#describeStop(error, sequence, false, error) : error;
-    this.#recordUnappliedCall({ entry, error, stop: undefined });
+    this.#recordUnappliedCall(entry, error);
     this.#endEntry(entry, "rolled-back", sequence);
   }
 
@@ -308,14 +290,14 @@ export class Session implements CallOwner {
       // A promoted entry would otherwise keep its successors alive until a full collection.
       entry.next = undefined;
       if (stopError && !isDurable) {
-        this.outputs.recordFailure(entry.index, stopError);
+        this.barriers.outputs.recordFailure(entry.index, stopError);
         const isApplied = entry.state === "committed";
         entry.call.recordError(this.#describeStop(stopError, entry.sequence, isApplied));
         continue;
       }
-      if (entry.outputs) this.outputs.addDurableCall(entry.index, entry.outputs);
+      if (entry.outputs) this.barriers.outputs.addDurableCall(entry.index, entry.outputs);
       // The outputs leave before the call's promise continues.
-      this.#requestRelease();
+      this.#barriers?.requestRelease();
       if (entry.state === "committed") entry.call.recordDurable();
       else if (entry.state === "rolled-back") entry.call.recordError(entry.error);
     }
@@ -334,50 +316,35 @@ export class Session implements CallOwner {
   /** Records an error of the library that is not gated, and returns the one to reject with. */
   #handleFailure(entry: CallEntry, error: Error): Error {
     const stop = error instanceof StoppedError ? this.explainStop(error) : undefined;
-    this.#recordUnappliedCall({ entry, error, stop });
+    this.#recordUnappliedCall(entry, error, stop);
     return stop ? this.#describeStop(stop, this.committed, false) : error;
   }
 
-  #recordUnappliedCall(failure: Failure): void {
-    const { call, isRequired } = failure.entry;
-    if (isRequired || (failure.stop && failure.stop !== this.#closeError))
-      this.#failBarriers(failure, "STOPPED_REQUIRED_CALL", "a required call failed");
-    if (call.isObserved) return;
-    if (!isCurrentRun(call.runIndex)) {
-      this.#discardCall(failure);
-      return;
-    }
-    this.#listenToRunEnd();
-    this.#undecidedFailures.push(failure);
+  #recordUnappliedCall(entry: CallEntry, error: unknown, stop?: StoppedError): void {
+    const { call, index, isRequired } = entry;
+    this.barriers.recordFailure({ call, index, isRequired, error, stop });
   }
 
-  #discardCall(failure: Failure): void {
-    const reason =
-      "a call failed, and nothing had asked for its result; await it or catch its error";
-    this.#failBarriers(failure, "STOPPED_DISCARDED_CALL", reason);
-    if (!this.#interruptionError) this.listener?.handleDiscardedCall(failure.entry.call);
+  handleDiscardedCall(call: Call<unknown>): void {
+    // The caller of an interrupted call has received the interruption in its place.
+    if (!this.#interruptionError) this.listener?.handleDiscardedCall(call);
   }
 
-  /** Also stops the generation with `code`, unless it is ending already. */
-  #failBarriers({ entry, error, stop }: Failure, code: StopCode, reason: string): void {
-    if (stop) this.outputs.recordFailure(entry.index, stop);
-    else this.#stopAt(entry.index, code, reason, error);
-  }
-
-  /** Stops the generation after the admitted calls, and fails the barriers that cover call `index`. */
-  #stopAt(index: number, code: StopCode, reason: string, cause: unknown): StoppedError {
-    const error = new StoppedError(code, `the generation stopped: ${reason}`);
-    this.#stopCause ??= { error, cause };
+  requestStop(code: StopCode, reason: string, cause: unknown): StoppedError {
+    this.#stopCause ??= {
+      error: new StoppedError(code, `the generation stopped: ${reason}`),
+      cause,
+    };
     this.hasLostCall = true;
-    this.outputs.recordFailure(index, this.#stopCause.error);
     this.native.stopAfterCalls();
     this.#updateBusy();
-    return error;
+    return this.#stopCause.error;
   }
 
   handleInterruption(): void {
     const reason = "a vm timeout or a stack overflow interrupted a call";
-    this.#interruptionError = this.#stopAt(-1, "STOPPED_INTERRUPTED", reason, undefined);
+    this.#interruptionError = this.requestStop("STOPPED_INTERRUPTED", reason, undefined);
+    this.barriers.outputs.recordFailure(-1, this.#interruptionError);
     this.invokedBody = undefined;
     this.#cancelBodies();
     this.continueCalls();
@@ -401,73 +368,11 @@ export class Session implements CallOwner {
     return cause === undefined ? error : Object.assign(error, { cause });
   }
 
-  // Barriers.
-
-  addBarrier(output: Output): void {
-    const error = this.stopError ?? this.#closeError;
-    if (error) {
-      output.fail?.(error);
-      return;
-    }
-    this.#listenToRunEnd();
-    output.reserve?.();
-    this.outputs.addBarrier(output, this.#nextIndex);
-  }
-
-  #listenToRunEnd(): void {
-    if (this.#isRunListener) return;
-    addRunListener(this);
-    this.#isRunListener = true;
-  }
-
-  #runHooks(): void {
-    if (this.hooks.size === 0 || this.stopError || hookSession === this) return;
-    const outerSession = hookSession;
-    // eslint-disable-next-line @typescript-eslint/no-this-alias -- it is a stack of sessions
-    hookSession = this;
-    try {
-      for (const hook of [...this.hooks])
-        callSynchronously("a beforeFlush hook", hook, "make its calls without awaiting them");
-    } catch (error) {
-      this.#stopAt(this.#nextIndex++, "STOPPED_REQUIRED_CALL", "a beforeFlush hook threw", error);
-    }
-    hookSession = outerSession;
-  }
-
-  handleRunEnd(): void {
-    if (this.#outputs?.hasOpenBarrier && !this.#closeError) this.#runHooks();
-    this.#outputs?.sealBarriers(this.#nextIndex);
-    this.#isRunListener = false;
-    for (const failure of this.#undecidedFailures.splice(0)) {
-      const { call } = failure.entry;
-      // Hooks and callbacks at the end of a run make calls that belong to the next one.
-      if (isCurrentRun(call.runIndex)) this.#undecidedFailures.push(failure);
-      else if (!call.isObserved) this.#discardCall(failure);
-    }
-    if (this.#undecidedFailures.length > 0) this.#listenToRunEnd();
-    this.#releaseOutputs();
-  }
-
-  /** No output is released on the stack of a call. */
-  #requestRelease(): void {
-    if (this.#isReleaseRequested || !this.#outputs || this.#outputs.isEmpty) return;
-    void resolvedPromise.then(() => this.#releaseOutputs());
-    this.#isReleaseRequested = true;
-  }
-
-  #releaseOutputs(): void {
-    this.#isReleaseRequested = false;
-    let resolvedCount = this.#firstEntry?.index ?? this.#nextIndex;
-    for (const { entry } of this.#undecidedFailures)
-      resolvedCount = Math.min(resolvedCount, entry.index);
-    this.#outputs?.releaseOutputs(resolvedCount);
-  }
-
   /** Refuses further calls. Resolves once the earlier calls and barriers have their results. */
   finishCalls(): Promise<unknown> {
-    this.#runHooks();
+    this.barriers.runHooks();
     const promise = new Promise((resolve) => {
-      this.addBarrier({ release: () => resolve(undefined), fail: resolve });
+      this.barriers.addBarrier({ release: () => resolve(undefined), fail: resolve });
     });
     this.#closeError = new StoppedError("STOPPED_CLOSED", "the database was closed");
     return promise;
@@ -528,9 +433,7 @@ export class Session implements CallOwner {
     if (error === ownError && cause !== undefined) error.cause = cause;
     this.native.release();
     removeListener(this);
-    this.#releaseOutputs();
-    this.outputs.closeGates(error);
-    this.#releaseOutputs();
+    this.barriers.handleStop(error);
     this.listener?.handleStop(error);
   }
 }

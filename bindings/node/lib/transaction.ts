@@ -58,7 +58,9 @@ export abstract class BaseTransaction {
     const scope = this.#scope;
     try {
       checkArgumentCount("afterDurable()", arguments.length, 1);
-      scope.addOutput(scope.session.outputs.createCallback(checkFunction("callback", callback)));
+      scope.addOutput(
+        scope.session.barriers.outputs.createCallback(checkFunction("callback", callback)),
+      );
     } catch (error) {
       scope.recordMisuse(error);
       throw error;

@@ -199,6 +199,23 @@ test("a barrier waits for the calls that its run makes after it, and for no late
   });
 });
 
+test("a barrier that a callback makes covers the calls of that callback's microtasks", async () => {
+  const [db, other] = [await createDatabase(), await createDatabase()];
+  await Promise.all([db.flush(), other.flush()]);
+  const { gate, messages } = createGate(other);
+  await cluster.runStalled(async () => {
+    db.afterFlush(() => {
+      gate.sendAfterFlush("saved");
+      queueMicrotask(() => void other.batch([[INSERT, 1]]));
+    });
+    gate.sendAfterFlush("earlier run");
+    await sleep(200);
+    assert.deepEqual(messages, ["earlier run"]);
+  });
+  await other.flush();
+  assert.deepEqual(messages, ["earlier run", "saved"]);
+});
+
 const FAILING_CALLS: ((db: Database) => Call<unknown>)[] = [
   (db) => db.transaction((tx) => tx.run(FAILING_INSERT)),
   (db) => db.transaction(async (tx) => sleep(20).then(() => tx.run(FAILING_INSERT))),
