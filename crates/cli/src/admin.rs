@@ -15,15 +15,13 @@ use pagegate_protocol::{
 };
 use pagegate_transport::{ClusterConfig, Connector, RpcClient, fetch_status};
 
-use crate::cluster_status::{ClusterStatus, NodeAnswer, NodeReport};
+use crate::cluster_status::{ClusterStatus, NodeAnswer};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 /// Covers the summaries of a restart, and the abort of the moves that need a lost node.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
-/// Covers the exchange of summaries of a node that has just started.
-const START_TIMEOUT: Duration = Duration::from_secs(3);
-/// A node of the previous release reports an accepted loss until the survivor's next announcement.
+/// Covers the spread of the map with which a loss was accepted.
 const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a recovery may complete no copy of a database.
 const COPY_TIMEOUT: Duration = Duration::from_secs(600);
@@ -107,7 +105,7 @@ impl AdminClient {
         id: NodeId,
         request: OperatorRequest,
     ) -> Result<Result<T, CallError>> {
-        let connector = self.config.load_connector(Role::Admin)?;
+        let connector = self.load_admin_connector()?;
         Ok(call_controller(&connector, &self.get_node(id)?, request, COMMAND_TIMEOUT).await)
     }
 
@@ -136,40 +134,14 @@ impl AdminClient {
         Ok((ids, counts.into_iter().sum::<Result<_>>()?))
     }
 
-    /// Lets the replicas that wait for an operator continue, on `node` or on every node if it is
-    /// `None`. Durable commits may be lost. Returns the number of replicas affected; without `node`,
-    /// once every shard is available.
-    pub async fn accept_loss(&self, node: Option<NodeId>) -> Result<u32> {
-        match node {
-            Some(_) => self.run_command(node, AdminRequest::AcceptLoss).await,
-            None => self.accept_loss_with(START_TIMEOUT).await,
-        }
+    pub(crate) async fn connect_as_admin(&self, id: NodeId) -> Result<RpcClient> {
+        Ok(RpcClient::connect(&self.load_admin_connector()?, &self.get_node(id)?).await?)
     }
 
-    /// As [`Self::accept_loss`] on every node, after up to `start_timeout` for members that are starting.
-    pub async fn accept_loss_with(&self, start_timeout: Duration) -> Result<u32> {
-        // This also fetches the map, which alone may list the lost nodes. A member that has only just
-        // started does not know of the loss yet, and would ignore the command.
-        let deadline = Instant::now() + start_timeout;
-        let status = loop {
-            let status = self.get_cluster_status().await;
-            if !has_starting_member(&status) || Instant::now() >= deadline {
-                break status;
-            }
-            tokio::time::sleep(START_TIMEOUT / 12).await;
-        };
-        // A node that is down is needed only as a member of an unavailable shard.
-        let is_needed = |node: &&NodeReport| {
-            let has_node = |shard: &ShardId| status.shards[shard.0 as usize].contains(&node.id);
-            node.status.is_some() || status.unavailable_shard_ids.iter().any(has_node)
-        };
-        let nodes = status.nodes.iter().filter(is_needed).map(|node| self.get_node(node.id));
-        let replica_count =
-            self.call_nodes(nodes.collect::<Result<_>>()?, AdminRequest::AcceptLoss).await?;
-        self.wait_until_available().await.with_context(|| {
-            format!("accepted the loss on {replica_count} shard replicas, but that is not enough")
-        })?;
-        Ok(replica_count)
+    /// If `cluster.toml` has no id, commands go to the cluster whose status this client reads.
+    fn load_admin_connector(&self) -> Result<Connector> {
+        let cluster_id = self.status_connector.get_cluster_id_cell().clone();
+        Ok(self.config.load_connector(Role::Admin)?.with_cluster_id(cluster_id))
     }
 
     /// Waits until each shard has two complete replicas after a recovery command, for as long as their
@@ -267,7 +239,7 @@ impl AdminClient {
     /// Sends `request` and sums the replies' shard counts. A node that fails does not prevent the
     /// others from applying the request; the error then names both groups.
     async fn call_nodes(&self, nodes: Vec<NodeInfo>, request: AdminRequest) -> Result<u32> {
-        let connector = self.config.load_connector(Role::Admin)?;
+        let connector = self.load_admin_connector()?;
         let calls =
             nodes.iter().map(|node| call_node(&connector, node, request.clone(), COMMAND_TIMEOUT));
         let (mut total_shard_count, mut applied_ids, mut errors) = (0, Vec::new(), Vec::new());
@@ -307,15 +279,7 @@ impl AdminClient {
     }
 }
 
-fn has_starting_member(status: &ClusterStatus) -> bool {
-    status.nodes.iter().flat_map(|node| &node.status).any(|own| {
-        let mut conditions = own.incomplete_shards.iter().map(|(_, condition)| condition);
-        own.map_version < status.map_version
-            || conditions.any(|it| matches!(it, ShardCondition::WaitingForPeers(_)))
-    })
-}
-
-async fn call_node(
+pub(crate) async fn call_node(
     connector: &Connector,
     node: &NodeInfo,
     request: AdminRequest,

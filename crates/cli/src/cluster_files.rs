@@ -5,7 +5,7 @@
 //! credentials/   ca.pem  ca.key  host.pem  admin.pem  node-0.pem  ...
 //! ```
 
-use std::fs::{self, DirBuilder};
+use std::fs::{self, DirBuilder, File};
 use std::num::NonZeroU32;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -23,6 +23,9 @@ use crate::config_file::{read_config, write_config};
 const CREDENTIALS_DIRECTORY: &str = "credentials";
 const CA_CERTIFICATE_PATH: &str = "credentials/ca.pem";
 const CA_KEY_PATH: &str = "credentials/ca.key";
+/// Exists from `cluster init` until the cluster has an id. Only then does `cluster up` create one, and
+/// never for the empty directories of an earlier release, whose files have no id either.
+const UNCREATED_PATH: &str = "cluster.uncreated";
 
 /// What a new cluster consists of.
 #[derive(Clone, Debug)]
@@ -48,6 +51,23 @@ pub struct ClusterDirectory(PathBuf);
 impl ClusterDirectory {
     pub fn new(path: impl Into<PathBuf>) -> Self {
         Self(path.into())
+    }
+
+    /// Returns the directory that holds `config_path`.
+    pub fn from_config_path(config_path: &Path) -> Self {
+        Self::new(config_path.parent().unwrap_or(Path::new("")))
+    }
+
+    pub(crate) fn is_uncreated(&self) -> bool {
+        self.0.join(UNCREATED_PATH).exists()
+    }
+
+    pub(crate) fn record_creation(&self) -> Result<()> {
+        let path = self.0.join(UNCREATED_PATH);
+        if path.exists() {
+            fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
+        }
+        Ok(())
     }
 
     pub fn get_config_path(&self) -> PathBuf {
@@ -90,6 +110,7 @@ impl ClusterDirectory {
             .with_context(|| format!("cannot create {credentials_path:?}"))?;
         self.write_files(specification).inspect_err(|_| {
             let _ = fs::remove_dir_all(&credentials_path);
+            let _ = self.record_creation();
             config_paths.iter().for_each(|path| drop(fs::remove_file(path)));
         })
     }
@@ -159,12 +180,11 @@ impl ClusterDirectory {
         sync_directory(&self.0.join(CREDENTIALS_DIRECTORY))?;
         let mut config = NodeConfig { seeds_only: true, ..build_node_config(specification, node) };
         config.nodes.push(node.clone());
-        if let Some(template) = self.read_template(&specification.nodes)? {
-            let rename = |path: &Path| replace_node_name(path, template.id, node.id);
-            config.start_marker = template.start_marker.as_deref().map(rename);
-            if specification.data_root.is_none() {
-                config.data_directory = rename(&template.data_directory);
-            }
+        if let Some(template) = self.read_template(&specification.nodes)?
+            && specification.data_root.is_none()
+        {
+            config.data_directory =
+                replace_node_name(&template.data_directory, template.id, node.id);
         }
         write_config(&config_path, &config)
     }
@@ -182,8 +202,10 @@ impl ClusterDirectory {
             let config = build_node_config(specification, node);
             write_config(&self.get_node_config_path(node.id), &config)?;
         }
+        File::create(self.0.join(UNCREATED_PATH))?;
         let config = ClusterConfig {
             format: CONFIG_FORMAT,
+            cluster_id: None,
             shard_count: specification.shard_count,
             ca: CA_CERTIFICATE_PATH.into(),
             host_credential: get_relative_credential_path(Role::Host),

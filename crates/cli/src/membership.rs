@@ -33,7 +33,7 @@ pub async fn add_node(
     data_root: Option<PathBuf>,
 ) -> Result<(NodeInfo, PathBuf)> {
     let config = ClusterConfig::from_file(config_path)?;
-    let directory = ClusterDirectory::new(config_path.parent().unwrap_or(Path::new("")));
+    let directory = ClusterDirectory::from_config_path(config_path);
     let authority = directory.load_authority(&config)?;
     let mut specification = directory.read_specification(&config)?;
     specification.data_root = data_root;
@@ -122,7 +122,7 @@ fn remove_from_config_files(config_path: &Path, map: &ClusterMap, id: NodeId) ->
             *nodes = map.nodes.clone();
         }
     };
-    let directory = ClusterDirectory::new(config_path.parent().unwrap_or(Path::new("")));
+    let directory = ClusterDirectory::from_config_path(config_path);
     let removed_path = directory.get_node_config_path(id);
     if removed_path.exists() && read_config::<NodeConfig>(&removed_path)?.seeds_only {
         let paths = map.nodes.iter().map(|node| directory.get_node_config_path(node.id));
@@ -152,7 +152,7 @@ pub async fn set_address(config_path: &Path, id: NodeId, address: &str) -> Resul
             removed.address = previous_address;
         }
     };
-    let directory = ClusterDirectory::new(config_path.parent().unwrap_or(Path::new("")));
+    let directory = ClusterDirectory::from_config_path(config_path);
     let (map, mut kept_listen) = (admin.get_map(), None);
     let _lock = lock_config_files(config_path)?;
     // The nodes that have answered may not have the map with a node that was just added.
@@ -214,7 +214,7 @@ pub async fn wait_for_status(
     Ok(())
 }
 
-async fn call_leader<T: DeserializeOwned>(
+pub(crate) async fn call_leader<T: DeserializeOwned>(
     admin: &AdminClient,
     request: OperatorRequest,
 ) -> Result<T> {
@@ -244,7 +244,7 @@ async fn call_leader<T: DeserializeOwned>(
 }
 
 /// Each write replaces its file, so concurrent commands lock one that stays.
-fn lock_config_files(config_path: &Path) -> Result<File> {
+pub(crate) fn lock_config_files(config_path: &Path) -> Result<File> {
     let lock = File::open(ClusterConfig::from_file(config_path)?.ca)?;
     lock.lock()?;
     Ok(lock)

@@ -2,7 +2,7 @@
 
 mod support;
 
-use pagegate_protocol::admin::{AdminReply, AdminRequest, Fault};
+use pagegate_protocol::admin::{AdminReply, AdminRequest, Fault, FoundingRequest};
 use pagegate_protocol::{
     DatabaseName, Generation, NodeInfo, PAGE_SIZE, Position, Record, RecordKind, Reply, Request,
     Role, ShardId, WireVersion, codec, patch,
@@ -119,13 +119,16 @@ async fn credential_of_a_host_is_refused_for_node_and_admin_requests() {
     let (cluster, mut room) = start_cluster().await;
     let mut client = connect_client(&cluster).await;
     let stall = AdminRequest::InjectFault(Fault::Stall(UNTIL_CLEARED));
-    for request in [stall, AdminRequest::DeclareIntact, AdminRequest::AcceptLoss] {
+    for request in
+        [stall, AdminRequest::DeclareIntact, AdminRequest::Founding(FoundingRequest::Suspend)]
+    {
         let reply = client.call_admin(request).await.unwrap();
         assert!(matches!(&reply, AdminReply::Refused(why) if why.contains("admin")), "{reply:?}");
     }
     let (shard, token) = (ShardId(0), 1);
     let map = cluster.get_admin().get_map().clone();
     for request in [
+        Request::PrepareHistory { shard, config_epoch: 1, token },
         Request::Probe { shard, config: *map.get_config(shard), token },
         Request::Announce { shard, config_epoch: 1, token, incarnation: 9, page: None },
         Request::InstallMap(map.clone()),

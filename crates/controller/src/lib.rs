@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod connections;
+mod founding;
 mod leader;
 mod member;
 mod member_recovery;
@@ -27,6 +28,7 @@ use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::{ClusterMap, NodeId};
 
 pub use connections::{CallError, call_controller};
+pub use founding::{answer_in_standby, encode_first_state_file, read_next_node_id};
 pub use member::{Controller, ControllerSetup};
 pub use options::ControllerOptions;
 pub use raft::file::FormatError;

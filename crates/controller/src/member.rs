@@ -34,10 +34,9 @@ pub struct ControllerSetup {
     /// Random at each start of the process.
     pub process_nonce: u64,
     pub options: ControllerOptions,
-    /// The map of the configuration file: a proposal for version 1, or a list of seeds.
+    /// The map of the configuration file: the one from which the cluster was created, or a list of
+    /// seeds. It supplies addresses, and tells a node without a state whether it may be a voter.
     pub configured_map: Arc<ClusterMap>,
-    /// False if the node is known to have lost its data. It then takes part in no new cluster.
-    pub is_first_start: bool,
 }
 
 pub struct Controller {
@@ -84,6 +83,10 @@ impl Controller {
             }
             result => result?,
         };
+        let cluster_id = node.get_map().cluster_id;
+        // An upgrade or a restore leaves the state of the previous group on the nodes that do not vote.
+        let file =
+            file.filter(|file| file.state.iter().all(|it| it.machine.map.cluster_id == cluster_id));
         let (reset_sender, reset_receiver) = mpsc::channel(1);
         Ok(Self {
             peers: Arc::new(Peers::new(node.clone(), transport, &setup.configured_map.nodes)),
@@ -252,6 +255,9 @@ impl Controller {
                 operator::set_address(self, id, &address)
                     .await
                     .map(|version| codec::encode(&version))
+            }
+            OperatorRequest::BeginHistories(histories) => {
+                operator::begin_histories(self, &histories).await.map(|ids| codec::encode(&ids))
             }
             OperatorRequest::Reset { lost_ids } => {
                 self.reset_group(&lost_ids).await.map(|()| Vec::new())

@@ -103,10 +103,7 @@ impl Controller {
     }
 
     pub(crate) fn build_report(&self) -> Report {
-        let setup = &self.setup;
-        let is_initial = setup.is_first_start && setup.configured_map.version > 0;
-        let initial_map = is_initial.then(|| setup.configured_map.clone());
-        Report { map: self.node.get_map(), file: self.storage.get_file(), initial_map }
+        Report { map: self.node.get_map(), file: self.storage.get_file() }
     }
 
     /// Returns whether this node is a member by its own state or, without one, by its configuration

@@ -4,7 +4,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use pagegate_protocol::{ClusterMap, NodeId, Role};
+use pagegate_protocol::{ClusterMap, NodeId, Role, ShardHistory, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::planner::{BlockReason, Health};
@@ -44,6 +44,9 @@ pub enum OperatorRequest {
     Reset { lost_ids: Vec<NodeId> },
     /// To the leader. The response is the version of a map in which the node has `address`.
     SetAddress { id: NodeId, address: String },
+    /// To the leader. Begins each history if its shard is still in that epoch, whose nodes have all
+    /// stored its token. The response lists the shards that have their history.
+    BeginHistories(Vec<(ShardId, u32, ShardHistory)>),
 }
 
 impl OperatorRequest {
@@ -102,10 +105,6 @@ pub enum WaitReason {
     Peers(Vec<NodeId>),
     /// A node serves a map that no voter's log holds.
     LostLog { log_version: u64, served_version: u64 },
-    /// The configuration files of these nodes give another first map than this node's.
-    DifferentInitialMap(Vec<NodeId>),
-    /// No node has a map, but these nodes cannot take part in a new cluster.
-    NotFirstStart(Vec<NodeId>),
 }
 
 impl fmt::Display for WaitReason {
@@ -114,18 +113,6 @@ impl fmt::Display for WaitReason {
             Self::Peers(ids) => {
                 write!(formatter, "started, and waiting for the state of {}", format_nodes(ids))
             }
-            Self::DifferentInitialMap(ids) => write!(
-                formatter,
-                "the cluster cannot start, because `[[nodes]]`, `shard_count` or `ranges_per_node` \
-                 differs on {}; make them equal on all initial nodes",
-                format_nodes(ids)
-            ),
-            Self::NotFirstStart(ids) => write!(
-                formatter,
-                "no node has a cluster map, but {} ran before or set `seeds_only`; mount or \
-                 restore the data directories",
-                format_nodes(ids)
-            ),
             Self::LostLog { log_version, served_version } => write!(
                 formatter,
                 "the voters' logs end at map version {log_version}, but a node serves version \

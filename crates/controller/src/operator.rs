@@ -1,6 +1,6 @@
 //! The changes that an operator asks the leader for.
 
-use pagegate_protocol::{ClusterMap, NodeId, NodeInfo};
+use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, ShardHistory, ShardId};
 use pagegate_transport::config::validate_address;
 
 use crate::Controller;
@@ -73,6 +73,21 @@ pub async fn set_address(
             None => map.set_address(id, address.to_owned()).map_err(|error| error.to_string())?,
         }
         Ok(map.version)
+    })
+    .await
+}
+
+/// Returns the shards that have their entry of `histories`, each of which ends the given epoch.
+pub async fn begin_histories(
+    controller: &Controller,
+    histories: &[(ShardId, u32, ShardHistory)],
+) -> Result<Vec<ShardId>, Refusal> {
+    update_map(controller, |map, _| {
+        let begun = histories.iter().filter(|&&(shard, epoch, history)| {
+            map.begin_history(shard, epoch, history).is_ok()
+                || map.shards.get(shard.0 as usize).is_some_and(|it| it.history == history)
+        });
+        Ok(begun.map(|(shard, ..)| *shard).collect())
     })
     .await
 }

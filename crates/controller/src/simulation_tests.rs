@@ -17,6 +17,7 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use openraft::EntryPayload;
 use pagegate_protocol::admin::NodeStatus;
+use pagegate_protocol::founding::Founding;
 use pagegate_protocol::{ClusterMap, NodeId, NodeInfo, Role, codec};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -219,10 +220,18 @@ impl Cluster {
             state_file: None,
             map: Arc::new(ClusterMap::from_seeds(map.nodes.clone(), 4).unwrap()),
         };
+        let voters = crate::planner::choose_initial_voters(&map);
+        let founding = Founding { map: map.clone(), voters, next_node_id: 0 };
+        let build_disks = |node: &NodeInfo| {
+            let is_voter = founding.voters.contains(&node.id);
+            let state_file = is_voter.then(|| crate::encode_first_state_file(&founding));
+            vec![empty_disk.clone(), Disk { state_file, map: map.clone() }]
+        };
+        let disks = Mutex::new(map.nodes.iter().map(build_disks).collect());
         Arc::new(Self {
             initial_map: map,
             random: Mutex::new(StdRng::seed_from_u64(seed)),
-            disks: Mutex::new(vec![vec![empty_disk]; zones.len()]),
+            disks,
             processes: Mutex::default(),
             isolated_ids: Mutex::default(),
             cut_links: Mutex::default(),
@@ -284,7 +293,6 @@ impl Cluster {
                 ..Default::default()
             },
             configured_map: self.initial_map.clone(),
-            is_first_start: true,
         };
         let controller = Controller::with_transport(
             setup,

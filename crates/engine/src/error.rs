@@ -102,6 +102,11 @@ pub enum OpenError {
          revision {supported}"
     )]
     UnsupportedRevision { found: u32, supported: u32 },
+    #[error(
+        "the data directory was entering a cluster, and has lost its file `founding`; restart the \
+         node on an empty directory"
+    )]
+    InterruptedFounding,
     #[error(transparent)]
     Storage(#[from] StorageError),
 }

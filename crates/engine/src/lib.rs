@@ -9,6 +9,7 @@ mod disk;
 mod engine;
 mod error;
 mod format1;
+mod inspection;
 mod options;
 mod outbox;
 mod pages;
@@ -22,6 +23,7 @@ pub use disk::{
 };
 pub use engine::{Completion, Engine, Job, JobClass, JobContext, TransferInfo, is_space_scarce};
 pub use error::{OpenError, StorageError};
+pub use inspection::{inspect_directory, read_cluster_id};
 pub use options::StorageOptions;
 pub use outbox::{Destination, Group, Outbox};
 pub use recovery::{RecoveredState, recover_state};

@@ -30,8 +30,11 @@ pub struct RecoveredState {
     pub root_files: Vec<DataFile>,
 }
 
-/// Recovers the state in `directory`, which may be empty. `nonce` must be random at each start. `map`
-/// is the cluster's initial map or a list of seeds; a map in the directory takes precedence.
+/// Recovers the state in `directory`, which may be empty. `nonce` must be random at each start.
+///
+/// An empty directory starts with `map`: a new cluster's first map, or a list of seeds. A stored map of
+/// the same cluster takes precedence. One of another cluster or of an earlier release is replaced,
+/// which the caller permits only if the directory holds the token of `map`.
 pub fn recover_state(
     directory: &Directory,
     identity: Identity,
@@ -41,21 +44,63 @@ pub fn recover_state(
 ) -> Result<RecoveredState, OpenError> {
     // The previous process may have renamed or created a file without an fsync.
     directory.sync()?;
-    let mut store = open_store(directory, identity, map, nonce)?;
+    let mut store = open_store(directory, identity, map.clone(), nonce)?;
     if store.committer.root.migration != MigrationPhase::Finished {
         format1::finish_migration(directory, &mut store, options)?;
     }
-    let OpenStore { inventory, committer, .. } = &mut store;
-    let mut replica = Replica::new(committer.map.clone(), committer.root.identity.node, nonce);
+    let ReplayedStore { mut replica, replay, damaged_tails } =
+        replay_store(directory, &mut store, nonce)?;
     replica.set_repair_rate(options.repair_bytes_per_s);
     replica.set_page_length(options.max_listed_log_count);
+    if replica.get_map().cluster_id != map.cluster_id {
+        enter_cluster(directory, &mut store, &mut replica, map)?;
+    }
+    let committer = &mut store.committer;
+    committer.write_root_at_start(directory)?;
+    let root_files = committer.get_root_files().open_copies(directory)?;
+    let mut outbox = Outbox::new(replay.next_lsn, replay.replayed_bytes);
+    if committer.root.has_lost_state {
+        count_branch("recovery: lost state detected");
+        tracing::error!("the data directory is damaged; recovering from peers");
+    }
+    replica.start(committer.root.has_lost_state, &mut outbox);
+    store.remove_unused_files(directory)?;
+    store.damaged_copy_count += replay.count_damaged_root_copies();
+    let wal = replay.open_writer(options, nonce)?;
+
+    let damaged_layers = std::mem::take(&mut store.damaged_layers);
+    let mut engine = Engine::new(store, &replica, options.clone(), nonce);
+    engine.orphan_names = directory.list()?;
+    engine.orphan_names.retain(|name| name.starts_with(root::ORPHAN_PREFIX));
+    damaged_tails.into_iter().for_each(|id| engine.checkpointer.request_capture(id, true));
+    for (id, reason) in damaged_layers {
+        engine.handle_damage(id, 0, &PageError::from(StorageError::Damaged(reason)), &mut replica);
+    }
+    Ok(RecoveredState { replica, outbox, engine, wal, root_files })
+}
+
+/// The state in a catalog and its WAL.
+pub(crate) struct ReplayedStore {
+    pub replica: Replica,
+    replay: wal::Replay,
+    damaged_tails: Vec<DatabaseId>,
+}
+
+/// Rebuilds the replica of `store`, and notes damage in its root. It changes no file.
+pub(crate) fn replay_store(
+    directory: &Directory,
+    store: &mut OpenStore,
+    nonce: u64,
+) -> Result<ReplayedStore, StorageError> {
+    let OpenStore { inventory, committer, .. } = store;
+    let mut replica = Replica::new(committer.map.clone(), committer.root.identity.node, nonce);
     let entries: Vec<_> = inventory.iter_entries(None).collect();
     let mut damaged_tails = Vec::new();
     for batch in entries.chunks(TAIL_BATCH_COUNT) {
         damaged_tails.extend(restore_logs(directory, batch, &mut replica)?);
     }
     for (id, record) in &committer.shards {
-        replica.replay(committer.root.wal.get_start_lsn(), Change::Shard(*id, *record));
+        replica.replay(committer.root.wal.get_start_lsn(), Change::Shard(*id, record.clone()));
     }
     let mut is_loss_in_shards = false;
     let replay = wal::replay_wal(directory, committer.root.wal, |lsn, change| {
@@ -72,27 +117,22 @@ pub fn recover_state(
     if replay.has_damage || !damaged_tails.is_empty() {
         (committer.root.has_lost_state, committer.root.lost_state_lsn) = (true, replay.next_lsn);
     }
-    committer.write_root_at_start(directory)?;
-    let root_files = committer.get_root_files().open_copies(directory)?;
-    let mut outbox = Outbox::new(replay.next_lsn, replay.replayed_bytes);
-    if committer.root.has_lost_state {
-        count_branch("recovery: lost state detected");
-        tracing::error!("the data directory is damaged; recovering from peers");
-        replica.report_lost_state(&mut outbox);
-    }
-    store.remove_unused_files(directory)?;
-    store.damaged_copy_count += replay.count_damaged_root_copies();
-    let wal = replay.open_writer(options, nonce)?;
+    Ok(ReplayedStore { replica, replay, damaged_tails })
+}
 
-    let damaged_layers = std::mem::take(&mut store.damaged_layers);
-    let mut engine = Engine::new(store, &replica, options.clone(), nonce);
-    engine.orphan_names = directory.list()?;
-    engine.orphan_names.retain(|name| name.starts_with(root::ORPHAN_PREFIX));
-    damaged_tails.into_iter().for_each(|id| engine.checkpointer.request_capture(id, true));
-    for (id, reason) in damaged_layers {
-        engine.handle_damage(id, 0, &PageError::from(StorageError::Damaged(reason)), &mut replica);
+/// Replaces the stored map with `map`, in one commit. The maps in the WAL then have lower versions.
+fn enter_cluster(
+    directory: &Directory,
+    store: &mut OpenStore,
+    replica: &mut Replica,
+    map: Arc<ClusterMap>,
+) -> Result<(), OpenError> {
+    if map.version <= replica.get_map().version {
+        return Err(OpenError::InterruptedFounding);
     }
-    Ok(RecoveredState { replica, outbox, engine, wal, root_files })
+    replica.enter_cluster(map.clone());
+    (store.committer.map, store.committer.shards) = (map, replica.iter_shard_records().collect());
+    Ok(store.commit(directory)?)
 }
 
 /// Reads the root and the catalog, or writes the first ones.
@@ -103,10 +143,11 @@ fn open_store(
     nonce: u64,
 ) -> Result<OpenStore, OpenError> {
     let (stored, root_files) = RootFiles::read(directory, &identity)?;
-    let (mut migration, mut map) = (MigrationPhase::Finished, map);
+    let (mut migration, cluster_id, mut map) = (MigrationPhase::Finished, map.cluster_id, map);
     match stored {
         StoredRoot::Current(root) => {
             root.identity.require(&identity)?;
+            let root = Root { cluster_id, ..root };
             match root.catalog.read(directory, identity.shard_count) {
                 Ok(catalog) => return Ok(OpenStore::new(directory, root, root_files, catalog)?),
                 Err(StorageError::Damaged(reason)) => {
@@ -124,10 +165,22 @@ fn open_store(
     }
     let has_lost_state = migration == MigrationPhase::Finished && orphan_files(directory, nonce)?;
     let root = Root::new(identity, wal::create_wal(directory, nonce)?);
-    let root = Root { has_lost_state, migration, ..root };
+    let root = Root { has_lost_state, migration, cluster_id, ..root };
     let mut store = OpenStore::new(directory, root, root_files, Catalog::new(map))?;
     store.commit(directory)?;
     Ok(store)
+}
+
+fn is_root_file(name: &str) -> bool {
+    root::FILE_NAMES.contains(&name.trim_end_matches(SPARE_SUFFIX))
+}
+
+/// A first start that ended before it wrote the root leaves a catalog, and none of these files.
+pub(crate) fn is_data_file(name: &str) -> bool {
+    is_root_file(name)
+        || wal::is_segment_file(name)
+        || FileId::parse(name).is_some()
+        || format1::is_format1_file(name)
 }
 
 /// Renames the files of a directory without a root or a catalog, since nothing is deleted on one
@@ -136,24 +189,16 @@ fn open_store(
 fn orphan_files(directory: &Directory, nonce: u64) -> Result<bool, StorageError> {
     let mut names = directory.list()?;
     let has_orphans = names.iter().any(|name| name.starts_with(root::ORPHAN_PREFIX));
-    let is_root = |name: &str| root::FILE_NAMES.contains(&name.trim_end_matches(SPARE_SUFFIX));
-    let is_data = |name: &str| {
-        is_root(name)
-            || wal::is_segment_file(name)
-            || FileId::parse(name).is_some()
-            || format1::is_format1_file(name)
-    };
-    // A first start that ended before it wrote the root leaves a catalog and nothing else.
-    if !names.iter().any(|name| is_data(name)) {
+    if !names.iter().any(|name| is_data_file(name)) {
         return Ok(has_orphans);
     }
-    names.retain(|name| is_data(name) || parse_catalog_name(name).is_some());
+    names.retain(|name| is_data_file(name) || parse_catalog_name(name).is_some());
     // A root must not outlive a file that it refers to, or a later start could find it readable.
-    names.sort_by_key(|name| !is_root(name));
+    names.sort_by_key(|name| !is_root_file(name));
     for name in &names {
         let orphan_name = format!("{}{nonce:016x}-{name}", root::ORPHAN_PREFIX);
         directory.rename_unless_damaged(name, &orphan_name, name)?;
-        if is_root(name) {
+        if is_root_file(name) {
             directory.sync()?;
         }
     }

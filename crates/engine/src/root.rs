@@ -10,7 +10,7 @@
 use std::fmt;
 
 use pagegate_protocol::codec::{self, FileError};
-use pagegate_protocol::{NodeId, compute_checksum};
+use pagegate_protocol::{ClusterId, NodeId, compute_checksum};
 use pagegate_replication::instrumentation::count_branch;
 use serde::{Deserialize, Serialize};
 
@@ -20,9 +20,10 @@ use crate::wal::WalAnchor;
 use crate::{BLOCK_BYTES, DataFile, Directory, OpenError, StorageError};
 
 /// The version of the root, and of all files that it refers to.
-const FORMAT_VERSION: u32 = 2;
-/// Increases with each change of format 2 before its release. Other revisions are refused.
-const FORMAT_REVISION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
+/// Increases with each change of a format before its release. Other revisions are refused.
+const FORMAT_REVISION: u32 = 1;
+const FORMAT_2_REVISION: u32 = 2;
 pub(crate) const MAGIC: &[u8; 8] = b"pagegate";
 /// The names of format 1's manifests, so that a format 1 binary finds the version and refuses it.
 pub(crate) const FILE_NAMES: [&str; 2] = ["manifest-a", "manifest-b"];
@@ -78,6 +79,8 @@ pub(crate) struct Root {
     pub migration: MigrationPhase,
     pub wal: WalAnchor,
     pub catalog: CatalogReference,
+    /// A root of format 2 ends before this field, and its padding decodes as `None`.
+    pub cluster_id: Option<ClusterId>,
 }
 
 /// What the two files hold.
@@ -99,6 +102,7 @@ impl Root {
             migration,
             wal,
             catalog,
+            cluster_id: None,
         }
     }
 
@@ -113,11 +117,13 @@ impl Root {
     }
 
     fn decode(bytes: Vec<u8>) -> Result<StoredRoot, OpenError> {
-        match codec::decode_file(MAGIC, FORMAT_VERSION, &bytes).map(u32::from_le_bytes) {
-            Ok(FORMAT_REVISION) => {}
-            Ok(found) => {
-                return Err(OpenError::UnsupportedRevision { found, supported: FORMAT_REVISION });
-            }
+        let (version, supported) = match codec::decode_file::<()>(MAGIC, 2, &bytes) {
+            Ok(()) => (2, FORMAT_2_REVISION),
+            Err(_) => (FORMAT_VERSION, FORMAT_REVISION),
+        };
+        match codec::decode_file(MAGIC, version, &bytes).map(u32::from_le_bytes) {
+            Ok(found) if found == supported => {}
+            Ok(found) => return Err(OpenError::UnsupportedRevision { found, supported }),
             Err(FileError::UnsupportedVersion(1)) => return Ok(StoredRoot::Format1(vec![bytes])),
             Err(FileError::UnsupportedVersion(found)) => {
                 return Err(OpenError::UnsupportedFormat { found, supported: FORMAT_VERSION });
@@ -128,7 +134,7 @@ impl Root {
             }
             Err(FileError::Damaged) => return Ok(StoredRoot::Missing),
         }
-        Ok(match codec::decode_file::<([u8; 4], Self)>(MAGIC, FORMAT_VERSION, &bytes) {
+        Ok(match codec::decode_file::<([u8; 4], Self)>(MAGIC, version, &bytes) {
             Ok((_, root)) if root.sequence <= MAX_COUNTER && root.catalog.is_in_range() => {
                 StoredRoot::Current(root)
             }

@@ -42,10 +42,17 @@ pub fn build_initial_map() -> ClusterMap {
     let build_info = |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
     let members = [0, 1, 2].map(NodeId);
     ClusterMap {
+        cluster_id: None,
         version: 1,
         nodes: (0..FIRST_HOST as u32).map(build_info).collect(),
         draining_nodes: Default::default(),
-        shards: vec![ShardConfig { epoch: 1, members, join_epochs: [1; 3], replacement: None }],
+        shards: vec![ShardConfig {
+            history: Default::default(),
+            epoch: 1,
+            members,
+            join_epochs: [1; 3],
+            replacement: None,
+        }],
     }
 }
 

@@ -7,8 +7,10 @@
 //! scenario cannot pass by never reaching its subject.
 //!
 //! Outside the model: liveness, the storage engine (a step's changes are durable atomically), the
-//! host library, the exchange of maps, operator commands, scheduler epochs, imports, transfers of
+//! host library, the exchange of maps, scheduler epochs, imports, transfers of
 //! several parts, and more than one database. States are compared by a 64-bit fingerprint.
+//!
+//! [`check_identity`] covers the operator's commands, in a model of its own.
 //!
 //! The check needs debug assertions, which enable the branch counters and the deliberate bugs:
 //!
@@ -23,6 +25,7 @@ mod check;
 mod controller;
 mod history;
 mod host;
+mod identity;
 mod interner;
 mod model;
 mod node;
@@ -33,5 +36,8 @@ mod setup;
 
 pub use catalog::{find_scenario, list_large_scenarios, list_small_scenarios};
 pub use check::{CheckOptions, Counterexample, Report, check_scenario};
+pub use identity::{
+    IdentityBudget, IdentityMutation, IdentityReport, IdentityScenario, check_identity,
+};
 pub use properties::SafetyProperty;
 pub use scenario::{Budget, HostPlan, Scenario};

@@ -18,8 +18,8 @@ fn main() -> ExitCode {
 
     use clap::Parser;
     use pagegate_model_check::{
-        CheckOptions, Scenario, check_scenario, find_scenario, list_large_scenarios,
-        list_small_scenarios,
+        CheckOptions, IdentityScenario, Scenario, check_identity, check_scenario, find_scenario,
+        list_large_scenarios, list_small_scenarios,
     };
 
     /// Exhaustively checks the replication protocol within each scenario's bounds. Exits with 0
@@ -32,6 +32,9 @@ fn main() -> ExitCode {
         /// Checks the scenarios with larger bounds.
         #[arg(long, conflicts_with = "scenarios")]
         large: bool,
+        /// Checks the operator's commands instead, with larger bounds than the tests do.
+        #[arg(long, conflicts_with_all = ["scenarios", "large", "list"])]
+        identity: bool,
         /// Prints the bounds instead of checking.
         #[arg(long)]
         list: bool,
@@ -46,7 +49,15 @@ fn main() -> ExitCode {
     }
 
     let arguments = Arguments::parse();
+    let mut has_passed = true;
+    for scenario in IdentityScenario::ALL.into_iter().filter(|_| arguments.identity) {
+        let budget = scenario.get_budget(true);
+        let report = check_identity(scenario, budget, None, arguments.threads.get());
+        println!("{scenario:?}: {budget:?}\n  {report:?}");
+        has_passed &= report.has_passed();
+    }
     let scenarios = match arguments.scenarios {
+        _ if arguments.identity => Vec::new(),
         _ if arguments.large => list_large_scenarios(),
         scenarios if scenarios.is_empty() => list_small_scenarios(),
         scenarios => scenarios,
@@ -57,7 +68,6 @@ fn main() -> ExitCode {
         is_breadth_first: arguments.breadth_first,
         timeout: arguments.timeout_s.map(|seconds| Duration::from_secs(seconds.into())),
     };
-    let mut has_passed = true;
     for scenario in scenarios {
         if arguments.list {
             let Scenario {

@@ -213,7 +213,7 @@ impl Node {
         if let Some(log) = &self.disk.log {
             self.replica.restore_log(context.database, log.clone());
         }
-        if let Some(record) = self.disk.record {
+        if let Some(record) = self.disk.record.clone() {
             self.replica.replay(0, Change::Shard(SHARD, record));
         }
     }

@@ -200,10 +200,9 @@ impl Context {
         }
         effects.messages.retain(|message| match message.payload {
             // A periodic announcement, which has no logs, only finds another process of its node.
-            // With incarnation 0 it asks for a second loss.
             Payload::Request(Request::Announce { incarnation, page, .. }) => {
                 incarnation <= self.scenario.max_incarnation
-                    && (page.is_some() || incarnation == 0 || self.scenario.copied_node.is_some())
+                    && (page.is_some() || self.scenario.copied_node.is_some())
             }
             _ => !message.payload.is_map_exchange(),
         });

@@ -2,11 +2,13 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Role, ShardId};
+use crate::founding::{Founding, StandbyReason, StandbyReport};
+use crate::{ClusterId, ClusterMap, NodeId, Role, ShardId};
 
 /// An injected round trip, uniform in `min..=max`. Written `25ms` or `15ms..40ms`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,8 +89,20 @@ pub enum AdminRequest {
     InjectFault(Fault),
     /// Asserts that this node's disk lost nothing, so that its waiting shards need only one peer.
     DeclareIntact,
-    /// Lets the shards that lost state on two members continue from the best remaining logs.
-    AcceptLoss,
+    Founding(FoundingRequest),
+}
+
+/// A step of a [founding](crate::founding). The reply is [`AdminReply::Running`] from a node that
+/// serves a cluster, and [`AdminReply::Standby`] once any other has taken the step.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FoundingRequest {
+    GetReport,
+    /// Puts a running node into standby, which lasts for as long as requests follow.
+    Suspend,
+    /// Fsyncs a token. The node then stays in standby, also after a restart.
+    Prepare(ClusterId),
+    /// Starts the node in the cluster of a token that it holds.
+    Publish(Founding),
 }
 
 impl AdminRequest {
@@ -107,6 +121,9 @@ pub enum AdminReply {
         shard_count: u32,
     },
     Refused(String),
+    /// With the node's map.
+    Running(Arc<ClusterMap>),
+    Standby(Box<StandbyReport>),
 }
 
 /// Why a node's replica of a shard is not complete.
@@ -116,30 +133,24 @@ pub enum ShardCondition {
     /// The node restarted or is joining, and needs an answer from each of these members before it
     /// votes on every database.
     WaitingForPeers(Vec<NodeId>),
-    /// These members lost state, which is more than the failure model covers, or have disks of
-    /// another history of the shard.
+    /// These members lost state, which is more than the failure model covers.
     WaitingForOperator(Vec<NodeId>),
     /// This many databases lag behind a peer or have damaged or unconfirmed pages.
     CatchingUp(u32),
     /// This many databases are damaged or missing here, and no peer has supplied an intact copy.
     NoIntactCopy(u32),
+    /// No database lags, but a power loss would still undo the end of the catch-up.
+    Syncing,
+    /// A learner's copy would leave too little disk space for the commits of the node's own shards.
+    LacksSpace,
 }
 
 impl ShardCondition {
-    /// No database lags, but a power loss would still undo the end of the catch-up.
-    pub const SYNCING: Self = Self::CatchingUp(0);
-
-    /// A learner's copy would leave too little disk space for the commits of the node's own shards.
-    pub const LACKS_SPACE: Self = Self::NoIntactCopy(0);
-
-    /// The node's disk is of another history than the current map, which would delete its logs.
-    pub const REFUSES_MAP: Self = Self::WaitingForOperator(Vec::new());
-
     /// Returns whether the replica votes, on all but the databases that the condition counts.
     pub fn is_voting(&self) -> bool {
         match self {
             Self::WaitingForPeers(_) | Self::WaitingForOperator(_) => false,
-            Self::CatchingUp(_) | Self::NoIntactCopy(_) => true,
+            Self::CatchingUp(_) | Self::NoIntactCopy(_) | Self::Syncing | Self::LacksSpace => true,
         }
     }
 }
@@ -153,24 +164,14 @@ impl fmt::Display for ShardCondition {
             Self::WaitingForPeers(nodes) => {
                 write!(formatter, "restarted, and waiting for {}", join(nodes))
             }
-            Self::WaitingForOperator(nodes) if nodes.is_empty() => formatter.write_str(
-                "it has a disk of another history, and refuses the cluster map; mount disks of one \
-                 history on all nodes, or restart this node on an empty directory",
-            ),
-            Self::WaitingForOperator(nodes) if nodes.len() == 1 => write!(
-                formatter,
-                "{} has a disk of another history; mount disks of one history on all members, or run \
-                 `pagegate cluster accept-loss`, which erases that node's copy",
-                join(nodes)
-            ),
             Self::WaitingForOperator(nodes) => write!(
                 formatter,
                 "{} lost state; restore a disk, or run `pagegate cluster accept-loss`",
                 join(nodes)
             ),
-            &Self::SYNCING => formatter.write_str("caught up, and waiting for the fsync"),
+            Self::Syncing => formatter.write_str("caught up, and waiting for the fsync"),
             Self::CatchingUp(count) => write!(formatter, "catching up on {count} databases"),
-            &Self::LACKS_SPACE => formatter.write_str("joining, and waiting for disk space"),
+            Self::LacksSpace => formatter.write_str("joining, and waiting for disk space"),
             Self::NoIntactCopy(count) => write!(
                 formatter,
                 "no peer has supplied an intact copy of {count} damaged or missing databases; \
@@ -191,9 +192,16 @@ pub struct NodeStatus {
     /// The shards of which this node does not hold a complete, voting replica, in ascending order.
     pub incomplete_shards: Vec<(ShardId, ShardCondition)>,
     /// The shards that this node is joining and has durably copied, each with the epoch that the
-    /// controller may now end. An entry with [`Self::RECOVERING_EPOCH`] is of a recovering shard instead,
-    /// and [`Self::COMPARING_ENTRY`] is of no shard.
+    /// controller may now end.
     pub copied_shards: Vec<(ShardId, u32)>,
+    /// The shards in which the node votes on some databases only once it has copied them.
+    pub recovering_shards: Vec<ShardId>,
+    /// For each shard with databases to copy, in ascending order: about how many bytes remain.
+    pub remaining_copy_bytes: Vec<(ShardId, u64)>,
+    /// Whether a peer was silent so recently that it may not yet know which commits it lacks.
+    pub is_comparing: bool,
+    /// Present while the node serves no cluster.
+    pub standby: Option<StandbyReason>,
     /// The number of shards that this node has left, and whose logs it has not yet deleted.
     pub retired_shard_count: u32,
     /// The number of logs, deleted databases included.
@@ -231,22 +239,6 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
-    /// No configuration has this epoch, so a release that does not know such entries ignores them.
-    pub const RECOVERING_EPOCH: u32 = 0;
-
-    /// No configuration has this epoch either.
-    pub const COMPARING_ENTRY: (ShardId, u32) = (ShardId(0), u32::MAX);
-
-    /// Returns whether a peer was silent so recently that it may not yet know which commits it lacks.
-    pub fn is_comparing(&self) -> bool {
-        self.copied_shards.contains(&Self::COMPARING_ENTRY)
-    }
-
-    /// Iterates over the shards in which the node votes on some databases only once it has copied them.
-    pub fn iter_recovering_shards(&self) -> impl Iterator<Item = ShardId> {
-        self.copied_shards.iter().filter(|it| it.1 == Self::RECOVERING_EPOCH).map(|it| it.0)
-    }
-
     /// Returns the entry of `shard` in `incomplete_shards`.
     pub fn find_condition(&self, shard: ShardId) -> Option<&ShardCondition> {
         let index = self.incomplete_shards.binary_search_by_key(&shard, |entry| entry.0).ok()?;
@@ -269,8 +261,9 @@ impl NodeStatus {
     pub fn find_not_ready_reason(&self) -> Option<String> {
         let describe =
             |(shard, condition): &(ShardId, ShardCondition)| format!("shard {shard}: {condition}");
-        (self.map_version == 0)
-            .then(|| "it has not received the cluster map".to_owned())
+        let describe_missing_map = || "it has not received the cluster map".to_owned();
+        (self.standby.map(|reason| reason.to_string()))
+            .or_else(|| (self.map_version == 0).then(describe_missing_map))
             .or_else(|| self.find_disk_problem())
             .or_else(|| self.incomplete_shards.first().map(describe))
     }

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::initial_placement::{DEFAULT_RANGES_PER_NODE, place_shards};
-use crate::{DatabaseId, NodeId, REPLICA_COUNT, ShardConfig, ShardId};
+use crate::{ClusterId, DatabaseId, NodeId, REPLICA_COUNT, ShardConfig, ShardId};
 
 /// A storage node's entry in the cluster map.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,16 +48,17 @@ pub enum MapError {
     DifferentShardCount { found: usize, expected: usize },
     #[error("epoch {epoch} of shard {shard} contradicts the known configuration")]
     Diverged { shard: ShardId, epoch: u32 },
-    #[error(
-        "the map moves shard {shard} away, but its member node {node} is of another founding of the \
-         cluster than this disk; mount the same founding's disks on all nodes, or empty this one"
-    )]
-    OtherFounding { shard: ShardId, node: NodeId },
+    #[error("the map is not of cluster {0}")]
+    OtherCluster(ClusterId),
+    #[error("shard {shard} is no longer in epoch {epoch}")]
+    OtherEpoch { shard: ShardId, epoch: u32 },
 }
 
 /// The versioned placement of shards.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ClusterMap {
+    /// `None` in a map of an earlier release, or of a configuration file.
+    pub cluster_id: Option<ClusterId>,
     pub version: u64,
     /// In the order of their identifiers.
     pub nodes: Vec<NodeInfo>,
@@ -83,7 +84,7 @@ impl ClusterMap {
             ShardConfig::new(0, std::array::from_fn(|slot| nodes[(shard + slot) % nodes.len()].id))
         };
         let shards = (0..shard_count as usize).map(build_config).collect();
-        Ok(Self { version: 0, nodes, draining_nodes: BTreeSet::new(), shards })
+        Ok(Self { cluster_id: None, version: 0, nodes, draining_nodes: BTreeSet::new(), shards })
     }
 
     /// Calls [`Self::build_with_ranges`] with [`DEFAULT_RANGES_PER_NODE`].
@@ -106,7 +107,7 @@ impl ClusterMap {
         }
         let shards = place_shards(&nodes, shard_count, ranges_per_node).into_iter();
         let shards = shards.map(|members| ShardConfig::new(1, members)).collect();
-        Ok(Self { version: 1, shards, nodes, draining_nodes })
+        Ok(Self { cluster_id: None, version: 1, shards, nodes, draining_nodes })
     }
 
     pub fn get_node(&self, id: NodeId) -> Option<&NodeInfo> {

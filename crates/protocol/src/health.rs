@@ -52,7 +52,7 @@ impl ClusterHealth {
         let silent_for_hosts: BTreeSet<_> =
             reports.iter().flat_map(|(_, status)| &status.nodes_silent_for_hosts).collect();
         let recovering_replicas: BTreeSet<_> = (reports.iter())
-            .flat_map(|(node, status)| status.iter_recovering_shards().map(|id| (*node, id)))
+            .flat_map(|(node, status)| status.recovering_shards.iter().map(|id| (*node, *id)))
             .collect();
         let mut health = Self {
             silent_nodes: describe_silent_nodes(statuses, &reports, &silent_for_hosts),
@@ -61,6 +61,9 @@ impl ClusterHealth {
         for shard in map.iter_shards() {
             let config = map.get_config(shard);
             let get_status = |node: NodeId| match statuses.get(&node) {
+                Some(Ok(NodeStatus { standby: Some(reason), .. })) => {
+                    Err(format!("node {node}: {reason}"))
+                }
                 Some(Ok(status)) if is_aware(node, status, shard) => Ok(status),
                 Some(Ok(_)) => Err(format!("node {node} has not received the cluster map")),
                 Some(Err(error)) => Err(error.clone()),
@@ -78,7 +81,10 @@ impl ClusterHealth {
                 let condition = status.find_condition(shard);
                 is_voting(node)
                     && !recovering_replicas.contains(&(**node, shard))
-                    && !matches!(condition, Some(ShardCondition::NoIntactCopy(_)))
+                    && !matches!(
+                        condition,
+                        Some(ShardCondition::NoIntactCopy(_) | ShardCondition::LacksSpace)
+                    )
             };
             let has_quorum = |is_counted: &dyn Fn(&&NodeId) -> bool| {
                 let mut sets = config.iter_member_sets();
@@ -103,7 +109,7 @@ impl ClusterHealth {
                     problem.or_else(|| find_pending_change(map, statuses, shard));
             }
         }
-        let comparing = reports.iter().find(|(_, status)| status.is_comparing());
+        let comparing = reports.iter().find(|(_, status)| status.is_comparing);
         if let (None, Some((node, _))) = (&health.not_ready_reason, comparing) {
             health.is_only_comparing = true;
             health.not_ready_reason =

@@ -4,7 +4,8 @@
 
 use crate::admin::NodeStatus;
 use crate::{
-    ClusterMap, MapError, NodeId, NodeInfo, Replacement, ReplacementPhase, ShardConfig, ShardId,
+    ClusterMap, MapError, NodeId, NodeInfo, Replacement, ReplacementPhase, ShardConfig,
+    ShardHistory, ShardId,
 };
 
 impl ClusterMap {
@@ -113,6 +114,21 @@ impl ClusterMap {
         Ok(())
     }
 
+    /// Ends `epoch` of `shard` with `history`. Every node of that epoch must have stored its token.
+    pub fn begin_history(
+        &mut self,
+        shard: ShardId,
+        epoch: u32,
+        history: ShardHistory,
+    ) -> Result<(), MapError> {
+        let config = *self.shards.get(shard.0 as usize).ok_or(MapError::UnknownShard(shard))?;
+        if config.epoch != epoch {
+            return Err(MapError::OtherEpoch { shard, epoch });
+        }
+        self.advance_epoch(shard, ShardConfig { history, ..config });
+        Ok(())
+    }
+
     fn find_replacement(
         &self,
         shard: ShardId,
@@ -133,6 +149,8 @@ impl ClusterMap {
         let (found, expected) = (next.shards.len(), self.shards.len());
         if found != expected {
             return Err(MapError::DifferentShardCount { found, expected });
+        } else if let Some(id) = self.cluster_id.filter(|id| next.cluster_id != Some(*id)) {
+            return Err(MapError::OtherCluster(id));
         }
         for (shard, config) in next.iter_shards().zip(&next.shards) {
             for (slot, node) in config.iter_nodes().enumerate() {

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{AdminReply, AdminRequest};
 use crate::{
     ChangeRequest, Changes, ClusterMap, DatabaseId, DatabaseName, Generation, Head, Incarnations,
-    LogState, NodeId, Position, ProcessNonces, Record, Role, ShardConfig, ShardId, TransferPart,
+    LogState, MemberState, NodeId, Position, ProcessNonces, Record, Role, ShardConfig, ShardId,
+    StoredShard, TransferPart,
 };
 
 /// The unit of the share in [`Reply::Credit`].
@@ -190,6 +191,12 @@ pub enum Request {
     GetCredit {
         sequence: u64,
     },
+    /// From an operator: fsyncs `token` as that of a history which may end `config_epoch`.
+    PrepareHistory {
+        shard: ShardId,
+        config_epoch: u32,
+        token: u64,
+    },
 }
 
 impl Request {
@@ -204,6 +211,7 @@ impl Request {
                 matches!(role, Role::Node(_))
             }
             Self::Pull { .. } | Self::GetMap { .. } | Self::Controller { .. } => true,
+            Self::PrepareHistory { .. } => role == Role::Admin,
             Self::Admin { request, .. } => request.is_permitted(role),
             _ => !matches!(role, Role::Node(_)),
         }
@@ -235,10 +243,7 @@ pub struct LogSummary {
 pub struct ShardSummary {
     pub incarnations: Incarnations,
     pub nonces: ProcessNonces,
-    /// Changes when an operator accepts a loss in the shard.
-    pub loss_marker: u32,
-    /// Whether the member knows that its disk lost state which it has not yet recovered.
-    pub has_lost_state: bool,
+    pub state: MemberState,
     /// Whether every log has reached the rank that the member's last start requires.
     pub is_recovered: bool,
     pub logs: Vec<LogSummary>,
@@ -286,7 +291,7 @@ pub enum Reply {
         is_promised: bool,
         /// Whether the log ends within a batch, as after an interrupted import.
         ends_with_chunk: bool,
-        /// See [`ShardSummary::loss_marker`].
+        /// The [number](crate::ShardHistory::number) of the shard's history.
         loss_marker: u32,
         state: Box<LogState>,
         incarnations: Incarnations,
@@ -331,6 +336,7 @@ pub enum Reply {
         token: u64,
         /// Whether the member holds a complete replica without known damage.
         is_complete: bool,
+        state: MemberState,
         incarnations: Incarnations,
         nonces: ProcessNonces,
     },
@@ -376,6 +382,12 @@ pub enum Reply {
     Credit {
         sequence: u64,
         share: u32,
+    },
+    /// Answers `PrepareHistory`, with `None` if the node is not in the shard in that epoch.
+    HistoryPrepared {
+        shard: ShardId,
+        token: u64,
+        stored: Option<StoredShard>,
     },
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{NodeId, ShardHistory};
 
 /// The number of members of a shard. A member's index in the shard is its *slot*.
 pub const REPLICA_COUNT: usize = 3;
@@ -41,11 +41,13 @@ pub struct ShardConfig {
     /// The epoch in which each member joined. A node that leaves and rejoins is a new member.
     pub join_epochs: [u32; REPLICA_COUNT],
     pub replacement: Option<Replacement>,
+    pub history: ShardHistory,
 }
 
 impl ShardConfig {
     pub(crate) fn new(epoch: u32, members: [NodeId; REPLICA_COUNT]) -> Self {
-        Self { epoch, members, join_epochs: [epoch; REPLICA_COUNT], replacement: None }
+        let (join_epochs, history) = ([epoch; REPLICA_COUNT], ShardHistory::default());
+        Self { epoch, members, join_epochs, replacement: None, history }
     }
 
     /// Iterates over the members and then the joining node, which is the order of their slots.
@@ -114,11 +116,12 @@ struct EncodedConfig {
     epoch: u32,
     members: [NodeId; REPLICA_COUNT],
     join_epochs: [u32; REPLICA_COUNT],
-    replacement: EncodedReplacement,
+    extension: EncodedExtension,
 }
 
 #[derive(Serialize, Deserialize)]
-enum EncodedReplacement {
+enum EncodedExtension {
+    /// No replacement, in the first history.
     None,
     /// A joint configuration that no learner epoch preceded.
     Version1 {
@@ -126,27 +129,34 @@ enum EncodedReplacement {
         joining: NodeId,
     },
     Version2(Replacement),
+    Version3(Option<Replacement>, ShardHistory),
 }
 
 impl From<ShardConfig> for EncodedConfig {
-    fn from(ShardConfig { epoch, members, join_epochs, replacement }: ShardConfig) -> Self {
-        let replacement =
-            replacement.map_or(EncodedReplacement::None, EncodedReplacement::Version2);
-        Self { epoch, members, join_epochs, replacement }
+    fn from(
+        ShardConfig { epoch, members, join_epochs, replacement, history }: ShardConfig,
+    ) -> Self {
+        let extension = match history == ShardHistory::default() {
+            true => replacement.map_or(EncodedExtension::None, EncodedExtension::Version2),
+            false => EncodedExtension::Version3(replacement, history),
+        };
+        Self { epoch, members, join_epochs, extension }
     }
 }
 
 impl From<EncodedConfig> for ShardConfig {
-    fn from(EncodedConfig { epoch, members, join_epochs, replacement }: EncodedConfig) -> Self {
-        let replacement = match replacement {
-            EncodedReplacement::None => None,
-            EncodedReplacement::Version1 { leaving, joining } => {
+    fn from(EncodedConfig { epoch, members, join_epochs, extension }: EncodedConfig) -> Self {
+        let (replacement, history) = match extension {
+            EncodedExtension::None => (None, ShardHistory::default()),
+            EncodedExtension::Version1 { leaving, joining } => {
                 let phase = ReplacementPhase::Joint;
-                Some(Replacement { leaving, joining, join_epoch: epoch, phase })
+                let replacement = Replacement { leaving, joining, join_epoch: epoch, phase };
+                (Some(replacement), ShardHistory::default())
             }
-            EncodedReplacement::Version2(replacement) => Some(replacement),
+            EncodedExtension::Version2(replacement) => (Some(replacement), ShardHistory::default()),
+            EncodedExtension::Version3(replacement, history) => (replacement, history),
         };
-        Self { epoch, members, join_epochs, replacement }
+        Self { epoch, members, join_epochs, replacement, history }
     }
 }
 

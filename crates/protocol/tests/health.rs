@@ -84,11 +84,8 @@ fn only_a_member_delays_readiness_by_a_comparison() {
     let map = ClusterMap::build((0..3).map(build_node).collect(), 1).unwrap();
     for (comparing_id, is_ready) in [(2, false), (3, true)] {
         let build_status = |id| {
-            let mut status = NodeStatus { map_version: 1, ..NodeStatus::default() };
-            status
-                .copied_shards
-                .extend((id == comparing_id).then_some(NodeStatus::COMPARING_ENTRY));
-            (NodeId(id), Ok(status))
+            let is_comparing = id == comparing_id;
+            (NodeId(id), Ok(NodeStatus { map_version: 1, is_comparing, ..NodeStatus::default() }))
         };
         let health =
             ClusterHealth::from_statuses(&map, &(0..4).map(build_status).collect(), |_, _, _| true);
@@ -124,7 +121,7 @@ fn condition_of_each_of_many_shards_is_found() {
     let expected: Vec<_> = map.iter_shards().filter(|id| id.0 % 3 != 1).collect();
     let status = NodeStatus {
         incomplete_shards: expected.iter().map(|id| (*id, ShardCondition::CatchingUp(1))).collect(),
-        copied_shards: expected.iter().map(|id| (*id, NodeStatus::RECOVERING_EPOCH)).collect(),
+        recovering_shards: expected.clone(),
         ..NodeStatus::default()
     };
     let statuses = (0..3).map(|id| (NodeId(id), Ok(status.clone()))).collect();

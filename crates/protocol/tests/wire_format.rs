@@ -8,7 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pagegate_protocol::admin::{
-    AdminReply, AdminRequest, Fault, Latency, NodeStatus, ShardCondition,
+    AdminReply, AdminRequest, Fault, FoundingRequest, Latency, NodeStatus, ShardCondition,
+};
+use pagegate_protocol::founding::{
+    DirectoryContents, Founding, StandbyReason, StandbyReport, StoredState,
 };
 use pagegate_protocol::*;
 
@@ -29,7 +32,11 @@ const CONFIG: ShardConfig = ShardConfig {
         join_epoch: 10,
         phase: ReplacementPhase::Joint,
     }),
+    history: ShardHistory { number: 4, token: 5, base_token: 6 },
 };
+const CLUSTER_ID: ClusterId = ClusterId([7; 16]);
+const STORED_SHARD: StoredShard =
+    StoredShard { history: Some(CONFIG.history), state: MemberState::GivenUp, has_records: true };
 /// Page 1: a copy of 3 bytes from offset 4 to offset 2, and the byte 9 at offset 7.
 const PATCHES: Bytes = Bytes::from_static(&[12, 0, 0, 0, 0, 7, 1, 2, 3, 4, 7, 1, 9]);
 
@@ -49,7 +56,13 @@ fn build_log_summary() -> LogSummary {
 fn build_map() -> Arc<ClusterMap> {
     let nodes = vec![NodeInfo { id: NodeId(12), address: "a:1".into(), zone: "z".into() }];
     let draining_nodes = [NodeId(12)].into();
-    Arc::new(ClusterMap { version: 17, nodes, draining_nodes, shards: vec![CONFIG] })
+    Arc::new(ClusterMap {
+        cluster_id: Some(CLUSTER_ID),
+        version: 17,
+        nodes,
+        draining_nodes,
+        shards: vec![CONFIG],
+    })
 }
 
 fn build_requests() -> Vec<Request> {
@@ -81,8 +94,16 @@ fn build_requests() -> Vec<Request> {
         Fault::Clear,
         Fault::StallDisk(max),
     ];
-    let admin = [AdminRequest::GetStatus, AdminRequest::DeclareIntact, AdminRequest::AcceptLoss];
-    let admin = admin.into_iter().chain(faults.map(AdminRequest::InjectFault));
+    let admin = [AdminRequest::GetStatus, AdminRequest::DeclareIntact];
+    let founding = Founding { map: build_map(), voters: [NodeId(12)].into(), next_node_id: 16 };
+    let founding_requests = [
+        FoundingRequest::GetReport,
+        FoundingRequest::Suspend,
+        FoundingRequest::Prepare(CLUSTER_ID),
+        FoundingRequest::Publish(founding),
+    ];
+    let admin = admin.into_iter().chain(founding_requests.map(AdminRequest::Founding));
+    let admin = admin.chain(faults.map(AdminRequest::InjectFault));
     let request = PullRequest { head: HEAD, durable_index, base_index: 22, is_paced: true };
     let others = [
         Request::Sync { database, config_epoch, generation, sent_index: 23, durable_index },
@@ -100,6 +121,7 @@ fn build_requests() -> Vec<Request> {
             page: Some(ListPage::After(database)),
         },
         Request::Compare { shard, config_epoch, token, logs: vec![build_log_summary()] },
+        Request::PrepareHistory { shard, config_epoch, token },
         Request::GetCredit { sequence: 30 },
         Request::GetMap { known_version: 25 },
         Request::InstallMap(build_map()),
@@ -128,6 +150,8 @@ fn build_status() -> NodeStatus {
         ShardCondition::WaitingForOperator(vec![NodeId(13)]),
         ShardCondition::CatchingUp(1),
         ShardCondition::NoIntactCopy(2),
+        ShardCondition::Syncing,
+        ShardCondition::LacksSpace,
     ];
     NodeStatus {
         disk_read_count: 51,
@@ -144,6 +168,10 @@ fn build_status() -> NodeStatus {
         shard_count: 4,
         incomplete_shards: conditions.map(|condition| (ShardId(5), condition)).into(),
         copied_shards: vec![(ShardId(6), 7)],
+        recovering_shards: vec![ShardId(56)],
+        remaining_copy_bytes: vec![(ShardId(57), 58)],
+        is_comparing: true,
+        standby: Some(StandbyReason::Excluded(CLUSTER_ID)),
         retired_shard_count: 8,
         database_count: 9,
         wal_bytes: 10,
@@ -156,6 +184,16 @@ fn build_status() -> NodeStatus {
         cpu_time_us: 16,
         certificate_expiry_s: 17,
     }
+}
+
+fn build_standby_report() -> StandbyReport {
+    let stored = StoredState {
+        map: build_map(),
+        shards: [(ShardId(1), STORED_SHARD)].into(),
+        fingerprint: 2,
+    };
+    let (reason, contents) = (StandbyReason::AwaitsUpgrade, DirectoryContents::Stored(stored));
+    StandbyReport { reason, contents, initial_map: Some(build_map()), next_node_id: 3 }
 }
 
 fn build_replies() -> Vec<Reply> {
@@ -174,8 +212,7 @@ fn build_replies() -> Vec<Reply> {
     let summary = ShardSummary {
         incarnations,
         nonces: [42, 43, 44, 45],
-        loss_marker: 46,
-        has_lost_state: true,
+        state: MemberState::Lost,
         is_recovered: false,
         logs,
     };
@@ -211,9 +248,19 @@ fn build_replies() -> Vec<Reply> {
         Reply::State { token, state, promised, durable_index, incarnations },
         Reply::Listing { token, databases, next, incarnations },
         Reply::Transfer { token, part },
-        Reply::Probed { shard, token, is_complete: true, incarnations, nonces: [42, 43, 44, 45] },
+        Reply::Probed {
+            shard,
+            token,
+            is_complete: true,
+            state: MemberState::Learning,
+            incarnations,
+            nonces: [42, 43, 44, 45],
+        },
         Reply::Summary { shard, token, summary, page: Some(ListPage::First), next },
         Reply::Compared { shard, token, logs: vec![Some(build_log_summary()), None], incarnations },
+        Reply::HistoryPrepared { shard, token, stored: Some(STORED_SHARD) },
+        Reply::Admin { token, reply: AdminReply::Running(build_map()) },
+        Reply::Admin { token, reply: AdminReply::Standby(Box::new(build_standby_report())) },
         Reply::MapVersion(39),
         Reply::Map(build_map()),
         Reply::Admin { token, reply: AdminReply::Status(Box::new(build_status())) },

@@ -70,7 +70,7 @@ pub enum Bug {
     TrustEmptyDirectory,
     AnnounceDuringDoubleLoss,
     KeepAbandonedLogs,
-    IgnoreForeignDisks,
+    OverwritePendingToken,
     AcceptLossWithoutLearner,
     RetryOpenWithSameSource,
 }
@@ -142,7 +142,7 @@ impl Bug {
         Self::TrustEmptyDirectory,
         Self::AnnounceDuringDoubleLoss,
         Self::KeepAbandonedLogs,
-        Self::IgnoreForeignDisks,
+        Self::OverwritePendingToken,
         Self::AcceptLossWithoutLearner,
         Self::RetryOpenWithSameSource,
     ];

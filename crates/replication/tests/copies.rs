@@ -8,12 +8,12 @@ use std::time::Duration;
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
     ClusterMap, DatabaseName, DigestAnswer, Generation, Head, Incarnations, ListPage, LogState,
-    LogSummary, NodeId, NodeInfo, PAGE_SIZE, Position, PullRequest, Reply, Request, Role, ShardId,
-    ShardSummary, Snapshot, Transfer, TransferSplitter, patch,
+    LogSummary, MemberState, NodeId, NodeInfo, PAGE_SIZE, Position, PullRequest, Reply, Request,
+    Role, ShardId, ShardSummary, Snapshot, Transfer, TransferSplitter, patch,
 };
 use pagegate_replication::replica::{
-    BasePages, Change, ConnectionId, Log, PROBE_PAGE, PageCondition, ReadTask, Replica,
-    ReplicaOutput, TICK_INTERVAL,
+    BasePages, Change, ConnectionId, Log, PageCondition, ReadTask, Replica, ReplicaOutput,
+    TICK_INTERVAL,
 };
 
 const NONCE: u64 = 1 << 20;
@@ -106,21 +106,16 @@ impl Receiver {
         let (mut incarnations, mut nonces) =
             (Incarnations { config_epoch: 1, slots: [0; 4] }, [0; 4]);
         PEERS.into_iter().for_each(|peer| replica.handle_link(peer, true, now, &mut output));
-        for (page, mut logs) in [(PROBE_PAGE, Vec::new()), (ListPage::First, logs.to_vec())] {
-            logs.sort_by_key(|log| log.database);
-            let summary = ShardSummary {
-                incarnations,
-                nonces,
-                loss_marker: 0,
-                has_lost_state: false,
-                is_recovered: true,
-                logs,
-            };
-            let reply = Reply::Summary { shard, token, summary, page: Some(page), next: None };
+        let (state, mut logs) = (MemberState::Intact, logs.to_vec());
+        logs.sort_by_key(|log| log.database);
+        let answer = Reply::Probed { shard, token, is_complete: true, state, incarnations, nonces };
+        (incarnations.slots[slot], nonces[slot]) = (1, NONCE);
+        let summary = ShardSummary { incarnations, nonces, state, is_recovered: true, logs };
+        let page = Some(ListPage::First);
+        for reply in [answer, Reply::Summary { shard, token, summary, page, next: None }] {
             for peer in PEERS {
                 replica.handle_reply(peer, reply.clone(), now, &mut output);
             }
-            (incarnations.slots[slot], nonces[slot]) = (1, NONCE);
         }
         let mut receiver = Self { replica, output, now };
         receiver.run_for(TICK_INTERVAL, None);

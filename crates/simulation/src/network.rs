@@ -60,6 +60,16 @@ impl Envelope {
         codec::decode_all(&self.frame).map(|request| request.expect("a request is well formed"))
     }
 
+    /// Applies `update` to each request of this frame of requests.
+    pub fn update_requests(&mut self, update: impl Fn(&mut Request)) {
+        let mut frame = Vec::new();
+        for mut request in self.decode_requests() {
+            update(&mut request);
+            codec::encode_into(&request, &mut frame);
+        }
+        self.frame = frame;
+    }
+
     /// Removes all messages of this frame but the requests for which `is_kept` holds.
     pub fn retain_requests(&mut self, is_kept: impl Fn(&Request) -> bool) {
         if self.connection.is_none() {
@@ -229,6 +239,9 @@ impl Simulation {
     }
 
     pub(crate) fn send_replies(&mut self, node: usize, connection: ConnectionId, frame: Vec<u8>) {
+        if connection == crate::operator::OPERATOR_CONNECTION {
+            return;
+        }
         if self.draw_audit() {
             self.observe_durable_indexes(node);
         }

@@ -6,7 +6,6 @@ use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{NodeId, SessionId};
 use pagegate_replication::client::{ClientOptions, OpenMode, StopReason};
 use pagegate_replication::instrumentation::count_branch;
-use pagegate_replication::replica::build_acceptance_marker;
 
 use crate::faults::UNRELIABLE_NODES;
 use crate::random::Distributions;
@@ -207,48 +206,6 @@ impl Simulation {
         (0..self.hosts.len()).for_each(|host| self.crash_host(host));
         self.discard_frames_in_flight();
         self.oracles.iter_mut().for_each(|oracle| oracle.accept_loss());
-    }
-
-    /// Like [`Self::abandon_history`], but the process of `node` keeps running in that history. The
-    /// oracle does not read its logs.
-    pub fn abandon_history_of_process(&mut self, node: usize) {
-        self.abandon_history();
-        self.mark_damaged(node);
-        self.nodes[node].abandoned_start_count = Some(self.nodes[node].start_count);
-    }
-
-    /// Accepts the loss of the shards that wait for an operator, after stopping every host.
-    pub fn accept_loss(&mut self) {
-        self.accept_loss_on(&Vec::from_iter(0..self.nodes.len()));
-    }
-
-    /// Like [`Self::accept_loss`], but only `nodes` receive the command.
-    pub fn accept_loss_on(&mut self, nodes: &[usize]) {
-        let statuses = nodes.iter().filter_map(|node| self.get_status(*node));
-        let conditions = statuses.flat_map(|status| status.incomplete_shards);
-        let waiting = conditions
-            .filter(|(_, condition)| matches!(condition, ShardCondition::WaitingForOperator(_)));
-        let shards: Vec<_> = waiting.map(|(shard, _)| shard).collect();
-        if shards.is_empty() {
-            return;
-        }
-        count_branch("operator: loss accepted");
-        self.write_trace(format_args!("the operator accepts the loss of {shards:?}"));
-        (0..self.hosts.len()).for_each(|host| self.crash_host(host));
-        self.discard_frames_in_flight();
-        for database in 0..self.oracles.len() {
-            let shard = self.map.get_shard(self.oracles[database].id);
-            if shards.contains(&shard) {
-                self.oracles[database].accept_loss();
-            }
-        }
-        for &node in nodes {
-            // The nodes' clocks differ.
-            let time = self.start_unix_time + self.now.as_millis() as u64 + node as u64;
-            let min_marker =
-                u32::from(self.profile.has_wall_clock) * build_acceptance_marker(time, 0);
-            self.update_node(node, |core, _| core.accept_loss(min_marker));
-        }
     }
 
     /// Lets one node miss durable commits, then stops another. Commits and opens must continue.

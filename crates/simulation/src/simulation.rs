@@ -48,8 +48,6 @@ pub struct Simulation {
     pub(crate) profile: Profile,
     pub(crate) random: Rng,
     pub(crate) now: Duration,
-    /// What the nodes' clocks showed at the start. They count milliseconds as seconds.
-    pub start_unix_time: u64,
     /// The newest map, and version 1.
     pub(crate) map: Arc<ClusterMap>,
     pub(crate) initial_map: Arc<ClusterMap>,
@@ -96,7 +94,6 @@ impl Simulation {
             resources: Resources::default(),
             load: Load::default(),
             now: Duration::ZERO,
-            start_unix_time: 1_800_000_000,
             events: BTreeMap::new(),
             event_count: 0,
             paused_until: BTreeMap::new(),

@@ -7,18 +7,20 @@
 
 mod commit_loop;
 mod error;
+mod lifecycle;
 mod node;
 mod recovery;
 mod server;
+mod standby;
 mod throttle;
 
 pub use commit_loop::{CommitLoop, PathCheck};
 pub use error::NodeError;
+pub use lifecycle::run_node;
 pub use node::{Node, PARTITION_COUNT, Urgency};
 pub use pagegate_engine::{
     BLOCK_BYTES, CacheMode, Completion, DataFile, Destination, Directory, DirectoryDisk, Disk,
     DiskFile, Files, FreeSpace, Identity, Job, JobClass, JobContext, MemoryDisk, OpenError,
-    StorageError, StorageOptions, TransferInfo, wal,
+    StorageError, StorageOptions, TransferInfo, inspect_directory, wal,
 };
 pub use recovery::recover_node;
-pub use server::run_node;

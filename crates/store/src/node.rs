@@ -12,7 +12,7 @@ use pagegate_protocol::admin::{NodeStatus, ShardCondition};
 use pagegate_protocol::{
     ClusterMap, MapError, NodeId, Record, RecordKind, Reply, Request, Role, ShardId,
 };
-use pagegate_replication::instrumentation::{Bug, count_branch, has_bug};
+use pagegate_replication::instrumentation::count_branch;
 use pagegate_replication::replica::{ConnectionId, Replica, ReplicaOutput};
 
 pub use self::admission::Urgency;
@@ -57,12 +57,11 @@ pub struct Node {
 
 impl Node {
     pub(crate) fn new(
-        mut replica: Replica,
+        replica: Replica,
         outbox: Outbox,
         engine: Engine,
         options: StorageOptions,
     ) -> Self {
-        replica.derive_process_nonce();
         Self {
             durable_map_version: replica.get_map().version,
             deferred_map: None,
@@ -97,19 +96,6 @@ impl Node {
         self.durable_map_version
     }
 
-    /// Reports that the node has run before, although its directory has no map. It has then lost
-    /// the state of every shard that its first map gives it.
-    pub fn report_missing_data(&mut self) {
-        if !has_bug(Bug::TrustEmptyDirectory) {
-            self.replica.report_lost_state(&mut self.outbox);
-        }
-    }
-
-    /// Sets the marker of the shards that this process founds.
-    pub fn set_founding_marker(&mut self, marker: u32) {
-        self.replica.set_founding_marker(marker);
-    }
-
     /// Returns the newest map, which may not be fsynced yet.
     pub fn get_map(&self) -> &Arc<ClusterMap> {
         self.replica.get_map()
@@ -118,17 +104,15 @@ impl Node {
     /// Adopts `map` if its version is higher, and returns whether it did. The node then starts the
     /// copies that the map requires, and passes it on to its peers and to hosts. A node that is
     /// overloaded adopts the map at a later tick, so that its WAL stays bounded.
-    /// One that the map removes from a shard may first wait for that shard's members.
-    pub fn install_map(&mut self, map: Arc<ClusterMap>, now: Duration) -> Result<bool, MapError> {
+    pub fn install_map(&mut self, map: Arc<ClusterMap>, _now: Duration) -> Result<bool, MapError> {
         if map.version <= self.get_map().version {
             return Ok(false);
         }
         self.get_map().check_successor(&map)?;
-        if self.is_overloaded() {
-            count_branch("node: map deferred by overload");
-        } else if self.replica.check_map_founding(&map, now, &mut self.outbox)? {
+        if !self.is_overloaded() {
             return self.replica.install_map(map, &mut self.outbox);
         }
+        count_branch("node: map deferred by overload");
         if self.deferred_map.as_ref().is_none_or(|deferred| map.version > deferred.version) {
             self.deferred_map = Some(map);
         }
@@ -344,19 +328,13 @@ impl Node {
         self.replica.declare_intact(now, &mut self.outbox)
     }
 
-    /// See `AdminRequest::AcceptLoss`. Returns the number of shards that it affects.
-    /// `min_marker` should be above that of any earlier call in the cluster.
-    pub fn accept_loss(&mut self, min_marker: u32) -> u32 {
-        self.replica.accept_loss(min_marker)
-    }
-
     /// Injects or ends the fault `Fault::DropAcks`.
     pub fn set_drops_acks(&mut self, drops_acks: bool) {
         self.outbox.drops_acks = drops_acks;
     }
 
     fn list_incomplete_shards(&self) -> Vec<(ShardId, ShardCondition)> {
-        let unsynced = self.outbox.unsynced_repairs.keys().map(|id| (*id, ShardCondition::SYNCING));
+        let unsynced = self.outbox.unsynced_repairs.keys().map(|id| (*id, ShardCondition::Syncing));
         let mut conditions = BTreeMap::from_iter(unsynced);
         conditions.extend(self.replica.list_incomplete_shards());
         conditions.into_iter().collect()
@@ -368,10 +346,6 @@ impl Node {
             || self.has_refused_record
             || self.replica.is_voter_waiting_for_disk_space();
         let disk_low = (needs_space || self.lacks_space_for_chunks()).then(|| DISK_LOW.to_owned());
-        let mut copied_shards = self.replica.list_copied_shards(self.outbox.durable_lsn);
-        let recovering = self.replica.iter_recovering_shards();
-        copied_shards.extend(recovering.map(|id| (id, NodeStatus::RECOVERING_EPOCH)));
-        copied_shards.extend(self.replica.had_silent_peer().then_some(NodeStatus::COMPARING_ENTRY));
         NodeStatus {
             process_nonce: self.replica.get_process_nonce(),
             is_refusing_writes: needs_space || self.is_wal_full() || self.wal_error.is_some(),
@@ -380,7 +354,10 @@ impl Node {
             map_version: self.durable_map_version,
             shard_count: self.replica.count_shards(),
             incomplete_shards: self.list_incomplete_shards(),
-            copied_shards,
+            copied_shards: self.replica.list_copied_shards(self.outbox.durable_lsn),
+            recovering_shards: self.replica.iter_recovering_shards().collect(),
+            remaining_copy_bytes: Vec::new(),
+            is_comparing: self.replica.had_silent_peer(),
             retired_shard_count: self.replica.count_retired_shards() as u32,
             database_count: self.replica.count_logs() as u64,
             wal_bytes: self.engine.checkpointer.count_wal_bytes(&self.outbox),

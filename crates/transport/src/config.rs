@@ -6,12 +6,14 @@ use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use pagegate_protocol::admin::Latency;
-use pagegate_protocol::{ClusterMap, DEFAULT_RANGES_PER_NODE, MapError, NodeId, NodeInfo, Role};
+use pagegate_protocol::{
+    ClusterId, ClusterMap, DEFAULT_RANGES_PER_NODE, MapError, NodeId, NodeInfo, Role,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::{self, Credential, CredentialError};
-use crate::{Acceptor, Connector};
+use crate::{Acceptor, ClusterIdCell, Connector};
 
 /// The version of the configuration format that this build reads and writes.
 pub const CONFIG_FORMAT: u32 = 1;
@@ -39,6 +41,8 @@ pub enum ConfigError {
 #[serde(deny_unknown_fields)]
 pub struct ClusterConfig {
     pub format: u32,
+    /// Without one, a client keeps the first id that a node states.
+    pub cluster_id: Option<ClusterId>,
     #[serde(default = "get_default_shard_count")]
     pub shard_count: u32,
     /// The certificate of the cluster's certificate authority.
@@ -75,7 +79,8 @@ impl ClusterConfig {
             Role::Node(_) => None,
         };
         let path = path.ok_or(ConfigError::MissingCredential(role))?;
-        Ok(Connector::new(&Credential::load(&self.ca, path, role)?)?)
+        let connector = Connector::new(&Credential::load(&self.ca, path, role)?)?;
+        Ok(connector.with_cluster_id(ClusterIdCell::new(self.cluster_id)))
     }
 
     /// Returns the fingerprint of the certificate authority's public key.
@@ -95,8 +100,7 @@ pub struct NodeConfig {
     /// The `IP:PORT` of `/metrics`, `/healthz` and `/readyz`, which have no authentication.
     pub metrics_listen: Option<std::net::SocketAddr>,
     pub data_directory: PathBuf,
-    /// The file that records that the node has run, outside the data directory and its volume.
-    /// [`Self::from_file`] defaults it to the configuration's path with the extension `started`.
+    /// Ignored. The previous release needs the key for as long as it may run on the same file.
     pub start_marker: Option<PathBuf>,
     #[serde(default = "get_default_shard_count")]
     pub shard_count: u32,
@@ -130,17 +134,7 @@ impl NodeConfig {
         let path = path.as_ref();
         let mut config: Self = parse_file(path)?;
         config.validate().map_err(|reason| build_invalid_error(path, reason))?;
-        let Self { data_directory, start_marker, ca, credential, .. } = &mut config;
-        let default_marker =
-            Path::new(path.file_name().unwrap_or_default()).with_extension("started");
-        let start_marker = start_marker.get_or_insert(default_marker);
-        resolve_paths(path, [&mut *data_directory, &mut *start_marker, ca, credential])?;
-        if start_marker.starts_with(&*data_directory) {
-            let reason = format!(
-                "start_marker {start_marker:?} must be outside of data_directory {data_directory:?}"
-            );
-            return Err(build_invalid_error(path, reason));
-        }
+        resolve_paths(path, [&mut config.data_directory, &mut config.ca, &mut config.credential])?;
         Ok(config)
     }
 

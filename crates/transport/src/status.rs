@@ -51,7 +51,9 @@ pub async fn fetch_status(
 pub async fn request_confirmed_status(
     mut request_status: impl AsyncFnMut() -> io::Result<AdminReply>,
 ) -> io::Result<NodeStatus> {
-    let is_catching_up = |condition: &_| matches!(condition, ShardCondition::CatchingUp(_));
+    let is_catching_up = |condition: &_| {
+        matches!(condition, ShardCondition::CatchingUp(_) | ShardCondition::Syncing)
+    };
     let first = extract_status(request_status().await?)?;
     if !first.incomplete_shards.iter().any(|(_, condition)| is_catching_up(condition)) {
         return Ok(first);

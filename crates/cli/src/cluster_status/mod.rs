@@ -9,7 +9,7 @@ use pagegate_controller::planner::Health;
 use pagegate_protocol::admin::{NodeStatus, ShardCondition};
 use pagegate_protocol::health::ClusterHealth;
 use pagegate_protocol::{
-    ClusterMap, NodeId, NodeInfo, REPLICA_COUNT, Replacement, ReplacementPhase, ShardId,
+    ClusterId, ClusterMap, NodeId, NodeInfo, REPLICA_COUNT, Replacement, ReplacementPhase, ShardId,
 };
 use serde::Serialize;
 
@@ -18,6 +18,7 @@ use serde::Serialize;
 pub struct ClusterStatus {
     /// The version of the newest map that a node reported, or 0 if none did.
     pub map_version: u64,
+    pub cluster_id: Option<ClusterId>,
     pub shard_count: usize,
     /// The number of shards with a member that is incomplete, or makes no progress for someone.
     pub under_replicated_shards: usize,
@@ -108,7 +109,10 @@ impl ClusterStatus {
             controller_phase: get_answer(node.id).map(|answer| answer.controller.phase.clone()),
             has_second_process: (answers.values().flatten())
                 .any(|answer| answer.controller.duplicated_ids.contains(&node.id)),
-            problem: get_answer(node.id).and_then(|it| find_divergence(&it.controller.map, map)),
+            problem: get_answer(node.id).and_then(|answer| match answer.status.standby {
+                Some(reason) => Some(reason.to_string()),
+                None => find_divergence(&answer.controller.map, map),
+            }),
             status: get_answer(node.id).map(|answer| answer.status.clone()),
             error: answers[&node.id].as_ref().err().map(|error| format!("{error:#}")),
         };
@@ -135,6 +139,7 @@ impl ClusterStatus {
         });
         Self {
             map_version: map.version,
+            cluster_id: map.cluster_id,
             shard_count: map.shards.len(),
             under_replicated_shards: health.under_replicated_shard_count,
             unavailable_shards: health.unavailable_shards.len(),
@@ -164,7 +169,7 @@ impl ClusterStatus {
     pub fn count_complete_replicas(&self, shard: ShardId) -> usize {
         let members = self.shards[shard.0 as usize].into_iter();
         let statuses = members.filter_map(|id| self.get_node(id)?.status.as_ref());
-        statuses.filter(|status| status.find_condition(shard).is_none()).count()
+        statuses.filter(|it| it.map_version > 0 && it.find_condition(shard).is_none()).count()
     }
 
     /// Returns whether an unavailable shard waits for `accept-loss`.
@@ -193,7 +198,7 @@ impl ClusterStatus {
     }
 }
 
-/// Release 0.1.0 let initial nodes with different files begin different histories.
+/// A node that `reset-controller --lost` has named can return with a map of its own.
 fn find_divergence(own: &ClusterMap, newest: &ClusterMap) -> Option<String> {
     let is_different = own.version == newest.version && own != newest;
     (own.version > 0 && (is_different || own.check_successor(newest).is_err())).then(|| {

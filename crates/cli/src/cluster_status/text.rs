@@ -42,6 +42,9 @@ impl fmt::Display for NodeReport {
             let prefix = format!("node {} at {}: ", self.id, self.address);
             return write!(formatter, "unreachable: {}", error.trim_start_matches(&prefix));
         };
+        if let Some(reason) = status.standby {
+            return write!(formatter, "standby: {reason}");
+        }
         match (status.find_disk_problem(), &self.problem) {
             (Some(problem), _) => write!(formatter, "disk error: {problem}")?,
             (None, Some(problem)) => write!(formatter, "{problem}")?,
@@ -73,6 +76,7 @@ impl fmt::Display for ClusterStatus {
             "{} shards: {} under-replicated, {} unavailable",
             self.shard_count, self.under_replicated_shards, self.unavailable_shards
         )?;
+        self.cluster_id.iter().try_for_each(|id| write!(formatter, "cluster {id}, "))?;
         write!(formatter, "map version {}", self.map_version)?;
         if let Some(leader) = &self.controller {
             let voters = format_nodes(&leader.voters);

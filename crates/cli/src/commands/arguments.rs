@@ -109,6 +109,33 @@ pub enum ClusterCommand {
     Up(UpArguments),
     /// Write the configuration files and credentials of a cluster on separate machines
     Init(InitArguments),
+    /// Give the empty nodes of `cluster init` their cluster id, and write it to cluster.toml
+    ///
+    /// Waits for every initial node. If this command is interrupted, run it again.
+    Create {
+        /// Fail if the nodes do not serve within this time
+        #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
+        timeout: Duration,
+    },
+    /// Give the data of an earlier release a cluster id, once every node runs this release
+    ///
+    /// Until it publishes that id, the earlier release still opens every disk. It can be repeated.
+    Upgrade {
+        /// Fail if the nodes do not serve within this time
+        #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
+        timeout: Duration,
+        /// The nodes that cannot run. Each must later start on an empty directory
+        #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+        lost: Vec<u32>,
+    },
+    /// Give the cluster a new id, once every node runs on a copy of its disk
+    ///
+    /// Every other disk, and every host with the previous id, is then refused. It can be repeated.
+    Restore {
+        /// Fail if the nodes do not serve within this time
+        #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
+        timeout: Duration,
+    },
     /// Add a storage node, and write its configuration and credential beside cluster.toml
     ///
     /// Needs credentials/ca.key. Shards move to the node once it runs; `cluster up` starts it.
@@ -180,7 +207,7 @@ pub enum ClusterCommand {
     ///
     /// Commits that were reported as durable can be lost.
     AcceptLoss {
-        /// The id of the node [default: every node]
+        /// Accept only the loss of this node's shards [default: of every shard that waits]
         #[arg(long, value_name = "ID")]
         node: Option<u32>,
     },

@@ -101,7 +101,8 @@ pub fn initialize_cluster(arguments: InitArguments) -> Result<()> {
   to each host:  cluster.toml  credentials/ca.pem  credentials/host.pem
   to operators:  the files of a host, and credentials/admin.pem
 credentials/ca.key signs new credentials; no running process needs it.
-Start node i with: pagegate store --config node-i.toml",
+Start node i with: pagegate store --config node-i.toml
+Then run `pagegate cluster create` once, before you copy cluster.toml.",
         specification.nodes.len(),
         arguments.output_dir.display()
     ))

@@ -113,7 +113,7 @@ pub async fn declare_reachable_intact(admin: &AdminClient) -> Result<()> {
 /// node and no valid credential, and can be repeated.
 pub async fn renew_certificates(config_path: &Path, day_count: u32) -> Result<()> {
     let config = ClusterConfig::from_file(config_path)?;
-    let directory = ClusterDirectory::new(config_path.parent().unwrap_or(Path::new("")));
+    let directory = ClusterDirectory::from_config_path(config_path);
     let authority = directory.load_authority(&config)?;
     let lifetime = Duration::from_secs(24 * 3600) * day_count;
     let renew_credential = |role, path: &Path| {

@@ -6,6 +6,7 @@ mod databases;
 mod demo;
 mod file_names;
 mod file_transfer;
+mod founding;
 mod maintenance;
 mod membership;
 mod output;
@@ -21,6 +22,7 @@ use clap::Parser;
 use pagegate::{Host, HostConfig};
 use pagegate_protocol::NodeId;
 use pagegate_protocol::admin::Fault;
+use pagegate_protocol::founding::FoundingKind;
 use pagegate_transport::build_runtime;
 use tokio::runtime::Builder;
 
@@ -86,6 +88,18 @@ async fn run_command(command: Command, config_path: Option<PathBuf>) -> Result<(
             cluster::run_local_cluster(arguments).await
         }
         Command::Cluster(ClusterCommand::Init(arguments)) => cluster::initialize_cluster(arguments),
+        Command::Cluster(ClusterCommand::Create { timeout }) => {
+            founding::found_cluster(FoundingKind::Create, get_config_path()?, vec![], timeout).await
+        }
+        Command::Cluster(ClusterCommand::Upgrade { timeout, lost }) => {
+            let lost_ids = lost.into_iter().map(NodeId).collect();
+            founding::found_cluster(FoundingKind::Upgrade, get_config_path()?, lost_ids, timeout)
+                .await
+        }
+        Command::Cluster(ClusterCommand::Restore { timeout }) => {
+            founding::found_cluster(FoundingKind::Restore, get_config_path()?, vec![], timeout)
+                .await
+        }
         Command::Cluster(ClusterCommand::AddNode { node, data_dir, wait }) => {
             membership::add_node(get_config_path()?, node, data_dir, wait).await
         }

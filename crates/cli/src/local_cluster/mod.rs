@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use pagegate_protocol::admin::Latency;
+use pagegate_protocol::admin::{Latency, NodeStatus};
+use pagegate_protocol::founding::FoundingKind;
 use pagegate_protocol::{NodeId, REPLICA_COUNT};
 use pagegate_transport::ClusterConfig;
 use pagegate_transport::config::DEFAULT_SHARD_COUNT;
@@ -20,6 +21,7 @@ use rustix::process::Signal;
 
 use crate::admin::AdminClient;
 use crate::cluster_files::ClusterDirectory;
+use crate::founding::{FoundingCommand, FoundingProgress};
 use crate::node_process::NodeProcess;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
@@ -71,6 +73,8 @@ pub struct LocalCluster {
     directory: ClusterDirectory,
     admin: AdminClient,
     nodes: BTreeMap<usize, Option<NodeProcess>>,
+    /// The command that gives the cluster its id, while it is in progress.
+    founding: Option<FoundingCommand>,
     _directory_lock: File,
 }
 
@@ -97,6 +101,7 @@ impl LocalCluster {
             admin: AdminClient::from_file(directory.get_config_path())?,
             directory,
             nodes: BTreeMap::new(),
+            founding: None,
             _directory_lock: directory_lock,
         })
     }
@@ -184,7 +189,7 @@ impl LocalCluster {
     }
 
     /// Waits until every node that is neither killed nor paused holds all of its shards completely.
-    /// Fails if one of them exits.
+    /// Fails if one of them exits. It creates or upgrades a cluster whose `cluster.toml` has no id.
     pub async fn wait_until_ready(&mut self) -> Result<()> {
         let deadline = Instant::now() + READY_TIMEOUT;
         while let Some(reason) = self.find_wait_reason().await? {
@@ -199,12 +204,18 @@ impl LocalCluster {
         if let Some((index, status)) = self.reap_exited_nodes().first() {
             bail!("node {index} exited ({status})");
         }
+        if let Some(reason) = self.advance_founding().await? {
+            return Ok(Some(reason));
+        }
         let admin = &self.admin;
         let running = self.nodes.iter().filter_map(|(&index, node)| {
             node.as_ref().is_some_and(|node| !node.is_paused).then_some(to_node_id(index))
         });
         let reasons = join_all(running.map(|id| async move {
             match admin.get_node_status(id).await {
+                Ok(NodeStatus { standby: Some(reason), .. }) => {
+                    Some(format!("node {id}: {reason}"))
+                }
                 Ok(status) if status.map_version == 0 => Some(format!("node {id} has no map")),
                 Ok(status) => (status.incomplete_shards.first())
                     .map(|(shard, condition)| format!("node {id}, shard {shard}: {condition}")),
@@ -212,6 +223,32 @@ impl LocalCluster {
             }
         }));
         Ok(reasons.await.into_iter().flatten().next())
+    }
+
+    /// Returns what the cluster's founding waits for, unless it has an id.
+    async fn advance_founding(&mut self) -> Result<Option<String>> {
+        let config_path = self.get_config_path();
+        if ClusterConfig::from_file(&config_path)?.cluster_id.is_some() {
+            self.founding = None;
+            return Ok(None);
+        }
+        let kind = match self.directory.is_uncreated() {
+            true => FoundingKind::Create,
+            false => FoundingKind::Upgrade,
+        };
+        let command = match &mut self.founding {
+            Some(command) => command,
+            none => none.insert(FoundingCommand::new(kind, &config_path, Vec::new())?),
+        };
+        Ok(match command.advance().await {
+            Ok(FoundingProgress::Finished { .. }) => {
+                (self.admin, self.founding) = (AdminClient::from_file(config_path)?, None);
+                None
+            }
+            Ok(FoundingProgress::Waiting(reason)) => Some(reason),
+            // The operator needs the nodes running to remove the cause.
+            Err(error) => Some(format!("{error:#}")),
+        })
     }
 
     /// Returns the index and exit status of each node that exited since the previous call.

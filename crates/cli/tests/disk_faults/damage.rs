@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use pagegate::Error;
-use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::compute_checksum;
+use pagegate_protocol::founding::StandbyReason;
 
 use crate::support::TestCluster;
 use crate::support::ledger::Ledger;
@@ -267,21 +267,21 @@ async fn a_cluster_that_lost_every_root_waits_for_an_operator_across_restarts() 
         let roots = read_files(&cluster.get_node_directory(index), "manifest-");
         roots.keys().for_each(|path| flip_bit(path, 100));
     }
-    // Alone, a node may complete a checkpoint before it has a map.
-    for index in 0..3 {
-        cluster.start_node(index).unwrap();
-        wait_for_status(&cluster, index, "a checkpoint", |status| status.checkpoint_count > 0)
+    for _ in 0..2 {
+        (0..3).for_each(|index| cluster.start_node(index).unwrap());
+        for index in 0..3 {
+            wait_for_status(&cluster, index, "the node waits in standby", |status| {
+                status.standby == Some(StandbyReason::Unreadable)
+            })
             .await;
-        cluster.kill_node(index).unwrap();
-    }
-    (0..3).for_each(|index| cluster.start_node(index).unwrap());
-    for index in 0..3 {
-        wait_for_status(&cluster, index, "each shard waits for an operator", |status| {
-            let shards = status.incomplete_shards.iter();
-            shards.filter(|(_, why)| matches!(why, ShardCondition::WaitingForOperator(_))).count()
-                == 16
-        })
-        .await;
+        }
+        let host = cluster.connect_host_with(|c| c.open_timeout = Duration::from_secs(1)).await;
+        assert!(matches!(host.open_or_create("room").await, Err(Error::Unavailable(_))));
+        cluster
+            .build_command(&["cluster", "restore"])
+            .expect_failure("no node has a cluster map")
+            .await;
+        (0..3).for_each(|index| cluster.kill_node(index).unwrap());
     }
 }
 

@@ -24,16 +24,11 @@ async fn start_cluster(sizes_mib: [u64; 3]) -> (TestCluster, [Tmpfs; 3]) {
 }
 
 async fn start_cluster_on(disks: [Tmpfs; 3], storage: toml::Table) -> (TestCluster, [Tmpfs; 3]) {
-    let cluster = TestCluster::start_with(|options| options.storage = Some(storage));
-    let mut cluster = cluster.await;
+    let mut cluster = TestCluster::prepare_with(|options| options.storage = Some(storage));
     for (index, disk) in disks.iter().enumerate() {
-        let directory = cluster.get_node_directory(index);
-        cluster.kill_node(index).unwrap();
-        fs::remove_dir_all(&directory).unwrap();
-        fs::remove_file(cluster.get_node_config_path(index).with_extension("started")).unwrap();
-        std::os::unix::fs::symlink(disk.get_path(), directory).unwrap();
+        std::os::unix::fs::symlink(disk.get_path(), cluster.get_node_directory(index)).unwrap();
     }
-    (0..3).for_each(|index| cluster.start_node(index).unwrap());
+    cluster.synchronize_nodes().unwrap();
     cluster.wait_until_ready().await.unwrap();
     (cluster, disks)
 }

@@ -139,12 +139,11 @@ async fn accept_loss_waits_for_members_that_do_not_know_of_their_loss_yet() {
         tokio::time::sleep(Duration::from_secs(1)).await;
         cluster.inject_fault(Some(2), Fault::Clear).await;
     };
-    let accept = cluster.get_admin().accept_loss_with(UNTIL_CLEARED);
+    let accept = cluster.get_admin().accept_loss_with(None, UNTIL_CLEARED);
     let (result, ()) = tokio::join!(await_with_timeout("the acceptance", accept), end_partition);
     result.unwrap();
 }
 
-/// A survivor of the previous release reports an accepted loss until its next announcement, 5 s later.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_wait_after_accept_loss_outlasts_an_announcement_interval() {
     let mut cluster = TestCluster::start().await;
@@ -193,49 +192,13 @@ async fn a_disk_that_returns_after_an_accepted_loss_does_not_replace_later_commi
     verify_counts(&cluster, &close_ledgers(vec![room]).await).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_disk_of_an_earlier_founding_waits_for_the_operator() {
-    let mut cluster = TestCluster::start().await;
-    close_ledgers(vec![Ledger::create(&cluster.connect_host().await, "room").await]).await;
-    // A restart makes node 0 catch up, so that its disk has the database.
-    cluster.kill_node(0).unwrap();
-    cluster.start_node(0).unwrap();
-    cluster.wait_until_ready().await.unwrap();
-    (0..3).for_each(|index| cluster.kill_node(index).unwrap());
-    for index in 0..3 {
-        fs::remove_file(cluster.get_node_config_path(index).with_extension("started")).unwrap();
-        swap_directory(&mut cluster, index, "old", "new");
-    }
-    cluster.wait_until_ready().await.unwrap();
-    let mut room = Ledger::create(&cluster.connect_host().await, "room").await;
-    room.commit_durably(10).await;
-
-    cluster.kill_node(0).unwrap();
-    swap_directory(&mut cluster, 0, "new", "old");
-    wait_for_operator(&cluster, 0, 1).await;
-    let report = cluster.build_command(&["status"]).run().await.stdout;
-    assert!(report.contains("node 0 has a disk of another history"), "{report}");
-    room.commit_durably(10).await;
-    cluster.build_command(&["cluster", "accept-loss"]).expect_success().await;
-    cluster.wait_until_ready().await.unwrap();
-    cluster.kill_node(2).unwrap();
-    verify_counts(&cluster, &close_ledgers(vec![room]).await).await;
-}
-
 #[tokio::test]
-async fn empty_directories_found_no_cluster_with_an_authority_of_release_0_1() {
+async fn a_local_cluster_of_an_earlier_release_is_not_created_again_on_empty_directories() {
     let mut cluster = TestCluster::prepare_with(|_| {});
-    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
-    let mut parameters = rcgen::CertificateParams::default();
-    parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
-    let directory = cluster.get_config_path().with_file_name("credentials");
-    fs::write(directory.join("ca.pem"), parameters.self_signed(&key).unwrap().pem()).unwrap();
-    fs::write(directory.join("ca.key"), key.serialize_pem()).unwrap();
-    cluster.build_command(&["cluster", "renew-certificates"]).expect_success().await;
+    fs::remove_file(cluster.get_config_path().with_extension("uncreated")).unwrap();
     cluster.synchronize_nodes().unwrap();
-    wait_until("the nodes refuse to found a cluster", async || {
-        let report = cluster.build_command(&["status"]).run().await.stdout;
-        report.contains("mount or restore the data directories")
+    wait_until("the upgrade finds no data", async || {
+        cluster.find_wait_reason().await.unwrap().unwrap().contains("check the mounts")
     })
     .await;
 }

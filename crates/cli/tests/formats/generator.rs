@@ -139,7 +139,7 @@ async fn regenerate_stored_cluster() {
     cluster.stop().await;
 
     let manifest = fs::read(cluster.get_node_directory(0).join(MANIFEST_NAMES[0])).unwrap();
-    let fixture = get_fixture_directory(manifest[VERSION_OFFSET].into());
+    let fixture = get_fixture_directory(&manifest[VERSION_OFFSET].to_string());
     assert!(!fixture.exists(), "{fixture:?} exists; remove it only if its version is unreleased");
     fs::create_dir_all(fixture.join("expected")).unwrap();
     fs::copy(cluster.get_config_path(), fixture.join("cluster.toml")).unwrap();

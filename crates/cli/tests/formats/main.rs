@@ -1,13 +1,14 @@
 //! The stored clusters that every release must open, and the refusal of newer versions.
 //!
-//! Each `version-N/` has a cluster's configuration files and data directories, and in `expected/` the
+//! Each `version-*/` has a cluster's configuration files and data directories, and in `expected/` the
 //! SQL that built each database. It has no credentials: a test generates its own, and writes their
-//! cluster identifier into its copy of the manifests.
+//! authority's identifier into its copy of the manifests.
 
 mod generator;
 mod newer_versions;
 #[path = "../support/mod.rs"]
 mod support;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -31,7 +32,7 @@ const DELETED_NAME: &str = "deleted";
 /// The database of `expected/ticket`, whose ticket is of an ended generation.
 const TICKET_NAME: &str = "layers";
 
-fn get_fixture_directory(version: u32) -> PathBuf {
+fn get_fixture_directory(version: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/formats/version-{version}"))
 }
 
@@ -67,7 +68,7 @@ fn copy_data_directory(source: &Path, target: &Path, cluster_id: &str) {
 }
 
 /// Returns a stopped copy of the stored cluster, with its own credentials and addresses.
-async fn restore_cluster(version: u32) -> TestCluster {
+async fn restore_cluster(version: &str) -> TestCluster {
     let mut cluster =
         TestCluster::start_with(|options| options.node_count = INITIAL_NODE_COUNT).await;
     cluster.stop().await;
@@ -106,10 +107,10 @@ fn read_contents(connection: &Connection) -> rusqlite::Result<Vec<Vec<Value>>> {
 }
 
 /// Asserts that a new host finds exactly the databases and the ticket of `expected/`.
-async fn assert_expected_contents(cluster: &TestCluster, version: u32) {
+async fn assert_expected_contents(cluster: &TestCluster, version: &str) {
     let host = cluster.connect_host().await;
     let mut scripts = read_files(&get_fixture_directory(version).join("expected"));
-    let ticket = String::from_utf8(scripts.remove("ticket").unwrap()).unwrap();
+    let ticket = scripts.remove("ticket").map(|bytes| String::from_utf8(bytes).unwrap());
     let names = host.list().await.unwrap().into_iter().map(|info| format!("{}.sql", info.name));
     assert_eq!(names.collect::<Vec<_>>(), scripts.keys().cloned().collect::<Vec<_>>());
     assert!(matches!(host.open(DELETED_NAME).await, Err(Error::NotFound(_))));
@@ -118,10 +119,15 @@ async fn assert_expected_contents(cluster: &TestCluster, version: u32) {
         let model = Connection::open_in_memory().unwrap();
         model.execute_batch(str::from_utf8(script).unwrap()).unwrap();
         let database = host.open(name).await.unwrap();
-        let found =
-            database.execute(|tx| read_contents(tx)).await.unwrap().durable().await.unwrap();
+        let found = database
+            .execute(|tx| read_contents(support::get_connection(tx)))
+            .await
+            .unwrap()
+            .durable()
+            .await
+            .unwrap();
         assert!(found.unwrap() == read_contents(&model).unwrap(), "{name} has other contents");
-        if name == TICKET_NAME {
+        if let (TICKET_NAME, Some(ticket)) = (name, &ticket) {
             assert_eq!(database.get_outcome(ticket.parse().unwrap()).unwrap(), Outcome::Survived);
         }
         database.close().await.unwrap();
@@ -135,15 +141,21 @@ async fn wait_for_idle_controller(cluster: &TestCluster) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_stored_cluster_of_version_1_opens_whole() {
-    assert_cluster_opens_whole(1).await;
+    assert_cluster_opens_whole("1").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_stored_cluster_of_version_2_opens_whole() {
-    assert_cluster_opens_whole(2).await;
+    assert_cluster_opens_whole("2").await;
 }
 
-async fn assert_cluster_opens_whole(version: u32) {
+/// Its shards have the loss markers of a founding and of an accepted loss.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_stored_cluster_of_version_2_with_markers_opens_whole() {
+    assert_cluster_opens_whole("2-markers").await;
+}
+
+async fn assert_cluster_opens_whole(version: &str) {
     let mut cluster = restore_cluster(version).await;
     (0..NODE_COUNT).for_each(|index| cluster.start_node(index).unwrap());
     cluster.wait_until_ready().await.unwrap();

@@ -29,12 +29,12 @@ fn raise_config_format(path: &Path) {
 
 #[tokio::test]
 async fn one_newer_manifest_stops_the_node_before_it_changes_a_file() {
-    let cluster = restore_cluster(1).await;
+    let cluster = restore_cluster("1").await;
     let directory = cluster.get_node_directory(0);
     for name in MANIFEST_NAMES {
-        edit_file(&directory.join(name), VERSION_OFFSET, &[3]);
+        edit_file(&directory.join(name), VERSION_OFFSET, &[4]);
         let files = read_files(&directory);
-        let message = "the data directory has format version 3; this binary reads up to version 2";
+        let message = "the data directory has format version 4; this binary reads up to version 3";
         build_store_command(&cluster).expect_failure(message).await;
         assert!(read_files(&directory) == files);
         edit_file(&directory.join(name), VERSION_OFFSET, &[1]);
@@ -43,18 +43,19 @@ async fn one_newer_manifest_stops_the_node_before_it_changes_a_file() {
 
 #[tokio::test]
 async fn a_newer_controller_state_stops_the_node_and_is_kept() {
-    let cluster = restore_cluster(1).await;
+    let cluster = restore_cluster("1").await;
     let path = cluster.get_node_directory(0).join("controller");
-    edit_file(&path, VERSION_OFFSET, &[3]);
+    edit_file(&path, VERSION_OFFSET, &[4]);
     let file = fs::read(&path).unwrap();
-    let message = "the controller's state file has format version 3; this binary reads 1 to 2";
+    let message = "the controller's state file has format version 4; this binary reads 1 to 3";
     build_store_command(&cluster).expect_failure(message).await;
     assert!(fs::read(&path).unwrap() == file);
 }
 
 #[tokio::test]
 async fn a_newer_configuration_is_refused_by_a_node_and_by_a_host() {
-    let (cluster, message) = (restore_cluster(1).await, "format is 2; this version reads format 1");
+    let (cluster, message) =
+        (restore_cluster("1").await, "format is 2; this version reads format 1");
     raise_config_format(&cluster.get_node_config_path(0));
     build_store_command(&cluster).expect_failure(message).await;
     raise_config_format(&cluster.get_config_path());
@@ -76,7 +77,7 @@ async fn a_node_refuses_other_protocols_and_selects_its_own_from_an_offer() {
 
 #[tokio::test]
 async fn a_host_reports_nodes_of_another_protocol() {
-    let cluster = restore_cluster(1).await;
+    let cluster = restore_cluster("1").await;
     let nodes = ClusterConfig::from_file(cluster.get_config_path()).unwrap().nodes;
     for node in &nodes[..NODE_COUNT] {
         let path =

@@ -157,22 +157,17 @@ async fn cluster_up_follows_the_changes_and_restarts_with_them() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn added_node_keeps_the_volume_and_the_start_marker_of_the_newest_one() {
+async fn added_node_keeps_the_volume_of_the_newest_one() {
     let cluster = start_cluster(3).await;
-    let paths = [
-        (["/mnt/nvme", "/var/lib/node-2.started"], ["/mnt/nvme", "/var/lib/node-3.started"]),
-        (["/mnt/nvme/node-3", "/var/lib/started"], ["/mnt/nvme/node-4", "/var/lib/started"]),
-    ];
-    for (index, ([data_directory, start_marker], expected)) in (2..).zip(paths) {
+    let paths = [("/mnt/nvme", "/mnt/nvme"), ("/mnt/nvme/node-3", "/mnt/nvme/node-4")];
+    for (index, (data_directory, expected)) in (2..).zip(paths) {
         let path = cluster.get_node_config_path(index);
         let mut table: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
         table.insert("data_directory".to_owned(), data_directory.into());
-        table.insert("start_marker".to_owned(), start_marker.into());
         std::fs::write(path, table.to_string()).unwrap();
         cluster.build_command(&["cluster", "add-node"]).expect_success().await;
         let added = NodeConfig::from_file(cluster.get_node_config_path(index + 1)).unwrap();
-        let paths = [added.data_directory, added.start_marker.unwrap()];
-        assert_eq!(paths, expected.map(std::path::PathBuf::from));
+        assert_eq!(added.data_directory, std::path::Path::new(expected));
     }
 }
 

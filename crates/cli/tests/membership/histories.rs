@@ -4,7 +4,6 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::Path;
 
-use pagegate_controller::message::WaitReason;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -28,17 +27,21 @@ async fn no_node_uses_a_first_map_until_all_files_agree() {
     let mut cluster = TestCluster::prepare_with(|options| options.node_count = 6);
     set_ranges_per_node(&cluster, 5, 3);
     cluster.synchronize_nodes().unwrap();
-    let expected = Phase::Recovering(WaitReason::DifferentInitialMap(vec![NodeId(5)]));
-    let status = wait_for_status(&cluster, "the difference is reported", |status| {
-        status.nodes[0].controller_phase.as_ref() == Some(&expected)
+    let status = wait_for_status(&cluster, "every node answers", |status| {
+        status.nodes.iter().all(|node| node.status.is_some())
     })
     .await;
-    assert_eq!(status.map_version, 0);
-    assert!(status.to_string().contains("`ranges_per_node` differs on node 5"), "{status}");
+    let create = cluster.build_command(&["cluster", "create"]);
+    create.expect_failure("`seeds_only` differs on node 5").await;
+    assert_eq!(
+        (status.map_version, cluster.get_admin().get_cluster_status().await.map_version),
+        (0, 0)
+    );
 
     destroy_node(&mut cluster, NodeId(5));
     set_ranges_per_node(&cluster, 5, 2);
     cluster.start_node(5).unwrap();
+    cluster.wait_until_ready().await.unwrap();
     let first = wait_until_healthy(&cluster).await;
     let load = Load::start(&cluster).await;
 

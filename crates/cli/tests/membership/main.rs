@@ -3,6 +3,7 @@
 mod addresses;
 mod commands;
 mod disk_space;
+mod founding;
 mod histories;
 mod moves;
 mod repair;

@@ -33,7 +33,7 @@ impl DiskSpace {
         for (id, status) in statuses {
             let history = self.histories.entry(*id).or_default();
             let is_waiting =
-                status.incomplete_shards.iter().any(|it| it.1 == ShardCondition::LACKS_SPACE);
+                status.incomplete_shards.iter().any(|it| it.1 == ShardCondition::LacksSpace);
             history.wait = if is_waiting { history.wait + elapsed } else { Duration::ZERO };
             history.backoff = match history.wait >= self.timeout {
                 true => self.timeout.saturating_mul(BACKOFF_FACTOR),

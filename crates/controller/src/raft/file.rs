@@ -10,7 +10,7 @@ use super::incarnations::Incarnations;
 use super::state::State;
 
 const MAGIC: &[u8; 8] = b"PGCONTRL";
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// Why a state file cannot be used.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,13 +36,14 @@ impl StateFile {
         codec::encode_file(MAGIC, FORMAT_VERSION, self)
     }
 
-    /// Also decodes format 1, which the next write replaces atomically.
+    /// Also decodes formats 1 and 2. The maps of format 2 name their own format.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         let result = match codec::decode_file(MAGIC, FORMAT_VERSION, bytes) {
             Err(FileError::UnsupportedVersion(1)) => {
                 codec::decode_file::<EncodedState<String>>(MAGIC, 1, bytes)
                     .map(|state| Self { state: Some(Arc::new(state.into())), ..Self::default() })
             }
+            Err(FileError::UnsupportedVersion(2)) => codec::decode_file(MAGIC, 2, bytes),
             result => result,
         };
         result.map_err(|error| match error {

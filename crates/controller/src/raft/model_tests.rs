@@ -129,7 +129,7 @@ impl Disk {
         }
         let incarnations = self.incarnations.clone();
         let file = StateFile { incarnations, state: Some(Arc::new(state)) };
-        Report { file, initial_map: None, map: MAP.clone() }
+        Report { file, map: MAP.clone() }
     }
 
     /// Returns the disk after a recovery with `peers`, if those suffice.

@@ -14,8 +14,7 @@
 //! That fails if the recovering node and the voters without a state are a quorum, as a sole voter
 //! is. The successor of the view can then be on any node, so every node of the map must report.
 //!
-//! No node trusts its own configuration file. The first state is built only if every initial node
-//! has none, and all of them derive the same first map from their files.
+//! No node builds a first state: the command that founds the cluster gives one to each voter.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,7 +27,6 @@ use super::file::StateFile;
 use super::incarnations::Incarnations;
 use super::state::State;
 use crate::message::{WaitReason, format_nodes};
-use crate::planner::choose_initial_voters;
 
 /// Puts a group that an operator restarts ahead of whatever unreachable members hold: its term, its
 /// log index and the version of its map.
@@ -40,8 +38,6 @@ pub const RESET_EPOCH_DISTANCE: u32 = 1 << 10;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub file: StateFile,
-    /// The first map by the node's configuration file, if it may take part in a new cluster.
-    pub initial_map: Option<Arc<ClusterMap>>,
     /// The map that the node serves, which is always a committed one.
     pub map: Arc<ClusterMap>,
 }
@@ -119,7 +115,14 @@ impl Reports {
     pub fn merge_states(&self, own_id: NodeId, is_intact: bool) -> Result<State, WaitReason> {
         let newest_map = self.get_newest_map();
         let all_nodes: BTreeSet<_> = newest_map.nodes.iter().map(|node| node.id).collect();
-        let Some(best) = self.get_best_state() else { return self.build_initial_state(own_id) };
+        let Some(best) = self.get_best_state() else {
+            // A voter that missed the publication of the first map gets its state from a peer.
+            let has_every_report = all_nodes.iter().all(|id| self.0.contains_key(id));
+            return Err(match newest_map.version > 1 || has_every_report {
+                true => WaitReason::LostLog { log_version: 0, served_version: newest_map.version },
+                false => self.build_wait_reason(all_nodes),
+            });
+        };
         let mut members = self.get_members();
         if self.may_lack_quorum_log(own_id) {
             members.extend(&all_nodes);
@@ -143,31 +146,6 @@ impl Reports {
         let votes = self.iter_states().map(|state| state.vote);
         let vote = votes.max_by_key(|vote| (vote.leader_id, vote.committed)).unwrap_or(best.vote);
         Ok(State { vote, ..best.clone() })
-    }
-
-    /// Returns the first state of a cluster, given that no report has a state.
-    fn build_initial_state(&self, own_id: NodeId) -> Result<State, WaitReason> {
-        let served = self.get_newest_map();
-        let map = match served.version {
-            0 => self.0[&own_id].initial_map.as_ref().unwrap_or(served),
-            1 => served,
-            served_version => return Err(WaitReason::LostLog { log_version: 0, served_version }),
-        };
-        let ids: BTreeSet<_> = map.nodes.iter().map(|node| node.id).collect();
-        if !ids.iter().all(|id| self.0.contains_key(id)) {
-            return Err(self.build_wait_reason(ids));
-        }
-        let select_ids = |is_selected: &dyn Fn(&Option<Arc<ClusterMap>>) -> bool| {
-            let selected = ids.iter().filter(|id| is_selected(&self.0[id].initial_map));
-            Some(selected.copied().collect::<Vec<_>>())
-                .filter(|it| served.version == 0 && !it.is_empty())
-        };
-        if let Some(ids) = select_ids(&Option::is_none) {
-            return Err(WaitReason::NotFirstStart(ids));
-        } else if let Some(ids) = select_ids(&|initial_map| initial_map.as_ref() != Some(map)) {
-            return Err(WaitReason::DifferentInitialMap(ids));
-        }
-        Ok(State::build(map.clone(), choose_initial_voters(map), 0, 0))
     }
 
     /// Returns the state of a new group whose only voter is `own_id`, with the newest committed map

@@ -55,7 +55,7 @@ fn build_file(state: &State) -> StateFile {
 }
 
 fn build_stateless_report(map: Arc<ClusterMap>) -> Report {
-    Report { file: StateFile::default(), initial_map: None, map }
+    Report { file: StateFile::default(), map }
 }
 
 fn build_reports(states: &[(u32, &State)]) -> Reports {
@@ -143,29 +143,13 @@ fn initial_state_needs_a_majority_of_all_nodes_and_no_newer_map() {
 }
 
 #[test]
-fn first_state_needs_the_same_first_map_from_every_initial_node() {
-    let map = build_map(4, 1);
-    let other = Arc::new(ClusterMap::build(map.nodes[..3].to_vec(), 4).unwrap());
-    let merge = |initial_maps: &[Option<&Arc<ClusterMap>>]| {
-        let reports = (0..).map(NodeId).zip(initial_maps).map(|(id, initial_map)| {
-            (
-                id,
-                Report {
-                    initial_map: initial_map.cloned(),
-                    ..build_stateless_report(build_map(4, 0))
-                },
-            )
-        });
-        Reports(reports.collect()).merge_states(NodeId(0), false).map(|state| state.machine.map)
-    };
-    let (same, last_ids) = (Some(&map), vec![NodeId(3)]);
-    assert_eq!(merge(&[same; 4]), Ok(map.clone()));
-    assert_eq!(merge(&[same; 3]), Err(WaitReason::Peers(last_ids.clone())));
-    assert_eq!(merge(&[same, same, same, None]), Err(WaitReason::NotFirstStart(last_ids.clone())));
-    assert_eq!(
-        merge(&[same, same, same, Some(&other)]),
-        Err(WaitReason::DifferentInitialMap(last_ids))
-    );
+fn no_node_builds_a_first_state_although_every_node_has_reported() {
+    for served_version in [0, 1] {
+        let build_report = |id| (NodeId(id), build_stateless_report(build_map(4, served_version)));
+        assert_waits(&Reports((0..3).map(build_report).collect()), 0, &[3]);
+        let result = Reports((0..4).map(build_report).collect()).merge_states(NodeId(0), false);
+        assert_eq!(result.err(), Some(WaitReason::LostLog { log_version: 0, served_version }));
+    }
 }
 
 #[test]
@@ -210,9 +194,9 @@ fn state_file_detects_every_bit_flip_and_truncation_and_another_version() {
         assert_eq!(StateFile::decode(&bytes[..bit / 8]).err(), Some(FormatError::Damaged));
     }
     let mut newer = bytes[..bytes.len() - 4].to_vec();
-    newer[8] = 3;
+    newer[8] = 4;
     newer.extend(compute_checksum(&newer).to_le_bytes());
-    assert_eq!(StateFile::decode(&newer).err(), Some(FormatError::UnsupportedVersion(3)));
+    assert_eq!(StateFile::decode(&newer).err(), Some(FormatError::UnsupportedVersion(4)));
 }
 
 #[test]
@@ -224,11 +208,9 @@ fn format_1_file_migrates_with_its_vote_log_and_map() {
         state.get_effective_membership().voter_ids().collect::<BTreeSet<_>>(),
         build_ids(&[0, 1, 2])
     );
-    // Format 2 has a prefix of two bytes, and lacks one unused byte. Nothing else may differ.
-    let (old, new) = (&bytes[12..bytes.len() - 4], migrated.encode());
-    let new = &new[14..new.len() - 4];
-    let index = old.iter().zip(new).position(|(old, new)| old != new).unwrap();
-    assert_eq!((old[index], &old[index + 1..]), (0, &new[index..]));
+    let original = StateFile::decode(bytes).unwrap().state.unwrap();
+    assert_eq!(format!("{state:?}"), format!("{original:?}"));
+    assert_eq!((state.machine.map.nodes.len(), state.machine.next_node_id), (3, 4));
 }
 
 #[test]

@@ -435,7 +435,7 @@ fn node_that_keeps_retired_logs_is_removed_once_every_member_is_complete() {
         status.retired_shard_count = u32::from(id.0 == 3);
         status
             .incomplete_shards
-            .extend((id.0 == 0).then_some((ShardId(0), ShardCondition::SYNCING)));
+            .extend((id.0 == 0).then_some((ShardId(0), ShardCondition::Syncing)));
     };
     fleet.run_until_stable();
     assert!(fleet.map.get_node(NodeId(3)).is_some());
@@ -552,7 +552,7 @@ fn node_without_shards_that_keeps_an_old_map_delays_no_removal() {
         fleet.run_seconds(1);
     }
     fleet.edit_status = |id, status| match id.0 {
-        0 => status.incomplete_shards.push((ShardId(0), ShardCondition::SYNCING)),
+        0 => status.incomplete_shards.push((ShardId(0), ShardCondition::Syncing)),
         3 => status.map_version = 1,
         _ => {}
     };
@@ -631,7 +631,7 @@ fn learner_without_disk_space_gives_way_and_is_tried_again_later() {
     fleet.run_seconds(1);
     fleet.edit_status = |id, status| {
         if id.0 == 3 {
-            report_condition(status, ShardId(0), ShardCondition::LACKS_SPACE);
+            report_condition(status, ShardId(0), ShardCondition::LacksSpace);
         }
     };
     fleet.run_seconds(29);

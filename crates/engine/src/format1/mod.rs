@@ -1,6 +1,6 @@
-//! Migrates a data directory of format 1, at the first start and before the node talks to a peer.
+//! Migrates a data directory of format 1, when its node enters a cluster.
 //!
-//! 1. The manifest is copied to `format1-manifest`, and a root of format 2 replaces it.
+//! 1. The manifest is copied to `format1-manifest`, and a root replaces it.
 //! 2. [`MigrationPhase::Converting`]: the logs are rebuilt from that copy and the old WAL, and
 //!    converted in batches. Each batch is committed, and then its images are removed, so the
 //!    migration needs space for one batch. A later start skips the logs that the catalog has.
@@ -40,20 +40,58 @@ pub(crate) fn is_format1_file(name: &str) -> bool {
     name == SAVED_MANIFEST_NAME || parse_file_number(name, image::FILE_PREFIX).is_some()
 }
 
+/// Returns the newest of the manifest's `copies` with its bytes, unless none of them decodes. A copy
+/// with `identity` takes precedence over that of another node.
+fn select_manifest<'a>(
+    copies: &'a [Vec<u8>],
+    identity: &Identity,
+) -> Result<Option<(Manifest, &'a Vec<u8>)>, OpenError> {
+    let manifests = copies.iter().filter_map(|bytes| Some((Manifest::decode(bytes)?, bytes)));
+    let newest = manifests
+        .max_by_key(|(manifest, _)| (manifest.get_identity() == *identity, manifest.sequence));
+    newest.iter().try_for_each(|(manifest, _)| manifest.get_identity().require(identity))?;
+    Ok(newest)
+}
+
+fn read_saved_manifest(directory: &Directory) -> Result<Option<Manifest>, StorageError> {
+    match directory.read_file(SAVED_MANIFEST_NAME) {
+        Err(StorageError::Damaged(_)) => Ok(None),
+        result => Ok(Manifest::decode(&result?)),
+    }
+}
+
+fn inspect_manifest(
+    directory: &Directory,
+    manifest: Manifest,
+) -> Result<(Replica, bool), StorageError> {
+    let (replica, _, has_lost_state) = recover_replica(directory, manifest)?;
+    Ok((replica, has_lost_state))
+}
+
+/// Returns the replica of the manifest's `copies`, and whether it has lost state. It changes no file.
+pub(crate) fn inspect_manifests(
+    directory: &Directory,
+    copies: &[Vec<u8>],
+    identity: &Identity,
+) -> Result<Option<(Replica, bool)>, OpenError> {
+    let manifest = select_manifest(copies, identity)?;
+    Ok(manifest.map(|(manifest, _)| inspect_manifest(directory, manifest)).transpose()?)
+}
+
+/// As [`inspect_manifests`], for a directory in [`MigrationPhase::Converting`].
+pub(crate) fn inspect_saved_manifest(
+    directory: &Directory,
+) -> Result<Option<(Replica, bool)>, StorageError> {
+    read_saved_manifest(directory)?.map(|it| inspect_manifest(directory, it)).transpose()
+}
+
 /// Saves the newest of the manifest's `copies` and returns its map, unless none of them decodes.
-/// A copy with `identity` takes precedence over that of another node.
 pub(crate) fn begin_migration(
     directory: &Directory,
     copies: &[Vec<u8>],
     identity: &Identity,
 ) -> Result<Option<Arc<ClusterMap>>, OpenError> {
-    let manifests = copies.iter().filter_map(|bytes| Some((Manifest::decode(bytes)?, bytes)));
-    let newest = manifests
-        .max_by_key(|(manifest, _)| (manifest.get_identity() == *identity, manifest.sequence));
-    let Some((manifest, bytes)) = newest else {
-        return Ok(None);
-    };
-    manifest.get_identity().require(identity)?;
+    let Some((manifest, bytes)) = select_manifest(copies, identity)? else { return Ok(None) };
     tracing::info!(log_count = manifest.logs.len(), "migrating the data directory from format 1");
     directory.remove(TEMPORARY_MANIFEST_NAME)?;
     directory.replace_file(SAVED_MANIFEST_NAME, bytes)?;
@@ -71,11 +109,7 @@ pub(crate) fn finish_migration(
     // The batch that an ended process did not commit holds the space that its repetition needs.
     store.remove_unused_files(directory)?;
     if store.committer.root.migration == MigrationPhase::Converting {
-        let manifest = match directory.read_file(SAVED_MANIFEST_NAME) {
-            Err(StorageError::Damaged(_)) => None,
-            result => Manifest::decode(&result?),
-        };
-        match manifest {
+        match read_saved_manifest(directory)? {
             Some(manifest) => convert_logs(directory, manifest, store, options)?,
             None => {
                 report_lost_state(directory, store)?;
@@ -119,7 +153,7 @@ fn recover_replica(
         images.extend(entry.image.map(|image| (*id, image)));
     }
     for (id, record) in &manifest.shards {
-        replica.replay(manifest.wal_start_lsn, Change::Shard(*id, *record));
+        replica.replay(manifest.wal_start_lsn, Change::Shard(*id, record.clone()));
     }
     has_lost_state |= !wal::replay_wal(directory, &manifest, &mut replica)?;
     Ok((replica, images, has_lost_state))

@@ -16,7 +16,6 @@ use super::window::{SendTimes, Window};
 use super::{ClientOutput, Event, OpenError, OpenMode, OpenRequest, Opened, ReadPriority};
 use crate::Votes;
 use crate::instrumentation::{Bug, count_branch, has_bug};
-use crate::replica::are_foundings_different;
 
 /// The token of the read of hot pages. The tokens of other reads are the caller's.
 pub(super) const HOT_PAGES_TOKEN: u64 = u64::MAX;
@@ -203,13 +202,6 @@ impl Opener {
         let (mut adopted, mut loss_marker, mut source) = (None, 0, None);
         for quorum in votes.iter_quorums() {
             let [(_, first), ..] = quorum;
-            if quorum
-                .iter()
-                .any(|(_, it)| are_foundings_different(first.loss_marker, it.loss_marker))
-            {
-                count_branch("open: promises of two foundings ignored");
-                continue;
-            }
             let is_missing = |(_, vote): &(usize, &PromiseVote)| {
                 !vote.is_promised
                     && vote.state.head.generation == first.state.head.generation

@@ -81,7 +81,13 @@ impl Database {
             _ => output.persist(&Change::Log(self.id, change.clone())),
         };
         self.dirty_since.get_or_insert(lsn);
-        self.log.apply(change);
+        let (old_promise, is_removal) = (self.log.get_promised(), change == LogChange::Remove);
+        assert!(self.log.apply(change), "a change does not fit the log of database {}", self.id);
+        assert!(
+            is_removal || self.log.get_promised() >= old_promise,
+            "the promise of {} fell",
+            self.id
+        );
         let promised = self.log.get_promised();
         if let Some((connection, old)) = self.owner.take_if(|(_, owner)| *owner < promised) {
             count_branch("replica: previous owner notified");
@@ -301,6 +307,7 @@ impl Database {
                 return false;
             }
         }
+        let old_rank = self.log.get_head().get_rank();
         if let Some(snapshot) = snapshot {
             count_branch(match snapshot.since_index {
                 0 => "catch-up: full snapshot installed",
@@ -312,6 +319,11 @@ impl Database {
             count_branch("catch-up: record installed");
             self.write(LogChange::Append { record, durable_index }, output);
         }
+        assert!(
+            self.log.get_head().get_rank() >= old_rank,
+            "a copy lowered the rank of {}",
+            self.id
+        );
         true
     }
 }

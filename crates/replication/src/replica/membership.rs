@@ -17,7 +17,7 @@ use pagegate_protocol::{
 
 use super::shard::Shard;
 use super::{Change, LogChange, Replica, ReplicaOutput, ShardRecord};
-use crate::instrumentation::{Bug, count_branch, has_bug};
+use crate::instrumentation::count_branch;
 
 /// The interval at which one peer, in turn, is asked for its map.
 const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
@@ -79,58 +79,19 @@ impl Replica {
         for connection in owners {
             output.send_reply(connection, &Reply::Map(map.clone()));
         }
-        // A founder receives version 1. A later map makes only a node that has run before a member.
-        let has_missed_start = self.map.version == 0 && map.version > 1;
-        let has_missed_move = changed.iter().any(|id| self.misses_replacement(*id, &map));
         self.apply_map(map);
-        if has_missed_move {
-            count_branch("membership: completed replacement missed");
-            for shard in self.shards.values_mut().filter(|shard| !shard.record.has_lost_state) {
-                let record = ShardRecord { has_lost_state: true, ..shard.record };
-                shard.return_to_probe(record, self.start_token, output);
-            }
-        }
-        if self.has_lost_map {
-            self.report_lost_state(output);
-        }
-        for id in &changed {
-            let Some(shard) = self.shards.get_mut(id) else { continue };
-            if shard.is_learner() {
-                // Retired logs have no marker, and may be of another history.
-                if shard.get_own_incarnation() == 0 {
-                    self.discard_logs(*id, output);
-                }
-                continue;
-            }
-            // Any other member was a learner, and has announced itself unless its disk lost that.
-            let is_suspect =
-                has_missed_start || shard.record.config.get_join_epoch(self.node) > Some(1);
-            if is_suspect && shard.get_own_incarnation() == 0 {
-                shard.write_record(ShardRecord { has_lost_state: true, ..shard.record }, output);
-            }
-        }
         for id in changed {
-            let Some(shard) = self.shards.get(&id) else { continue };
-            for (_, database) in self.databases.range(self.map.get_id_range(id)) {
-                database.acknowledge(shard.get_vote(), output);
-            }
-            if shard.is_waiting_for_summaries() {
-                shard.poll_peers(self.start_token, |p| self.last_heard.contains_key(p), output);
-            }
+            self.update_shard(id, output, |shard, context| {
+                shard.reconcile_record(context);
+                for (_, database) in context.databases.range(context.ids.clone()) {
+                    database.acknowledge(shard.get_vote(), context.output);
+                }
+                if shard.is_waiting_for_peers() {
+                    shard.poll_peers(None, context);
+                }
+            });
         }
         Ok(true)
-    }
-
-    /// Returns whether `map` has completed a replacement in shard `id` that this process has never
-    /// seen, although it has founded the shard and stays. The joining node needs the summaries of both
-    /// staying members, so the map is that of an earlier founding.
-    fn misses_replacement(&self, id: ShardId, map: &ClusterMap) -> bool {
-        let (old, new) = (self.map.get_config(id), map.get_config(id));
-        let stays = |node: &NodeId| old.get_join_epoch(*node) == new.get_join_epoch(*node);
-        self.shards.get(&id).is_some_and(|shard| shard.is_first_start)
-            && stays(&self.node)
-            && !new.members.iter().all(stays)
-            && !has_bug(Bug::IgnoreForeignDisks)
     }
 
     /// Replaces the map, and joins, leaves or reconfigures each shard accordingly.
@@ -160,7 +121,8 @@ impl Replica {
     }
 
     fn join_shard(&mut self, id: ShardId) {
-        self.shards.insert(id, Shard::new(id, self.node, *self.map.get_config(id)));
+        let record = ShardRecord::new(*self.map.get_config(id));
+        self.shards.insert(id, Shard::new(id, self.node, record));
         self.membership.aborted.remove(&id);
         if self.membership.retired.remove(&id).is_some() {
             count_branch("membership: rejoined with retired logs");

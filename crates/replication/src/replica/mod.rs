@@ -7,33 +7,26 @@ mod confirmation;
 mod copy_sources;
 mod database;
 mod databases;
-mod foundings;
 mod interface;
-mod joining;
 mod log;
-mod loss;
 mod membership;
-mod nonces;
 mod pages;
 mod partition;
-mod probe;
 mod pulls;
 mod records;
 mod requests;
-mod restart;
 mod shard;
-mod shard_record;
+mod shards;
 mod silent_nodes;
-mod summary_pages;
 
 use std::collections::BTreeMap;
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, RangeBounds, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    ClusterMap, DatabaseId, Incarnations, MAX_LISTED_LOG_COUNT, NodeId, Reply, ShardId,
+    ClusterMap, DatabaseId, Incarnations, ListPage, MAX_LISTED_LOG_COUNT, NodeId, Reply, ShardId,
 };
 
 use self::catch_up::Pulls;
@@ -47,24 +40,40 @@ pub use self::databases::LogPartition;
 pub use self::interface::*;
 pub use self::log::{BasePages, Log, PageCondition};
 use self::membership::Membership;
-pub(crate) use self::probe::are_foundings_different;
-pub use self::probe::{PROBE_PAGE, build_acceptance_marker, build_founding_marker};
-use self::shard::Shard;
-pub use self::shard_record::ShardRecord;
+pub use self::shard::{PendingHistory, ShardRecord};
+use self::shard::{ProbeAnswer, Shard};
 use self::silent_nodes::SilentNodes;
+use crate::instrumentation::count_branch;
 
 /// The interval at which the caller invokes [`Replica::tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Returns the first `page_length` databases of `page` within `ids`, and the last one's identifier if
+/// more follow.
+fn list_page(
+    databases: &Databases,
+    ids: RangeInclusive<DatabaseId>,
+    page: ListPage,
+    page_length: usize,
+) -> (Vec<&Database>, Option<DatabaseId>) {
+    let (first, last) = ids.into_inner();
+    let start = match page {
+        ListPage::First => Bound::Included(first),
+        ListPage::After(id) => Bound::Excluded(id.clamp(first, last)),
+    };
+    let range = databases.range((start, Bound::Included(last)));
+    let mut remaining = range.map(|(_, database)| &**database);
+    let listed: Vec<_> = remaining.by_ref().take(page_length).collect();
+    let next = remaining.next().and(listed.last()).map(|database| database.id);
+    (listed, next)
+}
+
 /// The replicas on one node. The caller restores the state on disk with [`Self::restore_log`] and
-/// [`Self::replay`] before any other call.
+/// [`Self::replay`] and then calls [`Self::start`], before any other call.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Replica {
     node: NodeId,
     map: Arc<ClusterMap>,
-    /// Whether the node lost state, and does not know yet which shards it had.
-    has_lost_map: bool,
-    founding_marker: Option<u32>,
     membership: Membership,
     shards: BTreeMap<ShardId, Shard>,
     databases: Databases,
@@ -84,16 +93,17 @@ pub struct Replica {
 
 impl Replica {
     /// Creates the empty state of `node`. `start_nonce` must be random at each start. `map` is the
-    /// one of the checkpoint, or on an empty disk the initial map or a list of seeds.
+    /// one of the checkpoint. On an empty disk it is a list of seeds, or the first map of a new
+    /// cluster if the disk holds its token: only then are shards without a record intact.
     pub fn new(map: Arc<ClusterMap>, node: NodeId, start_nonce: u64) -> Self {
         let configs = map.iter_shards().map(|id| (id, *map.get_config(id)));
         let own_configs = configs.filter(|(_, config)| config.epoch > 0 && config.contains(node));
+        let build_shard =
+            |(id, config)| (id, Shard::new(id, node, ShardRecord::new_founder(config)));
         Self {
-            shards: own_configs.map(|(id, config)| (id, Shard::new(id, node, config))).collect(),
+            shards: own_configs.map(build_shard).collect(),
             node,
             map,
-            has_lost_map: false,
-            founding_marker: None,
             membership: Membership::default(),
             databases: Databases::default(),
             pulls: Pulls::default(),
@@ -107,9 +117,14 @@ impl Replica {
         }
     }
 
-    /// Returns the `start_nonce` of [`Self::new`], or the result of [`Self::derive_process_nonce`].
+    /// Returns the `start_nonce` of [`Self::new`].
     pub fn get_process_nonce(&self) -> u64 {
         self.start_token
+    }
+
+    /// Lowers the number of logs in one message, so that a test with few logs has several pages.
+    pub fn set_page_length(&mut self, log_count: usize) {
+        self.page_length = log_count.clamp(1, MAX_LISTED_LOG_COUNT);
     }
 
     fn get_or_insert(databases: &mut Databases, id: DatabaseId) -> &mut Database {
@@ -134,13 +149,15 @@ impl Replica {
         match change {
             Change::Log(id, change) => {
                 let database = Self::get_or_insert(&mut self.databases, id);
-                database.log.apply(change);
+                if !database.log.apply(change) {
+                    count_branch("log: change skipped after a WAL gap");
+                }
                 database.dirty_since.get_or_insert(lsn);
                 self.retire_if_foreign(id);
             }
             Change::Shard(id, record) => {
                 if let Some(shard) = self.shards.get_mut(&id) {
-                    shard.restore_record(record);
+                    shard.restore_record(&record);
                 }
             }
             Change::Map(map) => {
@@ -151,13 +168,10 @@ impl Replica {
         }
     }
 
-    /// Reports that recovery found the WAL or the checkpoint damaged, so any shard may lack changes.
-    /// A node without a map applies that to the shards of its first one.
-    pub fn report_lost_state(&mut self, output: &mut impl ReplicaOutput) {
-        self.has_lost_map = self.map.version == 0;
-        for shard in self.shards.values_mut() {
-            shard.write_record(ShardRecord { has_lost_state: true, ..shard.record }, output);
-        }
+    /// Replaces the restored map with `map`, which is of the cluster whose token the disk holds.
+    pub fn enter_cluster(&mut self, map: Arc<ClusterMap>) {
+        assert!(map.version >= self.map.version, "map {} precedes the stored one", map.version);
+        self.apply_map(map);
     }
 
     /// Handles the reply of the peer `node` to a request of this replica. The caller passes a
@@ -173,16 +187,23 @@ impl Replica {
         self.pulls.sources.record_reply(node);
         self.silent_nodes.record_reply(node);
         match reply {
-            Reply::Probed { shard, token, is_complete: true, incarnations, .. }
-                if self.is_current(shard, token, incarnations) =>
+            Reply::Probed { shard, token, is_complete, state, incarnations, nonces }
+                if self.is_current(node, shard, token, incarnations) =>
             {
-                self.handle_complete_member(node, shard, output);
-            }
-            Reply::Summary { shard, token, summary, page, next } if token == self.start_token => {
-                self.record_founding(node, shard, &summary);
-                if self.is_current(shard, token, summary.incarnations) {
-                    self.handle_summary(node, shard, (summary, page, next), now, output);
+                if is_complete {
+                    self.handle_complete_member(node, shard, output);
                 }
+                let answer = ProbeAnswer { state, incarnations, nonces };
+                self.update_shard(shard, output, |it, context| {
+                    it.handle_probe_answer(node, answer, context)
+                });
+            }
+            Reply::Summary { shard, token, summary, page, next }
+                if self.is_current(node, shard, token, summary.incarnations) =>
+            {
+                self.update_shard(shard, output, |it, context| {
+                    it.handle_summary(node, (summary, page, next), now, context)
+                });
             }
             Reply::Compared { shard, token, logs, incarnations } => {
                 self.handle_compared(node, (shard, token), (logs, incarnations), now, output);
@@ -200,11 +221,19 @@ impl Replica {
         }
     }
 
-    /// Returns whether a peer's reply belongs to this start and to the shard's current epoch.
-    fn is_current(&self, shard: ShardId, token: u64, incarnations: Incarnations) -> bool {
+    /// Returns whether a reply of `node` belongs to this start and to the shard's current epoch.
+    fn is_current(
+        &self,
+        node: NodeId,
+        shard: ShardId,
+        token: u64,
+        incarnations: Incarnations,
+    ) -> bool {
         let config = self.map.shards.get(shard.0 as usize);
         token == self.start_token
-            && config.is_some_and(|config| config.epoch == incarnations.config_epoch)
+            && config.is_some_and(|config| {
+                config.epoch == incarnations.config_epoch && config.contains(node)
+            })
     }
 
     /// Drives retries and timeouts; see [`TICK_INTERVAL`].
@@ -254,28 +283,21 @@ impl Replica {
     }
 
     pub fn iter_shard_records(&self) -> impl Iterator<Item = (ShardId, ShardRecord)> {
-        self.shards.iter().map(|(id, shard)| (*id, shard.record))
+        self.shards.iter().map(|(id, shard)| (*id, shard.record.clone()))
     }
 
     /// Lists the shards of which this node does not hold a complete, voting replica. The caller adds
     /// those of [`ReplicaOutput::report_repair`].
     pub fn list_incomplete_shards(&self) -> Vec<(ShardId, ShardCondition)> {
-        // The peers of every shard then have another map, so no restart can end.
-        let is_refusing_map = self.shards.values().any(Shard::is_refusing_map);
-        let find_wait = |shard: &Shard| {
-            shard
-                .get_wait()
-                .map(|it| if is_refusing_map { ShardCondition::REFUSES_MAP } else { it })
-        };
         let conditions = self.shards.iter().filter_map(|(id, shard)| {
             Some((
                 *id,
-                find_wait(shard)
-                    .or_else(|| shard.find_foreign_peers())
+                shard
+                    .get_wait()
                     .or_else(|| self.find_awaited_peers(shard))
                     .or_else(|| self.find_catch_up_condition(*id))
                     .or_else(|| self.find_confirmation_condition(*id))
-                    .or_else(|| (!shard.is_recovered()).then_some(ShardCondition::SYNCING))?,
+                    .or_else(|| (!shard.is_recovered()).then_some(ShardCondition::Syncing))?,
             ))
         });
         conditions.collect()

@@ -71,7 +71,7 @@ impl Replica {
         };
         let lagging = self.pulls.lagging.range(self.map.get_id_range(shard)).filter(is_confirmed);
         if self.is_learner(shard) && lagging.clone().any(|id| self.awaits_disk_space(id)) {
-            return Some(ShardCondition::LACKS_SPACE);
+            return Some(ShardCondition::LacksSpace);
         }
         let has_no_source = |id: &&DatabaseId| {
             let database = &self.databases[*id];
@@ -143,7 +143,6 @@ impl Replica {
             }
             let is_connected = |peer: &NodeId| self.last_heard.contains_key(peer);
             let connected = shard.iter_peers().filter(is_connected);
-            let connected = connected.filter(|peer| !shard.is_foreign_peer(*peer));
             // Any peer has most of a log that a host is writing, or of one that is copied whole.
             let is_on_any_peer = catch_up.failure_count == 0
                 && (catch_up.has_buffered_batches()
@@ -311,7 +310,6 @@ impl Replica {
         let has_progressed = transfer.is_some_and(|transfer| {
             dropped_bytes.is_none()
                 && transfer.is_valid()
-                && !shard.is_foreign_transfer(&transfer)
                 && database.install_transfer(transfer, output)
         });
         self.pulls.waiting.insert(id);

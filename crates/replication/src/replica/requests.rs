@@ -9,14 +9,13 @@ use pagegate_protocol::{
 };
 
 use super::database::{Database, Placement};
-use super::{ConnectionId, LogChange, ReadKind, ReadTask, Replica, ReplicaOutput};
+use super::{ConnectionId, LogChange, ReadKind, ReadTask, Replica, ReplicaOutput, list_page};
 use crate::instrumentation::{Bug, count_branch, has_bug};
 
 const NOT_A_MEMBER: &str = "it is not a member of the shard";
 const CATCHING_UP: &str = "it is catching up after a restart";
 const UNCHECKED: &str = "it has left the shard, or has not heard from its peers since its start";
 const UNCONFIRMED: &str = "its pages were migrated and no peer has confirmed them yet";
-const OTHER_FOUNDING: &str = "its disk is of another founding of the cluster";
 const DAMAGED: &str = "its pages are damaged and await repair from a peer";
 
 /// The reason for `Reply::Unavailable`.
@@ -90,6 +89,14 @@ impl Replica {
                     output.send_reply(connection, &Reply::MapVersion(self.map.version));
                 }
                 return;
+            }
+            Request::PrepareHistory { shard, config_epoch, token } => {
+                return self.handle_prepare_history(
+                    connection,
+                    (shard, config_epoch),
+                    token,
+                    output,
+                );
             }
             Request::Compare { shard, config_epoch, token, logs } => {
                 let Role::Node(node) = role else { return };
@@ -176,10 +183,10 @@ impl Replica {
         Ok((incarnations, database))
     }
 
-    /// Returns whether the log `id` is known to be of its shard's history; see [`loss`](super::loss).
+    /// Returns whether the log `id` is known to be of its shard's current history.
     fn is_history_checked(&self, id: DatabaseId) -> bool {
         let shard = self.shards.get(&self.map.get_shard(id));
-        shard.is_some_and(|shard| shard.loss.is_history_checked())
+        shard.is_some_and(|shard| !shard.is_probing())
     }
 
     /// Notes a request of `generation` that its shard cannot handle before it votes, because its logs
@@ -219,11 +226,6 @@ impl Replica {
         }
         if vote.is_none() {
             return self.defer_owner(connection, id, generation);
-        }
-        if record.kind.is_boundary()
-            && self.shards[&self.map.get_shard(id)].is_foreign_record(&record)
-        {
-            return Err(OTHER_FOUNDING.into());
         }
         let database = Self::get_or_insert(&mut self.databases, id);
         if !database.check_fence(connection, generation, output) {
@@ -339,7 +341,7 @@ impl Replica {
             }
             database.promise(generation, output);
         }
-        let loss_marker = self.shards[&self.map.get_shard(id)].record.loss_marker;
+        let loss_marker = self.shards[&self.map.get_shard(id)].record.config.history.number;
         let reply = Reply::Promise {
             loss_marker,
             nonce: generation.nonce,
@@ -428,7 +430,8 @@ impl Replica {
     fn list(&self, shard: ShardId, token: u64, page: ListPage) -> Result<Reply, Refusal> {
         let incarnations = self.require_shard_vote(shard)?;
         let mut databases = Vec::new();
-        let (listed, next) = self.list_page(shard, page);
+        let (listed, next) =
+            list_page(&self.databases, self.map.get_id_range(shard), page, self.page_length);
         for database in listed {
             if !database.is_recovered() {
                 return Err(CATCHING_UP.into());
@@ -445,7 +448,7 @@ impl Replica {
         Ok(Reply::Listing { token, databases, next, incarnations })
     }
 
-    /// A pull is not a vote, so restarting members serve each other once they have compared markers.
+    /// A pull is not a vote, so restarting members serve each other once they have probed.
     fn serve_pull(
         &self,
         (connection, role): (ConnectionId, Role),

@@ -154,9 +154,6 @@ impl Simulation {
     /// After an accepted loss, an injected disk and retired logs may be of the abandoned history,
     /// and claim nothing until the node votes.
     pub(crate) fn observe_durable_indexes(&mut self, node: usize) {
-        if self.nodes[node].abandoned_start_count == Some(self.nodes[node].start_count) {
-            return;
-        }
         for database in 0..self.oracles.len() {
             let shard = self.map.get_shard(self.oracles[database].id);
             let may_be_abandoned = |replica: &Replica| {

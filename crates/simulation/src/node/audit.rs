@@ -83,7 +83,7 @@ impl Simulation {
         assert!(
             state.is_damaged
                 || status.damage_count == process.explained_damage_count
-                    && !records.any(|(shard, record)| record.has_lost_state
+                    && !records.any(|(shard, record)| record.get_state().has_lost_state()
                         && !state.incarnation_history.explains_lost_state(shard)),
             "unexplained damage: node {node} reports {status:?}"
         );
@@ -159,7 +159,7 @@ impl Simulation {
                 .any(|(_, log)| log.pages.is_damaged())
             || LogMarks::capture(node, live) != LogMarks::capture(node, recovered)
             || !live.iter_shard_records().eq(recovered.iter_shard_records())
-            || live.iter_shard_records().any(|(_, record)| record.has_lost_state)
+            || live.iter_shard_records().any(|(_, record)| record.get_state().has_lost_state())
         {
             return Err("it recovers to other logs");
         }

@@ -52,7 +52,7 @@ impl IncarnationHistory {
         let records = replica.iter_shard_records().filter(|(shard, record)| {
             let (membership, incarnation) = get_own_incarnation(node, *shard, record);
             self.lost.get(&membership) > Some(&incarnation)
-                || record.has_lost_state && self.affected_shards.contains(shard)
+                || record.get_state().has_lost_state() && self.affected_shards.contains(shard)
         });
         self.affected_shards = records.map(|(shard, _)| shard).collect();
     }

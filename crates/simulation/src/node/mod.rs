@@ -11,7 +11,7 @@ use std::time::Duration;
 use pagegate_protocol::admin::NodeStatus;
 use pagegate_protocol::{NodeId, Request, Role, ShardId};
 use pagegate_replication::instrumentation::count_branch;
-use pagegate_replication::replica::{ConnectionId, Log, Replica, build_founding_marker};
+use pagegate_replication::replica::{ConnectionId, Log, Replica, ShardRecord};
 use pagegate_store::{
     CommitLoop, Directory, Identity, JobContext, Node, OpenError, StorageError, recover_node,
 };
@@ -55,10 +55,6 @@ pub(crate) struct StorageNode {
     has_lost_power: bool,
     /// Whether the disk has injected damage that is not yet repaired.
     pub is_damaged: bool,
-    /// The `start_count` of a process that a scenario has left running in an abandoned founding.
-    pub abandoned_start_count: Option<u64>,
-    /// Whether the node has stored a map on any disk, which its start marker records.
-    has_start_marker: bool,
     /// Earlier states of the disk, for a rollback.
     pub snapshots: Vec<SimulatedDisk>,
     pub space_limit_end: Option<Duration>,
@@ -78,8 +74,6 @@ impl StorageNode {
             start_count: 0,
             has_lost_power: false,
             is_damaged: false,
-            abandoned_start_count: None,
-            has_start_marker: false,
             snapshots: Vec::new(),
             space_limit_end: None,
             has_had_space_limit: false,
@@ -133,10 +127,15 @@ impl Simulation {
         self.get_replica(node)?.get_log(self.names[database].to_id())
     }
 
-    /// Returns 0 if `node` is not running, or is not in `shard`.
-    pub fn get_loss_marker(&self, node: usize, shard: ShardId) -> u32 {
-        let mut records = self.get_replica(node).into_iter().flat_map(Replica::iter_shard_records);
-        records.find(|(id, _)| *id == shard).map_or(0, |(_, record)| record.loss_marker)
+    /// Returns `None` if `node` is not running, or is not in `shard`.
+    pub fn get_shard_record(&self, node: usize, shard: ShardId) -> Option<ShardRecord> {
+        let mut records = self.get_replica(node)?.iter_shard_records();
+        records.find(|(id, _)| *id == shard).map(|(_, record)| record)
+    }
+
+    /// Returns whether `node` has no change that is not fsynced.
+    pub(crate) fn is_wal_idle(&self, node: usize) -> bool {
+        self.nodes[node].process.as_ref().is_none_or(|process| !process.is_committing)
     }
 
     /// Defers the WAL writes of `node` until `duration` has passed.
@@ -160,17 +159,11 @@ impl Simulation {
             shard_count: self.profile.shard_count,
         };
         let options = self.profile.storage.clone();
-        let has_start_marker = self.profile.has_start_markers && self.nodes[node].has_start_marker;
-        let is_founder = node < self.profile.node_count && !has_start_marker;
+        // Only the first disks of the initial nodes hold the token of `cluster create`.
+        let is_founder = node < self.profile.node_count && self.nodes[node].start_count == 1;
         let map = if is_founder { self.initial_map.clone() } else { self.build_seed_map() };
         let nonce = self.random.u64(..);
-        let (mut core, commit_loop) = recover_node(directory, identity, map, options, nonce)?;
-        if self.profile.has_wall_clock {
-            core.set_founding_marker(build_founding_marker(nonce));
-        }
-        if has_start_marker && core.get_map().version == 0 {
-            core.report_missing_data();
-        }
+        let (core, commit_loop) = recover_node(directory, identity, map, options, nonce)?;
         Ok((core, commit_loop))
     }
 
@@ -299,7 +292,6 @@ impl Simulation {
             state.disk.limit_free_inodes(None);
         }
         let Some(process) = &state.process else { return };
-        state.has_start_marker |= process.node.get_durable_map_version() > 0;
         let reserve_bytes = self.profile.storage.get_held_disk_bytes();
         let result = process.commit_loop.get_path_check().verify_paths();
         let result = result.and_then(|()| process.directory.refill_reserve(reserve_bytes));

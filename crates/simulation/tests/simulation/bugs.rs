@@ -74,8 +74,8 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
             LOST_WRITE,
             Some(losses::two_old_disks_wait_for_the_operator_and_then_yield_to_the_third),
         ),
-        Bug::IgnoreForeignDisks => {
-            ("a foreign disk", Some(histories::a_disk_of_another_founding_waits_for_the_operator))
+        Bug::OverwritePendingToken => {
+            ("the survivor", Some(histories::a_repeated_command_keeps_the_token_of_a_late_commit))
         }
         Bug::AcceptLossWithoutLearner => {
             (LOST_WRITE, Some(losses::an_accepted_loss_keeps_the_commits_of_a_learner))

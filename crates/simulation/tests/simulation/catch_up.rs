@@ -120,7 +120,7 @@ fn a_replica_is_reported_complete_only_after_the_fsync_of_its_copy() {
         let get_head = |node| simulation.get_log(node, 0).map(|log| log.get_head());
         assert_eq!(get_head(C), get_head(A), "seed {seed}");
         let (_, record) = simulation.get_replica(C).unwrap().iter_shard_records().next().unwrap();
-        assert!(!record.has_lost_state, "seed {seed}");
+        assert!(!record.get_state().has_lost_state(), "seed {seed}");
         simulation.check_recovery();
     }
 }

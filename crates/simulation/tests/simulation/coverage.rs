@@ -7,8 +7,8 @@ use std::path::Path;
 use pagegate_simulation::{RunOptions, run_seeds, take_branch_counts};
 
 use crate::{
-    disk_failures, exports, fencing, flushing, histories, losses, membership, page_store,
-    prefetches, regressions,
+    disk_failures, exports, fencing, flushing, losses, membership, page_store, prefetches,
+    regressions,
 };
 
 /// Adds the string literals in the arguments of each `count_branch` call under `path`.
@@ -35,12 +35,6 @@ fn the_fixed_seeds_pass_and_reach_every_fault_and_branch() {
 
     // Fewer than one seed in 300 reaches the branches of these scenarios.
     flushing::a_large_batch_is_atomic_across_checkpoints_and_power_loss();
-    histories::a_second_founding_stops_at_the_map_of_the_first();
-    histories::a_disk_of_another_founding_waits_for_the_operator();
-    histories::a_running_member_of_a_second_founding_replaces_no_log_of_the_first();
-    histories::an_earlier_disk_keeps_a_shard_that_the_second_founding_has_moved();
-    histories::members_of_two_foundings_form_no_quorum_and_copy_no_log();
-    losses::abandoned_disks_do_not_make_a_current_disk_look_old_after_a_marker_without_a_clock();
     losses::two_old_disks_wait_for_the_operator_and_then_yield_to_the_third();
     membership::a_node_with_a_full_wal_adopts_a_map_later();
     regressions::a_retried_delete_keeps_a_database_that_a_rival_has_created_since();

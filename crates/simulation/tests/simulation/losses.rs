@@ -1,6 +1,7 @@
 //! Missing mounts, accepted losses, and the disks that return afterwards.
 
 use std::panic::catch_unwind;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
@@ -8,6 +9,7 @@ use pagegate_protocol::{NodeId, SessionId};
 use pagegate_replication::client::OpenMode;
 use pagegate_simulation::Endpoint::Node;
 use pagegate_simulation::{LinkMode, Profile, SimulatedDisk, Simulation, Termination, Write};
+use pagegate_store::Directory;
 use rayon::prelude::*;
 
 use crate::support::*;
@@ -39,12 +41,7 @@ pub fn wait_for_operator(simulation: &mut Simulation, nodes: &[usize]) {
 }
 
 pub fn build_profile() -> Profile {
-    Profile {
-        has_start_markers: true,
-        has_wall_clock: true,
-        max_page_count: 40,
-        ..Profile::default()
-    }
+    Profile { max_page_count: 40, ..Profile::default() }
 }
 
 fn start_cluster_from_seed(seed: u64) -> (Simulation, SessionId) {
@@ -191,7 +188,7 @@ fn an_old_disk_of_a_lower_rank_is_not_mixed_with_the_history_after_a_loss() {
 fn old_disks_do_not_replace_the_history_after_the_loss_of_all_three() {
     let (mut simulation, _) = start_cluster_from_seed(0);
     commit_without_c(&mut simulation, Some(ABANDONED_EPOCH));
-    // These disks then have a marker of an earlier loss.
+    // These disks are then of the history of an earlier loss.
     abandon_disks(&mut simulation, &[B, C]);
     let disks = abandon_disks(&mut simulation, &[A, B, C]);
     let session = commit_after_loss(&mut simulation, 2);
@@ -225,10 +222,10 @@ pub fn two_old_disks_wait_for_the_operator_and_then_yield_to_the_third() {
 }
 
 /// The survivor is restored from a copy, so the abandoned disks know higher incarnations than it does.
-fn check_return_beside_restored_survivor(has_wall_clock: bool) {
+#[test]
+fn the_incarnations_of_abandoned_disks_do_not_make_a_current_disk_look_old() {
     for returning_count in [1, 2] {
-        let (mut simulation, _) =
-            start_cluster_with(Profile { has_wall_clock, ..build_profile() }, 0);
+        let (mut simulation, _) = start_cluster_from_seed(0);
         let copy = simulation.get_disk(C).copy_synced_state();
         for node in [A, B, C, A, B, C, A, B, C] {
             simulation.stop_node(node, Termination::Crash);
@@ -256,37 +253,24 @@ fn check_return_beside_restored_survivor(has_wall_clock: bool) {
 }
 
 #[test]
-fn the_incarnations_of_abandoned_disks_do_not_make_a_current_disk_look_old() {
-    check_return_beside_restored_survivor(true);
-}
-
-/// The previous release raised the marker by 1, and so raised no incarnation.
-#[test]
-pub fn abandoned_disks_do_not_make_a_current_disk_look_old_after_a_marker_without_a_clock() {
-    check_return_beside_restored_survivor(false);
-}
-
-#[test]
 fn a_damaged_survivor_that_restarts_during_an_acceptance_keeps_the_only_copy() {
     let (mut simulation, _) = start_cluster_from_seed(0);
     [A, B].into_iter().for_each(|node| _ = swap_disk(&mut simulation, node, None));
+    simulation.run_for(IDLE_TIME);
     simulation.stop_node(C, Termination::Crash);
     simulation.mark_damaged(C);
+    // The WAL is lost, and the checkpoint has the commit.
+    let directory = Directory::new(Arc::new(simulation.get_disk(C).clone()));
+    for (name, _) in simulation.get_disk(C).list_files("wal-root-") {
+        directory.remove(&name).unwrap();
+    }
     simulation.start_node(C);
-    simulation.update_node(C, |node, _| node.report_missing_data());
     wait_for_operator(&mut simulation, &[A, B, C]);
-    // C answers the others, but hears of their marker only after its restart.
-    [A, B]
-        .into_iter()
-        .for_each(|node| simulation.set_link_mode(Node(node), Node(C), LinkMode::Hold));
-    simulation.accept_loss_on(&[A, B]);
-    simulation.wait_until("the marker is raised", |simulation| {
-        for node in [A, B] {
-            let frames = simulation.take_held_frames(Node(node), Node(C));
-            simulation.deliver_frames(frames.into_iter().filter(|frame| frame.has_requests()));
-        }
-        simulation.get_loss_marker(A, SHARD).min(simulation.get_loss_marker(B, SHARD)) > 0
-    });
+    // C stores the token, but learns of the new history only after its restart.
+    let prepared = simulation.prepare_histories().remove(0);
+    simulation.stop_node(C, Termination::PowerLoss);
+    simulation.commit_history(prepared);
+    simulation.run_for(IDLE_TIME);
     simulation.stop_node(C, Termination::Crash);
     simulation.end_faults();
     simulation.run_for(IDLE_TIME);
@@ -406,10 +390,11 @@ fn one_accepted_loss_changes_the_timeline_once() {
     simulation.wait_until("a member votes", |simulation| {
         [A, B].iter().any(|node| find_condition(simulation, *node).is_none_or(|it| it.is_voting()))
     });
-    let marker = [A, B, C].map(|node| simulation.get_loss_marker(node, SHARD)).into_iter().max();
     simulation.run_for(3 * IDLE_TIME);
     assert!([A, B].iter().all(|node| find_condition(&simulation, *node).is_some()));
-    assert_eq!([A, B, C].map(|node| Some(simulation.get_loss_marker(node, SHARD))), [marker; 3]);
+    simulation.accept_loss();
+    let get_number = |node| Some(simulation.get_shard_record(node, SHARD)?.history?.number);
+    assert_eq!([A, B, C].map(get_number), [Some(1); 3]);
     simulation.check_recovery();
 }
 

@@ -60,7 +60,7 @@ pub fn a_copy_is_reported_only_after_its_fsync() {
     simulation.stall_wal(D, Duration::from_secs(60));
     release_frames(&mut simulation, Node(A), Node(D));
     simulation.run_for(Duration::from_millis(100));
-    assert_eq!(find_condition(&simulation, D), Some(ShardCondition::SYNCING));
+    assert_eq!(find_condition(&simulation, D), Some(ShardCondition::Syncing));
     simulation.advance_replacements(D);
     simulation.publish_map(&[B]);
     simulation.run_for(SETTLE_TIME);

@@ -122,7 +122,7 @@ pub fn a_tail_that_is_damaged_at_a_start_is_lost_state() {
     simulation.get_disk(A).flip_bit(&get_last_file(&simulation, A, "tail-"), 3);
     simulation.start_node(A);
     let mut records = simulation.get_replica(A).unwrap().iter_shard_records();
-    assert!(records.all(|(_, record)| record.has_lost_state));
+    assert!(records.all(|(_, record)| record.get_state().has_lost_state()));
     drop(records);
     simulation.check_recovery();
 }
@@ -188,8 +188,12 @@ fn the_loss_of_both_roots_outlasts_a_start_that_ends_at_any_operation() {
         simulation.run_for(BACKGROUND_TIME);
         // A node whose start ended before it renamed a file finds its roots readable again.
         let holders = [A, B, C].map(|node| simulation.get_log(node, 0).is_some());
-        let is_waiting =
-            matches!(find_condition(&simulation, A), Some(ShardCondition::WaitingForOperator(_)));
+        let has_no_map = |node| simulation.get_status(node).unwrap().map_version == 0;
+        let is_waiting = [A, B, C].into_iter().all(has_no_map)
+            || matches!(
+                find_condition(&simulation, A),
+                Some(ShardCondition::WaitingForOperator(_))
+            );
         assert!(is_waiting || holders == [true; 3], "after {operation_count} operations");
         if has_started {
             return assert!(is_waiting && operation_count > 10);

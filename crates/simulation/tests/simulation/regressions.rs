@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
+use pagegate_protocol::{NodeId, Request, ShardId};
 use pagegate_replication::client::{OpenError, OpenMode};
 use pagegate_simulation::Endpoint::{Host, Node};
-use pagegate_simulation::{
-    Envelope, LinkMode, Profile, SessionState, Simulation, Termination, Write,
-};
+use pagegate_simulation::{Envelope, LinkMode, SessionState, Simulation, Termination, Write};
 
 use crate::support::*;
 
@@ -79,7 +78,7 @@ fn a_manifest_does_not_record_a_recovery_before_its_logs_are_durable() {
         simulation.deliver_frames(frames);
     });
     wait_for_checkpoint(&mut simulation, A);
-    assert_eq!(find_condition(&simulation, A), Some(ShardCondition::SYNCING));
+    assert_eq!(find_condition(&simulation, A), Some(ShardCondition::Syncing));
     simulation.stop_node(A, Termination::PowerLoss);
     simulation.start_node(A);
     assert_eq!(simulation.get_log(A, 0).unwrap().get_head().position.index, 0);
@@ -88,7 +87,7 @@ fn a_manifest_does_not_record_a_recovery_before_its_logs_are_durable() {
             .get_replica(A)
             .unwrap()
             .iter_shard_records()
-            .all(|(_, record)| record.has_lost_state)
+            .all(|(_, record)| record.get_state().has_lost_state())
     );
     simulation.check_recovery();
 }
@@ -125,10 +124,9 @@ fn a_late_announcement_of_a_lost_disk_does_not_exclude_its_successor() {
     simulation.check_recovery();
 }
 
-/// Wipes A and B. Then delivers to C a late announcement that exceeds A's new incarnation.
-fn deliver_announcement_after_two_disk_losses() -> Simulation {
-    let profile = Profile { has_wall_clock: false, ..Profile::default() };
-    let (mut simulation, _) = start_cluster_with(profile, 0);
+#[test]
+fn an_announcement_from_before_an_accepted_loss_is_ignored() {
+    let (mut simulation, _) = start_cluster();
     let [to_b, _] = intercept_announcements(&mut simulation);
     simulation.deliver_frames(to_b);
     simulation.run_for(SETTLE_TIME);
@@ -140,18 +138,39 @@ fn deliver_announcement_after_two_disk_losses() -> Simulation {
     simulation.wait_until_complete();
     simulation.deliver_frames(to_c);
     simulation.run_for(SETTLE_TIME);
+    assert_eq!(get_incarnation_of_a(&simulation, C), get_incarnation_of_a(&simulation, A));
+    simulation.check_recovery();
+}
+
+fn get_incarnation_of_a(simulation: &Simulation, node: usize) -> u32 {
+    let record = simulation.get_shard_record(node, ShardId(0)).unwrap();
+    record.incarnations.slots[record.config.find_slot(NodeId(A as u32)).unwrap()]
+}
+
+/// Delivers to C an announcement that exceeds A's incarnation, as a copy of A could have sent it.
+fn deliver_announcement_of_a_copy() -> Simulation {
+    let (mut simulation, _) = start_cluster();
+    let [_, mut to_c] = intercept_announcements(&mut simulation);
+    simulation.end_faults();
+    simulation.wait_until_complete();
+    let raise_incarnation = |request: &mut Request| {
+        if let Request::Announce { incarnation, .. } = request {
+            *incarnation += 1;
+        }
+    };
+    to_c.iter_mut()
+        .filter(|it| it.has_requests())
+        .for_each(|it| it.update_requests(raise_incarnation));
+    simulation.deliver_frames(to_c);
+    simulation.run_for(SETTLE_TIME);
+    // A will take the higher number for evidence of a rollback.
+    simulation.mark_damaged(A);
     simulation
 }
 
 #[test]
-pub fn a_member_exceeds_the_incarnation_of_a_late_announcement_after_two_disk_losses() {
-    let mut simulation = deliver_announcement_after_two_disk_losses();
-    let get_incarnation_of_a = |simulation: &Simulation, node| {
-        let (_, record) =
-            simulation.get_replica(node).unwrap().iter_shard_records().next().unwrap();
-        record.incarnations.slots
-            [record.config.find_slot(pagegate_protocol::NodeId(A as u32)).unwrap()]
-    };
+fn a_member_exceeds_the_incarnation_of_a_late_announcement() {
+    let mut simulation = deliver_announcement_of_a_copy();
     let late = get_incarnation_of_a(&simulation, C);
     assert!(get_incarnation_of_a(&simulation, A) < late);
     simulation.wait_until("the member has repeated its restart", |simulation| {
@@ -164,7 +183,7 @@ pub fn a_member_exceeds_the_incarnation_of_a_late_announcement_after_two_disk_lo
 
 #[test]
 fn the_vote_of_a_stopped_member_does_not_block_the_quorum_of_the_other_two() {
-    let mut simulation = deliver_announcement_after_two_disk_losses();
+    let mut simulation = deliver_announcement_of_a_copy();
     // C's votes carry the higher incarnation of A, and C stops before A has learned of it.
     simulation.set_link_mode(Node(C), Node(A), LinkMode::Drop);
     let session = simulation.open_database(1, 0);

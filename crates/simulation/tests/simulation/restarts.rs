@@ -255,10 +255,10 @@ fn a_loss_that_is_accepted_during_a_copy_changes_the_timeline() {
         let mut conditions = [A, B].into_iter().map(|node| find_condition(simulation, node));
         conditions.all(|condition| matches!(condition, Some(ShardCondition::WaitingForOperator(_))))
     });
-    // While B is cut off from C, it cannot store the marker, and A does not continue.
+    // While B is cut off from C, it does not start in the new history, and A does not continue.
     simulation.set_link_mode(Node(B), Node(C), LinkMode::Drop);
     simulation.run_for(SETTLE_TIME);
-    simulation.accept_loss_on(&[A]);
+    simulation.accept_loss();
     let open = simulation.start_open(1, 0, OpenMode::Existing);
     simulation.run_for(Duration::from_secs(12));
     assert_eq!(simulation.get_session(open).state, SessionState::Opening);

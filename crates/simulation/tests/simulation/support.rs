@@ -68,7 +68,10 @@ pub fn wait_for_checkpoint(simulation: &mut Simulation, node: usize) {
 
 /// Returns why the only shard is incomplete on `node`.
 pub fn find_condition(simulation: &Simulation, node: usize) -> Option<ShardCondition> {
-    simulation.get_status(node).unwrap().incomplete_shards.pop().map(|(_, condition)| condition)
+    let mut status = simulation.get_status(node).unwrap();
+    // A node on an empty disk knows of no shard until a peer sends the map.
+    let wait_for_map = (status.map_version == 0).then_some(ShardCondition::WaitingForPeers(vec![]));
+    status.incomplete_shards.pop().map(|(_, condition)| condition).or(wait_for_map)
 }
 
 pub fn is_fenced(simulation: &Simulation, session: SessionId) -> bool {

@@ -59,7 +59,7 @@ impl Node {
         self.outbox.reports_full_disk = self.outbox.needs_disk_space
             && (self.lacks_space_for_chunks() || self.replica.is_voter_waiting_for_disk_space());
         let has_source = |(_, condition): &(_, ShardCondition)| {
-            matches!(condition, ShardCondition::CatchingUp(_))
+            matches!(condition, ShardCondition::CatchingUp(_) | ShardCondition::Syncing)
         };
         self.outbox.may_remove_orphans = self.outbox.needs_disk_space
             && !self.engine.orphan_names.is_empty()

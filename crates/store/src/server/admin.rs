@@ -3,8 +3,7 @@
 use std::time::UNIX_EPOCH;
 
 use pagegate_protocol::Role;
-use pagegate_protocol::admin::{AdminReply, AdminRequest, NodeStatus};
-use pagegate_replication::replica::build_acceptance_marker;
+use pagegate_protocol::admin::{AdminReply, AdminRequest, FoundingRequest, NodeStatus};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Server;
@@ -13,7 +12,7 @@ pub(super) fn handle_request(server: &Server, role: Role, request: AdminRequest)
     if !request.is_permitted(role) {
         return AdminReply::Refused("the request needs the admin credential".to_owned());
     }
-    if request != AdminRequest::GetStatus {
+    if !matches!(request, AdminRequest::GetStatus | AdminRequest::Founding(_)) {
         tracing::info!(?request, "an operator's request");
     }
     let shard_count = match request {
@@ -22,10 +21,12 @@ pub(super) fn handle_request(server: &Server, role: Role, request: AdminRequest)
             server.get_controller().declare_intact();
             server.update_node(|node, now| node.declare_intact(now))
         }
-        AdminRequest::AcceptLoss => {
-            let unix_time_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-            let min_marker = build_acceptance_marker(unix_time_s, rand::random());
-            server.update_node(|node, _| node.accept_loss(min_marker))
+        AdminRequest::Founding(request) => {
+            if request == FoundingRequest::Suspend {
+                tracing::info!("an operator suspends this node for a restore");
+                server.suspension.notify_one();
+            }
+            return AdminReply::Running(server.node.lock().get_map().clone());
         }
         AdminRequest::InjectFault(fault) => {
             if let Err(reason) = server.faults.inject(fault) {

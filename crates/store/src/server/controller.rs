@@ -19,7 +19,7 @@ const MIN_REWRITE_INTERVAL: Duration = Duration::from_secs(1);
 struct Adapter(Weak<Server>);
 
 /// Returns the contents of the controller's state file. Its peers replace an unreadable one.
-fn read_state_file(disk: &Directory) -> Option<Vec<u8>> {
+pub(crate) fn read_state_file(disk: &Directory) -> Option<Vec<u8>> {
     let result = disk.resolve_name(STATE_FILE_NAME).and_then(|name| disk.read_file(&name));
     if let Err(error) = &result
         && disk.list().is_ok_and(|names| names.iter().any(|name| name == STATE_FILE_NAME))
@@ -27,6 +27,10 @@ fn read_state_file(disk: &Directory) -> Option<Vec<u8>> {
         tracing::warn!(%error, "cannot read the controller's state file");
     }
     result.ok()
+}
+
+pub(crate) fn write_state_file(directory: &Directory, bytes: &[u8]) -> Result<(), StorageError> {
+    directory.with_reserve().replace_file(&directory.resolve_name(STATE_FILE_NAME)?, bytes)
 }
 
 /// Sets `server.controller`, without starting it.
@@ -42,7 +46,6 @@ pub(super) fn create_controller(
         process_nonce: adapter.get_status().process_nonce,
         options,
         configured_map: Arc::new(config.build_map()?),
-        is_first_start: adapter.get_map().version == 0 && server.start_marker.is_first_start(),
     };
     let file = read_state_file(&server.directory);
     let controller = Controller::new(setup, adapter, connector, file.as_deref())?;
@@ -111,9 +114,7 @@ impl LocalNode for Adapter {
     fn write_state_file(&self, bytes: &[u8]) -> io::Result<()> {
         // This reference keeps the directory locked until the write has ended.
         let server = self.0.upgrade().ok_or_else(|| io::Error::other("the node has stopped"))?;
-        let directory = server.directory.with_reserve();
-        let result = (directory.resolve_name(STATE_FILE_NAME))
-            .and_then(|name| directory.replace_file(&name, bytes));
+        let result = write_state_file(&server.directory, bytes);
         // The directory is shared, so a failed fsync may also have dropped the engine's changes.
         if let Err(error @ StorageError::Fatal(_)) = &result {
             server.fail(error.clone().into());

@@ -20,7 +20,6 @@ mod peers;
 mod read_pauses;
 mod replies;
 mod requests;
-mod start_marker;
 mod threads;
 mod transfers;
 mod workers;
@@ -32,21 +31,22 @@ use std::time::{Duration, Instant};
 
 use pagegate_controller::{Controller, ControllerOptions};
 use pagegate_protocol::admin::NodeStatus;
-use pagegate_protocol::{NodeId, Request};
-use pagegate_replication::replica::{ConnectionId, build_founding_marker};
-use pagegate_transport::{Link, NodeConfig};
+use pagegate_protocol::{ClusterMap, NodeId, Request};
+use pagegate_replication::replica::ConnectionId;
+use pagegate_transport::{ClusterIdCell, Link, NodeConfig};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{mpsc, oneshot};
+use tokio::net::TcpListener;
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use self::commit_threads::CommitThreads;
+pub(crate) use self::controller::{read_state_file, write_state_file};
 use self::faults::Faults;
 use self::node_lock::{NodeLock, run_blocking};
-use self::start_marker::StartMarker;
 use self::workers::JobQueues;
 use crate::{
     Directory, DirectoryDisk, Identity, Node, NodeError, PathCheck, StorageOptions, Urgency,
-    recover_node,
+    recover_node, standby,
 };
 
 /// A start exchanges about 20 messages for each shard, and passing the node's lock on takes longer than
@@ -74,7 +74,8 @@ struct Server {
     disk: Arc<DirectoryDisk>,
     directory: Directory,
     path_check: PathCheck,
-    start_marker: StartMarker,
+    /// Ends the server, so that the node goes into standby.
+    suspension: Notify,
     controller: OnceLock<Controller>,
     faults: Faults,
     monitor: monitor::Monitor,
@@ -122,7 +123,6 @@ impl Server {
         let mut status = node.get_status();
         status.damage_count += node.count_damaged_copies();
         drop(node);
-        self.start_marker.record_map_version(status.map_version);
         status.wal_wait = self.group_start.lock().map_or(Duration::ZERO, |start| start.elapsed());
         let (total, longest) = self.read_pauses.get_durations();
         (status.read_pause_us, status.longest_read_pause_us) =
@@ -158,39 +158,58 @@ impl Drop for PanicGuard<'_> {
     }
 }
 
-/// Runs a storage node until `shutdown` resolves or its disk fails. Everything acknowledged is
-/// already durable, so stopping it is no different from a crash.
-pub async fn run_node(
-    config: NodeConfig,
-    shutdown: impl Future<Output = ()>,
-) -> Result<(), NodeError> {
-    let options = StorageOptions::from_table(config.storage.clone().unwrap_or_default())
-        .map_err(NodeError::Options)?;
-    let controller_options =
-        ControllerOptions::from_table(config.controller.clone().unwrap_or_default())
-            .map_err(NodeError::ControllerOptions)?;
-    let map = Arc::new(config.build_seed_map()?);
-    let (acceptor, connector) = (config.load_acceptor()?, config.load_connector()?);
-    let identity = Identity {
-        cluster_id: config.load_cluster_id()?,
-        node: config.id,
-        shard_count: config.shard_count,
-    };
-    let marker_path = config.start_marker.as_deref().ok_or(NodeError::NoStartMarker)?;
-    let start_marker = StartMarker::new(marker_path, &config.ca, &identity);
-    let disk = Arc::new(DirectoryDisk::lock(&config.data_directory)?);
-    let directory = Directory::new(disk.clone());
-    let (mut node, commit_loop) = tokio::task::block_in_place(|| {
-        recover_node(&directory, identity, map, options.clone(), rand::random())
-    })?;
-    node.set_founding_marker(build_founding_marker(rand::random()));
-    if node.get_map().version == 0 && !start_marker.is_first_start() {
-        node.report_missing_data();
+/// The parsed tables of a node's configuration.
+pub(crate) struct ServerOptions {
+    storage: StorageOptions,
+    controller: ControllerOptions,
+}
+
+impl ServerOptions {
+    /// Also checks the credential, before the node touches its data directory.
+    pub fn from_config(config: &NodeConfig) -> Result<Self, NodeError> {
+        let storage = StorageOptions::from_table(config.storage.clone().unwrap_or_default())
+            .map_err(NodeError::Options)?;
+        let controller =
+            ControllerOptions::from_table(config.controller.clone().unwrap_or_default())
+                .map_err(NodeError::ControllerOptions)?;
+        config.load_acceptor()?;
+        Ok(Self { storage, controller })
     }
+}
+
+/// Why [`run_server`] has returned.
+pub(crate) enum Exit {
+    Shutdown,
+    Suspension,
+}
+
+/// Binds the node's port, and that of its metrics.
+pub(crate) async fn bind_listeners(
+    config: &NodeConfig,
+) -> Result<(TcpListener, Option<TcpListener>), NodeError> {
     let listener = pagegate_transport::bind_listener(&config.listen)
         .await
         .map_err(|error| NodeError::Listen { address: config.listen.clone(), error })?;
-    let metrics_listener = monitor::bind_listener(config.metrics_listen).await?;
+    Ok((listener, monitor::bind_listener(config.metrics_listen).await?))
+}
+
+/// Recovers the locked `disk` in the cluster of `map`, and serves it.
+pub(crate) async fn run_server(
+    config: &NodeConfig,
+    ServerOptions { storage: options, controller: controller_options }: &ServerOptions,
+    (disk, identity, map): (Arc<DirectoryDisk>, Identity, Arc<ClusterMap>),
+    shutdown: impl Future<Output = ()>,
+) -> Result<Exit, NodeError> {
+    let cluster_id = ClusterIdCell::new(map.cluster_id);
+    let acceptor = config.load_acceptor()?.with_cluster_id(cluster_id.clone());
+    let connector = config.load_connector()?.with_cluster_id(cluster_id);
+    let directory = Directory::new(disk.clone());
+    let (node, commit_loop) = tokio::task::block_in_place(|| {
+        let recovered = recover_node(&directory, identity, map, options.clone(), rand::random())?;
+        standby::remove_founding_file(&directory)?;
+        Ok::<_, NodeError>(recovered)
+    })?;
+    let (listener, metrics_listener) = bind_listeners(config).await?;
     tracing::info!(node = %config.id, address = config.listen, "recovered and listening");
 
     let (fatal_errors, mut fatal_error_receiver) = mpsc::unbounded_channel();
@@ -209,16 +228,16 @@ pub async fn run_node(
         peer_batch_length: (config.shard_count / PEER_BATCH_DIVISOR).max(1) as usize,
         disk,
         directory,
-        start_marker,
+        suspension: Notify::new(),
         path_check: commit_loop.get_path_check(),
         controller: OnceLock::new(),
         faults: Faults::new(config.fault_injection, config.latency),
-        monitor: monitor::Monitor::new(&config, acceptor.clone(), connector.clone()),
+        monitor: monitor::Monitor::new(config, acceptor.clone(), connector.clone()),
         start: Instant::now(),
         stopped: OnceLock::new(),
         fatal_errors,
     });
-    controller::create_controller(&server, &config, controller_options, connector.clone())?;
+    controller::create_controller(&server, config, *controller_options, connector.clone())?;
     // This task is not among `tasks`, so the node keeps serving even if it panics.
     let (stop_controller, controller_stopped) = oneshot::channel::<()>();
     let controller_task = tokio::spawn({
@@ -241,7 +260,8 @@ pub async fn run_node(
     tasks.spawn(monitor::run_monitor(server.clone(), metrics_listener));
 
     let result = tokio::select! {
-        () = shutdown => Ok(()),
+        () = shutdown => Ok(Exit::Shutdown),
+        () = server.suspension.notified() => Ok(Exit::Suspension),
         Some(error) = fatal_error_receiver.recv() => Err(error),
         _ = tasks.join_next() => Err(fatal_error_receiver.try_recv().unwrap_or(NodeError::Panicked)),
     };

@@ -68,7 +68,7 @@ fn run_ticks(server: &Server, reserve_bytes: u64) -> Result<(), StorageError> {
         server.path_check.verify_paths()?;
         let free_disk_bytes = server.directory.refill_reserve(reserve_bytes)?;
         server.replies.update_total();
-        let (map_version, shard_count) = server.update_node(|node, now| {
+        let shard_count = server.update_node(|node, now| {
             node.set_drops_acks(server.faults.drops_acks());
             node.set_connection_count(server.replies.count_connections());
             node.tick(free_disk_bytes, now);
@@ -76,9 +76,8 @@ fn run_ticks(server: &Server, reserve_bytes: u64) -> Result<(), StorageError> {
             if node.take_successor_report() {
                 server.faults.close_connections();
             }
-            (node.get_durable_map_version(), node.get_replica().count_shards())
+            node.get_replica().count_shards()
         });
-        server.start_marker.record_map_version(map_version);
         thread::sleep(TICK_INTERVAL.max(TICK_INTERVAL_PER_SHARD * shard_count));
     }
     Ok(())

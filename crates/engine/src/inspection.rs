@@ -1,0 +1,68 @@
+//! Reads a data directory without changing it, so that its previous release still opens it.
+
+use pagegate_protocol::founding::{DirectoryContents, StoredState};
+use pagegate_protocol::{ClusterId, MemberState, StoredShard, codec};
+use pagegate_replication::replica::Replica;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::engine::OpenStore;
+use crate::recovery::{is_data_file, replay_store};
+use crate::root::{MigrationPhase, ORPHAN_PREFIX, RootFiles, StoredRoot};
+use crate::{Directory, Identity, OpenError, StorageError, format1};
+
+/// Returns the cluster id in the root of `directory`. A root of format 1 or 2 has none.
+pub fn read_cluster_id(
+    directory: &Directory,
+    identity: &Identity,
+) -> Result<Option<ClusterId>, OpenError> {
+    Ok(match RootFiles::read(directory, identity)?.0 {
+        StoredRoot::Current(root) => root.cluster_id,
+        StoredRoot::Format1(_) | StoredRoot::Missing => None,
+    })
+}
+
+/// Returns what a start would recover from `directory`.
+pub fn inspect_directory(
+    directory: &Directory,
+    identity: &Identity,
+) -> Result<DirectoryContents, OpenError> {
+    let (stored, root_files) = RootFiles::read(directory, identity)?;
+    let recovered = match stored {
+        StoredRoot::Current(root) => {
+            root.identity.require(identity)?;
+            match root.catalog.read(directory, identity.shard_count) {
+                Err(StorageError::Damaged(_)) => None,
+                Ok(_) if root.migration == MigrationPhase::Converting => {
+                    let recovered = format1::inspect_saved_manifest(directory)?;
+                    recovered
+                        .map(|(replica, is_damaged)| (replica, is_damaged || root.has_lost_state))
+                }
+                catalog => {
+                    let mut store = OpenStore::new(directory, root, root_files, catalog?)?;
+                    let replica = replay_store(directory, &mut store, 0)?.replica;
+                    Some((replica, store.committer.root.has_lost_state))
+                }
+            }
+        }
+        StoredRoot::Format1(copies) => format1::inspect_manifests(directory, &copies, identity)?,
+        StoredRoot::Missing => None,
+    };
+    let holds_data = |name: &String| is_data_file(name) || name.starts_with(ORPHAN_PREFIX);
+    Ok(match recovered {
+        Some((replica, has_lost_state)) => {
+            DirectoryContents::Stored(describe_replica(&replica, has_lost_state))
+        }
+        None if directory.list()?.iter().any(holds_data) => DirectoryContents::Unreadable,
+        None => DirectoryContents::Empty,
+    })
+}
+
+fn describe_replica(replica: &Replica, has_lost_state: bool) -> StoredState {
+    let shards = replica.iter_stored_shards().map(|(id, shard)| {
+        let state = if has_lost_state { MemberState::Lost } else { shard.state };
+        (id, StoredShard { state, ..shard })
+    });
+    let (map, records) = (replica.get_map().clone(), Vec::from_iter(replica.iter_shard_records()));
+    let fingerprint = xxh3_64(&codec::encode(&(&map, records)));
+    StoredState { map, shards: shards.collect(), fingerprint }
+}

@@ -1,0 +1,166 @@
+//! The durable state of one member of a shard, apart from its logs.
+
+use std::cmp::Ordering;
+
+use pagegate_protocol::{
+    Incarnations, MemberState, ProcessNonces, SLOT_COUNT, ShardConfig, ShardHistory,
+};
+use serde::{Deserialize, Serialize};
+
+/// The token of a history that an operator has proposed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PendingHistory {
+    pub token: u64,
+    /// Whether the node had lost state by then, and has lost none since.
+    pub is_given_up: bool,
+}
+
+/// What a member stores about its shard.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "EncodedRecord", into = "EncodedRecord")]
+pub struct ShardRecord {
+    /// The configuration to whose slots and history `incarnations` and `nonces` refer.
+    pub config: ShardConfig,
+    pub incarnations: Incarnations,
+    pub nonces: ProcessNonces,
+    /// The history of the node's logs. `None` if they are of an earlier membership.
+    pub history: Option<ShardHistory>,
+    /// The node's state in `history`.
+    pub state: MemberState,
+    /// Oldest first. Any of them may still be committed, so a later one replaces none.
+    pub pending_histories: Vec<PendingHistory>,
+}
+
+impl ShardRecord {
+    /// Returns the record of a node that has no trace of this membership.
+    pub fn new(config: ShardConfig) -> Self {
+        Self {
+            config,
+            incarnations: Incarnations { config_epoch: config.epoch, slots: [0; SLOT_COUNT] },
+            nonces: [0; SLOT_COUNT],
+            history: None,
+            state: MemberState::Lost,
+            pending_histories: Vec::new(),
+        }
+    }
+
+    /// Returns the record of a node that holds the token of a new cluster.
+    pub fn new_founder(config: ShardConfig) -> Self {
+        Self { history: Some(config.history), state: MemberState::Intact, ..Self::new(config) }
+    }
+
+    pub fn is_in_current_history(&self) -> bool {
+        self.history.is_some_and(|history| history.token == self.config.history.token)
+    }
+
+    /// Returns the node's state in the history of `config`.
+    pub fn get_state(&self) -> MemberState {
+        if self.is_in_current_history() { self.state } else { MemberState::Lost }
+    }
+
+    pub(in crate::replica) fn convert(&self, config: ShardConfig) -> Self {
+        let mut record = Self { config, ..self.clone() };
+        // The numbers of another history are no evidence of a rollback, so each begins at 0.
+        if record.is_in_current_history() || config.history.token == self.config.history.token {
+            record.incarnations = self.incarnations.convert(&self.config, &config);
+            record.nonces = self.config.convert_slots(self.nonces, &config);
+        } else {
+            let Self { incarnations, nonces, .. } = Self::new(config);
+            (record.incarnations, record.nonces) = (incarnations, nonces);
+        }
+        if record.is_in_current_history() {
+            record.history = Some(config.history);
+        }
+        record
+    }
+
+    /// Raises the incarnation of every slot but `own_slot` to that which a peer knows. If two
+    /// processes have announced the same number, it then belongs to neither.
+    pub(super) fn merge_incarnations(
+        &mut self,
+        own_slot: usize,
+        incarnations: Incarnations,
+        nonces: ProcessNonces,
+    ) {
+        assert_eq!(self.incarnations.config_epoch, incarnations.config_epoch);
+        for slot in (0..SLOT_COUNT).filter(|slot| *slot != own_slot) {
+            match incarnations.slots[slot].cmp(&self.incarnations.slots[slot]) {
+                Ordering::Greater => {
+                    self.set_incarnation(slot, incarnations.slots[slot], nonces[slot])
+                }
+                Ordering::Equal if nonces[slot] != self.nonces[slot] => self.nonces[slot] = 0,
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn set_incarnation(&mut self, slot: usize, number: u32, nonce: u64) {
+        (self.incarnations.slots[slot], self.nonces[slot]) = (number, nonce);
+    }
+}
+
+/// A [`ShardRecord`] on disk, in every format version.
+#[derive(Serialize, Deserialize)]
+struct EncodedRecord {
+    config: ShardConfig,
+    incarnations: Incarnations,
+    state: EncodedState,
+}
+
+/// Format 1 has the boolean `has_lost_state` here, which decodes as one of the first two variants.
+#[derive(Serialize, Deserialize)]
+enum EncodedState {
+    Version1Intact,
+    Version1Lost,
+    Version2 { has_lost_state: bool, nonces: ProcessNonces, loss_marker: u32 },
+    Version3(ProcessNonces, Option<ShardHistory>, MemberState, Vec<PendingHistory>),
+}
+
+impl From<ShardRecord> for EncodedRecord {
+    fn from(record: ShardRecord) -> Self {
+        let ShardRecord { config, incarnations, nonces, history, state, pending_histories } =
+            record;
+        let state = EncodedState::Version3(nonces, history, state, pending_histories);
+        Self { config, incarnations, state }
+    }
+}
+
+impl From<EncodedRecord> for ShardRecord {
+    fn from(EncodedRecord { config, incarnations, state }: EncodedRecord) -> Self {
+        let (has_lost_state, nonces, loss_marker) = match state {
+            EncodedState::Version1Intact => (false, [0; SLOT_COUNT], 0),
+            EncodedState::Version1Lost => (true, [0; SLOT_COUNT], 0),
+            EncodedState::Version2 { has_lost_state, nonces, loss_marker } => {
+                (has_lost_state, nonces, loss_marker)
+            }
+            EncodedState::Version3(nonces, history, state, pending_histories) => {
+                return Self { config, incarnations, nonces, history, state, pending_histories };
+            }
+        };
+        let history = Some(ShardHistory::from_loss_marker(loss_marker));
+        let state = if has_lost_state { MemberState::Lost } else { MemberState::Intact };
+        Self { incarnations, nonces, history, state, ..Self::new(config) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagegate_protocol::{NodeId, Replacement, ReplacementPhase, codec};
+
+    use super::*;
+
+    #[test]
+    fn format_1_record_of_a_joint_shard_decodes() {
+        // Epoch 5, members 1 to 3 since epoch 1, node 4 replaces node 3, incarnations 6 to 9, lost.
+        let bytes = [5, 1, 2, 3, 1, 1, 1, 1, 3, 4, 5, 6, 7, 8, 9, 1];
+        let record: ShardRecord = codec::decode_next(&mut &bytes[..]).unwrap();
+        let (leaving, joining, phase) = (NodeId(3), NodeId(4), ReplacementPhase::Joint);
+        let expected = Replacement { leaving, joining, join_epoch: 5, phase };
+        assert_eq!(record.config.replacement, Some(expected));
+        assert_eq!((record.incarnations.slots, record.state), ([6, 7, 8, 9], MemberState::Lost));
+
+        let pending_histories = vec![PendingHistory { token: u64::MAX, is_given_up: true }];
+        let record = ShardRecord { nonces: [1, 2, 3, u64::MAX], pending_histories, ..record };
+        assert_eq!(codec::decode_next(&mut &codec::encode(&record)[..]), Ok(record));
+    }
+}
