@@ -161,7 +161,9 @@ impl Reports {
         let last_machine = self.get_best_state().map(State::build_last_machine);
         let committed = self.get_newest_map();
         let last_map = self.get_best_state().and_then(|best| best.find_last_map_after(committed));
-        if last_map.is_some() && self.has_voter_majority() {
+        // Voters that may lack a quorum's log wait for every node, so a lost one blocks them.
+        let is_blocked = !lost_ids.is_empty() && self.may_lack_quorum_log(own_id);
+        if last_map.is_some() && self.has_voter_majority() && !is_blocked {
             return Err("a majority of the controller's voters is reachable".to_owned());
         }
         let mut map = last_map.unwrap_or_else(|| committed.clone());

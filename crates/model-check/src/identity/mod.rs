@@ -128,7 +128,12 @@ impl IdentityModel {
             if self.has_mutation(mutation) {
                 tokens.extend(maps.iter().filter_map(|map| map.cluster_id));
             }
-            if let Some(map) = contents.select_start_map_from_peers(&tokens, &maps, &SEEDS) {
+            let map = contents.select_start_map_from_peers(&tokens, &maps, &SEEDS);
+            // Only a reused id can name an earlier map than the stored one.
+            let is_reused = self.has_mutation(IdentityMutation::RestoreWithSameId);
+            let is_later =
+                |map: &Arc<ClusterMap>| disk.map.as_ref().is_none_or(|it| it.version < map.version);
+            if let Some(map) = map.filter(|map| !is_reused || is_later(map)) {
                 disk.enter_cluster(node, map);
             }
         }
