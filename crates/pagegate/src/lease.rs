@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures_channel::oneshot as result_channel;
 use pagegate_host::{CallTiming, Error, LocalGeneration, StopReason, Task};
 use pagegate_vfs::{
-    CallMode, Failure, MissPolicy, PendingCommit, RowCounts, SqlConnection, Transaction,
+    CallMode, CommitEnd, Failure, MissPolicy, PendingCommit, RowCounts, SqlConnection, Transaction,
 };
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -168,8 +168,13 @@ impl Lease {
         let CallQueue { generation, context, setup, .. } = &**queue;
         generation.check_running()?;
         generation.mark_used();
-        let mut connection =
-            connections.acquire(generation, self.miss_policy, setup.as_ref(), &context.pools)?;
+        let mut connection = connections.acquire(
+            generation,
+            mode,
+            self.miss_policy,
+            setup.as_ref(),
+            &context.pools,
+        )?;
         if let Err(failure) = connection.begin(mode, connections.row_counts) {
             drop(connection.roll_back());
             connections.release(connection);
@@ -243,29 +248,23 @@ impl Lease {
     #[inline]
     pub(crate) fn try_commit(&mut self) -> Result<CommitStep, Failure> {
         let mut connection = self.take_connection();
-        let step = connection.commit().and_then(|result| match result {
-            Ok(Some(commit)) if commit.is_reserved() => {
-                let end = self.publish(commit)?;
-                connection.record_published();
-                Ok(CommitStep::Ended(end))
-            }
-            Ok(Some(commit)) => {
-                self.state = LeaseState::Unpublished;
-                Ok(CommitStep::Waiting(commit))
-            }
-            Ok(None) => {
-                self.state = LeaseState::Applied;
-                Ok(CommitStep::Ended((Ok(()), self.issue_ticket(Verdict::Prefix))))
-            }
-            Err(error) => {
-                Ok(CommitStep::Ended((Err(error), self.issue_ticket(Verdict::RolledBack))))
-            }
-        });
+        let end = connection.commit(|| self.timing.take().expect("a call commits once"));
         self.release_connection(connection);
-        step
+        let (state, result, verdict) = match end? {
+            CommitEnd::Unchanged => (LeaseState::Applied, Ok(()), Verdict::Prefix),
+            CommitEnd::Published => (LeaseState::Applied, Ok(()), Verdict::Commit),
+            CommitEnd::RolledBack(error) => {
+                (LeaseState::NotApplied, Err(error), Verdict::RolledBack)
+            }
+            CommitEnd::Waiting(commit) => {
+                self.state = LeaseState::Unpublished;
+                return Ok(CommitStep::Waiting(commit));
+            }
+        };
+        self.state = state;
+        Ok(CommitStep::Ended((result, self.issue_ticket(verdict))))
     }
 
-    #[inline]
     fn publish(&mut self, commit: PendingCommit) -> Result<CallEnd, StopReason> {
         let timing = self.timing.take().expect("a call commits once");
         commit.publish(self.get_generation(), timing)?;

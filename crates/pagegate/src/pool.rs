@@ -11,7 +11,8 @@ use std::sync::{Arc, Weak};
 use crossbeam_utils::CachePadded;
 use pagegate_host::{Error, LocalGeneration, get_lane_index};
 use pagegate_vfs::{
-    ConnectionSetup, Failure, MissPolicy, Reuse, RowCounts, SchemaFamily, SchemaKey, SqlConnection,
+    CallMode, ConnectionSetup, Failure, MissPolicy, Reuse, RowCounts, SchemaFamily, SchemaKey,
+    SqlConnection,
 };
 use parking_lot::Mutex;
 
@@ -131,6 +132,7 @@ impl ConnectionSource {
     pub fn acquire(
         &mut self,
         generation: &Arc<LocalGeneration>,
+        mode: CallMode,
         miss_policy: MissPolicy,
         setup: Option<&ConnectionSetup>,
         pools: &ConnectionPools,
@@ -143,8 +145,10 @@ impl ConnectionSource {
             Some(connection) => (connection, None),
             None => self.borrow_or_open(generation, setup, pools)?,
         };
-        connection.bind(generation, miss_policy);
-        if let Err(failure) = self.prepare_connection(&connection, candidate, setup, pools) {
+        let result = connection.bind(generation, mode, miss_policy);
+        if let Err(failure) =
+            result.and_then(|()| self.prepare_connection(&connection, candidate, setup, pools))
+        {
             self.release(connection);
             return Err(failure);
         }

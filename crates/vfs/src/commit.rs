@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use pagegate_host::cache::PageCache;
 use pagegate_host::{
     CallTiming, Error, LocalGeneration, Reservation, StopReason, compute_commit_charge,
 };
@@ -23,7 +24,9 @@ pub(crate) struct EncodedPatches {
 
 impl EncodedPatches {
     pub fn new() -> Self {
-        Self { bytes: SPARE_PATCHES.try_with(Cell::take).unwrap_or_default(), reservation: None }
+        let mut bytes = SPARE_PATCHES.try_with(Cell::take).unwrap_or_default();
+        bytes.clear();
+        Self { bytes, reservation: None }
     }
 
     pub fn get_charge(&self) -> usize {
@@ -36,6 +39,25 @@ impl EncodedPatches {
             self.reservation = generation.try_reserve_backlog(self.get_charge())?;
         }
         Ok(self.reservation.is_some())
+    }
+
+    /// Makes the reserved commit visible, and returns its sequence. `update_cache` applies the patches.
+    #[inline]
+    pub fn publish(
+        &mut self,
+        generation: &LocalGeneration,
+        timing: CallTiming,
+        update_cache: impl FnOnce(&mut PageCache, &[u8]),
+    ) -> Result<u64, StopReason> {
+        let publish = || {
+            let reservation = self.reservation.take().expect("the backlog is reserved");
+            generation.publish(&mut self.bytes, reservation, timing, update_cache)
+        };
+        // After a panic the cache may differ from the log.
+        catch_unwind(AssertUnwindSafe(publish)).unwrap_or_else(|_| {
+            generation.stop(StopReason::InternalError);
+            Err(StopReason::InternalError)
+        })
     }
 }
 
@@ -76,17 +98,8 @@ impl PendingCommit {
         timing: CallTiming,
     ) -> Result<u64, StopReason> {
         let Self { staging, mut patches } = self;
-        let publish = || {
-            let reservation = patches.reservation.take().expect("the backlog is reserved");
-            generation.publish(&mut patches.bytes, reservation, timing, |cache, patches| {
-                staging.apply_patches(cache, patches);
-            })
-        };
-        // After a panic the cache may differ from the log.
-        let result = catch_unwind(AssertUnwindSafe(publish)).unwrap_or_else(|_| {
-            generation.stop(StopReason::InternalError);
-            Err(StopReason::InternalError)
-        });
+        let result = patches
+            .publish(generation, timing, |cache, patches| staging.apply_patches(cache, patches));
         staging.recycle();
         result
     }

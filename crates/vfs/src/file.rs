@@ -1,6 +1,7 @@
 //! One connection's view of a database file, and the capture of its commits.
 //!
-//! SQLite's calls for a transaction, in every journal mode. Locking is always NORMAL.
+//! SQLite's calls for a transaction, in every journal mode. Only the library's own connections
+//! may keep their lock.
 //!
 //! ```text
 //! commit:    lock  write*  SYNC  [truncate]  COMMIT_PHASETWO  unlock
@@ -16,7 +17,7 @@ use std::sync::Arc;
 
 use pagegate_host::cache::PageCache;
 use pagegate_host::{Error, LocalGeneration, StopReason, block_on, compute_commit_charge};
-use pagegate_protocol::{MAX_FILE_SIZE, PAGE_SIZE, count_pages, patch};
+use pagegate_protocol::{MAX_FILE_SIZE, PAGE_SIZE, Page, count_pages, patch};
 
 use crate::change_counter::{ChangeCounter, CommitKey, VERSION_RANGE};
 use crate::commit::{EncodedPatches, PendingCommit};
@@ -95,10 +96,19 @@ impl DatabaseFile {
         self.binding.is_some()
     }
 
+    pub(crate) fn has_staged_writes(&self) -> bool {
+        self.staging.is_some()
+    }
+
+    /// Makes SQLite drop its cached pages when it next takes a lock.
+    pub(crate) fn invalidate_cache(&mut self) {
+        self.change_counter.cached_commit = None;
+    }
+
     /// Discards the staged writes, and releases the generation.
     pub fn unbind(&mut self) {
         self.discard_staging();
-        self.binding = None;
+        (self.binding, self.miss_count) = (None, 0);
     }
 
     pub fn get_generation(&self) -> &Arc<LocalGeneration> {
@@ -109,14 +119,9 @@ impl DatabaseFile {
         (self.get_generation().get_generation(), self.get_generation().get_committed())
     }
 
-    /// Loads the pages that the next transaction is likely to use into the CPU's cache.
+    /// Loads the pages that an own connection's next transaction is likely to use into the CPU's cache.
     pub fn prefetch_pages(&self) {
-        let generation = &get_binding(&self.binding).generation;
-        if !self.is_shared {
-            self.predictor.prefetch_pages();
-        } else {
-            generation.cache.lock().begin_transaction();
-        }
+        self.predictor.prefetch_pages();
     }
 
     /// Handles `xFileSize`.
@@ -237,6 +242,11 @@ impl DatabaseFile {
             None => self.begin_write().write(offset, bytes),
         }
         Ok(())
+    }
+
+    /// Stages a whole page within the committed file, other than the first.
+    pub(crate) fn stage_page(&mut self, offset: u64, page: &Page) {
+        self.begin_write().write(offset, page);
     }
 
     fn write_first_page(&mut self, mut header: [u8; SqliteHeader::SIZE], remainder: &[u8]) {

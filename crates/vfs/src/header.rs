@@ -59,6 +59,11 @@ impl SqliteHeader<'_> {
         self.read_u32(56) != 0
     }
 
+    /// Returns whether `auto_vacuum` is `FULL` or `INCREMENTAL`.
+    pub(crate) fn has_auto_vacuum(self) -> bool {
+        self.read_u32(52) != 0
+    }
+
     /// Returns the fields that a connection keeps: the page layout, the schema's cookie and format,
     /// the cache size, the vacuum mode and the text encoding.
     pub(crate) fn get_layout(self) -> Layout {

@@ -47,6 +47,10 @@ pub trait MainFile: Send {
     fn check_pragma(&mut self, _name: &[u8], _value: Option<&mut [u8]>) -> c_int {
         SQLITE_OK
     }
+    /// Returns whether `locking_mode = EXCLUSIVE` is accepted now.
+    fn may_lock_exclusively(&self) -> bool {
+        false
+    }
     /// Returns what is to run before SQLite compiles the pragma `name`. That may run statements, and
     /// thereby call this file's methods.
     fn get_pragma_hook(&self, _name: &[u8]) -> Option<Box<dyn FnOnce()>> {
@@ -314,7 +318,9 @@ unsafe extern "C" fn control_file(
                 });
                 (CStr::from_ptr(name).to_bytes().to_ascii_lowercase(), value)
             };
-            if let Some(mode) = value.as_deref_mut().filter(|it| is_unsupported_mode(&name, it)) {
+            if let Some(mode) =
+                value.as_deref_mut().filter(|it| is_unsupported_mode(file, &name, it))
+            {
                 decline_mode(mode);
             }
             match file.check_pragma(&name, value) {
@@ -335,11 +341,11 @@ unsafe extern "C" fn control_file(
 
 /// WAL's commits bypass the database file, `journal_mode=OFF` cannot roll back, and exclusive locking
 /// never validates its cache. SQLite accepts any prefix of a journal mode's name.
-fn is_unsupported_mode(name: &[u8], value: &[u8]) -> bool {
+fn is_unsupported_mode(file: &dyn MainFile, name: &[u8], value: &[u8]) -> bool {
     let mode = value.to_ascii_lowercase();
     match name {
         b"journal_mode" => b"wal".starts_with(&mode) || b"off".starts_with(&mode),
-        b"locking_mode" => mode == b"exclusive",
+        b"locking_mode" => mode == b"exclusive" && !file.may_lock_exclusively(),
         _ => false,
     }
 }

@@ -22,8 +22,8 @@ mod staging_tests;
 
 pub use commit::PendingCommit;
 pub use connection::{
-    CallMode, ConnectionSetup, Reuse, RowCounts, SchemaFamily, SchemaKey, SqlConnection, Statement,
-    Transaction, initialize_sqlite,
+    CallMode, CommitEnd, ConnectionSetup, Reuse, RowCounts, SchemaFamily, SchemaKey, SqlConnection,
+    Statement, Transaction, initialize_sqlite,
 };
 pub use file::{DatabaseFile, Failure, MissPolicy};
 pub use header::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};

@@ -1,6 +1,7 @@
 //! A call as data, and what the library tells its caller about it.
 
 use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use pagegate::rusqlite;
@@ -90,17 +91,26 @@ pub type CallResult = Result<(), CallError<rusqlite::Error>>;
 
 /// The outcomes of each run of a closure.
 #[derive(Clone, Default)]
-pub struct Runs(Arc<Mutex<Vec<Vec<Outcome>>>>);
+pub struct Runs {
+    outcomes: Arc<Mutex<Vec<Vec<Outcome>>>>,
+    has_lent_pages: Arc<AtomicBool>,
+}
 
 impl Runs {
     pub fn take_outcomes(&self) -> Vec<Vec<Outcome>> {
-        std::mem::take(&mut self.0.lock().unwrap())
+        std::mem::take(&mut self.outcomes.lock().unwrap())
+    }
+
+    /// Returns whether SQLite used the host's pages in place when the last run ended.
+    pub fn has_lent_pages(&self) -> bool {
+        self.has_lent_pages.load(Relaxed)
     }
 
     fn run_closure(&self, plan: &Plan, transaction: &Transaction<'_>) -> rusqlite::Result<()> {
         let outcomes = plan
             .run_body(|statements, observe| run_on_transaction(transaction, statements, observe));
-        self.0.lock().unwrap().push(outcomes);
+        self.outcomes.lock().unwrap().push(outcomes);
+        self.has_lent_pages.store(transaction.count_lent_pages() > 0, Relaxed);
         if plan.returns_error { Err(rusqlite::Error::InvalidQuery) } else { Ok(()) }
     }
 }

@@ -16,6 +16,7 @@ use rand::seq::IndexedRandom;
 use crate::call::{Form, Plan};
 use crate::disable_caches;
 use crate::generator::Generator;
+use crate::in_place::{SCHEMA, generate_small_plan};
 use crate::model::SETUPS;
 use crate::room::{Case, Delivery, Room};
 use crate::script::{Statement, read_contents};
@@ -94,8 +95,7 @@ struct Run<'a> {
     generator: Generator,
     room: Room,
     host_index: usize,
-    /// Whether its calls change neither the schema nor the connection.
-    keeps_structure: bool,
+    generate_plan: fn(&mut Generator) -> Plan,
 }
 
 impl<'a> Run<'a> {
@@ -109,7 +109,7 @@ impl<'a> Run<'a> {
 
     fn generate_plans(&mut self) -> Vec<Plan> {
         let count = *[1, 1, 1, 2, 5, 12].choose(&mut self.generator.random).unwrap();
-        (0..count).map(|_| self.generator.generate_plan(self.keeps_structure)).collect()
+        (0..count).map(|_| (self.generate_plan)(&mut self.generator)).collect()
     }
 
     async fn run_plans(&mut self, plans: &[Plan], takes_over: bool) {
@@ -201,8 +201,13 @@ async fn run_single_database(fixture: &Fixture, seed: u64) -> Vec<Case> {
     let (name, host_index) = (seed.to_string(), seed as usize % fixture.hosts.len());
     let setup_index = seed as usize / 2 % SETUPS.len();
     let room = Room::create(&fixture.cluster, &fixture.hosts[host_index], &name, setup_index).await;
-    let mut run =
-        Run { fixture, generator: Generator::new(seed), room, host_index, keeps_structure: false };
+    let mut run = Run {
+        fixture,
+        generator: Generator::new(seed),
+        room,
+        host_index,
+        generate_plan: |it| it.generate_plan(false),
+    };
     for script in run.generator.generate_schema() {
         run.room.run_script(run.get_host(), script).await;
     }
@@ -247,7 +252,13 @@ async fn run_sharing_databases(fixture: &Fixture, seed: u64, thread_index: u64) 
         let room =
             Room::create(&fixture.cluster, &fixture.hosts[host_index], &name, setup_index).await;
         let generator = Generator::new(!((seed * THREAD_COUNT + thread_index) << 8 | index as u64));
-        runs.push(Run { fixture, generator, room, host_index, keeps_structure: true });
+        runs.push(Run {
+            fixture,
+            generator,
+            room,
+            host_index,
+            generate_plan: |it| it.generate_plan(true),
+        });
     }
     // The other seeds have the schemas and settings that keep databases from sharing a connection.
     let select_statement = |statement: Statement| {
@@ -318,4 +329,55 @@ async fn shared_connections_have_the_same_results_as_own_ones() {
         });
     }
     fixture.check_coverage(cases);
+}
+
+/// Alternates small transactions between databases that share their connections.
+async fn run_small_transactions(fixture: &Fixture, seed: u64) -> Vec<Case> {
+    let (host_index, mut runs) = (seed as usize % fixture.hosts.len(), Vec::new());
+    for index in 0..DATABASES_PER_THREAD {
+        let (host, name) = (&fixture.hosts[host_index], format!("{seed}-{index}"));
+        let mut room =
+            Room::create(&fixture.cluster, host, &name, seed as usize % SETUPS.len()).await;
+        room.run_script(host, SCHEMA.map(Statement::new).to_vec()).await;
+        let generator = Generator::new(seed << 8 | index as u64);
+        runs.push(Run { fixture, generator, room, host_index, generate_plan: generate_small_plan });
+    }
+    for _ in 0..STEP_COUNT {
+        for run in &mut runs {
+            let host_index = run.generator.random.random_range(0..fixture.hosts.len());
+            match run.generator.random.random_range(0..100) {
+                0..84 => run.run_queued_calls().await,
+                84..88 => run.fill_backlog().await,
+                88..93 => run.take_over(host_index).await,
+                93..96 => run.move_database(host_index).await,
+                _ => run.room.compare_contents(run.get_host()).await,
+            }
+        }
+    }
+    let mut cases = Vec::new();
+    for mut run in runs {
+        run.room.verify_stored_contents(run.get_host()).await;
+        cases.append(&mut run.room.in_place_cases);
+    }
+    cases
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn transactions_in_place_have_the_same_results_as_on_stock_sqlite() {
+    let (fixture, mut counts) = (Fixture::start().await, BTreeMap::<_, usize>::new());
+    for seed in read_seeds(0..10) {
+        let _guard = SeedGuard(seed);
+        for case in run_small_transactions(&fixture, seed).await {
+            *counts.entry(case).or_default() += 1;
+        }
+    }
+    println!("{counts:?}");
+    // An older SQLite cannot reset its cache.
+    if std::env::var_os(SEEDS_VARIABLE).is_none()
+        && pagegate::rusqlite::version_number() >= 3_040_001
+    {
+        for case in [Case::Durable, Case::RolledBack, Case::Refused, Case::Dropped] {
+            assert!(counts.contains_key(&case), "no call with lent pages was {case:?}");
+        }
+    }
 }

@@ -56,6 +56,8 @@ pub struct Room {
     /// Whether the two sides have run the same statements since they opened.
     are_counters_equal: bool,
     pub cases: Vec<Case>,
+    /// Those of the calls whose closure ended with lent pages.
+    pub in_place_cases: Vec<Case>,
     /// Printed after a failure, if that happened in a call of this room.
     trace: Vec<String>,
     is_in_call: bool,
@@ -94,6 +96,7 @@ impl Room {
             setup_index,
             are_counters_equal: true,
             cases: Vec::new(),
+            in_place_cases: Vec::new(),
             is_in_call: false,
             trace: vec![format!("setup {setup_index}")],
         }
@@ -146,6 +149,8 @@ impl Room {
         let descriptions: Vec<_> = results.iter().map(|result| format!("{result:?}")).collect();
         let cases: Vec<_> =
             results.into_iter().map(|result| classify_result(result, successor.as_ref())).collect();
+        let in_place_cases = cases.iter().zip(&runs).filter(|(_, runs)| runs.has_lent_pages());
+        self.in_place_cases.extend(in_place_cases.map(|(case, _)| *case));
         let (mut has_dropped_failure, mut is_log_ended) = (false, false);
         let runs: Vec<_> = runs.iter().map(Runs::take_outcomes).collect();
         for (index, (plan, mut outcomes)) in plans.iter().zip(runs).enumerate() {

@@ -44,7 +44,15 @@ impl FrequentPages {
         let entry = (0..ENTRY_COUNT).min_by_key(|entry| self.scores[*entry]).unwrap_or_default();
         (self.scores[entry], self.page_indexes[entry]) = (USE_SCORE, slot.page_index);
         self.slot_indexes[entry] = slot_index as u32;
-        self.addresses[entry] = slot.page.as_ptr().addr();
+        self.addresses[entry] = slot.get_address();
+    }
+
+    /// Records that `slot` has another buffer.
+    pub fn update_address(&mut self, slot: &Slot) {
+        if let Some(entry) = self.page_indexes.iter().position(|listed| *listed == slot.page_index)
+        {
+            self.addresses[entry] = slot.get_address();
+        }
     }
 
     /// Lowers the weight of the earlier transactions.

@@ -6,6 +6,7 @@
 //! 1. Every copy of a page, in memory or in the local files, has the contents of commit `sequence`.
 //! 2. No absent page was written after commit `eviction_sequence`. It can therefore be fetched once
 //!    that commit is flushed. The same holds for the skipped pages, which a slow disk keeps.
+//! 3. The slot of a *lent* page has no buffer, and stays until the page is returned or the cache is cleared.
 
 mod disk;
 mod extent_patches;
@@ -26,7 +27,7 @@ use frequent_pages::FrequentPages;
 use local_files::EXTENT_PAGE_COUNT;
 pub use local_files::{LocalFiles, LocalPages};
 pub use memory::MemoryBudget;
-use page_buffer::PageBuffer;
+pub use page_buffer::PageBuffer;
 use pagegate_protocol::patch::Patch;
 use pagegate_protocol::{DatabaseName, Page, count_pages, cpu_cache};
 use rustc_hash::FxHashMap;
@@ -48,6 +49,7 @@ pub struct PageCache {
     frequent_pages: FrequentPages,
     /// A second copy of page 0, only while that has a slot.
     first_page: Option<FirstPage>,
+    lent_count: usize,
     clock_hand: usize,
     pin_count: usize,
     /// Whether this cache holds the budget's one permit to exceed the host's limit.
@@ -69,11 +71,23 @@ pub struct PageCache {
 }
 
 struct Slot {
-    page: PageBuffer,
+    /// `None` while it is lent.
+    page: Option<PageBuffer>,
     page_index: u32,
     is_referenced: bool,
     /// Whether the local files hold this page.
     is_saved: bool,
+}
+
+impl Slot {
+    #[inline]
+    fn get_page(&mut self) -> &mut Page {
+        self.page.as_mut().expect("the page is lent")
+    }
+
+    fn get_address(&self) -> usize {
+        self.page.as_ref().map_or(0, |page| page.as_raw().addr())
+    }
 }
 
 impl PageCache {
@@ -91,6 +105,7 @@ impl PageCache {
             slots: Vec::new(),
             frequent_pages: FrequentPages::default(),
             first_page: None,
+            lent_count: 0,
             clock_hand: 0,
             pin_count: 0,
             has_overdraft: false,
@@ -192,14 +207,18 @@ impl PageCache {
 
     /// Returns the page if it is in memory, without counting a use.
     pub fn peek_page(&self, page_index: u32) -> Option<&Page> {
+        self.slots[self.peek_slot(page_index)?].page.as_deref()
+    }
+
+    #[inline]
+    fn peek_slot(&self, page_index: u32) -> Option<usize> {
         let slot_index = self.frequent_pages.peek_slot(page_index, &self.slots);
-        let slot_index = slot_index.or_else(|| Some(*self.slot_indexes.get(&page_index)? as usize));
-        slot_index.map(|index| &*self.slots[index].page)
+        slot_index.or_else(|| Some(*self.slot_indexes.get(&page_index)? as usize))
     }
 
     /// Iterates over the pages in memory, the earliest installed ones first.
     pub fn iter_resident_pages(&self) -> impl Iterator<Item = &Page> {
-        self.slots.iter().map(|slot| &*slot.page)
+        self.slots.iter().filter_map(|slot| slot.page.as_deref())
     }
 
     /// Returns the page, from the local files if needed, or `None` if it is absent or skipped.
@@ -208,7 +227,36 @@ impl PageCache {
         let slot_index = self.find_slot(page_index).or_else(|| self.load_page(page_index))?;
         let slot = &mut self.slots[slot_index];
         slot.is_referenced = true;
-        Some(&slot.page)
+        Some(slot.get_page())
+    }
+
+    /// As [`Self::get_page`], but the caller gets the buffer until [`Self::return_page`], and may change
+    /// it. A cache that cannot grow keeps two pages that it can evict.
+    #[inline]
+    pub fn lend_page(&mut self, page_index: u32) -> Option<PageBuffer> {
+        if self.lent_count + 2 >= self.slots.len() && !self.budget.can_grow(self.slots.len()) {
+            return None;
+        }
+        let slot_index = self.find_slot(page_index).or_else(|| self.load_page(page_index))?;
+        let slot = &mut self.slots[slot_index];
+        slot.is_referenced = true;
+        self.lent_count += 1;
+        Some(slot.page.take().expect("the page is lent already"))
+    }
+
+    /// Ends [`Self::lend_page`]. Any buffer with the committed contents will do. With `is_changed`, those
+    /// are of the commit that has just begun.
+    #[inline]
+    pub fn return_page(&mut self, page_index: u32, page: PageBuffer, is_changed: bool) {
+        let slot = self.peek_slot(page_index).map(|slot_index| &mut self.slots[slot_index]);
+        // The cache of a generation that has stopped may have been cleared.
+        let Some(slot) = slot.filter(|slot| slot.page.is_none()) else { return };
+        slot.page = Some(page);
+        self.frequent_pages.update_address(slot);
+        self.lent_count -= 1;
+        if is_changed && std::mem::take(&mut slot.is_saved) {
+            self.local.remove(page_index);
+        }
     }
 
     /// As [`Self::get_page`] for page 0, without a miss of the CPU's cache.
@@ -243,8 +291,8 @@ impl PageCache {
     pub fn prefetch_page(&self, page_index: u32) -> Option<LookupPath> {
         let slot_index = self.slot_indexes.get(&page_index)?;
         let slot = &self.slots[*slot_index as usize];
-        cpu_cache::prefetch(&*slot.page);
-        Some([from_ref(slot_index).addr(), from_ref(slot).addr(), slot.page.as_ptr().addr()])
+        cpu_cache::prefetch(slot.page.as_deref()?);
+        Some([from_ref(slot_index).addr(), from_ref(slot).addr(), slot.get_address()])
     }
 
     fn load_page(&mut self, page_index: u32) -> Option<usize> {
@@ -254,7 +302,7 @@ impl PageCache {
         let slot_index = self.claim_slot(page_index);
         let slot = &mut self.slots[slot_index];
         slot.is_saved = true;
-        let Err(error) = self.local.try_read(page_index, &mut slot.page) else {
+        let Err(error) = self.local.try_read(page_index, slot.get_page()) else {
             return Some(slot_index);
         };
         self.remove_slot(slot_index);
@@ -308,8 +356,8 @@ impl PageCache {
         match self.find_slot(patch.page_index) {
             Some(slot_index) => {
                 let slot = &mut self.slots[slot_index];
-                patch.apply(&mut slot.page);
-                debug_assert!(*slot.page == *page);
+                patch.apply(slot.get_page());
+                debug_assert!(*slot.get_page() == *page);
                 if std::mem::take(&mut slot.is_saved) {
                     self.local.remove(patch.page_index);
                 }
@@ -317,7 +365,7 @@ impl PageCache {
             None => {
                 self.local.remove(patch.page_index);
                 let slot_index = self.claim_slot(patch.page_index);
-                *self.slots[slot_index].page = *page;
+                *self.slots[slot_index].get_page() = *page;
             }
         }
     }
@@ -333,7 +381,7 @@ impl PageCache {
     pub fn install_page(&mut self, page_index: u32, page: &Page, request_sequence: u64) {
         if self.eviction_sequence <= request_sequence && self.needs_fetch(page_index) {
             let slot_index = self.claim_slot(page_index);
-            *self.slots[slot_index].page = *page;
+            *self.slots[slot_index].get_page() = *page;
             self.slots[slot_index].is_saved = self.local.contains(page_index);
         }
     }
@@ -375,7 +423,7 @@ impl PageCache {
                 slot_index
             }
             None => {
-                let page = PageBuffer::allocate();
+                let page = Some(PageBuffer::allocate());
                 self.slots.push(Slot { page, page_index, is_referenced: true, is_saved: false });
                 self.budget.update_count(self.slots.len() - 1, self.slots.len());
                 self.slots.len() - 1
@@ -404,7 +452,7 @@ impl PageCache {
     /// Moves one page from memory to the local files. Returns whether it did.
     pub fn spill_page(&mut self) -> bool {
         let Some(slot_index) = self.slots.len().checked_sub(1) else { return false };
-        self.save_slot(slot_index) && {
+        self.slots[slot_index].page.is_some() && self.save_slot(slot_index) && {
             self.remove_slot(slot_index);
             true
         }
@@ -417,11 +465,14 @@ impl PageCache {
 
     /// Chooses a slot by CLOCK and saves its page or gives it up. The caller reuses or removes it.
     fn evict_page(&mut self) -> Option<usize> {
+        if self.lent_count == self.slots.len() {
+            return None;
+        }
         loop {
             self.clock_hand = (self.clock_hand + 1) % self.slots.len();
             let slot = &mut self.slots[self.clock_hand];
             slot.is_referenced |= slot.page_index == 0 && self.first_page.take().is_some();
-            if !std::mem::take(&mut slot.is_referenced) {
+            if !std::mem::take(&mut slot.is_referenced) && slot.page.is_some() {
                 break;
             }
         }
@@ -436,7 +487,8 @@ impl PageCache {
 
     fn save_slot(&mut self, slot_index: usize) -> bool {
         let Slot { page, page_index, is_saved, .. } = &mut self.slots[slot_index];
-        *is_saved = *is_saved || self.local.write(*page_index, std::slice::from_ref(&**page));
+        let mut write_page = |page| self.local.write(*page_index, std::slice::from_ref(page));
+        *is_saved = *is_saved || page.as_deref().is_some_and(&mut write_page);
         *is_saved
     }
 
@@ -470,7 +522,7 @@ impl PageCache {
     /// Makes every page absent.
     pub fn clear(&mut self) {
         self.budget.update_count(self.slots.len(), 0);
-        (self.slots, self.slot_indexes, self.first_page) = Default::default();
+        (self.slots, self.slot_indexes, self.first_page, self.lent_count) = Default::default();
         self.local.truncate(0);
         self.return_overdraft();
         self.record_loss();

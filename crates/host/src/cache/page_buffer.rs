@@ -38,12 +38,18 @@ static FREE_PAGES: Mutex<FreePages> = Mutex::new(FreePages {
 });
 
 /// One page, with arbitrary contents at first.
-pub(super) struct PageBuffer(NonNull<Page>);
+pub struct PageBuffer(NonNull<Page>);
 
 // SAFETY: it owns its page, as a `Box` would.
 unsafe impl Send for PageBuffer {}
 
 impl PageBuffer {
+    /// Returns a pointer that stays valid for reads and writes while the buffer moves.
+    #[inline]
+    pub fn as_raw(&self) -> *mut u8 {
+        self.0.as_ptr().cast()
+    }
+
     pub fn allocate() -> Self {
         let mut free = FREE_PAGES.lock();
         if free.resident.is_empty() && free.released.is_empty() {

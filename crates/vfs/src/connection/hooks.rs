@@ -7,6 +7,7 @@ use std::ffi::{CStr, c_int, c_void};
 use rusqlite::{Connection, ffi};
 
 use super::authorizer::install_authorizer;
+use super::in_place::access_pages;
 use super::keyword::find_first_keyword;
 use super::state::{Callback, ConnectionState, ImplicitRollback, Phase};
 
@@ -69,7 +70,11 @@ unsafe fn may_be_suspended_write(statement: *mut ffi::sqlite3_stmt) -> bool {
 
 /// SQLite leaves an explicit transaction only after it has called the hook.
 fn record_rollback(state: &ConnectionState) {
-    state.file.borrow_mut().end_transaction();
+    access_pages(state, |pages, file| {
+        // A statement that ignores the rollback changes its pages without a journal.
+        pages.recall_pages(file);
+        file.end_transaction();
+    });
     let rollback = match state.phase.get() {
         Phase::Library | Phase::Setup | Phase::Commit => return,
         Phase::Transaction => ImplicitRollback::OfTransaction,

@@ -10,18 +10,16 @@ use pagegate_host::Error;
 use rusqlite::ffi::{self, SQLITE_OK};
 
 use super::authorizer::ARE_HEAP_LIMITS_IGNORED;
+use super::in_place::{self, InPlacePages, attach_next_cache, install_page_cache};
+use super::locking::{CONSTANT_FILE_SIZE, HAS_ASSERTIONS, hide_exclusive_lock};
 use super::planner::mark_tables_as_queried;
-use super::state::{ConnectionState, Phase, Reuse};
+use super::state::{ConnectionState, Locking, Phase, Reuse};
 use crate::file::{DatabaseFile, Failure};
+use crate::header::SqliteHeader;
 use crate::io_methods::{MainFile, finish_read, open_journal};
 use crate::registration::{Router, build_vfs};
 
 const VFS_NAME: &CStr = c"pagegate-host";
-
-/// A build with `SQLITE_DEBUG` asserts that a journal in memory is SQLite's own.
-static HAS_ASSERTIONS: LazyLock<bool> =
-    // SAFETY: the argument is a C string.
-    LazyLock::new(|| unsafe { ffi::sqlite3_compileoption_used(c"DEBUG".as_ptr()) != 0 });
 
 thread_local! {
     /// The state of the connection that this thread is opening.
@@ -37,6 +35,8 @@ pub(super) fn open_with<T>(
     PENDING_STATE.set(Some(state));
     let connection = open_connection(VFS_NAME);
     PENDING_STATE.set(None);
+    // SAFETY: null attaches nothing.
+    unsafe { attach_next_cache(std::ptr::null()) };
     connection
 }
 
@@ -47,6 +47,7 @@ pub fn initialize_sqlite() {
         // every allocation then takes a global mutex.
         let code = unsafe { ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0 as c_int) };
         ARE_HEAP_LIMITS_IGNORED.store(code == SQLITE_OK, Relaxed);
+        install_page_cache();
         // SAFETY: a registered VFS stays valid.
         unsafe {
             let default_vfs = ffi::sqlite3_vfs_find(std::ptr::null());
@@ -66,7 +67,10 @@ impl Router for PendingFileRouter {
     }
 
     unsafe fn open_main(&self, _: &[u8], _: *const c_char, _: c_int) -> Option<Box<dyn MainFile>> {
-        Some(Box::new(LeasedFile(PENDING_STATE.take()?)))
+        let state = PENDING_STATE.take()?;
+        // SAFETY: the `SqlConnection` keeps the state until SQLite has closed the connection.
+        unsafe { attach_next_cache(Rc::as_ptr(&state)) };
+        Some(Box::new(LeasedFile(state)))
     }
 }
 
@@ -82,7 +86,7 @@ impl LeasedFile {
     fn run_operation(
         &self,
         io_error_code: c_int,
-        operation: impl FnOnce(&mut DatabaseFile) -> Result<c_int, Failure>,
+        operation: impl FnOnce(&mut InPlacePages, &mut DatabaseFile) -> Result<c_int, Failure>,
     ) -> c_int {
         if self.0.reuse.get() == Reuse::Failed {
             return io_error_code;
@@ -91,7 +95,7 @@ impl LeasedFile {
         if !file.is_bound() {
             return ffi::SQLITE_READONLY;
         }
-        let result = operation(&mut file);
+        let result = operation(&mut self.0.in_place.borrow_mut(), &mut file);
         result.unwrap_or_else(|failure| {
             let code = match &failure {
                 Failure::Error(Error::Refused) => ffi::SQLITE_BUSY,
@@ -108,10 +112,10 @@ impl LeasedFile {
     fn access_pages(
         &self,
         io_error_code: c_int,
-        operation: impl FnOnce(&mut DatabaseFile) -> Result<c_int, Failure>,
+        operation: impl FnOnce(&mut InPlacePages, &mut DatabaseFile) -> Result<c_int, Failure>,
     ) -> c_int {
-        self.run_operation(io_error_code, |file| {
-            operation(file).inspect_err(|_| self.0.limit_reuse(Reuse::Failed))
+        self.run_operation(io_error_code, |pages, file| {
+            operation(pages, file).inspect_err(|_| self.0.limit_reuse(Reuse::Failed))
         })
     }
 }
@@ -121,27 +125,47 @@ impl MainFile for LeasedFile {
         if !self.0.file.borrow().is_bound() {
             return finish_read(buffer, 0);
         }
-        self.access_pages(ffi::SQLITE_IOERR_READ, |file| {
+        self.access_pages(ffi::SQLITE_IOERR_READ, |pages, file| {
+            if pages.record_read(buffer.as_ptr()) {
+                return Ok(SQLITE_OK);
+            }
             let length = file.read(offset, buffer)?;
             Ok(finish_read(buffer, length))
         })
     }
 
     fn write(&mut self, offset: u64, bytes: &[u8]) -> c_int {
-        self.access_pages(ffi::SQLITE_IOERR_WRITE, |file| {
-            file.write(offset, bytes).map(|()| SQLITE_OK)
+        self.access_pages(ffi::SQLITE_IOERR_WRITE, |pages, file| {
+            if !pages.record_write(bytes.as_ptr()) {
+                let result = file.write(offset, bytes);
+                // A first page that differs only in the change counter is not staged.
+                if result.is_err() || file.has_staged_writes() {
+                    pages.recall_pages(file);
+                }
+                result?;
+            }
+            Ok(SQLITE_OK)
         })
     }
 
     fn truncate(&mut self, file_size: u64) -> c_int {
-        self.access_pages(ffi::SQLITE_IOERR_TRUNCATE, |file| {
+        if self.0.locking.get() == Locking::Exclusive {
+            // SQLite no longer assumes the constant size.
+            self.0.limit_reuse(Reuse::Never);
+        }
+        self.access_pages(ffi::SQLITE_IOERR_TRUNCATE, |pages, file| {
+            pages.recall_pages(file);
             file.truncate(file_size).map(|()| SQLITE_OK)
         })
     }
 
     fn get_size(&mut self) -> u64 {
         let file = self.0.file.borrow();
-        if file.is_bound() { file.peek_size() } else { 0 }
+        match self.0.locking.get() {
+            Locking::Exclusive => CONSTANT_FILE_SIZE,
+            Locking::Normal if file.is_bound() => file.peek_size(),
+            Locking::Normal => 0,
+        }
     }
 
     fn lock(&mut self, level: c_int) -> c_int {
@@ -149,7 +173,12 @@ impl MainFile for LeasedFile {
             && !*HAS_ASSERTIONS
         {
             // SAFETY: it is the journal of this file's pager.
-            unsafe { open_journal(journal.as_ptr()) };
+            unsafe {
+                match self.0.locking.get() {
+                    Locking::Normal => open_journal(journal.as_ptr()),
+                    Locking::Exclusive => in_place::open_journal(journal.as_ptr(), &self.0),
+                }
+            }
         }
         SQLITE_OK
     }
@@ -161,8 +190,17 @@ impl MainFile for LeasedFile {
     /// The library's COMMIT is admitted here, so that SQLite itself undoes a refused one.
     fn sync(&mut self, _has_super_journal: bool) -> c_int {
         let is_commit = self.0.phase.get() == Phase::Commit && self.0.failure.borrow().is_none();
-        self.run_operation(ffi::SQLITE_IOERR_FSYNC, |file| {
-            if is_commit && !file.admit()? {
+        self.run_operation(ffi::SQLITE_IOERR_FSYNC, |pages, file| {
+            if !is_commit || pages.admit(file)? {
+                return Ok(SQLITE_OK);
+            }
+            if self.0.locking.get() == Locking::Exclusive && file.has_staged_writes() {
+                // SQLite neither extends the file over pages that it has freed again, nor omits those
+                // that a savepoint has undone.
+                let header = file.read_header()?;
+                file.truncate(SqliteHeader(&header).get_database_size())?;
+            }
+            if !file.admit()? {
                 file.get_generation().check_backlog_policy()?;
             }
             Ok(SQLITE_OK)
@@ -170,13 +208,25 @@ impl MainFile for LeasedFile {
     }
 
     fn commit(&mut self) -> c_int {
+        self.0.in_place.borrow_mut().confirm();
         self.0.file.borrow_mut().confirm();
         SQLITE_OK
     }
 
+    fn may_lock_exclusively(&self) -> bool {
+        self.0.phase.get() == Phase::Library
+    }
+
     fn get_pragma_hook(&self, name: &[u8]) -> Option<Box<dyn FnOnce()>> {
-        let state = name.eq_ignore_ascii_case(b"optimize").then(|| self.0.clone())?;
-        Some(Box::new(move || mark_tables_as_queried(&state)))
+        let hook = match (name, self.0.locking.get()) {
+            (b"optimize", _) => mark_tables_as_queried,
+            (b"locking_mode", Locking::Exclusive) if !self.may_lock_exclusively() => {
+                hide_exclusive_lock
+            }
+            _ => return None,
+        };
+        let state = self.0.clone();
+        Some(Box::new(move || hook(&state)))
     }
 
     unsafe fn control(&mut self, _operation: c_int, _argument: *mut c_void) -> c_int {
@@ -184,8 +234,6 @@ impl MainFile for LeasedFile {
     }
 
     fn handle_panic(&mut self) {
-        let error = self.0.file.borrow_mut().handle_panic();
-        self.0.limit_reuse(Reuse::Failed);
-        self.0.record_failure(error);
+        self.0.handle_panic();
     }
 }

@@ -4,8 +4,10 @@
 mod authorizer;
 mod configuration;
 mod hooks;
+mod in_place;
 mod keyword;
 mod linked_vfs;
+mod locking;
 mod math_functions;
 mod planner;
 mod row_counts;
@@ -14,12 +16,14 @@ mod settings;
 mod setup;
 mod sql_connection;
 mod state;
+mod statement_cache;
 mod transaction;
 
 pub use linked_vfs::initialize_sqlite;
 pub use row_counts::RowCounts;
 pub use schema_key::{SchemaFamily, SchemaKey};
 pub use setup::ConnectionSetup;
-pub use sql_connection::{CallMode, SqlConnection};
+pub use sql_connection::{CallMode, CommitEnd, SqlConnection};
 pub use state::Reuse;
-pub use transaction::{Statement, Transaction};
+pub use statement_cache::Statement;
+pub use transaction::Transaction;

@@ -19,19 +19,23 @@ use std::ptr::{NonNull, null_mut};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use pagegate_host::{Error, HostConfig, LocalGeneration};
+use pagegate_host::cache::FirstPage;
+use pagegate_host::{CallTiming, Error, HostConfig, LocalGeneration};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, Statement, ffi};
 
 use super::configuration::open_connection;
+use super::in_place::access_pages;
+use super::locking::{allows_exclusive_lock, set_locking};
 use super::planner::{can_mark_all_tables, connect_rtrees};
 use super::row_counts::RowCounts;
 use super::schema_key::SchemaKey;
 use super::settings::DeclaredState;
 use super::setup::ConnectionSetup;
 use super::state::{
-    CacheFlush, ConnectionState, ImplicitRollback, Phase, Reuse, SchemaState, StateScope,
+    CacheFlush, ConnectionState, ImplicitRollback, Locking, Phase, Reuse, SchemaState, StateScope,
 };
+use super::statement_cache::StatementCache;
 use super::transaction::Transaction;
 use crate::commit::PendingCommit;
 use crate::file::{Failure, MissPolicy};
@@ -51,10 +55,20 @@ pub enum CallMode {
     Autocommit,
 }
 
+/// What has become of a call's changes.
+pub enum CommitEnd {
+    /// The call has changed no byte.
+    Unchanged,
+    Published,
+    /// The backlog is full, and `backlog_policy` waits.
+    Waiting(PendingCommit),
+    RolledBack(rusqlite::Error),
+}
+
 pub struct SqlConnection {
     /// Dropped before the connection, so that it can finalize statements.
     attachment: OnceCell<Box<dyn Any + Send>>,
-    statements: ManuallyDrop<ControlStatements>,
+    statements: ManuallyDrop<Statements>,
     /// From `Box::leak`.
     connection: NonNull<Connection>,
     state: Rc<ConnectionState>,
@@ -64,7 +78,8 @@ pub struct SqlConnection {
 }
 
 /// These borrow the connection.
-struct ControlStatements {
+struct Statements {
+    cache: StatementCache,
     begin: Statement<'static>,
     commit: Statement<'static>,
 }
@@ -79,6 +94,7 @@ impl SqlConnection {
         // SAFETY: `state` is dropped after the connection, here and in `drop`.
         let (connection, declared) =
             unsafe { open_connection(&state, config.sqlite_cache_kib, setup)? };
+        // rusqlite's cache has only the library's queries: two for each virtual table.
         connection.set_prepared_statement_cache_capacity(OWN_STATEMENT_CACHE_CAPACITY);
         // SQLite raises `max_page_count` to the size of the largest file that it has seen.
         let is_shareable =
@@ -89,7 +105,11 @@ impl SqlConnection {
         match borrowed.prepare("BEGIN").and_then(|begin| Ok((begin, borrowed.prepare("COMMIT")?))) {
             Ok((begin, commit)) => Ok(Box::new(Self {
                 attachment: OnceCell::new(),
-                statements: ManuallyDrop::new(ControlStatements { begin, commit }),
+                statements: ManuallyDrop::new(Statements {
+                    cache: StatementCache::new(OWN_STATEMENT_CACHE_CAPACITY),
+                    begin,
+                    commit,
+                }),
                 connection,
                 state,
                 declared,
@@ -130,15 +150,36 @@ impl SqlConnection {
         }
         let capacities = [OWN_STATEMENT_CACHE_CAPACITY, SHARED_STATEMENT_CACHE_CAPACITY];
         let capacity = capacities[usize::from(is_shared)];
-        self.get_connection().set_prepared_statement_cache_capacity(capacity);
+        self.statements.cache.set_capacity(capacity);
     }
 
-    /// Makes the next call use `generation`.
-    pub fn bind(&mut self, generation: &Arc<LocalGeneration>, miss_policy: MissPolicy) {
+    /// Makes the next call, which has `mode`, use `generation`. Even after an error, [`Self::unbind`] follows.
+    #[inline]
+    pub fn bind(
+        &mut self,
+        generation: &Arc<LocalGeneration>,
+        mode: CallMode,
+        miss_policy: MissPolicy,
+    ) -> Result<(), Failure> {
         assert_eq!(self.state.reuse.get(), Reuse::SameKey, "the connection must not be reused");
         let mut file = self.state.file.borrow_mut();
         file.bind(generation.clone(), miss_policy);
-        file.prefetch_pages();
+        let mut locking = Locking::Normal;
+        if file.is_shared {
+            let mut cache = generation.cache.lock();
+            cache.begin_transaction();
+            let file_size = cache.get_file_size();
+            let allows_lock =
+                |page: &FirstPage| allows_exclusive_lock(SqliteHeader(&page.header), file_size);
+            if mode == CallMode::Transaction && cache.get_first_page().is_some_and(allows_lock) {
+                locking = Locking::Exclusive;
+            }
+        } else {
+            file.prefetch_pages();
+        }
+        drop(file);
+        set_locking(&self.state, locking)
+            .or_else(|error| self.check_failure().and(Err(error.into())))
     }
 
     /// Parses the schema if a call may have changed it. A malformed one is left for the call's
@@ -181,7 +222,7 @@ impl SqlConnection {
         let is_match = key.matches_database(self.get_connection());
         self.check_failure()?;
         if !is_match {
-            self.get_connection().flush_prepared_statement_cache();
+            self.clear_statements();
             self.state.schema_state.set(SchemaState::Modified);
         }
         Ok(is_match)
@@ -223,7 +264,8 @@ impl SqlConnection {
     }
 
     pub fn get_transaction(&self) -> Transaction<'_> {
-        Transaction { raw: self.get_connection(), state: &self.state, attachment: &self.attachment }
+        let (raw, statements) = (self.get_connection(), &self.statements.cache);
+        Transaction { raw, state: &self.state, statements, attachment: &self.attachment }
     }
 
     pub fn get_row_counts(&self) -> RowCounts {
@@ -242,16 +284,19 @@ impl SqlConnection {
         }
     }
 
-    /// Ends the call's SQL. Returns what it changed, or the SQL error for which it was rolled back.
-    /// The backlog is reserved unless it is full and `backlog_policy` waits.
-    pub fn commit(&mut self) -> Result<rusqlite::Result<Option<PendingCommit>>, Failure> {
+    /// Ends the call's SQL, and publishes what it changed, with the timing that `take_timing` returns.
+    #[inline]
+    pub fn commit(
+        &mut self,
+        take_timing: impl FnOnce() -> CallTiming,
+    ) -> Result<CommitEnd, Failure> {
         self.reset_leaked_statements();
         if let Err(error) = self.finish_transaction().and_then(|()| self.check_declared_state()) {
-            return self.roll_back().map(|()| Err(error));
+            return self.roll_back().map(|()| CommitEnd::RolledBack(error));
         }
-        let commit = self.check_failure().and_then(|()| self.take_commit());
-        // SQLite has committed, so its schema and its virtual tables are ahead of the file.
-        commit.map(Ok).inspect_err(|_| self.state.limit_reuse(Reuse::Never))
+        // SQLite has committed, so after a failure its schema and its virtual tables are ahead of the file.
+        let end = self.check_failure().and_then(|()| self.publish_changes(take_timing));
+        end.inspect_err(|_| self.state.limit_reuse(Reuse::Never))
     }
 
     fn finish_transaction(&mut self) -> rusqlite::Result<()> {
@@ -304,22 +349,28 @@ impl SqlConnection {
         }
     }
 
-    /// Returns the call's changes. If the backlog is full, `backlog_policy` may refuse them.
-    fn take_commit(&self) -> Result<Option<PendingCommit>, Failure> {
-        let mut file = self.state.file.borrow_mut();
+    #[inline]
+    fn publish_changes(
+        &self,
+        take_timing: impl FnOnce() -> CallTiming,
+    ) -> Result<CommitEnd, Failure> {
+        let (mut pages, mut file) =
+            (self.state.in_place.borrow_mut(), self.state.file.borrow_mut());
+        if pages.has_commit(&mut file) {
+            pages.publish(&file, take_timing())?;
+            return Ok(CommitEnd::Published);
+        }
         if file.changes_schema() {
             self.state.record_key_change();
         }
-        let commit = file.take_commit()?;
-        if commit.as_ref().is_some_and(|commit| !commit.is_reserved()) {
+        let Some(commit) = file.take_commit()? else { return Ok(CommitEnd::Unchanged) };
+        if !commit.is_reserved() {
             file.get_generation().check_backlog_policy()?;
+            return Ok(CommitEnd::Waiting(commit));
         }
-        Ok(commit)
-    }
-
-    /// Records that the result of [`Self::commit`] has been published, so that SQLite keeps its cache.
-    pub fn record_published(&mut self) {
-        self.state.file.borrow_mut().record_published();
+        commit.publish(file.get_generation(), take_timing())?;
+        file.record_published();
+        Ok(CommitEnd::Published)
     }
 
     /// Discards everything that the call changed. Returns the file's failure, if there was one.
@@ -384,7 +435,9 @@ impl SqlConnection {
                 state.limit_reuse(Reuse::Never);
             }
         }
-        if !state.is_autocommit() || state.failure.borrow().is_some() {
+        let has_returned_pages =
+            access_pages(state, |pages, file| pages.end_call(file)) == Some(true);
+        if !has_returned_pages || !state.is_autocommit() || state.failure.borrow().is_some() {
             state.limit_reuse(Reuse::Never);
         }
         if state.reuse.get() >= Reuse::Never {
@@ -393,15 +446,20 @@ impl SqlConnection {
         debug_assert!(state.iter_running_statements().next().is_none());
         state.file.borrow_mut().unbind();
         if state.cache_flush.take() != CacheFlush::Never {
-            self.get_connection().flush_prepared_statement_cache();
+            self.clear_statements();
         }
         state.implicit_rollback.take();
         state.reuse.take()
     }
 
+    fn clear_statements(&self) {
+        self.statements.cache.clear();
+        self.get_connection().flush_prepared_statement_cache();
+    }
+
     /// Frees the cached statements, and SQLite's cached pages.
     pub fn release_memory(&self) {
-        self.get_connection().flush_prepared_statement_cache();
+        self.clear_statements();
         let _ = self.get_connection().release_memory();
     }
 }

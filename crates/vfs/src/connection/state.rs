@@ -6,6 +6,7 @@ use std::ptr::NonNull;
 
 use rusqlite::ffi;
 
+use super::in_place::InPlacePages;
 use super::keyword::find_first_keyword;
 use super::settings::AssignedPragmas;
 use crate::file::{DatabaseFile, Failure};
@@ -23,6 +24,15 @@ pub(super) enum Phase {
     Autocommit,
     /// The library's COMMIT.
     Commit,
+}
+
+/// SQLite's `locking_mode`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Locking {
+    #[default]
+    Normal,
+    /// The file reports a constant size, and SQLite may use the host's pages in place.
+    Exclusive,
 }
 
 /// How long pragmas, temporary objects and attachments may last.
@@ -100,6 +110,8 @@ pub(super) struct ConnectionState {
     pub handle: Cell<*mut ffi::sqlite3>,
     /// The main database's rollback journal, whether it is open or not.
     pub journal: Cell<Option<NonNull<ffi::sqlite3_file>>>,
+    pub in_place: RefCell<InPlacePages>,
+    pub locking: Cell<Locking>,
     pub phase: Cell<Phase>,
     pub scope: Cell<StateScope>,
     pub reuse: Cell<Reuse>,
@@ -122,6 +134,16 @@ pub(super) struct ConnectionState {
 impl ConnectionState {
     pub fn record_failure(&self, failure: impl Into<Failure>) {
         self.failure.borrow_mut().get_or_insert(failure.into());
+    }
+
+    /// Stops the generation after a callback has panicked: its cache may differ from its log.
+    #[cold]
+    pub fn handle_panic(&self) {
+        self.limit_reuse(Reuse::Failed);
+        let mut file = self.file.borrow_mut();
+        if file.is_bound() {
+            self.record_failure(file.handle_panic());
+        }
     }
 
     pub fn record_callback(&self, callback: Callback) {

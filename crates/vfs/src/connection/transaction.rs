@@ -1,16 +1,17 @@
 //! What a closure runs its SQL on.
 
 use std::any::Any;
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 use std::fmt;
-use std::ops::{Deref, DerefMut};
+use std::ops::Deref;
+use std::rc::Rc;
 
 use rusqlite::blob::Blob;
-use rusqlite::{CachedStatement, Connection, ErrorCode, Name, Params, Result, Row, ToSql, ffi};
+use rusqlite::{Connection, ErrorCode, Name, Params, Result, Row, ToSql, ffi};
 
 use super::authorizer::record_table_write;
-use super::keyword::may_control_transaction;
 use super::state::{CacheFlush, ConnectionState, ImplicitRollback, Phase};
+use super::statement_cache::{CacheEntry, Statement, StatementCache};
 
 /// Runs the SQL of one call. Its methods are those of [`rusqlite::Connection`], and all but
 /// `prepare` and `execute_batch` cache their statements.
@@ -20,6 +21,7 @@ use super::state::{CacheFlush, ConnectionState, ImplicitRollback, Phase};
 pub struct Transaction<'a> {
     pub(super) raw: &'a Connection,
     pub(super) state: &'a ConnectionState,
+    pub(super) statements: &'a StatementCache,
     pub(super) attachment: &'a OnceCell<Box<dyn Any + Send>>,
 }
 
@@ -27,41 +29,37 @@ impl<'a> Transaction<'a> {
     /// As [`Connection::prepare_cached`].
     #[inline]
     pub fn prepare_cached(&self, sql: &str) -> Result<Statement<'a>> {
-        Ok(self.count_statement(Prepared::Cached(self.prepare_statement(sql)?)))
+        if self.state.cache_flush.get() >= CacheFlush::BeforeNextStatement {
+            self.statements.clear();
+            if !self.has_dropped_view() {
+                self.state.cache_flush.set(CacheFlush::AfterCall);
+            }
+        }
+        // The authorizer does not see a statement that an earlier call has left in the cache.
+        let is_usable = |entry: &Rc<CacheEntry>| {
+            !entry.may_control_transaction || self.state.phase.get() != Phase::Transaction
+        };
+        let lend_statement = |entry| Statement::from_entry(entry, &self.state.statement_count);
+        if let Some(statement) =
+            self.statements.find_entry(sql).filter(is_usable).and_then(lend_statement)
+        {
+            return Ok(statement);
+        }
+        let entry =
+            self.statements.add_entry(self.raw, sql).map_err(|it| self.explain_error(it))?;
+        Ok(lend_statement(entry).expect("a new entry has its statement"))
     }
 
     /// As [`Connection::prepare`]: it compiles `sql` each time, so its columns are always current.
     pub fn prepare(&self, sql: &str) -> Result<Statement<'a>> {
         let statement = self.raw.prepare(sql).map_err(|error| self.explain_error(error))?;
-        Ok(self.count_statement(Prepared::Uncached(statement)))
-    }
-
-    #[inline]
-    fn count_statement(&self, statement: Prepared<'a>) -> Statement<'a> {
-        let statement_count = &self.state.statement_count;
-        statement_count.set(statement_count.get() + 1);
-        Statement { statement, statement_count }
-    }
-
-    #[inline]
-    fn prepare_statement(&self, sql: &str) -> Result<CachedStatement<'a>> {
-        // The authorizer does not see a statement that an earlier call has left in the cache.
-        if self.state.phase.get() == Phase::Transaction && may_control_transaction(sql) {
-            self.raw.prepare(sql).map_err(|error| self.explain_error(error))?;
-        }
-        if self.state.cache_flush.get() >= CacheFlush::BeforeNextStatement {
-            self.raw.flush_prepared_statement_cache();
-            if !self.has_dropped_view() {
-                self.state.cache_flush.set(CacheFlush::AfterCall);
-            }
-        }
-        self.raw.prepare_cached(sql).map_err(|error| self.explain_error(error))
+        Ok(Statement::new(statement, None, &self.state.statement_count))
     }
 
     /// As [`Connection::execute`].
     #[inline]
     pub fn execute(&self, sql: &str, params: impl Params) -> Result<usize> {
-        self.prepare_statement(sql)?.execute(params).map_err(|error| self.explain_error(error))
+        self.prepare_cached(sql)?.execute(params).map_err(|error| self.explain_error(error))
     }
 
     /// As [`Connection::execute_batch`], which caches nothing.
@@ -77,7 +75,7 @@ impl<'a> Transaction<'a> {
         params: P,
         map_row: F,
     ) -> Result<T> {
-        self.prepare_statement(sql)?.query_row(params, map_row).map_err(|it| self.explain_error(it))
+        self.prepare_cached(sql)?.query_row(params, map_row).map_err(|it| self.explain_error(it))
     }
 
     /// As [`Connection::query_one`].
@@ -87,7 +85,7 @@ impl<'a> Transaction<'a> {
         params: P,
         map_row: F,
     ) -> Result<T> {
-        self.prepare_statement(sql)?.query_one(params, map_row).map_err(|it| self.explain_error(it))
+        self.prepare_cached(sql)?.query_one(params, map_row).map_err(|it| self.explain_error(it))
     }
 
     /// As [`Connection::query_row_and_then`].
@@ -217,6 +215,12 @@ impl<'a> Transaction<'a> {
         self.state.cache_flush.get() == CacheFlush::BeforeEachStatement
     }
 
+    /// Returns how many of the host's pages SQLite uses in place, so that a test can show its coverage.
+    #[doc(hidden)]
+    pub fn count_lent_pages(&self) -> usize {
+        self.state.in_place.borrow().count_lent_pages()
+    }
+
     /// Returns the one value that a binding keeps with this connection.
     #[doc(hidden)]
     pub fn get_attachment<S: Default + Send + 'static>(&self) -> &'a S {
@@ -239,50 +243,5 @@ impl Deref for Transaction<'_> {
 impl fmt::Debug for Transaction<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("Transaction").finish_non_exhaustive()
-    }
-}
-
-enum Prepared<'a> {
-    Cached(CachedStatement<'a>),
-    Uncached(rusqlite::Statement<'a>),
-}
-
-/// Dereferences to a [`rusqlite::Statement`].
-pub struct Statement<'a> {
-    statement: Prepared<'a>,
-    statement_count: &'a Cell<usize>,
-}
-
-impl<'a> Deref for Statement<'a> {
-    type Target = rusqlite::Statement<'a>;
-
-    fn deref(&self) -> &Self::Target {
-        match &self.statement {
-            Prepared::Cached(statement) => statement,
-            Prepared::Uncached(statement) => statement,
-        }
-    }
-}
-
-impl DerefMut for Statement<'_> {
-    fn deref_mut(&mut self) -> &mut Self::Target {
-        match &mut self.statement {
-            Prepared::Cached(statement) => statement,
-            Prepared::Uncached(statement) => statement,
-        }
-    }
-}
-
-impl Drop for Statement<'_> {
-    fn drop(&mut self) {
-        // This resets the statement even if its rows were leaked. Its next user would receive them.
-        drop(self.raw_query());
-        self.statement_count.set(self.statement_count.get() - 1);
-    }
-}
-
-impl fmt::Debug for Statement<'_> {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        (**self).fmt(formatter)
     }
 }
