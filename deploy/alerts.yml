@@ -13,12 +13,12 @@ groups:
         annotations:
           action: "Run `pagegate status` on this host."
       - alert: PagegateGenerationsFailed
-        expr: increase(pagegate_host_stops_total{reason!~"closed|fenced|autocommit_discarded|required_call_failed|connection_state_lost"}[5m]) > 0
+        expr: increase(pagegate_host_stops_total{reason!~"closed|fenced|required_call_failed"}[5m]) > 0
         labels: { severity: critical }
         annotations:
           action: "For durability_timeout, run `pagegate status` on this host. For another reason, keep the logs."
       - alert: PagegateApplicationStops
-        expr: increase(pagegate_host_stops_total{reason=~"autocommit_discarded|required_call_failed|connection_state_lost"}[5m]) > 0
+        expr: increase(pagegate_host_stops_total{reason="required_call_failed"}[5m]) > 0
         labels: { severity: warning }
         annotations:
           action: "An error of the application stopped a database. Look for it in the application's log."

@@ -100,10 +100,6 @@ pub enum Error {
     /// The ticket has neither survived nor been lost as a whole, so repeating its calls is not safe.
     #[error("only some of the calls of ticket {0} have taken effect")]
     PartlyApplied(Box<TicketId>),
-    /// No call returns it.
-    #[doc(hidden)]
-    #[error("the call failed after its commit to an attached file")]
-    FailedAfterFileCommit {},
     /// The configuration is unreadable or invalid.
     #[error("{0}")]
     Config(String),

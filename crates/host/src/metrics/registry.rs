@@ -11,15 +11,13 @@ use parking_lot::Mutex;
 use super::slow_calls::SlowCalls;
 use crate::progress::Progress;
 
-const STOP_REASONS: [&str; 9] = [
+const STOP_REASONS: [&str; 7] = [
     "closed",
     "fenced",
     "durability_timeout",
     "contradiction",
     "flusher_failed",
     "required_call_failed",
-    "connection_state_lost",
-    "autocommit_discarded",
     "internal_error",
 ];
 
@@ -75,8 +73,6 @@ impl HostMetrics {
             StopReason::Contradiction { .. } => "contradiction",
             StopReason::FlusherFailed => "flusher_failed",
             StopReason::RequiredCallFailed => "required_call_failed",
-            StopReason::ConnectionStateLost => "connection_state_lost",
-            StopReason::AutocommitDiscarded => "autocommit_discarded",
             StopReason::InternalError | StopReason::Forked => "internal_error",
         };
         self.stop_counts.get_or_create(&[("reason", label)]).inc();

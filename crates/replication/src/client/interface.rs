@@ -157,19 +157,12 @@ pub enum StopReason {
     FlusherFailed,
     #[error("a required call was not applied")]
     RequiredCallFailed,
-    #[error(
-        "a failed call left changes in the connection that cannot be undone, such as those of a \
-         temporary table, an attached file or a pragma; open the database again"
-    )]
-    ConnectionStateLost,
     #[error("an internal check of the library failed")]
     InternalError,
     #[error("the process has forked; the child must connect a host of its own")]
     Forked,
     #[error("the database was closed")]
     Closed,
-    #[error("an autocommit write was rolled back after it had returned rows or a blob handle")]
-    AutocommitDiscarded,
 }
 
 /// The result of a successful open.
