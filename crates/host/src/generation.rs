@@ -1,15 +1,17 @@
 //! The owner of one generation of one database on this host: its log, its pages and its lifecycle.
 //!
 //! ```text
-//! running --start_close--> closing --its owner's calls have ended--> flushing --> stopped
+//! Running --start_close--> Closing --its owner's calls have ended--> Flushing --> Closed
+//!    `------------------------stop_after_flush--------------------------^
 //! ```
 //!
-//! Any state also ends in `stopped` when the flusher reports a stop. Invariants:
+//! In any state the flusher can report a stop, after which no commit is accepted. Invariants:
 //!
 //! 1. `committed` equals the cache's sequence, and both change only under the cache's lock.
-//! 2. `flush_reason` is set under that lock, and no commit follows it.
+//! 2. The state only advances. It becomes `Flushing` under that lock, with a `flush_reason`, and no
+//!    commit follows.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use pagegate_protocol::cpu_cache::AddressRange;
@@ -64,6 +66,17 @@ pub(crate) struct GenerationContext {
     pub read_ahead_budget: ReadAheadBudget,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum GenerationState {
+    Running,
+    /// It admits no call, but the admitted ones may commit.
+    Closing,
+    /// It accepts no commit, and waits for the acknowledgements of the earlier ones.
+    Flushing,
+    /// It has released its pages.
+    Closed,
+}
+
 /// The fields that every commit uses come first.
 #[repr(C)]
 pub struct LocalGeneration {
@@ -73,8 +86,9 @@ pub struct LocalGeneration {
     pub(crate) turn_waits: TurnWaits,
     /// The number of trim intervals since the last use, or `IDLE_MARKER`.
     pub(crate) idle_interval_count: AtomicU32,
+    /// A [`GenerationState`].
+    state: AtomicU8,
     flush_reason: OnceLock<StopReason>,
-    pub(crate) is_closing: AtomicBool,
     has_abandoned_call: AtomicBool,
     call_failures: Arc<CallFailures>,
     /// The fetch whose caller was cancelled. Its sender is dropped when it has installed its pages.
@@ -101,8 +115,8 @@ impl LocalGeneration {
             committed: AtomicU64::new(opened_state.commit_sequence),
             turn_waits: TurnWaits::default(),
             idle_interval_count: AtomicU32::new(IDLE_MARKER),
+            state: AtomicU8::new(GenerationState::Running as u8),
             flush_reason: OnceLock::new(),
-            is_closing: AtomicBool::new(false),
             has_abandoned_call: AtomicBool::new(false),
             call_failures: Arc::default(),
             detached_fetch: Mutex::default(),
@@ -127,7 +141,7 @@ impl LocalGeneration {
 
     /// Returns the memory that every commit uses.
     pub fn list_working_set(self: &Arc<Self>) -> [AddressRange; 3] {
-        let hot_bytes = std::mem::offset_of!(Self, is_closing);
+        let hot_bytes = std::mem::offset_of!(Self, flush_reason);
         let this = AddressRange { start: Arc::as_ptr(self).addr(), length: hot_bytes };
         let Writer { progress, account, .. } = &self.writer;
         let counts = 2 * size_of::<usize>();
@@ -172,10 +186,28 @@ impl LocalGeneration {
         Ticket::new(self.writer.progress.clone(), self.get_committed())
     }
 
+    #[inline]
+    pub(crate) fn get_state(&self) -> GenerationState {
+        use GenerationState::{Closed, Closing, Flushing, Running};
+        [Running, Closing, Flushing, Closed][usize::from(self.state.load(Ordering::Acquire))]
+    }
+
+    fn advance_state(&self, state: GenerationState) {
+        let is_valid = state < GenerationState::Flushing || self.flush_reason.get().is_some();
+        assert!(is_valid, "the state {state:?} needs a flush_reason");
+        self.state.fetch_max(state as u8, Ordering::AcqRel);
+    }
+
     /// Returns the reason if the generation accepts no further commit.
+    #[inline]
     pub fn check_running(&self) -> Result<(), StopReason> {
         self.writer.progress.check_running()?;
-        self.flush_reason.get().map_or(Ok(()), |reason| Err(reason.clone()))
+        match self.get_state() {
+            GenerationState::Running | GenerationState::Closing => Ok(()),
+            GenerationState::Flushing | GenerationState::Closed => {
+                Err(self.flush_reason.get().expect("advance_state has checked it").clone())
+            }
+        }
     }
 
     pub fn wait_until_stopped(&self) -> impl Future<Output = StopReason> + Send + use<> {
@@ -358,13 +390,14 @@ impl LocalGeneration {
     }
 
     fn refuse_commits(&self, reason: StopReason) {
-        // Once it is set, the close may hold the cache's lock while it writes every page.
+        // From then on, the close may hold the cache's lock while it writes every page.
         if self.writer.progress.process.check_not_forked().is_ok()
-            && self.flush_reason.get().is_none()
+            && self.get_state() < GenerationState::Flushing
         {
             self.writer.progress.run_stop_hook();
             let _cache = self.cache.lock();
             self.flush_reason.get_or_init(|| reason);
+            self.advance_state(GenerationState::Flushing);
         }
     }
 
@@ -374,7 +407,7 @@ impl LocalGeneration {
         self: &Arc<Self>,
     ) -> impl Future<Output = Result<(), StopReason>> + Send + use<> {
         let task = self.writer.progress.process.check_not_forked().map(|()| {
-            self.is_closing.store(true, Ordering::Release);
+            self.advance_state(GenerationState::Closing);
             let calls = self.get_owner().and_then(|owner| owner.close_queue());
             if calls.is_none() {
                 self.refuse_commits(StopReason::Closed);
@@ -420,6 +453,7 @@ impl LocalGeneration {
             }
         }
         self.refuse_commits(StopReason::Closed);
+        let committed = self.get_committed();
         let mut result = self.issue_ticket().await;
         let is_flushed = result.is_ok();
         if let Some(reason) = self.flush_reason.get().filter(|it| **it != StopReason::Closed) {
@@ -435,6 +469,8 @@ impl LocalGeneration {
             None => generation.cache.lock().clear(),
         };
         self.get_runtime().run_blocking(release_pages).await;
+        assert_eq!(self.get_committed(), committed, "a commit has followed the state Flushing");
+        self.advance_state(GenerationState::Closed);
         self.unregister();
         result
     }

@@ -15,7 +15,7 @@ use crate::download::{self, PageIterator};
 use crate::epoch_open::{apply_deadline, open_in_epoch};
 use crate::error::Error;
 use crate::flusher_thread::build_open_request;
-use crate::generation::{GenerationContext, LocalGeneration};
+use crate::generation::{GenerationContext, GenerationState, LocalGeneration};
 use crate::handover::{Prefetch, Prefetches};
 use crate::page_pacer::PagePacer;
 use crate::query::query_latest_state;
@@ -142,7 +142,7 @@ impl Host {
     async fn wait_for_pending_closes(&self, name: &DatabaseName) -> Result<Option<Instant>, Error> {
         let (end_time, mut deadline) = (Instant::now() + self.get_config().open_timeout, None);
         for generation in self.context.registry.list_generations(Some(name)) {
-            if generation.is_closing.load(std::sync::atomic::Ordering::Acquire) {
+            if generation.get_state() != GenerationState::Running {
                 deadline = Some(end_time);
                 let close = async {
                     drop(generation.start_close().await);
