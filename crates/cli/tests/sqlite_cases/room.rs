@@ -212,6 +212,13 @@ impl Room {
             assert_eq!(actual.len(), prediction.outcomes.len());
         }
         self.are_counters_equal &= case != Case::Refused && !(is_cut && plan.ignores_rollback);
+        // How many rows an older R*Tree rewrites for a deletion depends on its connection's last insert,
+        // so stock SQLite also has another count after a reopen.
+        self.are_counters_equal &= pagegate::rusqlite::version_number() >= 3_044_000
+            || !plan
+                .script
+                .iter()
+                .any(|it| it.contains_any(&["DELETE FROM region", "INTO region"]));
         self.are_counters_equal &= !may_fail_check || prediction.succeeds == Some(true);
         match case {
             Case::Durable | Case::Survived => assert_ne!(prediction.succeeds, Some(false)),
