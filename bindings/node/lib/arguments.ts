@@ -1,6 +1,5 @@
 /** The checks of the public functions' arguments. Each throws `UsageError`. */
 
-import { isGeneratorFunction } from "node:util/types";
 import { UsageError } from "./errors.js";
 
 /** The longest delay of `setTimeout`. */
@@ -27,10 +26,16 @@ export function checkRecord(name: string, value: unknown): object {
   throw new UsageError(`${name} must be an object of names and values`);
 }
 
+/** Returns `undefined` for a plain function. A bound function has the kind of its target. */
+export function getFunctionKind(value: object): unknown {
+  return (value as { [Symbol.toStringTag]?: unknown })[Symbol.toStringTag];
+}
+
 export function checkFunction<T>(name: string, value: T): T {
   if (typeof value !== "function")
     throw new UsageError(`${name} must be a function, not ${typeof value}`);
-  if (!isGeneratorFunction(value)) return value;
+  const kind = getFunctionKind(value);
+  if (kind !== "GeneratorFunction" && kind !== "AsyncGeneratorFunction") return value;
   throw new UsageError(`${name} must not be a generator function, because nothing iterates it`);
 }
 

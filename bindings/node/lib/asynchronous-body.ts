@@ -53,7 +53,7 @@ interface PendingStatement {
   readonly operation: Operation;
   readonly scope: Scope;
   /** Set while it is queued. */
-  request: Uint8Array | undefined;
+  request: Int32Array | undefined;
 }
 
 /** What a `tx` stands for. */
@@ -247,7 +247,7 @@ export class AsynchronousBody extends Body {
     return Promise.resolve(operation.readResult(response));
   }
 
-  #queueStatement(scope: Scope, operation: Operation, request: Uint8Array | undefined) {
+  #queueStatement(scope: Scope, operation: Operation, request: Int32Array | undefined) {
     const result = new SilentPromise();
     (this.#pendingStatements ??= new Queue()).push({ result, operation, scope, request });
     return result.promise;

@@ -5,6 +5,7 @@ import {
   checkFunction,
   checkInteger,
   checkOptions,
+  getFunctionKind,
   MAX_TIMEOUT_MS,
 } from "./arguments.js";
 import { AsynchronousBody } from "./asynchronous-body.js";
@@ -73,9 +74,8 @@ function createNestingError(operation: string): UsageError {
   return new UsageError(`${operation} cannot be called inside a body of its database: ${reason}`);
 }
 
-/** A bound function has the prototype of its target, so the tag also covers a bound async one. */
 function isAsynchronous(body: TransactionBody<unknown>): boolean {
-  return body.length > 0 || Symbol.toStringTag in body;
+  return getFunctionKind(body) !== undefined || body.length > 0;
 }
 
 /**
@@ -336,7 +336,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
    */
   beforeFlush(hook: () => void): () => void {
     checkArgumentCount("beforeFlush()", arguments.length, 1);
-    if (Symbol.toStringTag in checkFunction("hook", hook))
+    if (getFunctionKind(checkFunction("hook", hook)) !== undefined)
       throw new UsageError("hook must not be async, because a flush covers no later call");
     const { hooks } = this.#session.barriers;
     hooks.add(hook);

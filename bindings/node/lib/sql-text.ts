@@ -48,7 +48,7 @@ function parseParameterNames(sql: string): string[] {
 export interface Columns {
   readonly names: readonly string[];
   /** The part of a request that holds the text and these names. */
-  readonly requestWords: Uint8Array;
+  readonly requestWords: Int32Array;
   /** The cache of `getQuery`. */
   readonly queries: object[];
 }

@@ -17,7 +17,7 @@ const RETAINED_BYTES = 1 << 20;
 /** For a shorter string, the worst case of three bytes for each code unit is reserved. */
 const LONG_STRING_LENGTH = 1 << 14;
 /** Up to this length, a loop copies ASCII faster than a call into Node.js does. */
-const SHORT_STRING_LENGTH = 64;
+const SHORT_STRING_LENGTH = 24;
 
 /** Returns whether all of `text` was ASCII. */
 function copyAscii(text: string, bytes: Buffer, offset: number): boolean {
@@ -25,6 +25,17 @@ function copyAscii(text: string, bytes: Buffer, offset: number): boolean {
   for (let index = 0; index < text.length; index++)
     bits |= bytes[offset + index] = text.charCodeAt(index);
   return bits < 0x80;
+}
+
+/** It is a function of its own, because V8 would otherwise format `position` for valid values too. */
+function refuseParameter(value: unknown, position: number): never {
+  const name = `parameter ${position}`;
+  if (typeof value === "string") checkString(name, value);
+  if (typeof value === "number")
+    throw new UsageError(`${name} is NaN, which SQLite would store as NULL`);
+  if (typeof value === "bigint") throw new UsageError(`${name} does not fit 64 signed bits`);
+  const hint = value instanceof Promise ? "; it is a promise, so an await is missing" : "";
+  throw new UsageError(`${name} must be a number, bigint, string, Uint8Array or null${hint}`);
 }
 
 export class WordBuffer {
@@ -93,39 +104,37 @@ export class WordBuffer {
 
   /** `position` counts from 1, as in SQLite. */
   writeParameter(value: unknown, position: number): void {
-    if (typeof value === "number") {
-      if (Number.isNaN(value))
-        throw new UsageError(`parameter ${position} is NaN, which SQLite would store as NULL`);
+    if (typeof value === "number" && !Number.isNaN(value)) {
       this.writeNumber(value);
-    } else if (typeof value === "string") {
-      this.writeText(value.isWellFormed() ? value : checkString(`parameter ${position}`, value));
+    } else if (typeof value === "string" && value.isWellFormed()) {
+      this.writeText(value);
     } else if (value === null) {
       this.#reserve(0);
       this.#writeTag(TAG_NULL, 0);
-    } else if (typeof value === "bigint") {
-      if (BigInt.asIntN(64, value) !== value)
-        throw new UsageError(`parameter ${position} does not fit 64 signed bits`);
+    } else if (typeof value === "bigint" && BigInt.asIntN(64, value) === value) {
       this.#reserve(WORD_BYTES);
       this.#bigints[this.index + 1] = value;
       this.#writeTag(TAG_BIGINT, WORD_BYTES);
     } else if (isUint8Array(value)) {
       this.writeBlob(value);
     } else {
-      const expected = "a number, bigint, string, Uint8Array or null";
-      const hint = value instanceof Promise ? "; it is a promise, so an await is missing" : "";
-      throw new UsageError(`parameter ${position} must be ${expected}${hint}`);
+      refuseParameter(value, position);
     }
   }
 
   /** Returns a copy of the words written so far, for `writeWords`. */
-  copyWords(): Uint8Array {
-    return Buffer.from(this.#bytes.subarray(0, this.index * WORD_BYTES));
+  copyWords(): Int32Array {
+    return this.#halves.slice(0, 2 * this.index);
   }
 
-  writeWords(words: Uint8Array): void {
-    this.#reserve(words.length);
-    this.#bytes.set(words, this.index * WORD_BYTES);
-    this.index += words.length / WORD_BYTES;
+  writeWords(halves: Int32Array): void {
+    const { length } = halves;
+    this.#reserve(4 * length);
+    const [target, offset] = [this.#halves, 2 * this.index];
+    if (length > 32) target.set(halves, offset);
+    else
+      for (let index = 0; index < length; index++) target[offset + index] = halves[index] as number;
+    this.index += length >>> 1;
   }
 
   readNumber(): number {

@@ -201,7 +201,11 @@ test("a generator function, whose statements would never run, is refused as a bo
   async function* appendRowsAsynchronously() {
     yield await Promise.resolve(db.prepare(INSERT).run(1, 0));
   }
-  for (const body of [appendRows, appendRowsAsynchronously] as (() => unknown)[]) {
+  for (const body of [
+    appendRows,
+    appendRows.bind(null),
+    appendRowsAsynchronously,
+  ] as (() => unknown)[]) {
     await assert.rejects(db.transaction(body).durable(), { code: "USAGE" });
     await assert.rejects(db.synchronousTransaction(body).durable(), { code: "USAGE" });
   }
