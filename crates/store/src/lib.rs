@@ -11,6 +11,7 @@ mod lifecycle;
 mod node;
 mod recovery;
 mod server;
+mod shared_node;
 mod standby;
 mod throttle;
 
@@ -24,3 +25,4 @@ pub use pagegate_engine::{
     StorageError, StorageOptions, TransferInfo, inspect_directory, wal,
 };
 pub use recovery::recover_node;
+pub use shared_node::{NodeGuard, RunBlocking, SharedNode};

@@ -17,7 +17,8 @@ use pagegate_replication::replica::{ConnectionId, Replica, ReplicaOutput};
 
 pub use self::admission::Urgency;
 pub use self::partitions::PARTITION_COUNT;
-use self::partitions::Partition;
+use self::partitions::SharedReplica;
+pub(crate) use self::partitions::{LentPartition, get_partition_index};
 use crate::throttle::Throttle;
 use crate::{Completion, Job, StorageOptions};
 use pagegate_engine::Engine;
@@ -31,12 +32,11 @@ const SUCCESSOR_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// A storage node without I/O. After any call, the driver takes the jobs and wakes the
 /// [`CommitLoop`](crate::CommitLoop).
 pub struct Node {
-    replica: Replica,
+    replica: SharedReplica,
     outbox: Outbox,
     engine: Engine,
     options: StorageOptions,
     throttle: Throttle,
-    partitions: Box<[Partition; PARTITION_COUNT]>,
     connection_count: usize,
     durable_map_version: u64,
     deferred_map: Option<Arc<ClusterMap>>,
@@ -65,12 +65,11 @@ impl Node {
         Self {
             durable_map_version: replica.get_map().version,
             deferred_map: None,
-            replica,
+            replica: SharedReplica(Arc::new(replica)),
             outbox,
             engine,
             options,
             throttle: Throttle::default(),
-            partitions: Box::default(),
             connection_count: 0,
             free_disk_bytes: u64::MAX,
             unclaimed_disk_bytes: u64::MAX,
@@ -197,7 +196,9 @@ impl Node {
             return self.install_map_or_log(map, now);
         }
         if let Request::GetCredit { sequence } = request {
-            return self.outbox.send_reply(connection, &self.build_credit_reply(sequence));
+            return self
+                .outbox
+                .send_reply(connection, &self.compute_credit_share().build_reply(sequence));
         }
         if let Request::Append { record, .. } = &request
             && self.lacks_space_for(record)

@@ -5,11 +5,14 @@
 mod cluster;
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use pagegate_protocol::{DatabaseName, Generation, Position, Record, RecordKind, Request, Role};
 use pagegate_replication::replica::ConnectionId;
-use pagegate_store::{Destination, PARTITION_COUNT};
+use pagegate_store::{
+    CommitLoop, Destination, Files, JobContext, MemoryDisk, PARTITION_COUNT, SharedNode,
+};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -71,22 +74,46 @@ fn draw_batch(owners: &mut [Owner], random: &mut StdRng) -> (ConnectionId, Vec<R
     (owner.connection, requests)
 }
 
-/// Runs all jobs and groups at `now`, and returns the replies of each connection.
-fn run_member(member: &mut Member, now: Duration) -> BTreeMap<ConnectionId, Vec<u8>> {
-    let mut replies = BTreeMap::<_, Vec<u8>>::new();
-    for _ in 0..2 {
-        while member.commit_loop.exchange_group(&mut member.node, now) {
+type Replies = BTreeMap<ConnectionId, Vec<u8>>;
+
+/// Node 0 of a cluster that has started, and the replies that it has sent.
+struct Server {
+    node: SharedNode,
+    commit_loop: CommitLoop,
+    context: JobContext,
+    disk: MemoryDisk,
+    replies: Replies,
+}
+
+impl Server {
+    fn start() -> Self {
+        let Member { node, commit_loop, context, disk, .. } =
+            Cluster::start(Default::default(), 1).unwrap().members.remove(0);
+        let node = SharedNode::new(node, |block| block());
+        Self { node, commit_loop, context, disk, replies: Replies::new() }
+    }
+
+    fn commit_groups(&mut self, now: Duration) {
+        while self.node.exchange_group(&mut self.commit_loop, now) {
             let send = |destination, frame| match destination {
-                Destination::Connection(id) => replies.entry(id).or_default().extend(frame),
+                Destination::Connection(id) => self.replies.entry(id).or_default().extend(frame),
                 Destination::Peer(_) => {}
             };
-            member.commit_loop.commit_group(send).unwrap();
-        }
-        while let Some(job) = member.node.take_job(now) {
-            member.node.complete_job(job.run(&member.context, |_, _| ()).unwrap(), now);
+            self.commit_loop.commit_group(send).unwrap();
         }
     }
-    replies
+
+    fn run_jobs(&mut self, now: Duration) {
+        self.commit_groups(now);
+        let mut node = self.node.lock();
+        while let Some(job) = node.take_job(now) {
+            node.complete_job(job.run(&self.context, |_, _| ()).unwrap(), now);
+        }
+    }
+
+    fn recover(self) -> Cluster {
+        Cluster::recover([self.disk.copy_files(), Files::new(), Files::new()], 2).unwrap()
+    }
 }
 
 #[test]
@@ -94,8 +121,7 @@ fn partitions_change_neither_the_replies_nor_the_recovered_logs() {
     let (mut total_count, mut exclusive_count) = (0, 0);
     for seed in 0..20 {
         let mut random = StdRng::seed_from_u64(seed);
-        let [mut actual, mut expected] =
-            [(); 2].map(|()| Cluster::start(Default::default(), 1).unwrap());
+        let (mut actual, mut expected) = (Server::start(), Server::start());
         let create_owner = |index| Owner {
             name: format!("room/{index}").parse().unwrap(),
             connection: ConnectionId(100),
@@ -105,33 +131,45 @@ fn partitions_change_neither_the_replies_nor_the_recovered_logs() {
         let mut owners: Vec<_> = (0..12).map(create_owner).collect();
         for round in 0..20 {
             let now = Duration::from_secs(2 + 2 * round);
-            let node = &mut actual.members[0].node;
-            node.lend_partitions();
             for _ in 0..random.random_range(1..40) {
                 let (connection, mut requests) = draw_batch(&mut owners, &mut random);
                 for request in requests.clone() {
-                    expected.members[0].node.handle_request(connection, Role::Host, request, now);
+                    expected.node.lock().handle_request(connection, Role::Host, request, now);
                 }
                 total_count += requests.len();
-                node.handle_in_partition(connection, &mut requests);
+                actual.node.handle_in_partition(connection, &mut requests);
                 if !requests.is_empty() {
                     exclusive_count += requests.len();
-                    node.collect_partitions();
-                    node.handle_requests((connection, Role::Host), &mut requests, now).unwrap();
-                    node.lend_partitions();
+                    let sender = (connection, Role::Host);
+                    actual.node.lock().handle_requests(sender, &mut requests, now).unwrap();
+                }
+                if random.random_ratio(1, 10) {
+                    actual.commit_groups(now);
                 }
             }
-            node.collect_partitions();
-            let replies = run_member(&mut actual.members[0], now);
-            assert_eq!(replies, run_member(&mut expected.members[0], now), "seed {seed}");
+            actual.run_jobs(now);
+            expected.run_jobs(now);
+            assert_eq!(actual.replies, expected.replies, "seed {seed}");
         }
-        assert!(actual.get_status(0).checkpoint_count >= 3);
-        let [actual, expected] =
-            [actual, expected].map(|it| Cluster::recover(it.copy_directories(), 2).unwrap());
+        assert!(actual.node.lock().get_status().checkpoint_count >= 3);
+        let (actual, expected) = (actual.recover(), expected.recover());
         for Owner { name, head, .. } in owners.iter().filter(|owner| owner.head.index > 0) {
             assert_eq!(actual.get_head(0, name).position, *head, "seed {seed}");
             assert_eq!(actual.get_log(0, name), expected.get_log(0, name), "seed {seed}");
         }
     }
     assert!(exclusive_count < total_count / 2, "{exclusive_count} of {total_count} were exclusive");
+}
+
+#[test]
+fn no_group_is_taken_after_a_panic_within_a_change() {
+    let Server { node, mut commit_loop, .. } = Server::start();
+    let change = || {
+        let (mut guard, request) = (node.lock(), Request::GetMap { known_version: 1 });
+        guard.handle_request(ConnectionId(100), Role::Host, request, Duration::ZERO);
+        panic!("an invariant does not hold");
+    };
+    catch_unwind(AssertUnwindSafe(change)).unwrap_err();
+    let exchange = || node.exchange_group(&mut commit_loop, Duration::ZERO);
+    catch_unwind(AssertUnwindSafe(exchange)).unwrap_err();
 }

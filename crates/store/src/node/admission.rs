@@ -97,9 +97,10 @@ impl Node {
             && requests.iter().all(is_small)
     }
 
-    /// Returns whether [`Self::handle_requests`] would take any batch at once.
-    pub(super) fn admits_all_batches(&self) -> bool {
-        !self.is_overloaded() && !self.get_wal_usage().slows_hosts()
+    /// Returns whether [`Self::handle_requests`] would take any batch at once, and refuse no commit
+    /// for lack of disk space.
+    pub(crate) fn admits_all_records(&self) -> bool {
+        !self.is_overloaded() && !self.get_wal_usage().slows_hosts() && !self.is_disk_low()
     }
 
     /// Handles and removes all of `requests`, which `role` may send and are not admin requests. If

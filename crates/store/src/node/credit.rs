@@ -9,15 +9,26 @@ const TOTAL_UNIT_COUNT: usize = (32 << 20) / CREDIT_UNIT_BYTES;
 /// What one of them may send.
 const MAX_UNIT_COUNT: usize = (2 << 20) / CREDIT_UNIT_BYTES;
 
+/// The units of one connection.
+#[derive(Clone, Copy)]
+pub(super) struct CreditShare(u32);
+
+impl CreditShare {
+    /// Returns the answer to `Request::GetCredit`, which must follow the connection's earlier replies.
+    pub fn build_reply(self, sequence: u64) -> Reply {
+        Reply::Credit { sequence, share: self.0 }
+    }
+}
+
 impl Node {
     /// Reports the number of accepted connections, among which the credit is divided.
     pub fn set_connection_count(&mut self, connection_count: usize) {
         self.connection_count = connection_count;
     }
 
-    /// Returns the answer to `Request::GetCredit`, which must follow the connection's earlier replies.
-    pub(super) fn build_credit_reply(&self, sequence: u64) -> Reply {
-        let share = (TOTAL_UNIT_COUNT / self.connection_count.max(1)).clamp(1, MAX_UNIT_COUNT);
-        Reply::Credit { sequence, share: share as u32 }
+    pub(super) fn compute_credit_share(&self) -> CreditShare {
+        CreditShare(
+            (TOTAL_UNIT_COUNT / self.connection_count.max(1)).clamp(1, MAX_UNIT_COUNT) as u32
+        )
     }
 }

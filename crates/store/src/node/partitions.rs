@@ -1,32 +1,59 @@
-//! Divides the commit path among threads that do not exclude each other.
-//!
-//! A partition has the logs that some connections write, and the output of their requests. While
-//! the partitions are *lent*, any number of threads may hold a shared reference to the node and call
-//! [`Node::handle_in_partition`]. Everything else needs an exclusive reference, with the partitions
-//! collected. A connection and a log each belong to one partition while they are lent, so the
-//! replies of a connection and the WAL entries of a log keep their order.
+//! What a node does in a partition: the logs that some of its connections write.
 
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_engine::Outbox;
 use pagegate_protocol::{DatabaseId, Request, Role};
-use pagegate_replication::replica::{ConnectionId, LogPartition, ReplicaOutput};
-use parking_lot::Mutex;
+use pagegate_replication::replica::{ConnectionId, LogPartition, Replica, ReplicaOutput};
 
 use super::Node;
+use super::credit::CreditShare;
 
 /// A connection belongs to the partition of its identifier modulo this.
 pub const PARTITION_COUNT: usize = 8;
-/// The output at which a partition must be collected, so that the node's limits apply to it.
-const MAX_OUTPUT_BYTES: usize = 1 << 20;
 
-/// Partitions share no cache line, nor a pair that the CPU fetches together.
-#[derive(Default)]
-#[repr(align(128))]
-pub(super) struct Partition(Mutex<(Option<LogPartition>, Outbox)>);
-
-fn get_partition_index(connection: ConnectionId) -> usize {
+pub(crate) fn get_partition_index(connection: ConnectionId) -> usize {
     connection.0 as usize % PARTITION_COUNT
+}
+
+/// A replica that cannot change while a [`LentPartition`] refers to it.
+pub(super) struct SharedReplica(pub Arc<Replica>);
+
+impl Deref for SharedReplica {
+    type Target = Replica;
+
+    fn deref(&self) -> &Replica {
+        &self.0
+    }
+}
+
+impl DerefMut for SharedReplica {
+    fn deref_mut(&mut self) -> &mut Replica {
+        Arc::get_mut(&mut self.0).expect("the replica changes only while no partition is lent")
+    }
+}
+
+/// Handles and removes the longest prefix of `requests` that changes nothing but `logs`.
+fn apply_in_partition(
+    (replica, logs): (&Replica, &mut LogPartition),
+    credit_share: CreditShare,
+    connection: ConnectionId,
+    requests: &mut Vec<Request>,
+    outbox: &mut Outbox,
+) {
+    logs.prefetch_logs(requests);
+    let mut remainder = requests.drain(..);
+    let declined = remainder.find_map(|request| match request {
+        Request::GetCredit { sequence } => {
+            outbox.send_reply(connection, &credit_share.build_reply(sequence));
+            None
+        }
+        _ => replica.handle_in_partition(logs, connection, request, outbox),
+    });
+    let remainder: Vec<_> = declined.into_iter().chain(remainder).collect();
+    requests.extend(remainder);
 }
 
 fn find_written_log(request: &Request) -> Option<DatabaseId> {
@@ -36,55 +63,55 @@ fn find_written_log(request: &Request) -> Option<DatabaseId> {
     }
 }
 
+/// All that a thread needs for the commits of one partition, without the [`Node`].
+pub(crate) struct LentPartition {
+    replica: Arc<Replica>,
+    logs: LogPartition,
+    credit_share: CreditShare,
+}
+
+impl LentPartition {
+    /// Handles and removes the longest prefix of `requests` that needs only this partition.
+    pub fn handle_requests(
+        &mut self,
+        connection: ConnectionId,
+        requests: &mut Vec<Request>,
+        outbox: &mut Outbox,
+    ) {
+        let state = (&*self.replica, &mut self.logs);
+        apply_in_partition(state, self.credit_share, connection, requests, outbox);
+    }
+}
+
 impl Node {
-    /// Allows [`Self::handle_in_partition`], until [`Self::collect_partitions`]. Any other call that
-    /// uses a log panics meanwhile.
-    pub fn lend_partitions(&mut self) {
-        for (index, partition) in self.partitions.iter_mut().enumerate() {
-            let (logs, outbox) = partition.0.get_mut();
-            assert!(logs.is_none(), "partition {index} is already lent");
-            *logs = Some(self.replica.lend_partition(index));
-            // The LSNs that the partition sees are lower bounds of those that its entries get.
-            (outbox.next_lsn, outbox.drops_acks) = (self.outbox.next_lsn, self.outbox.drops_acks);
+    /// Lends all partitions. Until they return, a call that uses a log or changes the replica panics.
+    pub(crate) fn lend_partitions(&mut self) -> [LentPartition; PARTITION_COUNT] {
+        let logs = std::array::from_fn(|index| self.replica.lend_partition(index));
+        let credit_share = self.compute_credit_share();
+        logs.map(|logs| LentPartition { replica: self.replica.0.clone(), logs, credit_share })
+    }
+
+    /// Takes back the result of [`Self::lend_partitions`].
+    pub(crate) fn return_partitions(&mut self, partitions: [LentPartition; PARTITION_COUNT]) {
+        for (index, logs) in partitions.map(|partition| partition.logs).into_iter().enumerate() {
+            self.replica.return_partition(index, logs);
         }
     }
 
-    /// Takes the logs back, and adds the partitions' output to the open group.
-    pub fn collect_partitions(&mut self) {
-        for (index, partition) in self.partitions.iter_mut().enumerate() {
-            let (logs, outbox) = partition.0.get_mut();
-            self.replica.return_partition(index, logs.take().expect("the partitions are lent"));
-            self.outbox.append_output(outbox);
-        }
+    /// Returns whether every partition is lent, and none was lost in a panic.
+    pub(crate) fn has_lent_partitions(&self) -> bool {
+        Arc::strong_count(&self.replica.0) == 1 + PARTITION_COUNT
     }
 
-    /// Handles and removes the longest prefix of `requests` that needs only the partition of
-    /// `connection`. The caller passes the rest to [`Self::handle_requests`].
-    pub fn handle_in_partition(&self, connection: ConnectionId, requests: &mut Vec<Request>) {
-        if self.admits_all_batches() {
-            self.apply_in_partition(connection, requests);
-        }
+    /// Makes `outbox` ready for a lent partition. The LSNs that it assigns are lower bounds of those
+    /// that [`Self::append_output`] assigns.
+    pub(crate) fn prepare_outbox(&self, outbox: &mut Outbox) {
+        (outbox.next_lsn, outbox.drops_acks) = (self.outbox.next_lsn, self.outbox.drops_acks);
     }
 
-    fn apply_in_partition(&self, connection: ConnectionId, requests: &mut Vec<Request>) {
-        let (slot, outbox) = &mut *self.partitions[get_partition_index(connection)].0.lock();
-        if self.is_disk_low() || outbox.count_open_bytes() >= MAX_OUTPUT_BYTES {
-            return;
-        }
-        // A panic leaves the slot empty, so that no half-applied request is ever collected.
-        let mut logs = slot.take().expect("the partitions are lent");
-        logs.prefetch_logs(requests);
-        let mut remainder = requests.drain(..);
-        let declined = remainder.find_map(|request| match request {
-            Request::GetCredit { sequence } => {
-                outbox.send_reply(connection, &self.build_credit_reply(sequence));
-                None
-            }
-            _ => self.replica.handle_in_partition(&mut logs, connection, request, outbox),
-        });
-        let remainder: Vec<_> = declined.into_iter().chain(remainder).collect();
-        requests.extend(remainder);
-        *slot = Some(logs);
+    /// Moves the output of a partition to the open group.
+    pub(crate) fn append_output(&mut self, output: &mut Outbox) {
+        self.outbox.append_output(output);
     }
 
     /// Handles and removes `requests`, which are admitted, and moves the logs that they write to the
@@ -95,17 +122,20 @@ impl Node {
         requests: &mut Vec<Request>,
         now: Duration,
     ) {
-        // A driver without threads, such as the simulator, reaches the partitions only here.
-        if requests.first().and_then(find_written_log).is_some() {
-            self.lend_partitions();
-            self.apply_in_partition(connection, requests);
-            self.collect_partitions();
+        let index = get_partition_index(connection);
+        // A driver without threads, such as the simulator, reaches the partitions' code only here.
+        if requests.first().and_then(find_written_log).is_some() && !self.is_disk_low() {
+            let (mut logs, share) =
+                (self.replica.lend_partition(index), self.compute_credit_share());
+            let state = (&*self.replica, &mut logs);
+            apply_in_partition(state, share, connection, requests, &mut self.outbox);
+            self.replica.return_partition(index, logs);
         }
         for request in requests.drain(..) {
             let written_log = find_written_log(&request);
             self.handle_request(connection, role, request, now);
             if let Some(id) = written_log {
-                self.replica.move_to_partition(id, get_partition_index(connection));
+                self.replica.move_to_partition(id, index);
             }
         }
     }

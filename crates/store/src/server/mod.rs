@@ -14,7 +14,6 @@ mod controller;
 mod faults;
 mod group_commit;
 mod monitor;
-mod node_lock;
 mod peer_status;
 mod peers;
 mod read_pauses;
@@ -42,11 +41,11 @@ use tokio::task::JoinSet;
 use self::commit_threads::CommitThreads;
 pub(crate) use self::controller::{read_state_file, write_state_file};
 use self::faults::Faults;
-use self::node_lock::{NodeLock, run_blocking};
+use self::threads::run_blocking;
 use self::workers::JobQueues;
 use crate::{
-    Directory, DirectoryDisk, Identity, Node, NodeError, PathCheck, StorageOptions, Urgency,
-    recover_node, standby,
+    Directory, DirectoryDisk, Identity, Node, NodeError, PathCheck, SharedNode, StorageOptions,
+    Urgency, recover_node, standby,
 };
 
 /// A start exchanges about 20 messages for each shard, and passing the node's lock on takes longer than
@@ -57,7 +56,7 @@ const PEER_BATCH_DIVISOR: u32 = 512;
 struct Server {
     /// For the tasks that a method spawns.
     this: Weak<Self>,
-    node: NodeLock,
+    node: SharedNode,
     /// It parks while the node has no group.
     wal_thread: OnceLock<Thread>,
     /// When the WAL thread took the group that it is writing.
@@ -217,7 +216,7 @@ pub(crate) async fn run_server(
     let server = Arc::new_cyclic(|this| Server {
         this: this.clone(),
         urgency: Mutex::new(node.get_urgency()),
-        node: NodeLock::new(node),
+        node: SharedNode::new(node, |block| run_blocking(block)),
         wal_thread: OnceLock::new(),
         group_start: Mutex::default(),
         read_pauses: Default::default(),

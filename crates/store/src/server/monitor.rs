@@ -92,7 +92,7 @@ async fn render_page(server: Arc<Server>, path: String) -> Page {
             .map_or(Page::Ok, Page::Unavailable),
         "/readyz/node" => find_own_problem(&server).map_or(Page::Ok, Page::Unavailable),
         "/healthz" => {
-            let probe = move || server.node.try_lock_for(LOCK_TIMEOUT).is_some();
+            let probe = move || server.node.is_responsive(LOCK_TIMEOUT);
             match tokio::task::spawn_blocking(probe).await {
                 Ok(true) => Page::Ok,
                 _ => Page::Unavailable(format!("the node was busy for {LOCK_TIMEOUT:?}")),

@@ -5,7 +5,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use pagegate_replication::replica::TICK_INTERVAL;
-use tokio::runtime::Handle;
+use tokio::runtime::{Handle, RuntimeFlavor};
 
 use super::group_commit::write_groups;
 use super::workers::{Pool, run_jobs};
@@ -15,6 +15,14 @@ use crate::{CommitLoop, JobContext, StorageError};
 /// A tick visits every shard under the node's lock. With tens of thousands of them, a shorter interval
 /// would leave a busy node little time for messages.
 const TICK_INTERVAL_PER_SHARD: Duration = Duration::from_micros(3);
+
+/// Calls `block`. A worker of the general runtime first passes its tasks to another thread.
+pub(super) fn run_blocking<T>(block: impl FnOnce() -> T) -> T {
+    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
+        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(block),
+        _ => block(),
+    }
+}
 
 fn spawn_thread(
     server: &Arc<Server>,

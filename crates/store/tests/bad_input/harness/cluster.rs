@@ -25,7 +25,7 @@ pub const PAGE_COUNT: u32 = 6;
 pub struct Member {
     pub node: Node,
     pub commit_loop: CommitLoop,
-    disk: MemoryDisk,
+    pub disk: MemoryDisk,
     pub context: JobContext,
     /// The size of the file system. It limits only the free space that the node is told.
     capacity_bytes: u64,
