@@ -14,7 +14,7 @@ use pagegate_protocol::{
     ClusterMap, DatabaseId, Generation, Head, LogState, MAX_FILE_SIZE, NodeId, Record, ShardId,
     codec,
 };
-use pagegate_replication::replica::{BasePages, Log, PageCondition, ShardRecord};
+use pagegate_replication::replica::{BasePages, Log, PageCondition, PatchGroup, ShardRecord};
 use serde::Deserialize;
 
 use crate::Identity;
@@ -85,7 +85,7 @@ impl LogEntry {
             return None;
         }
         let pages = BasePages {
-            unwritten: log.unwritten.into_iter().map(Arc::new).collect(),
+            unwritten: log.unwritten.into_iter().map(PatchGroup::new).collect(),
             condition: if log.is_damaged { PageCondition::Damaged } else { PageCondition::Intact },
             ..BasePages::default()
         };

@@ -63,6 +63,15 @@ impl<'a> StoredView<'a> {
         since_index: u64,
         is_needed: impl Fn(u32) -> bool,
     ) -> Result<Stack<'a>, StorageError> {
+        Ok(self.open_layers(since_index)?.with_recent(&self.view.patch_groups, is_needed))
+    }
+
+    /// Opens all layers, with the recent patches of `pages`, which ascend.
+    fn open_pages(&mut self, pages: &[u32]) -> Result<Stack<'a>, StorageError> {
+        Ok(self.open_layers(0)?.with_listed_recent(&self.view.patch_groups, pages))
+    }
+
+    fn open_layers(&mut self, since_index: u64) -> Result<Stack<'a>, StorageError> {
         let (database, mut layers) = (self.view.database, Vec::new());
         for layer in self.layers.iter().filter(|layer| layer.last_change > since_index) {
             let index = self.cache.0.get_or_insert_with(&layer.extent, || {
@@ -73,7 +82,7 @@ impl<'a> StoredView<'a> {
             })?;
             layers.push((*layer, index));
         }
-        Ok(Stack::new(database, layers).with_recent(&self.view.patch_groups, is_needed))
+        Ok(Stack::new(database, layers))
     }
 
     pub fn read_pages(&mut self, selection: &PageSelection) -> Result<Vec<FetchedPage>, PageError> {
@@ -86,7 +95,7 @@ impl<'a> StoredView<'a> {
             }
             PageSelection::Listed(pages) => {
                 let listed: BTreeSet<_> = pages.iter().copied().collect();
-                (self.open_stack(0, |page| listed.contains(&page))?, listed)
+                (self.open_pages(&Vec::from_iter(listed.iter().copied()))?, listed)
             }
         };
         let selected: Vec<_> = selected.range(..page_count).copied().collect();
@@ -172,7 +181,7 @@ impl<'a> StoredView<'a> {
     /// Adds to `lists` each patch of `list` in a form without copies, which needs its whole page.
     fn replace_copies(&mut self, list: &[u8], lists: &mut PatchLists) -> Result<(), PageError> {
         let pages: Vec<_> = patch::iter_patches(list).map(|patch| patch.page_index).collect();
-        let stack = self.open_stack(0, |page| pages.binary_search(&page).is_ok())?;
+        let stack = self.open_pages(&pages)?;
         let mut originals = patch::iter_patches(list);
         stack.visit_pages(&mut self.source, &pages, 0, |page_index, patches| {
             let original = originals.next().expect("pages has one index for each patch");

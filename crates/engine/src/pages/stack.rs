@@ -89,6 +89,15 @@ impl<'a> Stack<'a> {
         self
     }
 
+    /// Like [`Self::with_recent`] for `pages`, which ascend. It parses no other patch of a group that
+    /// has been read before.
+    pub fn with_listed_recent(mut self, groups: &'a [PatchGroup], pages: &[u32]) -> Self {
+        for &page_index in pages {
+            self.recent.extend(groups.iter().flat_map(|group| group.iter_page_patches(page_index)));
+        }
+        self
+    }
+
     /// Lists the newest version of each page below `page_count` that has a patch, in page order.
     pub fn list_versions(&self, page_count: u32) -> Vec<PageVersion> {
         let stored = self.layers.iter().flat_map(|(_, index)| &index.pages).map(|page| {

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pagegate_protocol::{DatabaseId, LogState, PAGE_SIZE, Page, PageSelection, patch};
-use pagegate_replication::replica::{BasePages, Log, PageView};
+use pagegate_replication::replica::{BasePages, Log, PageView, PatchGroup};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -59,7 +59,7 @@ impl Model {
     fn build_fold(&self, lists: Vec<(u64, Bytes)>, segment: FileId) -> Fold {
         let mut base = LogState::default();
         base.file_size = (self.pages.len() * PAGE_SIZE) as u64;
-        let pages = BasePages { unwritten: vec![Arc::new(lists)], ..BasePages::default() };
+        let pages = BasePages { unwritten: vec![PatchGroup::new(lists)], ..BasePages::default() };
         let log = Log::restore(Default::default(), base, pages, Vec::new(), 0);
         Fold {
             database: self.id,

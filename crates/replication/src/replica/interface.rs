@@ -9,7 +9,7 @@ use pagegate_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ChangePlan, ShardRecord};
+use super::{ChangePlan, PatchGroup, ShardRecord};
 
 /// Identifies an accepted connection. The caller never reuses a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,10 +41,6 @@ pub enum Change {
     Shard(ShardId, ShardRecord),
     Map(Arc<ClusterMap>),
 }
-
-/// Consecutive patch lists, each with the highest log index whose changes it holds. A group is
-/// shared as a whole, so that no reference count of a list changes under the node's lock.
-pub type PatchGroup = Arc<Vec<(u64, Bytes)>>;
 
 /// The pages of a database at one head: `patch_groups` applied in order on the pages that the
 /// store holds for the copy `copy_number`, if it holds any.

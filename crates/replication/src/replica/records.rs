@@ -145,12 +145,16 @@ impl Records {
         })
     }
 
-    /// Iterates over records with the effect of all up to `index`. Their hashes do not verify.
-    pub fn iter_merged(&self, index: u64) -> impl Iterator<Item = Record> {
-        self.iter_runs_until(index).map(|(run, count)| run.build_record(0..count))
+    /// Iterates over records with the effect of all after `start_index` up to `index`. Their hashes
+    /// do not verify.
+    pub fn iter_merged(&self, start_index: u64, index: u64) -> impl Iterator<Item = Record> {
+        self.iter_runs_after(start_index).map_while(move |run| {
+            let range = run.count_records(start_index)..run.count_records(index);
+            (!range.is_empty()).then(|| run.build_record(range))
+        })
     }
 
-    /// Like [`Self::iter_merged`], without patches.
+    /// Like [`Self::iter_merged`] from the first record, without patches.
     pub fn iter_merged_headers(&self, index: u64) -> impl DoubleEndedIterator<Item = Record> {
         self.iter_runs_until(index).map(|(run, count)| run.build_header(count - 1))
     }
@@ -321,7 +325,7 @@ mod tests {
                     Step::Remove(count) => {
                         let removed: Vec<_> = expected.drain(..count.index(expected.len() + 1)).collect();
                         base = removed.last().map_or(base, Record::get_head);
-                        let merged: Vec<_> = records.iter_merged(base.position.index).collect();
+                        let merged: Vec<_> = records.iter_merged(0, base.position.index).collect();
                         prop_assert_eq!(compute_effect(&merged), compute_effect(&removed));
                         prop_assert_eq!(records.remove_until(base.position.index), merged);
                     }
