@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::Fault;
 use pagegate_protocol::{
-    ChangeRequest, DatabaseName, PageSelection, Position, Reply, Request, Role, codec,
+    ChangeRequest, DatabaseName, Generation, PAGE_SIZE, PageSelection, Position, Record,
+    RecordKind, Reply, Request, Role, codec, patch,
 };
 use pagegate_transport::ClusterConfig;
 use tempfile::TempDir;
@@ -236,17 +237,34 @@ async fn a_node_recovers_from_damaged_inodes_and_from_their_return() {
     }
 }
 
+/// A host stops sending to a stalled node when its credit ends, so this connection ignores credit.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_reports_the_time_in_which_it_did_not_read() {
+    const PAGE_COUNT: u32 = 60;
     let cluster = TestCluster::start_with(|options| options.storage = None).await;
-    let database = cluster.connect_host().await.open_or_create("large").await.unwrap();
+    let config = ClusterConfig::from_file(cluster.get_config_path()).unwrap();
+    let connector = config.load_connector(Role::Host).unwrap();
+    let (_reader, mut writer) = connector.connect(&config.nodes[0]).await.unwrap().into_split();
     assert_eq!(get_node_status(&cluster, 0).await.read_pause_us, 0);
     cluster.inject_fault(Some(0), Fault::StallDisk(UNTIL_CLEARED)).await;
+
+    let name: DatabaseName = "large".parse().unwrap();
+    let (database, generation) = (name.to_id(), Generation { epoch: 0, counter: 1, nonce: 1 });
+    let (page, mut patches) = (std::array::from_fn(|_| rand::random()), Vec::new());
+    (0..PAGE_COUNT).for_each(|index| patch::encode_difference(index, None, &page, &mut patches));
+    let (start, file_size) = (RecordKind::new_start(name, true), PAGE_COUNT * PAGE_SIZE as u32);
+    let mut record = Record::seal(generation, Position::default(), start, 0, 0, Default::default());
     // This is more than the open group of a node holds.
-    for index in 0..24 {
-        let sql = format!("CREATE TABLE t{index} AS SELECT randomblob(1000000)");
-        database.transaction(move |tx| tx.execute_batch(&sql)).durable().await.unwrap();
-    }
+    let _sender = tokio::spawn(async move {
+        for sequence in 1..=101 {
+            let (previous, patches) = (record.get_position(), patches.clone().into());
+            let request = Request::Append { database, config_epoch: 1, record, durable_index: 0 };
+            writer.write_frame(&codec::encode(&request)).await.unwrap();
+            let kind = RecordKind::Batch;
+            record = Record::seal(generation, previous, kind, sequence, file_size.into(), patches);
+        }
+        writer
+    });
     wait_for_status(&cluster, 0, "a read pause", |status| status.longest_read_pause_us > 200_000)
         .await;
     cluster.inject_fault(Some(0), Fault::Clear).await;
