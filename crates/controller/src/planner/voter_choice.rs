@@ -6,7 +6,8 @@ use pagegate_protocol::{ClusterMap, NodeId, NodeInfo};
 
 use super::{Health, Observations};
 
-const VOTER_COUNTS: [usize; 2] = [5, 3];
+const MIN_VOTER_COUNT: usize = 3;
+const VOTER_COUNTS: [usize; 2] = [5, MIN_VOTER_COUNT];
 
 /// Depends only on the initial map, so that all initial nodes agree without a message.
 pub fn choose_initial_voters(map: &ClusterMap) -> BTreeSet<NodeId> {
@@ -14,7 +15,7 @@ pub fn choose_initial_voters(map: &ClusterMap) -> BTreeSet<NodeId> {
 }
 
 /// Keeps as many of `voters` as it can, `leader` above all. Without three candidates in distinct
-/// zones it changes nothing.
+/// zones it only replaces a failed voter, since no other voter can restart without it.
 pub fn choose_voters(
     map: &ClusterMap,
     observations: &Observations,
@@ -38,8 +39,12 @@ pub fn choose_voters(
     });
     // A voter that has just stopped answering keeps its vote if the set can stay as it is.
     let kept = choose_by_zone(candidates.iter().copied().filter(|node| voters.contains(&node.id)));
-    match choose_by_zone(candidates.into_iter()) {
+    let has_failed_voter = voters.iter().any(|id| observations.detector.is_failed_voter(*id));
+    match choose_by_zone(candidates.iter().copied()) {
         Some(chosen) if kept.as_ref() != Some(voters) || chosen.len() > voters.len() => chosen,
+        None if has_failed_voter && candidates.len() >= MIN_VOTER_COUNT => {
+            candidates[..MIN_VOTER_COUNT].iter().map(|node| node.id).collect()
+        }
         _ => voters.clone(),
     }
 }

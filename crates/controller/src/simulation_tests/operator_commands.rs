@@ -172,6 +172,28 @@ async fn lose_voters_after_an_election(cluster: &Arc<Cluster>, leader_id: NodeId
 }
 
 #[test]
+fn a_voter_restarts_while_a_zone_is_down() {
+    run_seeds(&["abcabc"], 6, async |cluster, _| {
+        let dead_ids = [NodeId(2), NodeId(5)];
+        dead_ids.iter().for_each(|id| cluster.crash_node(*id));
+        let has_live_voters = |it: &LeaderStatus, _: &_| {
+            it.is_idle && it.voters.len() == 3 && !it.voters.iter().any(|id| dead_ids.contains(id))
+        };
+        let leader = cluster.wait_for_leader("three live voters", has_live_voters).await;
+        for id in leader.voters {
+            cluster.crash_node(id);
+            cluster.start_node(id);
+            sleep(DELIVERY_TIMEOUT * 2).await;
+            cluster.wait_for_leader("a leader after the restart", has_live_voters).await;
+        }
+        dead_ids.iter().for_each(|id| cluster.start_node(*id));
+        let has_three_zones =
+            |it: &LeaderStatus, _: &_| it.voters.iter().any(|id| dead_ids.contains(id));
+        cluster.wait_for_leader("a voter in the third zone", has_three_zones).await;
+    });
+}
+
+#[test]
 fn reset_continues_the_committed_history_and_lets_lost_nodes_be_replaced() {
     let reset_count = Mutex::new(0);
     run_seeds(&["abcd", "abcab", "abcdef"], 24, async |cluster, leader| {

@@ -153,12 +153,21 @@ impl Fleet {
         self.check_transition(&plan.map, &copied);
         (self.map, self.block_reasons) = (plan.map, plan.block_reasons);
 
+        let previous_voters = self.voters.clone();
         if let Some(leader) = self.voters.difference(&self.down_ids).next() {
             self.voters =
                 choose_voters(&self.map, &self.planner.observations, &self.voters, *leader);
         }
         let zones: BTreeSet<_> = self.voters.iter().map(|id| self.get_zone(*id)).collect();
-        assert!(zones.len() == self.voters.len() && [3, 5].contains(&zones.len()));
+        assert!([3, 5].contains(&self.voters.len()));
+        // Two voters come to share a zone only to replace a failed one, for lack of a third zone.
+        if zones.len() < self.voters.len() && self.voters != previous_voters {
+            let is_up = |id: &NodeId| self.planner.observations.get_health(*id) == Health::Up;
+            let ids = self.map.nodes.iter().map(|node| node.id).filter(is_up);
+            let active_ids = ids.filter(|id| !self.map.draining_nodes.contains(id));
+            assert!(active_ids.map(|id| self.get_zone(id)).collect::<BTreeSet<_>>().len() < 3);
+            assert!(!previous_voters.iter().all(is_up));
+        }
     }
 
     fn check_transition(

@@ -123,6 +123,18 @@ fn node_that_is_mostly_down_is_replaced() {
 }
 
 #[test]
+fn a_voter_of_a_dead_zone_is_replaced_until_the_zone_returns() {
+    let mut fleet = Fleet::new(6, 3, 12, 1);
+    fleet.run_until_stable();
+    fleet.down_ids = [2, 5].map(NodeId).into();
+    fleet.run_seconds(60);
+    assert_eq!(fleet.voters, [0, 1, 3].map(NodeId).into());
+    fleet.down_ids.clear();
+    fleet.run_seconds(60);
+    assert_eq!(fleet.voters, [0, 1, 2].map(NodeId).into());
+}
+
+#[test]
 fn nothing_changes_while_or_right_after_most_nodes_are_unreachable() {
     let mut fleet = Fleet::new(9, 9, 64, 1);
     fleet.run_until_stable();
