@@ -11,13 +11,37 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const OPTIONS: CheckOptions =
     CheckOptions { bug: None, thread_count: 2, is_breadth_first: false, timeout: None };
 
-#[test]
-fn small_scenarios_pass_exhaustively() {
-    for scenario in list_small_scenarios() {
-        let report = check_scenario(scenario, OPTIONS);
-        println!("{report}");
-        assert!(report.has_passed(), "{report}");
-    }
+/// Defines one test for each scenario. An underscore in `name` stands for a hyphen.
+macro_rules! define_scenario_tests {
+    ($($name:ident,)*) => {
+        mod small_scenarios_pass_exhaustively {
+            $(#[test]
+            fn $name() {
+                super::assert_scenario_passes(&stringify!($name).replace('_', "-"));
+            })*
+        }
+
+        #[test]
+        fn every_small_scenario_has_a_test() {
+            let names = list_small_scenarios().into_iter().map(|it| it.name.replace('-', "_"));
+            assert_eq!(names.collect::<Vec<_>>(), [$(stringify!($name)),*]);
+        }
+    };
+}
+
+define_scenario_tests! {
+    takeover, rival_creates, rival_opens, abandoned_tail, delete, contested_delete, recreate,
+    chunks, reads, takeover_reads, retries, rollback, rollback_takeover, two_rollbacks,
+    overlapping_restarts, two_restarts, running_copy, return_of_the_original,
+    simultaneous_copies, fold_takeover, fold_reads, partial_snapshot, full_snapshot,
+    page_damage, learner, replacement, joint_quorums, copied_promise, earlier_epoch, abort,
+    rollback_during_copy, rollback_after_copy, stale_host,
+}
+
+fn assert_scenario_passes(name: &str) {
+    let report = check_scenario(find_scenario(name).unwrap(), OPTIONS);
+    println!("{report}");
+    assert!(report.has_passed(), "{report}");
 }
 
 #[test]

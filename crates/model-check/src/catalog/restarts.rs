@@ -125,13 +125,13 @@ fn build_running_copy() -> Scenario {
 /// and takes over again, while the owner commits once more to node 1 and the copy.
 fn build_return_of_the_original() -> Scenario {
     let mut scenario = build_base("return-of-the-original", &[plan_writer(1, 3, &[1, 3])]);
-    (scenario.copied_node, scenario.max_incarnation) = (Some(0), 3);
+    (scenario.copied_node, scenario.max_incarnation) = (Some(0), 4);
     (scenario.budget.node_timeout_count, scenario.faulty_nodes) = (1, &[0]);
     scenario.setup.extend([StartCopy { is_recovered: true }, Commit { host: 0, nodes: &[1, 3] }]);
     scenario.goals.push(Goal {
         name: "the original votes with a higher incarnation than the copy",
         condition: |cluster, state| {
-            cluster.get_node(state, 0).incarnations.is_some_and(|known| known.slots[0] == 3)
+            cluster.get_node(state, 0).incarnations.is_some_and(|known| known.slots[0] == 4)
         },
     });
     scenario

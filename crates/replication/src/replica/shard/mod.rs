@@ -243,8 +243,9 @@ impl Shard {
 
     /// Returns the incarnations to put in a vote, or `None` while the shard may not vote.
     pub fn get_vote(&self) -> Option<Incarnations> {
-        matches!(self.phase, Phase::Recovering | Phase::Recovered)
-            .then_some(self.record.incarnations)
+        let is_merged = matches!(self.phase, Phase::Recovering | Phase::Recovered);
+        assert!(!is_merged || self.record.is_in_current_history(), "{:?} votes", self.record);
+        is_merged.then_some(self.record.incarnations)
     }
 
     /// Returns why the shard may not vote, or cannot finish its recovery.

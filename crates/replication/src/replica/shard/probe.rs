@@ -57,12 +57,16 @@ impl Shard {
         } else if !self.record.is_in_current_history() {
             self.enter_history(MemberState::Lost, false, context);
         }
+        let has_lost_state = self.record.state.has_lost_state();
+        if has_lost_state {
+            count_branch("restart: withheld incarnation announced");
+        }
         let (own_slot, own) = (self.get_own_slot(), self.get_own_incarnation());
         let known = answers.values().map(|it| it.incarnations.slots[own_slot]).fold(0, u32::max);
         // A number that no peer has learned is used again rather than exceeded. No announcement in
         // flight can then be above the number that this member picks after losing its disk.
         // The lost disk may hold that number, and must look old if it returns, so a loss skips it.
-        let step = 1 + u32::from(self.record.state.has_lost_state());
+        let step = 1 + u32::from(has_lost_state);
         let number =
             if has_bug(Bug::ReuseIncarnation) { known.max(1) } else { known.saturating_add(step) };
         self.update_record(context.output, |record| {
