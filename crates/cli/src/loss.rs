@@ -197,9 +197,11 @@ fn list_losses(status: &ClusterStatus) -> Losses {
     losses
 }
 
-/// A member that has only just started does not know of a loss yet.
+/// A member that has only just started does not know of a loss yet. It does not answer at all between
+/// its standby and the end of its recovery.
 fn has_starting_member(status: &ClusterStatus) -> bool {
-    status.nodes.iter().flat_map(|node| &node.status).any(|own| {
+    status.nodes.iter().any(|node| {
+        let Some(own) = &node.status else { return node.replica_count > 0 };
         let mut conditions = own.incomplete_shards.iter().map(|(_, condition)| condition);
         own.map_version < status.map_version
             || conditions.any(|it| matches!(it, ShardCondition::WaitingForPeers(_)))
