@@ -57,13 +57,14 @@ pub fn build_initial_map() -> ClusterMap {
 }
 
 impl Payload {
-    /// The reports of silent nodes are dropped with it; they change only a status.
+    /// The reports of silent nodes are dropped with it; they change only a status. So are earlier
+    /// configurations: a host that takes one equals a host that has had its map.
     pub fn is_map_exchange(&self) -> bool {
         matches!(
             self,
             Self::Request(
                 Request::GetMap { .. } | Request::InstallMap(_) | Request::ReportSilentNodes(_)
-            ) | Self::Reply(Reply::Map(_) | Reply::MapVersion(_))
+            ) | Self::Reply(Reply::Map(_) | Reply::MapVersion(_) | Reply::EarlierConfig { .. })
         )
     }
 

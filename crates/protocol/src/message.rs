@@ -348,7 +348,8 @@ pub enum Reply {
         page: Option<ListPage>,
         next: Option<DatabaseId>,
     },
-    /// The version of the node's map. Also answers a request of another configuration epoch.
+    /// The version of the node's map. Also answers a request of an earlier configuration epoch, and
+    /// a peer's request of a later one.
     MapVersion(u64),
     /// Answers `GetMap`. A node also sends it to the owners of a shard's databases after a change.
     Map(Arc<ClusterMap>),
@@ -388,6 +389,11 @@ pub enum Reply {
         shard: ShardId,
         token: u64,
         stored: Option<StoredShard>,
+    },
+    /// Precedes the answer to a host's request of a later epoch: the node votes in `config`.
+    EarlierConfig {
+        shard: ShardId,
+        config: ShardConfig,
     },
 }
 

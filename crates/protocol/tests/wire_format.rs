@@ -261,6 +261,7 @@ fn build_replies() -> Vec<Reply> {
         Reply::HistoryPrepared { shard, token, stored: Some(STORED_SHARD) },
         Reply::Admin { token, reply: AdminReply::Running(build_map()) },
         Reply::Admin { token, reply: AdminReply::Standby(Box::new(build_standby_report())) },
+        Reply::EarlierConfig { shard, config: CONFIG },
         Reply::MapVersion(39),
         Reply::Map(build_map()),
         Reply::Admin { token, reply: AdminReply::Status(Box::new(build_status())) },

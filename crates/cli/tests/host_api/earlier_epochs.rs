@@ -67,9 +67,7 @@ async fn queries_count_a_quorum_of_an_earlier_epoch() {
     host.delete("room").await.unwrap();
 }
 
-/// A known issue: a host knows only the epochs of the maps that it has had.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the new host found no quorum")]
 async fn new_host_counts_a_quorum_of_an_earlier_epoch() {
     let cluster = TestCluster::start().await;
     let version = install_map_on_one_node(&cluster).await;
@@ -77,5 +75,6 @@ async fn new_host_counts_a_quorum_of_an_earlier_epoch() {
     let host = cluster.connect_host_with(|it| it.open_timeout = Duration::from_secs(10)).await;
     assert!(has_map_version(&host, version));
     partition_majority(&cluster, false).await;
-    host.open_or_create("room").await.expect("the new host found no quorum");
+    host.open_or_create("room").await.unwrap();
+    assert_eq!(host.list().await.unwrap().len(), 1);
 }

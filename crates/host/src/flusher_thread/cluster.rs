@@ -39,6 +39,12 @@ impl ClusterView {
         self.earlier_configs.lock().get_configs(shard).to_vec()
     }
 
+    pub fn record_earlier_config(&self, shard: ShardId, config: ShardConfig) {
+        // The borrow keeps the map from changing to another history meanwhile.
+        let map = self.map.borrow();
+        self.earlier_configs.lock().record_config(&map, shard, config);
+    }
+
     pub fn subscribe(&self) -> watch::Receiver<Arc<ClusterMap>> {
         self.map.subscribe()
     }

@@ -313,6 +313,8 @@ impl Worker {
         };
         if let Reply::Unavailable { nonce: 1.., token: 0, reason } = &reply {
             *self.flusher.last_refusal.lock() = Some((Instant::now(), node, reason.clone()));
+        } else if let Reply::EarlierConfig { shard, config } = reply {
+            self.cluster.record_earlier_config(shard, config);
         }
         match reply {
             Reply::State { token, .. }

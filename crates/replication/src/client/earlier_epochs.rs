@@ -2,7 +2,8 @@
 //!
 //! A node can give a map to a host and fail before its peers have it. The peers then vote in an
 //! earlier epoch until a controller reaches them. Their quorum is as safe as it is for a host that
-//! never received the map, so a session that is stalled moves to their epoch.
+//! never received the map, so a session that is stalled moves to their epoch. They send their
+//! configuration, since the host may never have had it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use crate::instrumentation::{Bug, count_branch, has_bug};
 /// The configurations that are kept for each shard: those of one replacement.
 const KEPT_CONFIG_COUNT: usize = 3;
 
-/// The configurations that preceded those of a map, oldest first.
+/// The configurations that preceded those of a map, in the order in which they were last recorded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct EarlierConfigs(BTreeMap<ShardId, Vec<ShardConfig>>);
 
@@ -33,11 +34,20 @@ pub(super) struct EarlierEpochs {
 impl EarlierConfigs {
     pub fn record_configs(&mut self, previous: &ClusterMap, next: &ClusterMap) {
         for (shard, config) in previous.iter_shards().zip(&previous.shards) {
-            if config.epoch > 0 && config != next.get_config(shard) {
-                let configs = self.0.entry(shard).or_default();
-                configs.drain(..(configs.len() + 1).saturating_sub(KEPT_CONFIG_COUNT));
-                configs.push(*config);
-            }
+            self.record_config(next, shard, *config);
+        }
+    }
+
+    /// Keeps `config` if it precedes that of `shard` in `map`. The votes of an earlier history, which
+    /// an operator has given up, must never count.
+    pub fn record_config(&mut self, map: &ClusterMap, shard: ShardId, config: ShardConfig) {
+        let Some(current) = map.shards.get(shard.0 as usize) else { return };
+        if (1..current.epoch).contains(&config.epoch) {
+            let configs = self.0.entry(shard).or_default();
+            configs.retain(|it| it.epoch != config.epoch);
+            configs.push(config);
+            configs.retain(|it| it.history == current.history);
+            configs.drain(..configs.len().saturating_sub(KEPT_CONFIG_COUNT));
         }
     }
 
@@ -126,5 +136,30 @@ impl Client {
         self.update(id, output, |session, window, output| {
             session.change_route(route, window, now, output)
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagegate_protocol::{NodeInfo, ShardHistory};
+
+    use super::*;
+
+    #[test]
+    fn a_configuration_of_an_earlier_history_is_not_kept() {
+        let describe =
+            |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
+        let first = ClusterMap::build((0..3).map(describe).collect(), 1).unwrap();
+        let (mut configs, mut second, shard) =
+            (EarlierConfigs::default(), first.clone(), ShardId(0));
+        second.shards[0].epoch += 1;
+        configs.record_config(&second, shard, first.shards[0]);
+        assert_eq!(configs.get_configs(shard), first.shards);
+
+        let mut third = second.clone();
+        third.begin_history(shard, 2, ShardHistory { number: 1, token: 1, base_token: 0 }).unwrap();
+        configs.record_configs(&second, &third);
+        configs.record_config(&third, shard, first.shards[0]);
+        assert_eq!(configs.get_configs(shard), []);
     }
 }

@@ -352,6 +352,9 @@ impl Client {
             return match reply {
                 Reply::MapVersion(version) => self.handle_map_version(node, version, now, output),
                 Reply::Map(map) => self.install_map(map, now, output),
+                Reply::EarlierConfig { shard, config } => {
+                    self.earlier_epochs.configs.record_config(&self.map, shard, config);
+                }
                 Reply::Credit { sequence, share } => {
                     let index = self.window.get_connection_index(node);
                     let credits = &mut self.window.connections[index].credits;

@@ -121,7 +121,7 @@ impl Replica {
     }
 
     /// Returns whether a host's request has an older configuration epoch, and tells the host so.
-    /// For a newer epoch, asks the shard's nodes for their map.
+    /// For a newer epoch, sends the own configuration and asks the shard's nodes for their map.
     fn check_config_epoch(
         &mut self,
         connection: ConnectionId,
@@ -146,6 +146,7 @@ impl Replica {
         if let Some(config) = config.filter(|config| config_epoch >= config.epoch) {
             if config_epoch > config.epoch {
                 count_branch("replica: request of a later epoch");
+                output.send_reply(connection, &Reply::EarlierConfig { shard, config: *config });
                 for peer in config.iter_nodes() {
                     if self.last_heard.contains_key(&peer) {
                         self.exchange_map(peer, u64::MAX, now, output);

@@ -137,7 +137,13 @@ impl Simulation {
         let Endpoint::Node(node) = envelope.from else { unreachable!("only nodes send replies") };
         for reply in envelope.decode_replies() {
             if reply.get_nonce().is_some_and(|nonce| nonce != 0)
-                || matches!(reply, Reply::Map(_) | Reply::MapVersion(_) | Reply::Credit { .. })
+                || matches!(
+                    reply,
+                    Reply::Map(_)
+                        | Reply::MapVersion(_)
+                        | Reply::EarlierConfig { .. }
+                        | Reply::Credit { .. }
+                )
             {
                 let node = NodeId(node as u32);
                 self.update_client(host, |client, now, out| {
