@@ -17,7 +17,6 @@ pub mod listing;
 pub mod page_copy;
 mod quorum;
 pub mod replica;
-mod round_trip;
 mod sorted_map;
 
 pub use quorum::Votes;

@@ -203,20 +203,47 @@ fn a_lost_request_is_repeated_while_its_source_delivers_later_ones() {
     assert_eq!(receiver.output.pulls.len(), 3);
 }
 
+/// Returns whether `pull` only cancels the earlier copies of its source.
+fn is_cancellation(pull: &Pull) -> bool {
+    pull.request.head.get_rank() > build_head(u64::MAX).get_rank()
+}
+
 #[test]
-fn a_copy_that_a_pause_has_interrupted_outlasts_the_next_pause_and_cancels_its_predecessor() {
+fn pauses_of_a_source_discard_no_part_of_its_copy() {
     let mut receiver = Receiver::start(&[build_summary(0, 300 * MIB)], &[]);
+    let source = receiver.output.pulls[0].node;
     for _ in 0..5 {
-        let index = receiver.output.pulls.len() - 1;
-        receiver.deliver_part(index);
-        receiver.run_for(SECOND, Some(receiver.output.pulls[index].node));
+        (0..2).for_each(|_| receiver.deliver_part(0));
+        receiver.run_for(SECOND / 2, Some(source));
     }
-    assert_eq!(receiver.output.pulls.len(), 2);
+    receiver.deliver_part(0);
+    let others = &receiver.output.pulls[1..];
+    assert!(!others.is_empty() && others.iter().all(|pull| pull.node != source));
+    // The other peer is asked at a pause, and told to stop when the source continues.
+    assert!(others.chunks(2).all(|it| it.iter().map(is_cancellation).eq([false, true])));
+}
+
+#[test]
+fn a_late_copy_that_another_has_overtaken_is_cancelled() {
+    let mut receiver = Receiver::start(&[build_summary(0, 300 * MIB)], &[]);
+    receiver.deliver_part(0);
+    receiver.run_for(SECOND, Some(receiver.output.pulls[0].node));
+    (0..3).for_each(|_| receiver.deliver_part(1));
     receiver.deliver_part(0);
     let [first, _, cancellation] = &receiver.output.pulls[..] else { panic!("no cancellation") };
     assert_eq!(cancellation.node, first.node);
-    assert!(cancellation.token > first.token);
-    assert!(cancellation.request.head.get_rank() > build_head(u64::MAX).get_rank());
+    assert!(cancellation.token > first.token && is_cancellation(cancellation));
+}
+
+#[test]
+fn a_source_whose_replies_this_node_has_yet_to_read_is_not_silent() {
+    let mut receiver = Receiver::start(&[build_summary(0, MIB)], &[]);
+    let source = receiver.output.pulls[0].node;
+    for _ in 0..1000 {
+        receiver.replica.record_pending_input(|node| node == source, receiver.now);
+        receiver.run_for(TICK_INTERVAL, Some(source));
+    }
+    assert_eq!(receiver.output.pulls.len(), 1);
 }
 
 #[test]
@@ -356,12 +383,9 @@ fn a_copy_that_was_often_interrupted_leaves_a_source_that_has_ended() {
     assert_eq!(measure_longest_interruption(true), Duration::ZERO);
 }
 
-/// A known bug: a silent source may only be paused, so the copy waits for it.
 #[test]
-#[should_panic(expected = "the copy waits for a silent source")]
 fn a_copy_that_was_often_interrupted_leaves_a_source_that_has_lost_power() {
-    let duration = measure_longest_interruption(false);
-    assert!(duration < 30 * SECOND, "the copy waits for a silent source");
+    assert_eq!(measure_longest_interruption(false), Duration::ZERO);
 }
 
 #[test]
@@ -376,7 +400,12 @@ fn a_closed_connection_ends_no_copy_from_another_peer() {
     replica.handle_closed_connection(nodes[0], *now, output);
     replica.handle_link(nodes[0], true, *now, output);
     receiver.run_for(SECOND, Some(nodes[1]));
-    assert_eq!(receiver.output.pulls.len(), 2);
+    receiver.replica.handle_link(nodes[1], true, receiver.now, &mut receiver.output);
+    receiver.deliver_part(1);
+    receiver.run_for(SECOND / 10, None);
+    let pulls = &receiver.output.pulls;
+    assert_eq!(pulls.iter().filter(|pull| pull.node == nodes[1]).count(), 1);
+    assert!(is_cancellation(&pulls[pulls.len() - 1]), "the copy has not continued");
 }
 
 #[test]

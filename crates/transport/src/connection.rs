@@ -14,7 +14,6 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::congestion::CongestionSampler;
 use crate::credentials::{Credential, CredentialError, format_dns_name, parse_role};
 use crate::dial::connect_tcp;
 use crate::frame_rate::FrameRate;
@@ -27,8 +26,10 @@ use crate::socket::{Socket, configure_socket};
 use crate::tls::{build_client_config, build_server_config};
 use crate::{FrameReader, FrameWriter, defer_log};
 
-/// Covers the TCP and TLS handshakes and the greeting.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Covers the TCP handshake, and then that of TLS with the greeting.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest that a client waits for a slow node, and therefore that node for the client's answer.
+const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A client of another wire version or cluster retries twice in each second, so its warning is limited.
 const MISMATCH_WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -201,15 +202,26 @@ impl Connector {
 
     /// Connects to `node`. Succeeds only if the server is that node and accepts the credential.
     pub async fn connect(&self, node: &NodeInfo) -> Result<Connection, ConnectError> {
+        self.connect_with_timeout(node, &mut { HANDSHAKE_TIMEOUT }).await
+    }
+
+    /// As [`Self::connect`]. If the node's machine answers and the node does not finish the handshake
+    /// within `tls_timeout`, that doubles, so that a slow node completes one of the next attempts.
+    pub(crate) async fn connect_with_timeout(
+        &self,
+        node: &NodeInfo,
+        tls_timeout: &mut Duration,
+    ) -> Result<Connection, ConnectError> {
         let describe = |error| ConnectError::new(node, error);
         let addresses = self.resolver.resolve_address(&node.address).await.map_err(describe)?;
+        let stream =
+            run_handshake(HANDSHAKE_TIMEOUT, connect_tcp(addresses)).await.map_err(describe)?;
         let handshake = async {
             let server_name = ServerName::try_from(format_dns_name(Role::Node(node.id)))
                 .expect("a role is a valid DNS name");
-            let stream = connect_tcp(addresses).await?;
             let start = Instant::now();
             let (address, mut socket) = (stream.peer_addr()?, configure_socket(stream)?);
-            socket.get_mut().congestion = Some(CongestionSampler::default());
+            socket.get_mut().mark_as_client();
             let connector = TlsConnector::from(self.config.load_config().await);
             let mut connection =
                 Connection::new(connector.connect(server_name, socket).await?.into(), address)?;
@@ -224,7 +236,11 @@ impl Connector {
             connection.handshake_duration = start.elapsed();
             Ok(connection)
         };
-        run_handshake(handshake).await.map_err(describe)
+        let result = run_handshake(*tls_timeout, handshake).await;
+        if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+            *tls_timeout = MAX_HANDSHAKE_TIMEOUT.min(2 * *tls_timeout);
+        }
+        result.map_err(describe)
     }
 }
 
@@ -280,8 +296,8 @@ impl Acceptor {
         stream: TcpStream,
         host_runtime: Option<&Handle>,
     ) -> io::Result<(Role, Connection)> {
-        run_handshake(async {
-            self.handshake_rate.admit_handshake(&stream).await?;
+        run_handshake(HANDSHAKE_TIMEOUT, self.handshake_rate.admit_handshake(&stream)).await?;
+        run_handshake(MAX_HANDSHAKE_TIMEOUT, async {
             let acceptor = TlsAcceptor::from(self.config.load_config().await);
             let address = stream.peer_addr()?;
             let handshake = acceptor.accept(configure_socket(stream)?);
@@ -316,9 +332,12 @@ impl Acceptor {
     }
 }
 
-async fn run_handshake<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-    timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|_| {
-        let message = format!("the handshake did not complete within {HANDSHAKE_TIMEOUT:?}");
+async fn run_handshake<T>(
+    duration: Duration,
+    handshake: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    timeout(duration, handshake).await.unwrap_or_else(|_| {
+        let message = format!("the handshake did not complete within {duration:?}");
         Err(io::Error::new(io::ErrorKind::TimedOut, message))
     })
 }

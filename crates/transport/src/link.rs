@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use crate::activity::Activity;
+use crate::connection::HANDSHAKE_TIMEOUT;
 use crate::{ConnectError, Connection, Connector, FrameBuffer, FrameReader, SendQueue};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
@@ -43,9 +44,13 @@ pub enum LinkEvent {
     Frame(Bytes),
 }
 
+/// The activity of a link's latest connection.
+type SharedActivity = Arc<Mutex<Arc<Activity>>>;
+
 /// A connection to one node. Dropping it closes the connection and discards unsent messages.
 pub struct Link {
     queue: SendQueue,
+    activity: SharedActivity,
     task: JoinHandle<()>,
 }
 
@@ -60,9 +65,11 @@ impl Link {
     ) -> Self {
         let queue = SendQueue::new(queue_limit_bytes);
         let on_event = Mutex::new(Box::new(on_event) as _);
-        let driver = Driver { connector, node, queue: queue.clone(), on_event };
+        let activity = SharedActivity::default();
+        let driver =
+            Driver { connector, node, queue: queue.clone(), activity: activity.clone(), on_event };
         let task = tokio::spawn(driver.maintain_connection());
-        Self { queue, task }
+        Self { queue, activity, task }
     }
 
     /// Queues `messages` as [`SendQueue::push`] does. Sends during the first connection attempt
@@ -81,6 +88,11 @@ impl Link {
         self.queue.offload_writes(runtime);
     }
 
+    /// Returns whether the node has sent something that no event has delivered yet.
+    pub fn has_pending_input(&self) -> bool {
+        self.activity.lock().has_pending_input()
+    }
+
     pub fn get_queued_bytes(&self) -> usize {
         self.queue.get_queued_bytes()
     }
@@ -97,6 +109,7 @@ struct Driver {
     connector: Connector,
     node: NodeInfo,
     queue: SendQueue,
+    activity: SharedActivity,
     on_event: Mutex<Box<dyn FnMut(LinkEvent) + Send>>,
 }
 
@@ -159,6 +172,7 @@ impl Driver {
             let address = connection.peer_address;
             let (reader, writer) = connection.into_split();
             let activity = reader.activity.clone();
+            *self.activity.lock() = activity.clone();
             let result = tokio::select! {
                 // Silence is judged only after the pending input has been read.
                 biased;
@@ -172,7 +186,8 @@ impl Driver {
             };
             connection = match result {
                 Ok(replacement) => {
-                    self.report_down(self.build_silence_error());
+                    let error = io::Error::other("a new connection has replaced the silent one");
+                    self.report_down(ConnectError::new(&self.node, error));
                     replacement
                 }
                 Err(error) => {
@@ -188,11 +203,6 @@ impl Driver {
         }
     }
 
-    fn build_silence_error(&self) -> ConnectError {
-        let error = io::Error::new(io::ErrorKind::TimedOut, "it sent nothing for 500 ms");
-        ConnectError::new(&self.node, error)
-    }
-
     async fn reconnect(&self, backoff: &mut Backoff) -> Connection {
         self.connect_with_retries(backoff, |error| self.report_down(error)).await
     }
@@ -202,9 +212,10 @@ impl Driver {
         backoff: &mut Backoff,
         report: impl Fn(ConnectError),
     ) -> Connection {
+        let mut tls_timeout = HANDSHAKE_TIMEOUT;
         loop {
             let attempt_start = Instant::now();
-            match self.connector.connect(&self.node).await {
+            match self.connector.connect_with_timeout(&self.node, &mut tls_timeout).await {
                 Ok(connection) => return connection,
                 Err(error) => report(error),
             }
@@ -230,9 +241,13 @@ impl Driver {
         silences: &mut SilenceHistory,
     ) -> Connection {
         loop {
-            let next_input = activity.wait_for_silence().await;
+            let (timeout, next_input) = activity.wait_for_silence().await;
             let report_silence = |error| self.emit(LinkEvent::Silent(Arc::new(error)));
-            report_silence(self.build_silence_error());
+            let message = format!("it sent nothing for {} ms", timeout.as_millis());
+            report_silence(ConnectError::new(
+                &self.node,
+                io::Error::new(io::ErrorKind::TimedOut, message),
+            ));
             let delay = silences.start_silence(Instant::now());
             let connect = async {
                 if !delay.is_zero() {

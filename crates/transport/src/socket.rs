@@ -1,11 +1,11 @@
 //! The TCP socket under TLS: its options, its read buffer and the wire byte counter.
 
 use std::io::{self, IoSlice};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use rustix::net::sockopt;
@@ -54,7 +54,7 @@ pub(crate) struct CountedStream {
     stream: TcpStream,
     pub activity: Arc<Activity>,
     /// Present on a client.
-    pub congestion: Option<CongestionSampler>,
+    congestion: Option<CongestionSampler>,
 }
 
 impl CountedStream {
@@ -65,6 +65,12 @@ impl CountedStream {
         Ok(())
     }
 
+    /// Starts the measurements that only a client needs.
+    pub fn mark_as_client(&mut self) {
+        self.congestion = Some(CongestionSampler::default());
+        *self.activity.descriptor.lock() = Some(self.stream.as_raw_fd());
+    }
+
     fn record_output(&mut self) {
         self.activity.record_output();
         if let Some(sampler) = &mut self.congestion
@@ -73,6 +79,12 @@ impl CountedStream {
             let interval_us = interval.as_micros() as u32;
             self.activity.congestion_interval_us.store(interval_us, Ordering::Relaxed);
         }
+    }
+}
+
+impl Drop for CountedStream {
+    fn drop(&mut self) {
+        *self.activity.descriptor.lock() = None;
     }
 }
 
@@ -88,11 +100,13 @@ impl AsyncRead for CountedStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let previous_length = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        if add_wire_bytes(buffer.filled().len() - previous_length) > 0 {
-            self.activity.record_input();
+        self.activity.is_drained.store(false, Ordering::SeqCst);
+        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        self.activity.is_drained.store(result.is_pending(), Ordering::SeqCst);
+        if let byte_count @ 1.. = buffer.filled().len() - previous_length {
+            self.activity.record_input(add_wire_bytes(byte_count));
         }
-        Poll::Ready(Ok(()))
+        result
     }
 }
 

@@ -11,7 +11,7 @@ use pagegate_protocol::health::LAG_DETECTION_TIME;
 use pagegate_protocol::{ClusterMap, NodeId, ShardId};
 
 /// The timeout is divided into this many intervals. A node has gained if its highest remaining work
-/// lies before the last `RECENT_INTERVAL_COUNT` of them.
+/// lies before the last `RECENT_INTERVAL_COUNT` of them, and exceeds theirs by more than they added.
 const INTERVAL_COUNT: usize = 6;
 const RECENT_INTERVAL_COUNT: usize = 2;
 /// A lowered load stays for this many timeouts, unless the node's process is replaced.
@@ -30,6 +30,8 @@ struct Interval {
     duration: Duration,
     time_behind: Duration,
     max_remaining_work: u64,
+    /// The sum of the increases of the remaining work from one report to the next.
+    added_work: u64,
 }
 
 /// The time from a node's first report of lag, until it has reported none for `LAG_DETECTION_TIME`.
@@ -37,6 +39,7 @@ struct Interval {
 struct Episode {
     completed_intervals: VecDeque<Interval>,
     interval: Interval,
+    last_work: Option<u64>,
     time_since_behind: Duration,
     is_lagging: bool,
 }
@@ -45,6 +48,8 @@ impl Episode {
     fn record_work(&mut self, work: u64, elapsed: Duration, interval_duration: Duration) {
         self.interval.duration += elapsed;
         self.interval.max_remaining_work = work.max(self.interval.max_remaining_work);
+        self.interval.added_work += work.saturating_sub(self.last_work.unwrap_or(work));
+        self.last_work = Some(work);
         match work {
             0 => self.time_since_behind += elapsed,
             _ => {
@@ -61,7 +66,8 @@ impl Episode {
             let find_max = |part: &[Interval]| part.iter().map(|it| it.max_remaining_work).max();
             let (earlier, recent) = intervals.split_at(INTERVAL_COUNT - RECENT_INTERVAL_COUNT);
             let time_behind: Duration = intervals.iter().map(|it| it.time_behind).sum();
-            self.is_lagging |= find_max(recent) >= find_max(earlier)
+            let added_work: u64 = recent.iter().map(|it| it.added_work).sum();
+            self.is_lagging |= find_max(recent).map(|work| work + added_work) >= find_max(earlier)
                 && 2 * time_behind > intervals.iter().map(|it| it.duration).sum::<Duration>();
             self.completed_intervals.pop_front();
         }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use pagegate_protocol::{NodeId, Request, SessionId};
 
 use super::credit::{Credits, TrafficClass};
+use super::map_refresh::STALL_INTERVAL;
 use super::{ClientOptions, ClientOutput};
 use crate::instrumentation::count_branch;
 
@@ -56,6 +57,8 @@ pub(super) struct Connection {
     queue_deficit_bytes: usize,
     /// The latest send time that a caller of [`Self::is_settled`] has awaited since the last tick.
     awaited_send_time: Option<Duration>,
+    /// When the unanswered periodic request for the map was sent.
+    map_request_time: Option<Duration>,
     next_exchange: Duration,
     /// The databases that this tick has added to the exchange of heads.
     exchanged_count: u32,
@@ -74,6 +77,7 @@ impl Connection {
             popped_count: 0,
             queue_deficit_bytes: 0,
             awaited_send_time: None,
+            map_request_time: None,
             next_exchange: Duration::ZERO,
             exchanged_count: 0,
         }
@@ -233,6 +237,21 @@ impl Connection {
         is_settled && self.is_open
     }
 
+    /// Records a periodic request for the map, unless earlier requests are expected to wait at the
+    /// node for `STALL_INTERVAL`. Returns whether it did.
+    fn start_map_request(&mut self, now: Duration) -> bool {
+        let round_trip = self.credits.get_round_trip().unwrap_or_default();
+        let times = [self.map_request_time, self.credits.get_oldest_request_time()];
+        let is_delayed = |time: &Duration| now.max(*time + round_trip) >= *time + STALL_INTERVAL;
+        let mut delayed_times = times.into_iter().flatten().filter(is_delayed);
+        if self.is_open && delayed_times.any(|time| !self.is_settled(time)) {
+            return false;
+        }
+        self.map_request_time.take_if(|time| self.credits.is_settled(*time));
+        self.map_request_time.get_or_insert(now);
+        true
+    }
+
     /// Adds a database to this tick's exchange of heads, if one is due. Returns whether it did.
     pub fn join_exchange(&mut self, now: Duration) -> bool {
         let is_due = now >= self.next_exchange;
@@ -281,6 +300,18 @@ impl Connections {
             self.items.push(Connection::new(node, options));
             ConnectionIndex(self.items.len() as u32 - 1)
         })
+    }
+
+    /// Returns whether a periodic request for the map may be sent to `node`, and records it.
+    pub fn start_map_request(&mut self, node: NodeId, now: Duration) -> bool {
+        let index = self.indexes.get(&node).copied();
+        index.is_none_or(|index| self[index].start_map_request(now))
+    }
+
+    pub fn finish_map_request(&mut self, node: NodeId) {
+        if let Some(index) = self.indexes.get(&node).copied() {
+            self[index].map_request_time = None;
+        }
     }
 
     pub fn iter_indexes(&self) -> impl Iterator<Item = ConnectionIndex> + use<> {

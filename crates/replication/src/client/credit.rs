@@ -10,8 +10,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use pagegate_protocol::RoundTrip;
+
 use crate::instrumentation::{Bug, count_branch, has_bug};
-use crate::round_trip::RoundTrip;
 
 /// The share, in units, until the node has stated one.
 const INITIAL_SHARE: u32 = 4;
@@ -19,6 +20,8 @@ const INITIAL_SHARE: u32 = 4;
 const REQUESTS_PER_LIMIT: usize = 8;
 /// The least interval between requests on a connection that uses little of its credit.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval between requests to a node that answers none grows up to this.
+const MAX_BACKOFF: Duration = Duration::from_secs(4);
 /// Further requests to a node that answers none replace the last one.
 const MAX_REQUEST_COUNT: usize = 64;
 /// A limit that has not been confirmed for this long returns to the node's share.
@@ -243,13 +246,20 @@ impl Credits {
     pub fn needs_request(&self, send_time: Duration, now: Duration) -> bool {
         self.requests.back().is_none_or(|last| {
             let is_after = last.send_time > send_time;
-            !is_after && !self.is_overdue(now) || now >= last.send_time + self.get_timeout()
+            let silence = last.send_time - self.requests[0].send_time;
+            let interval = self.get_timeout().max((silence / 2).min(MAX_BACKOFF));
+            !is_after && !self.is_overdue(now) || now >= last.send_time + interval
         })
     }
 
     /// Returns whether the oldest unanswered request for credit is older than the timeout.
     pub fn is_overdue(&self, now: Duration) -> bool {
         self.requests.front().is_some_and(|first| now >= first.send_time + self.get_timeout())
+    }
+
+    /// Returns when the oldest unanswered request for credit was sent.
+    pub fn get_oldest_request_time(&self) -> Option<Duration> {
+        self.requests.front().map(|request| request.send_time)
     }
 
     /// Returns the smoothed round trip, once the node has answered on this connection.

@@ -68,8 +68,9 @@ impl Client {
             self.map_refresh.next_broadcast = now + STALL_INTERVAL;
             let (known, first) = (&self.map.nodes, self.map_refresh.next_node_index);
             let count = known.len().min(REFRESH_NODE_COUNT);
-            let nodes: Vec<_> =
+            let mut nodes: Vec<_> =
                 known.iter().cycle().skip(first).take(count).map(|it| it.id).collect();
+            nodes.retain(|node| self.window.connections.start_map_request(*node, now));
             self.map_refresh.next_node_index = (first + count) % known.len();
             output.send(&nodes, &Request::GetMap { known_version: self.map.version });
         }
@@ -82,6 +83,7 @@ impl Client {
         now: Duration,
         output: &mut impl ClientOutput,
     ) {
+        self.window.connections.finish_map_request(node);
         if version > self.map.version && now >= self.map_refresh.next_request {
             self.map_refresh.next_request = now + REQUEST_INTERVAL;
             output.send(&[node], &Request::GetMap { known_version: self.map.version });

@@ -22,6 +22,10 @@ pub(super) const HOT_PAGES_TOKEN: u64 = u64::MAX;
 
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(24);
+/// The first attempt with `MAX_ATTEMPT_TIMEOUT`.
+const LONGEST_ATTEMPT: u64 = 3;
+/// The time that a start record may take, as a multiple of the time that its promises took.
+const START_TIME_FACTOR: u32 = 4;
 /// The attempts that follow a rejection at once. Later ones back off, to let a rival finish.
 const IMMEDIATE_ATTEMPT_COUNT: u64 = 3;
 const MAX_BACKOFF_FACTOR: u64 = 12;
@@ -95,6 +99,8 @@ pub(super) struct Opener {
     /// does not adopt a log that only it holds.
     avoided: Option<(NodeId, Duration)>,
     attempt_deadline: Duration,
+    /// When this attempt began, if it has skipped the shorter timeouts because the nodes were slow.
+    extended_since: Option<Duration>,
     deadline: Duration,
     /// The latest failure, for the error message.
     last_problem: Option<String>,
@@ -131,6 +137,7 @@ impl Opener {
                 first_send: Duration::ZERO,
             },
             attempt_deadline: now + get_attempt_timeout(generation),
+            extended_since: None,
             deadline: now.saturating_add(timeout),
             last_problem: None,
             request,
@@ -237,6 +244,11 @@ impl Opener {
         }
         if let Some((slot, vote)) = adopted {
             let vote = PromiseVote { loss_marker, ..vote.clone() };
+            if let Some(start) = self.extended_since {
+                // If the nodes were only paused, a log that cannot be copied is left as early as ever.
+                let timeout = FIRST_ATTEMPT_TIMEOUT.max(START_TIME_FACTOR * (now - start));
+                self.attempt_deadline = self.attempt_deadline.min(now + timeout);
+            }
             return self.adopt_log(slot, source, vote);
         }
         if has_disagreement && std::mem::take(&mut self.only_if_exists) {
@@ -402,7 +414,7 @@ impl Opener {
             return OpenStep::Finish(Event::OpenFailed(OpenError::Timeout(reason)));
         }
         count_branch("open: retried with a higher generation");
-        self.attempt += 1;
+        (self.attempt, self.extended_since) = (self.attempt + 1, None);
         // The range grows, so that any number of opens that replace each other finish in turn.
         let range_ms = 251 * (self.attempt / IMMEDIATE_ATTEMPT_COUNT).clamp(1, MAX_BACKOFF_FACTOR);
         let jitter_ms = (self.generation.nonce >> 12).wrapping_mul(self.attempt) % range_ms;
@@ -450,12 +462,30 @@ impl Opener {
                 }
                 Phase::Preparing { .. } => None,
             };
-            return self.retry_above(self.generation, now, output);
+            let is_extended = self.attempt + 1 < LONGEST_ATTEMPT && self.are_nodes_slow(window);
+            if is_extended {
+                count_branch("open: timeout extended for slow nodes");
+                self.attempt = LONGEST_ATTEMPT - 1;
+            }
+            let step = self.retry_above(self.generation, now, output);
+            self.extended_since = is_extended.then_some(now);
+            return step;
         }
         if matches!(self.phase, Phase::Preparing { first_send, .. } if now >= first_send) {
             self.send_prepare(Some(window), now, output);
         }
         OpenStep::Wait
+    }
+
+    /// Returns whether two connected nodes have yet to reach this attempt's `Prepare`. One round trip
+    /// then exceeds the timeout, and the next attempt needs two.
+    fn are_nodes_slow(&self, window: &mut Window) -> bool {
+        let Phase::Preparing { votes, send_times, .. } = &self.phase else { return false };
+        let is_slow = |(slot, node): &(usize, &NodeId)| {
+            votes.get_current(*slot).is_none()
+                && send_times.is_queued(*slot, window.get_connection(**node))
+        };
+        self.route.get_nodes().iter().enumerate().filter(is_slow).count() >= 2
     }
 
     fn describe_wait(&self) -> String {

@@ -58,7 +58,8 @@ impl Client {
         if !silent.is_empty() {
             count_branch("client: silent nodes reported");
             let request = Request::ReportSilentNodes(Vec::from_iter(silent));
-            let recipients = Vec::from_iter(recipients);
+            let mut recipients = Vec::from_iter(recipients);
+            recipients.retain(|node| self.window.connections.start_map_request(*node, now));
             output.send(&recipients, &request);
             // A silent node may have another address, which changes no epoch and stalls no session.
             output.send(&recipients, &Request::GetMap { known_version: self.map.version });

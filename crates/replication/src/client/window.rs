@@ -53,6 +53,11 @@ impl SendTimes {
         }
     }
 
+    /// Returns whether the request may still wait in `connection`, which is that of `slot`.
+    pub fn is_queued(&self, slot: usize, connection: &Connection) -> bool {
+        connection.is_open && self.0[slot].is_some_and(|time| !connection.credits.is_settled(time))
+    }
+
     /// Returns, by slot, whether the request may be sent: it has not been for `RESEND_INTERVAL`, and
     /// no earlier copy can still be queued for that node. Only the slots of `is_missing` qualify.
     pub fn find_due_slots(

@@ -12,7 +12,8 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use pagegate_protocol::{
-    DatabaseId, Generation, NodeId, Rank, Record, RecordKind, Transfer, TransferAssembler,
+    DatabaseId, Generation, NodeId, Rank, Record, RecordKind, RoundTrip, Transfer,
+    TransferAssembler,
 };
 
 use super::copy_sources::CopySources;
@@ -25,8 +26,8 @@ const PULL_BUDGET_BYTES: u64 = 128 << 20;
 /// The limits of buffered records, for the node and for one database.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_BUFFERED_RECORDS: usize = 1024;
-const MAX_ABANDONED_COUNT: usize = 256;
-/// How long a log that lags behind a peer waits for each of the host's records in flight.
+const MAX_ABANDONED_COUNT: usize = 1024;
+/// The least time for which a log that lags behind a peer waits for each of the host's records.
 const LAG_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -40,7 +41,7 @@ pub(super) struct Pull {
     pub last_part_token: u64,
     /// When the source was first found to have delivered a copy with a newer token than that.
     pub overtaken_since: Option<Duration>,
-    pub has_parts: bool,
+    pub part_count: u32,
     pub is_paced: bool,
     /// Whether the copy's size is unknown, because it applies on stored pages or no peer has reported it.
     pub is_partial: bool,
@@ -65,21 +66,19 @@ pub(super) struct CatchUp {
     /// Records of one generation that arrived after a gap, by index, with their durable index.
     buffer: BTreeMap<u64, (Record, u64)>,
     pub pull: Option<Pull>,
+    /// An earlier copy that is overdue; see [`pull_timeouts`](super::pull_timeouts).
+    pub suspended: Option<Pull>,
     /// Whether only a comparison found the lag, less than `LAG_GRACE_PERIOD` ago.
     pub is_unconfirmed: bool,
-    /// If only comparisons found the lag, the time until which the host's next record is awaited.
+    /// If only comparisons found the lag, the time since which the host's next record is awaited.
     /// A copy of records that are queued on a slow link would slow that link further.
-    pub append_deadline: Option<Duration>,
+    awaited_since: Option<Duration>,
     pub is_queued: bool,
     pub next_pull: Duration,
     pub failure_count: u32,
     /// The failures that must still follow before `target` may be dropped. A timeout does not show
     /// that its peer lacks the records, so each peer must answer after it.
     pub inconclusive_count: u32,
-    /// The copies that were given up after their first part.
-    pub interruption_count: u32,
-    /// The copies that have left a silent peer before their first part, since one last arrived.
-    pub move_count: u32,
 }
 
 /// The node-wide state of catch-up.
@@ -101,20 +100,22 @@ pub(super) struct Pulls {
     pub cost_bytes: [u64; 2],
     /// What recent partial copies took, while any log lags.
     pub partial_copy_bytes: Option<u64>,
-    /// The large copies that were given up and that their sources may still send, by token.
+    /// The copies that were given up and that their sources may still send, by token.
     pub abandoned: BTreeMap<u64, DatabaseId>,
     buffered_bytes: usize,
+    /// The time that lagging logs have waited for their hosts' records.
+    append_delay: RoundTrip,
 }
 
 impl CatchUp {
-    /// Records that a record of the host has extended the log.
-    pub fn record_append(&mut self, now: Duration) {
-        self.append_deadline = self.append_deadline.and(Some(now + LAG_GRACE_PERIOD));
+    /// Returns whether the host's records in flight may still end the lag, given `grace_period`.
+    pub fn awaits_host(&self, grace_period: Duration, now: Duration) -> bool {
+        self.awaited_since.is_some_and(|time| now < time + grace_period)
     }
 
     /// Returns whether only comparisons found the lag, so that no host waits for the copy.
     pub fn is_unused(&self) -> bool {
-        self.append_deadline.is_some()
+        self.awaited_since.is_some()
     }
 
     /// Returns the index of the oldest buffered record, if it is of `generation`.
@@ -142,6 +143,19 @@ fn count_record_bytes(record: &Record) -> usize {
 }
 
 impl Pulls {
+    /// Records that a record of the host has reached a lagging log.
+    pub fn record_append(&mut self, catch_up: &mut CatchUp, now: Duration) {
+        if let Some(time) = &mut catch_up.awaited_since {
+            self.append_delay.add_sample(now.saturating_sub(std::mem::replace(time, now)));
+        }
+    }
+
+    /// Returns how long a log that lags behind a peer waits for the host's next record. A slow node
+    /// gets the records of many databases in turn.
+    pub fn get_grace_period(&self) -> Duration {
+        LAG_GRACE_PERIOD.max(2 * self.append_delay.get_timeout())
+    }
+
     /// Starts or continues the catch-up of `database` towards `target`. A new catch-up makes its
     /// first copy at `first_pull`, unless the log has reached `target` by then.
     pub fn add_target<'a>(
@@ -156,7 +170,7 @@ impl Pulls {
             Box::new(CatchUp { next_pull: first_pull, ..CatchUp::default() })
         });
         catch_up.target = catch_up.target.max(target);
-        (catch_up.is_unconfirmed, catch_up.append_deadline) = (false, None);
+        (catch_up.is_unconfirmed, catch_up.awaited_since) = (false, None);
         catch_up
     }
 
@@ -169,10 +183,9 @@ impl Pulls {
         now: Duration,
     ) -> &'a mut CatchUp {
         let first_pull = now + LAG_GRACE_PERIOD;
-        let previous = database.catch_up.as_ref().map(|it| (it.is_unconfirmed, it.append_deadline));
+        let previous = database.catch_up.as_ref().map(|it| (it.is_unconfirmed, it.awaited_since));
         let catch_up = self.add_target(database, target, first_pull);
-        (catch_up.is_unconfirmed, catch_up.append_deadline) =
-            previous.unwrap_or((true, Some(first_pull)));
+        (catch_up.is_unconfirmed, catch_up.awaited_since) = previous.unwrap_or((true, Some(now)));
         catch_up
     }
 
@@ -292,6 +305,15 @@ impl Pulls {
         let records = std::mem::take(&mut catch_up.buffer).into_values();
         self.buffered_bytes -=
             records.map(|(record, _)| count_record_bytes(&record)).sum::<usize>();
+    }
+
+    /// Makes `pull` the copy of the log `id`, which has none.
+    pub fn begin_pull(&mut self, id: DatabaseId, catch_up: &mut CatchUp, pull: Pull) {
+        self.waiting.remove(&id);
+        self.by_token.insert(pull.token, id);
+        self.cost_bytes[usize::from(pull.is_paced)] += pull.cost_bytes;
+        self.sources.add_owed_bytes(pull.node, pull.cost_bytes);
+        assert!(catch_up.pull.replace(pull).is_none(), "a log has two copies in progress");
     }
 
     pub fn end_pull(&mut self, catch_up: &mut CatchUp) -> Option<Pull> {

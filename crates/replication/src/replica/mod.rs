@@ -13,6 +13,7 @@ mod membership;
 mod pages;
 mod partition;
 mod patch_groups;
+mod pull_timeouts;
 mod pulls;
 mod records;
 mod requests;
@@ -186,7 +187,7 @@ impl Replica {
         output: &mut impl ReplicaOutput,
     ) {
         self.last_heard.entry(node).and_modify(|last_heard| *last_heard = now);
-        self.pulls.sources.record_reply(node);
+        self.pulls.sources.record_reply(node, now);
         self.silent_nodes.record_reply(node);
         match reply {
             Reply::Probed { shard, token, is_complete, state, incarnations, nonces }
@@ -211,7 +212,7 @@ impl Replica {
                 self.handle_compared(node, (shard, token), (logs, incarnations), now, output);
             }
             Reply::Transfer { token, part } => {
-                self.cancel_abandoned_copy(node, token, output);
+                self.handle_late_part(node, token, output);
                 self.handle_transfer(token, Some(part), now, output);
             }
             Reply::Unavailable { token, .. } => self.handle_transfer(token, None, now, output),

@@ -1,16 +1,15 @@
-//! Starts, supervises and installs the copies that [`catch_up`](super::catch_up) has queued.
+//! Starts and installs the copies that [`catch_up`](super::catch_up) has queued.
 
 use std::num::NonZeroU64;
 use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    DatabaseId, Generation, NodeId, PullRequest, Rank, Request, Role, ShardId, Transfer,
-    TransferAssembler, TransferPart,
+    DatabaseId, NodeId, PullRequest, Rank, Request, Role, ShardId, Transfer, TransferAssembler,
+    TransferPart,
 };
 
 use super::catch_up::{Pull, Pulls};
-use super::copy_sources::SILENCE_TIMEOUT;
 use super::{Pace, Replica, ReplicaOutput, TICK_INTERVAL};
 use crate::instrumentation::count_branch;
 
@@ -20,17 +19,6 @@ const MIN_PULL_BYTES: u64 = 2 << 20;
 const EMPTY_PULL_BYTES: u64 = 128 << 10;
 /// What a full copy of an unknown size is assumed to take, until recent ones have given an estimate.
 const UNKNOWN_PULL_BYTES: u64 = 32 << 20;
-/// How long a peer may deliver no part of any copy before the request is assumed lost. It doubles
-/// with each failure.
-const LOSS_TIMEOUT: Duration = Duration::from_secs(1);
-/// What a paced copy may wait in addition. A source divides the repair rate among its receivers, and
-/// at the lowest rate, 1 MiB/s, this is the time of 16 parts.
-const PACING_DELAY: Duration = Duration::from_secs(4);
-/// How long a copy may receive no part from a peer that delivers those which were requested later.
-const PART_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long a copy that was interrupted before waits for its next part, whatever its source does.
-/// It doubles with each further interruption, so that repeated pauses cannot undo every attempt.
-const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 const DISK_SPACE_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The failed copies after which a target is dropped. Its records may have reached no peer.
@@ -204,7 +192,7 @@ impl Replica {
             };
             self.last_token += 1;
             let (token, assembler) = (self.last_token, TransferAssembler::default());
-            catch_up.pull = Some(Pull {
+            let pull = Pull {
                 token,
                 node,
                 cost_bytes,
@@ -212,15 +200,12 @@ impl Replica {
                 last_part: now,
                 last_part_token: token,
                 overtaken_since: None,
-                has_parts: false,
+                part_count: 0,
                 is_paced: request.is_paced,
                 is_partial: request.base_index > 0 || is_size_unknown,
                 deferred: None,
-            });
-            self.pulls.waiting.remove(&id);
-            self.pulls.by_token.insert(token, id);
-            self.pulls.cost_bytes[usize::from(request.is_paced)] += cost_bytes;
-            self.pulls.sources.add_owed_bytes(node, cost_bytes);
+            };
+            self.pulls.begin_pull(id, catch_up, pull);
             output.send_request(node, &Request::Pull { database: id, token, request });
         }
     }
@@ -240,7 +225,7 @@ impl Replica {
         let (node, result) = (pull.node, part.map(|part| pull.assembler.add_part(part)));
         let is_paced = pull.is_paced;
         (pull.last_part, pull.last_part_token, pull.overtaken_since) = (now, last_token, None);
-        pull.has_parts |= result.is_some();
+        pull.part_count += u32::from(result.is_some());
         match result {
             Some(None) => {}
             Some(transfer) if output.is_overloaded() => {
@@ -253,48 +238,13 @@ impl Replica {
         self.start_pulls(now, output);
     }
 
-    /// Tells `node` to stop sending the copy `token`, if that was given up. A source serves only the
-    /// newest request for a database, so one for nothing cancels it.
-    pub(super) fn cancel_abandoned_copy(
-        &mut self,
-        node: NodeId,
-        token: u64,
-        output: &mut impl ReplicaOutput,
-    ) {
-        let Some(database) = self.pulls.abandoned.remove(&token) else { return };
-        let catch_up = self.databases.get(&database).and_then(|state| state.catch_up.as_ref());
-        if catch_up.and_then(|it| it.pull.as_ref()).is_none_or(|pull| pull.node != node) {
-            let mut request = PullRequest::default();
-            request.head.generation =
-                Generation { epoch: u64::MAX, counter: u64::MAX, nonce: u64::MAX };
-            self.last_token += 1;
-            output.send_request(node, &Request::Pull { database, token: self.last_token, request });
-        }
-    }
-
-    /// Reports that the link to `node`, which is down, has closed its connection. The copies on that
-    /// connection cannot continue, so they move at once, however often they were interrupted.
-    pub fn handle_closed_connection(
-        &mut self,
-        node: NodeId,
-        now: Duration,
-        output: &mut impl ReplicaOutput,
-    ) {
-        for token in self.pulls.by_token.clone().into_keys() {
-            if let Some(pull) = self.find_pull(token).filter(|pull| pull.node == node) {
-                pull.has_parts = false;
-            }
-        }
-        self.tick_pulls(now, output);
-    }
-
-    fn find_pull(&mut self, token: u64) -> Option<&mut Pull> {
+    pub(super) fn find_pull(&mut self, token: u64) -> Option<&mut Pull> {
         let database = self.databases.get_mut(self.pulls.by_token.get(&token)?)?;
         database.catch_up.as_mut()?.pull.as_mut()
     }
 
     /// Installs the result of the copy `token`. Without one, the next copy asks another peer.
-    fn finish_pull(
+    pub(super) fn finish_pull(
         &mut self,
         token: u64,
         transfer: Option<Transfer>,
@@ -321,12 +271,9 @@ impl Replica {
         }
         catch_up.awaited_disk_bytes =
             dropped_bytes.or(catch_up.awaited_disk_bytes).filter(|_| !has_progressed);
-        if transfer_bytes.is_some() {
-            catch_up.move_count = 0;
-        }
         if has_progressed {
             (catch_up.failure_count, catch_up.next_pull) = (0, now);
-            catch_up.source = Some(node);
+            (catch_up.source, catch_up.suspended) = (Some(node), None);
         } else {
             count_branch("catch-up: copy brought nothing");
             catch_up.failure_count += 1;
@@ -359,80 +306,18 @@ impl Replica {
         for (token, id) in self.pulls.by_token.clone() {
             self.tick_pull(token, id, now, output);
         }
+        let grace_period = self.pulls.get_grace_period();
         let Pulls { waiting, queue, .. } = &mut self.pulls;
         waiting.retain(|id| {
             let catch_up = self.databases.get_mut(id).and_then(|state| state.catch_up.as_mut());
             let catch_up = catch_up.expect("a waiting database has a catch-up");
             if !catch_up.is_queued && now >= catch_up.next_pull {
                 catch_up.is_unconfirmed = false;
-                catch_up.is_queued = catch_up.append_deadline.is_none_or(|time| now >= time);
+                catch_up.is_queued = !catch_up.awaits_host(grace_period, now);
                 queue.extend(catch_up.is_queued.then_some(*id));
             }
             !catch_up.is_queued
         });
         self.start_pulls(now, output);
-    }
-
-    fn tick_pull(
-        &mut self,
-        token: u64,
-        id: DatabaseId,
-        now: Duration,
-        output: &mut impl ReplicaOutput,
-    ) {
-        let catch_up = self.databases.get_mut(&id).and_then(|state| state.catch_up.as_mut());
-        let catch_up = catch_up.expect("by_token lists the pulls in progress");
-        let pull = catch_up.pull.as_mut().expect("by_token lists the pulls in progress");
-        if pull.deferred.is_some() {
-            if let Some(transfer) = pull.deferred.take_if(|_| !output.is_overloaded()) {
-                self.finish_pull(token, Some(transfer), now, output);
-            }
-            return;
-        }
-        let (node, last_part, sources) = (pull.node, pull.last_part, &self.pulls.sources);
-        let is_working =
-            |peer| self.last_heard.contains_key(&peer) && !sources.is_silent(peer, now);
-        let mut peers = self.shards[&self.map.get_shard(id)].iter_peers();
-        let last_heard = self.last_heard.get(&node).copied();
-        let pacing_delay = if pull.is_paced { PACING_DELAY } else { Duration::ZERO };
-        let loss_timeout = pacing_delay + LOSS_TIMEOUT * (1 << catch_up.failure_count.min(4));
-        let may_give_up = !pull.has_parts
-            || catch_up.interruption_count.checked_sub(1).is_none_or(|exponent| {
-                now >= last_part + INTERRUPTION_TIMEOUT * (1 << exponent.min(4))
-            });
-        // This node's own fsyncs delay its pings, so every peer may seem silent in turn.
-        let may_move = pull.has_parts
-            || catch_up.move_count == 0
-            || now >= last_part + SILENCE_TIMEOUT * (1 << catch_up.move_count.min(6));
-        let has_failed_source =
-            last_heard.is_none() || may_move && !is_working(node) && peers.any(is_working);
-        // A source serves its copies in turn, and a turn on a slow link can take any time.
-        if sources.get_newest_token(node, pull.is_paced) > pull.last_part_token {
-            pull.overtaken_since.get_or_insert(now);
-        }
-        let has_timed_out = pull.overtaken_since.is_some_and(|time| now >= time + PART_TIMEOUT)
-            || now >= last_part.max(sources.get_last_part(node)) + loss_timeout;
-        if may_give_up && (has_failed_source || has_timed_out) {
-            catch_up.interruption_count += u32::from(pull.has_parts);
-            if pull.cost_bytes > MIN_PULL_BYTES {
-                self.pulls.add_abandoned(token, id);
-            }
-            if has_failed_source {
-                // The peer has failed, and not this copy, so it continues without a backoff.
-                count_branch("catch-up: copy moved from a failed peer");
-                catch_up.move_count += u32::from(!pull.has_parts && last_heard.is_some());
-                self.pulls.end_pull(catch_up);
-                catch_up.is_queued = true;
-                self.pulls.queue.push_front(id);
-            } else {
-                count_branch("catch-up: copy timed out");
-                let peer_count = self.shards[&self.map.get_shard(id)].iter_peers().count();
-                catch_up.inconclusive_count = 1 + peer_count as u32;
-                self.finish_pull(token, None, now, output);
-            }
-        } else if self.pulls.sources.take_ping(node, last_part.max(last_heard.unwrap_or(now)), now)
-        {
-            self.request_map(node, output);
-        }
     }
 }

@@ -241,7 +241,7 @@ impl Replica {
             Placement::Next => {
                 database.write(LogChange::Append { record, durable_index }, output);
                 if let Some(catch_up) = &mut database.catch_up {
-                    catch_up.record_append(now);
+                    self.pulls.record_append(catch_up, now);
                     self.pulls.resume(database, output);
                 }
                 database.acknowledge(vote, output);

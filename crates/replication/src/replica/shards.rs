@@ -246,7 +246,7 @@ impl Replica {
             return self.tick_pulls(now, output);
         }
         self.last_heard.insert(node, now);
-        self.pulls.sources.record_reply(node);
+        self.pulls.sources.record_connection(node);
         self.request_map(node, output);
         let has_node = |_: &Self, shard: &Shard| shard.record.config.contains(node);
         self.update_selected_shards(output, has_node, |shard, context| {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use pagegate_protocol::RoundTrip;
 use pagegate_replication::replica::ConnectionId;
 
 use super::stream::Connection;
@@ -10,7 +11,7 @@ use crate::network::LinkChange;
 use crate::{Endpoint, Simulation};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The frames that wait for space in a socket.
 #[derive(Default)]
@@ -42,6 +43,7 @@ impl SendQueue {
 pub(super) struct Activity {
     /// The client's first write since its last input.
     unanswered_since: Option<Duration>,
+    round_trip: RoundTrip,
     /// The node's first input since its last write.
     heartbeat_owed_since: Option<Duration>,
     is_silent: bool,
@@ -52,7 +54,12 @@ pub(super) struct Activity {
 impl Activity {
     pub fn record_input(&mut self, is_client: bool, now: Duration) {
         match is_client {
-            true => (self.unanswered_since, self.is_in_backoff) = (None, false),
+            true => {
+                self.unanswered_since
+                    .take()
+                    .inspect(|time| self.round_trip.add_sample(now - *time));
+                self.is_in_backoff = false;
+            }
             false => _ = self.heartbeat_owed_since.get_or_insert(now),
         }
     }
@@ -64,6 +71,16 @@ impl Simulation {
         let connections = self.resources.connections.values();
         let connections = connections.filter(|it| (it.client, it.node) == (client, node));
         connections.map(|connection| connection.requests.queue.queued_bytes).sum()
+    }
+
+    /// Lists the peers whose replies have reached the machine of `node`, and are not yet read.
+    pub(crate) fn list_unread_peers(&self, node: usize) -> Vec<usize> {
+        let machine = self.resources.machines.get(&Endpoint::Node(node));
+        let ids = machine.iter().flat_map(|machine| &machine.interface.connection_ids);
+        let connections = ids.filter_map(|id| self.resources.connections.get(id));
+        let is_unread =
+            |it: &&Connection| it.client == Endpoint::Node(node) && it.replies.has_unread_frames();
+        connections.filter(is_unread).map(|connection| connection.node).collect()
     }
 
     /// Queues `messages` on the open connection `id`, unless its queue is full.
@@ -143,8 +160,9 @@ impl Simulation {
             self.network.close_connection(client, node);
             return Some(LinkChange::Connection { is_up: false });
         }
+        let timeout = activity.round_trip.get_timeout().max(MIN_SILENCE_TIMEOUT);
         let is_silent = !replies.has_unread_frames()
-            && activity.unanswered_since.is_some_and(|time| self.now >= time + SILENCE_TIMEOUT);
+            && activity.unanswered_since.is_some_and(|time| self.now >= time + timeout);
         if is_silent {
             activity.is_in_backoff = is_cut;
         }

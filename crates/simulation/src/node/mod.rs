@@ -316,7 +316,9 @@ impl Simulation {
             }
         }
         let connection_count = self.network.count_connections(node);
+        let unread_peers = self.list_unread_peers(node);
         self.update_node(node, |core, now| {
+            core.record_pending_input(|peer| unread_peers.contains(&(peer.0 as usize)), now);
             core.set_connection_count(connection_count);
             core.tick(free_bytes, now)
         });

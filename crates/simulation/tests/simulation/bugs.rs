@@ -59,6 +59,9 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         Bug::ExchangeBeforeSettlement => {
             ("excess traffic", Some(flow_control::a_stalled_node_receives_no_request_twice))
         }
+        Bug::DiscardOverdueCopy => {
+            ("no progress", Some(flow_control::a_copy_that_arrives_after_its_timeout_is_installed))
+        }
         Bug::WithholdFromQuorum => {
             ("no progress", Some(flow_control::a_withheld_node_gets_the_records_that_need_its_vote))
         }

@@ -151,9 +151,7 @@ fn a_fast_node_keeps_the_copies_that_it_receives() {
     run_copies(Throttle::default());
 }
 
-/// An expected failure: a starved node takes its sources for silent, and abandons their copies.
 #[test]
-#[should_panic(expected = "collapse")]
 fn a_slow_node_keeps_the_copies_that_it_receives() {
     run_copies(Throttle::from_milliseconds(4, 400));
 }
@@ -214,9 +212,7 @@ fn few_imports_at_once_complete_on_slow_nodes() {
     run_imports(8);
 }
 
-/// An expected failure: opens wait behind pages, and their attempts expire.
 #[test]
-#[should_panic(expected = "collapse")]
 fn many_imports_at_once_complete_on_slow_nodes() {
     run_imports(160);
 }

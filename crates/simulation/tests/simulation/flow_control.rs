@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagegate_protocol::Request;
+use pagegate_protocol::{Reply, Request};
 use pagegate_simulation::Endpoint::{Host, Node};
 use pagegate_simulation::{Envelope, LinkMode, Profile, Simulation, Termination, Write};
 
@@ -135,5 +135,32 @@ fn a_record_that_a_restarting_node_dropped_is_sent_again_when_it_votes() {
     simulation.set_link_mode(Node(B), Node(A), LinkMode::Deliver);
     release_frames(&mut simulation, Node(B), Node(A));
     assert!(simulation.run_until(SETTLE_TIME, |it| it.get_session(session).is_drained()));
+    simulation.check_recovery();
+}
+
+#[test]
+pub fn a_copy_that_arrives_after_its_timeout_is_installed() {
+    let (mut simulation, session) = start_cluster();
+    set_host_links(&mut simulation, 0, &[C], LinkMode::Drop);
+    simulation.write_durably(session, Write::Fill(4));
+    set_peer_links(&mut simulation, C, LinkMode::Hold);
+    set_host_links(&mut simulation, 0, &[C], LinkMode::Deliver);
+    simulation.write_durably(session, Write::Small);
+    let is_part = |reply| matches!(reply, Reply::Transfer { .. });
+    let mut late_parts = Vec::new();
+    // The peers answer all else, so the first copy times out and the other peer is asked.
+    while late_parts.len() < 2 {
+        simulation.run_for(SETTLE_TIME);
+        let frames = [A, B].map(|peer| simulation.take_held_frames(Node(peer), Node(C))).concat();
+        let (parts, others): (Vec<_>, _) = frames
+            .into_iter()
+            .partition(|it| !it.has_requests() && it.decode_replies().any(is_part));
+        late_parts.extend(parts);
+        simulation.deliver_frames(others);
+    }
+    simulation.deliver_frames(late_parts.drain(..1));
+    simulation.run_for(SETTLE_TIME);
+    let [own, expected] = [C, A].map(|node| simulation.get_log(node, 0).unwrap().get_head());
+    assert!(own == expected, "no progress: the log ends at {own:?}");
     simulation.check_recovery();
 }

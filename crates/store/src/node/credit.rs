@@ -1,6 +1,8 @@
-//! Divides the credit with which connections start.
+//! What the driver reports of its connections, and the credit with which each starts.
 
-use pagegate_protocol::{CREDIT_UNIT_BYTES, Reply};
+use std::time::Duration;
+
+use pagegate_protocol::{CREDIT_UNIT_BYTES, NodeId, Reply};
 
 use super::Node;
 
@@ -24,6 +26,11 @@ impl Node {
     /// Reports the number of accepted connections, among which the credit is divided.
     pub fn set_connection_count(&mut self, connection_count: usize) {
         self.connection_count = connection_count;
+    }
+
+    /// See [`Replica::record_pending_input`](pagegate_replication::replica::Replica::record_pending_input).
+    pub fn record_pending_input(&mut self, has_input: impl Fn(NodeId) -> bool, now: Duration) {
+        self.replica.record_pending_input(has_input, now);
     }
 
     pub(super) fn compute_credit_share(&self) -> CreditShare {

@@ -78,6 +78,9 @@ fn run_ticks(server: &Server, reserve_bytes: u64) -> Result<(), StorageError> {
         server.replies.update_total();
         let shard_count = server.update_node(|node, now| {
             node.set_drops_acks(server.faults.drops_acks());
+            let has_input =
+                |peer| server.peers.read().get(&peer).is_some_and(|it| it.has_pending_input());
+            node.record_pending_input(has_input, now);
             node.set_connection_count(server.replies.count_connections());
             node.tick(free_disk_bytes, now);
             *server.urgency.lock() = node.get_urgency();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagegate_protocol::Role;
-use pagegate_transport::{Link, LinkEvent, SendQueue};
+use pagegate_transport::{FrameWriter, Link, LinkEvent, SendQueue};
 use rustix::fs::{CWD, Mode, mkfifoat};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
@@ -62,18 +62,25 @@ async fn a_paused_node_keeps_its_connection_and_its_queue() {
 #[tokio::test]
 async fn repeated_silences_spare_a_slow_node_and_do_not_delay_the_end_of_a_partition() {
     let (link, mut events, server, _authority) = start_link().await;
-    let (_, _reader, mut writer) = server.accept_connection().await.unwrap();
-    let mut start_silence = async || {
+    let (_, mut reader, mut writer) = server.accept_connection().await.unwrap();
+    let mut start_silence = async |writer: &mut FrameWriter| {
         assert!(matches!(receive_event(&mut events).await, LinkEvent::Up | LinkEvent::Resumed));
+        // Prompt answers keep the silence timeout short.
+        for _ in 0..20 {
+            assert!(link.send(b"ping"));
+            while reader.read_frame().await.unwrap().unwrap() != b"ping"[..] {}
+            writer.write_frame(b"reply").await.unwrap();
+            assert!(matches!(receive_event(&mut events).await, LinkEvent::Frame(_)));
+        }
         assert!(link.send(b"request"));
         assert!(matches!(receive_event(&mut events).await, LinkEvent::Silent(_)));
     };
     // The seventh silence delays its replacement by 8 s.
     for _ in 0..6 {
-        start_silence().await;
+        start_silence(&mut writer).await;
         writer.write_frame(&[]).await.unwrap();
     }
-    start_silence().await;
+    start_silence(&mut writer).await;
     let accept_replacement = async || while server.accept_connection().await.is_err() {};
     let result = timeout(Duration::from_secs(1), accept_replacement()).await;
     assert!(result.is_err(), "a node that answers each SYN received a handshake");
@@ -86,6 +93,41 @@ async fn repeated_silences_spare_a_slow_node_and_do_not_delay_the_end_of_a_parti
     rustix::net::listen(&server.listener, 128).unwrap();
     let result = timeout(Duration::from_secs(3), accept_replacement()).await;
     assert!(result.is_ok(), "the replacement waited for its delay after the partition");
+}
+
+#[tokio::test]
+async fn a_node_that_always_answers_slowly_stops_counting_as_silent() {
+    let (link, mut events, server, _authority) = start_link().await;
+    let (_, mut reader, mut writer) = server.accept_connection().await.unwrap();
+    let mut silence_counts = Vec::new();
+    for _ in 0..4 {
+        assert!(link.send(b"request"));
+        reader.read_frame().await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        writer.write_frame(b"reply").await.unwrap();
+        let mut silence_count = 0;
+        loop {
+            match receive_event(&mut events).await {
+                LinkEvent::Frame(_) => break silence_counts.push(silence_count),
+                event => silence_count += usize::from(matches!(event, LinkEvent::Silent(_))),
+            }
+        }
+    }
+    assert_eq!(silence_counts[2..], [0, 0]);
+}
+
+#[tokio::test]
+async fn a_reply_is_pending_until_the_link_has_delivered_it() {
+    let (link, mut events, server, _authority) = start_link().await;
+    let (_, _reader, mut writer) = server.accept_connection().await.unwrap();
+    assert!(matches!(receive_event(&mut events).await, LinkEvent::Up));
+    assert!(!link.has_pending_input());
+    writer.write_frame(b"reply").await.unwrap();
+    // The link's task shares this thread, and cannot read meanwhile.
+    std::thread::sleep(Duration::from_millis(200));
+    assert!(link.has_pending_input());
+    assert!(matches!(receive_event(&mut events).await, LinkEvent::Frame(_)));
+    assert!(!link.has_pending_input());
 }
 
 #[tokio::test]

@@ -1,4 +1,5 @@
-//! Derives a timeout from observed round trips.
+//! Derives a timeout from observed round trips. A connection counts as silent, and a request for
+//! credit or the ping of a copy's source as overdue, only after this timeout.
 
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The smoothed round trip to one node and its mean deviation, as TCP computes them (RFC 6298).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct RoundTrip {
+pub struct RoundTrip {
     /// `None` before the first sample.
     smoothed: Option<Duration>,
     deviation: Duration,
