@@ -245,7 +245,7 @@ impl Credits {
     /// for credit: none follows them, or the last one is overdue and may be lost.
     pub fn needs_request(&self, send_time: Duration, now: Duration) -> bool {
         self.requests.back().is_none_or(|last| {
-            let is_after = last.send_time > send_time;
+            let is_after = last.send_time >= send_time;
             let silence = last.send_time - self.requests[0].send_time;
             let interval = self.get_timeout().max((silence / 2).min(MAX_BACKOFF));
             !is_after && !self.is_overdue(now) || now >= last.send_time + interval
