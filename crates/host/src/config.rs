@@ -73,8 +73,8 @@ pub struct HostConfig {
     /// The threads that replicate commits. Each has two connections to every node that it uses.
     /// Default: one for every eight cores.
     pub flusher_thread_count: usize,
-    /// Under load, the interval at which a flusher thread sends the commits that it has collected.
-    /// Default: `"1ms"`.
+    /// Under load, the interval at which a flusher thread sends the commits that it has collected,
+    /// or an eighth of the round trip if that is less. Default: `"1ms"`.
     #[serde(with = "humantime_serde")]
     pub frame_delay: Duration,
     /// The records that one database may have in flight. Default: 96.
