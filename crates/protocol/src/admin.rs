@@ -196,8 +196,8 @@ pub struct NodeStatus {
     pub copied_shards: Vec<(ShardId, u32)>,
     /// The shards in which the node votes on some databases only once it has copied them.
     pub recovering_shards: Vec<ShardId>,
-    /// For each shard with databases to copy, in ascending order: about how many bytes remain.
-    pub remaining_copy_bytes: Vec<(ShardId, u64)>,
+    /// The bytes that have arrived of each shard's unfinished copies, in ascending order of the shards.
+    pub partial_copy_bytes: Vec<(ShardId, u64)>,
     /// Whether a peer was silent so recently that it may not yet know which commits it lacks.
     pub is_comparing: bool,
     /// Present while the node serves no cluster.

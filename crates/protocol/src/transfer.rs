@@ -191,6 +191,11 @@ pub struct TransferAssembler {
 }
 
 impl TransferAssembler {
+    /// Returns the approximate size of the parts so far.
+    pub fn count_bytes(&self) -> usize {
+        self.transfer.count_bytes()
+    }
+
     /// Adds `part` if it is the next one, and returns the transfer after its last part.
     pub fn add_part(&mut self, part: TransferPart) -> Option<Transfer> {
         if part.previous_fingerprint != self.fingerprint {

@@ -169,7 +169,7 @@ fn build_status() -> NodeStatus {
         incomplete_shards: conditions.map(|condition| (ShardId(5), condition)).into(),
         copied_shards: vec![(ShardId(6), 7)],
         recovering_shards: vec![ShardId(56)],
-        remaining_copy_bytes: vec![(ShardId(57), 58)],
+        partial_copy_bytes: vec![(ShardId(57), 58)],
         is_comparing: true,
         standby: Some(StandbyReason::Excluded(CLUSTER_ID)),
         retired_shard_count: 8,

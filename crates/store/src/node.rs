@@ -357,7 +357,7 @@ impl Node {
             incomplete_shards: self.list_incomplete_shards(),
             copied_shards: self.replica.list_copied_shards(self.outbox.durable_lsn),
             recovering_shards: self.replica.iter_recovering_shards().collect(),
-            remaining_copy_bytes: Vec::new(),
+            partial_copy_bytes: self.replica.list_partial_copies(),
             is_comparing: self.replica.had_silent_peer(),
             retired_shard_count: self.replica.count_retired_shards() as u32,
             database_count: self.replica.count_logs() as u64,

@@ -17,12 +17,20 @@ const RECENT_INTERVAL_COUNT: usize = 2;
 /// A lowered load stays for this many timeouts, unless the node's process is replaced.
 const LOAD_LIMIT_FACTOR: u32 = 120;
 
-/// Returns what the node has yet to copy of `shard`, if it is copying.
+/// The work of one database, which exceeds the bytes of all copies in progress.
+const DATABASE_WORK: u64 = 1 << 32;
+
+/// Returns what the node has yet to copy of `shard`, if it is copying. The value falls with each
+/// database that is complete, and between two of those with each part that arrives.
 pub(super) fn find_remaining_work(status: &NodeStatus, shard: ShardId) -> Option<u64> {
-    match status.find_condition(shard)? {
-        ShardCondition::CatchingUp(database_count) => Some(u64::from(*database_count)),
-        _ => None,
-    }
+    let database_count = match status.find_condition(shard)? {
+        ShardCondition::CatchingUp(database_count) => u64::from(*database_count),
+        ShardCondition::Syncing => return Some(0),
+        _ => return None,
+    };
+    let index = status.partial_copy_bytes.binary_search_by_key(&shard, |entry| entry.0);
+    let received_bytes = index.map_or(0, |index| status.partial_copy_bytes[index].1);
+    Some((database_count * DATABASE_WORK).saturating_sub(received_bytes.min(DATABASE_WORK - 1)))
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -111,7 +119,9 @@ impl LagDetector {
         for (id, status) in statuses {
             let shards = status.incomplete_shards.iter().map(|(shard, _)| *shard);
             let own_shards = shards.filter(|shard| map.get_members(*shard).contains(id));
-            let work = own_shards.filter_map(|shard| find_remaining_work(status, shard)).sum();
+            let work = own_shards
+                .filter_map(|shard| find_remaining_work(status, shard))
+                .fold(0, u64::saturating_add);
             if work == 0 && !self.episodes.contains_key(id) {
                 continue;
             }

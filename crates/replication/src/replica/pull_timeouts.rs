@@ -4,9 +4,10 @@
 //! source continues after all, whichever of the two has more parts goes on, and the other is
 //! cancelled. Only the end of a connection discards a copy.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pagegate_protocol::{DatabaseId, Generation, NodeId, PullRequest, Request};
+use pagegate_protocol::{DatabaseId, Generation, NodeId, PullRequest, Request, ShardId};
 
 use super::catch_up::Pull;
 use super::{Replica, ReplicaOutput};
@@ -22,6 +23,17 @@ const PACING_DELAY: Duration = Duration::from_secs(4);
 const PART_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Replica {
+    /// Lists the shards with copies in progress, each with the bytes that have arrived of those.
+    pub fn list_partial_copies(&self) -> Vec<(ShardId, u64)> {
+        let mut byte_counts = BTreeMap::new();
+        for id in self.pulls.by_token.values() {
+            let pull = self.databases[id].catch_up.as_ref().and_then(|it| it.pull.as_ref());
+            let byte_count = pull.map_or(0, |pull| pull.assembler.count_bytes());
+            *byte_counts.entry(self.map.get_shard(*id)).or_default() += byte_count as u64;
+        }
+        byte_counts.into_iter().collect()
+    }
+
     /// Reports the peers whose replies have reached this machine, but not this replica. It is called
     /// before each tick, so that no peer counts as silent because this node is slow to read.
     pub fn record_pending_input(&mut self, has_input: impl Fn(NodeId) -> bool, now: Duration) {

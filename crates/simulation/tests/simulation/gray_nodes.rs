@@ -115,6 +115,24 @@ fn a_target_whose_writes_take_many_seconds_keeps_its_moves() {
 }
 
 #[test]
+fn a_move_outlasts_the_timeout_while_the_parts_of_one_database_arrive() {
+    let profile = Profile {
+        spare_node_count: 1,
+        database_count: 1,
+        max_page_count: 1000,
+        ..Profile::build_scaled(20)
+    };
+    let mut simulation = start_cluster(profile, 1000, 0);
+    simulation.set_bandwidth(Node(D), Some(40_000));
+    simulation.add_node(D);
+    simulation.drain_node(A);
+    simulation.run_for(90 * SECOND);
+    assert_eq!(simulation.count_replicas(D), 0);
+    simulation.set_load(1, Write::Small);
+    assert_eq!(finish_drain(simulation, 60 * SECOND), 0);
+}
+
+#[test]
 fn a_silent_node_is_dead_after_the_failure_timeout() {
     let mut simulation =
         start_cluster(Profile { node_count: 4, ..Profile::build_scaled(100) }, 1, 20);
