@@ -112,6 +112,7 @@ run_cluster_command("init", *addresses, "--latency", "25ms", "--output-dir", clu
 try:
     for node_index in range(NODE_COUNT):
         start_node(node_index)
+    run_cluster_command("create")
     run_cluster_command("wait-ready")
     arguments = f"--hosts {host_count} --placement {placement} --host-threads 1 --period-s 5 --keep-databases --json"
     paths = ["--cluster", os.environ["PAGEGATE_CLUSTER"], "--data-dir", directory.name]

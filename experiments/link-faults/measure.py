@@ -258,6 +258,8 @@ os.environ["PAGEGATE_CLUSTER"] = f"{directory}/cluster/cluster.toml"
 try:
     for index in range(3):
         start_node(index)
+    if (directory / "cluster/cluster.uncreated").exists():  # Earlier releases lack the command.
+        run_command(f"ip netns exec host {binary_directory}/pagegate cluster create")
     run_command(f"ip netns exec host {binary_directory}/pagegate cluster wait-ready")
     link_bytes: dict[int, int] = {}
     threading.Thread(target=sample_link, args=(link_bytes, nodes[0].pid), daemon=True).start()

@@ -40,43 +40,6 @@ fn a_late_acceptance_does_not_make_the_survivor_report_lost_state() {
     }
 }
 
-/// In each, an intact disk without a founding marker knows no process that its peers know.
-#[test]
-fn an_intact_disk_of_the_previous_release_is_not_taken_for_a_foreign_one() {
-    for seed in [15_489, 18_553, 29_273, 206_649] {
-        let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
-        assert!(report.failures.is_empty(), "{report}");
-    }
-}
-
-/// In each, two members draw a marker in one founding, after a declaration or a rollback.
-#[test]
-fn two_markers_of_one_founding_are_no_conflict() {
-    for seed in [1290, 9487, 12_334, 28_699] {
-        let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
-        assert!(report.failures.is_empty(), "{report}");
-    }
-}
-
-/// In each, an intact disk has looked like a foreign one: after two markers were drawn, as a learner
-/// that heard only of empty disks, or after its peers had used an incarnation twice.
-#[test]
-fn faults_during_a_founding_do_not_make_an_intact_node_report_lost_state() {
-    for seed in [8651, 81_967, 99_401, 133_917, 157_779, 174_773, 197_611, 214_986, 239_145] {
-        let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
-        assert!(report.failures.is_empty(), "{report}");
-    }
-}
-
-/// In each, a disk returns to a state from before a start that has reused its incarnation number.
-#[test]
-fn an_old_copy_of_a_disk_is_not_taken_for_a_foreign_one() {
-    for seed in [290_425, 594_113] {
-        let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
-        assert!(report.failures.is_empty(), "{report}");
-    }
-}
-
 /// A catalog drops a log before the WAL has the map that removes it.
 #[test]
 fn an_intact_node_discards_no_synced_log() {
