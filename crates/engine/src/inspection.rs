@@ -63,6 +63,7 @@ fn describe_replica(replica: &Replica, has_lost_state: bool) -> StoredState {
         (id, StoredShard { state, ..shard })
     });
     let (map, records) = (replica.get_map().clone(), Vec::from_iter(replica.iter_shard_records()));
+    let nonces = records.iter().map(|(id, record)| (*id, record.nonces)).collect();
     let fingerprint = xxh3_64(&codec::encode(&(&map, records)));
-    StoredState { map, shards: shards.collect(), fingerprint }
+    StoredState { map, shards: shards.collect(), nonces, fingerprint }
 }

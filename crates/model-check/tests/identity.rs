@@ -60,6 +60,7 @@ fn an_empty_directory_that_counts_as_intact_loses_a_commit() {
 fn a_disk_of_another_cluster_loses_a_commit() {
     assert_fails(Mutation::AdmitDiskWithoutToken, Scenario::Restore, LOST_COMMIT);
     assert_fails(Mutation::UpgradeEveryDisk, Scenario::Upgrade, LOST_COMMIT);
+    assert_fails(Mutation::UpgradeWithoutNonces, Scenario::Upgrade, LOST_COMMIT);
     assert_fails(Mutation::RestoreWithSameId, Scenario::Restore, LOST_COMMIT);
 }
 

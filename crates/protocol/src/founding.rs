@@ -20,14 +20,20 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, ClusterMap, MemberState, NodeId, ShardConfig, ShardHistory, ShardId, StoredShard,
+    ClusterId, ClusterMap, MemberState, NodeId, ProcessNonces, ShardConfig, ShardHistory, ShardId,
+    StoredShard,
 };
+
+/// A loss marker below this is of a release that used the same ones in every history.
+const MIN_UNIQUE_LOSS_MARKER: u32 = 1 << 24;
 
 /// The map and the shards in a data directory. The map of an earlier release has no cluster id.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StoredState {
     pub map: Arc<ClusterMap>,
     pub shards: BTreeMap<ShardId, StoredShard>,
+    /// For each shard, the last process that this disk knows of each slot of `map`. 0 means none.
+    pub nonces: BTreeMap<ShardId, ProcessNonces>,
     /// A checksum of the map and the shard records, which any start of an earlier release changes
     /// before it votes.
     pub fingerprint: u64,
@@ -44,6 +50,11 @@ impl StoredState {
         let is_same_membership =
             self.map.get_config(shard).get_join_epoch(node) == config.get_join_epoch(node);
         self.shards.get(&shard).copied().filter(|_| is_same_membership)
+    }
+
+    fn get_nonce(&self, shard: ShardId, node: NodeId) -> u64 {
+        let slot = self.map.get_config(shard).find_slot(node);
+        slot.zip(self.nonces.get(&shard)).map_or(0, |(slot, nonces)| nonces[slot])
     }
 
     fn is_blank(&self) -> bool {
@@ -266,7 +277,7 @@ impl FoundingPlan {
             let map = build_next_map(kind, newest, &disks)?;
             let is_foreign = |id: NodeId, disk: &StoredState| {
                 disk.map.check_successor(newest).is_err()
-                    || old_id.is_none() && has_records_of_other_history(id, disk, &map)
+                    || old_id.is_none() && has_records_of_other_history(id, &disks, &map)
             };
             let Some((&id, _)) = disks.iter().find(|(id, disk)| is_foreign(**id, disk)) else {
                 return Ok(Self { map, holders: disks.into_keys().collect(), excluded });
@@ -326,10 +337,26 @@ fn build_next_map(
     Ok(map)
 }
 
-fn has_records_of_other_history(id: NodeId, disk: &StoredState, map: &ClusterMap) -> bool {
+/// Where the markers cannot tell, a disk whose last process no peer knows counts as one of another
+/// history. It may only be an old copy, but two intact members have every commit.
+fn has_records_of_other_history(
+    id: NodeId,
+    disks: &BTreeMap<NodeId, &StoredState>,
+    map: &ClusterMap,
+) -> bool {
     map.iter_shards().zip(&map.shards).any(|(shard, config)| {
-        disk.find_shard(id, shard, config).is_some_and(|replica| {
-            replica.has_records && replica.history.map(|it| it.token) != Some(config.history.token)
+        let is_unknown = || {
+            let peers =
+                config.members.iter().filter(|peer| **peer != id).flat_map(|peer| disks.get(peer));
+            let mut known =
+                peers.map(|peer| peer.get_nonce(shard, id)).filter(|it| *it != 0).peekable();
+            known.peek().is_some() && known.all(|nonce| nonce != disks[&id].get_nonce(shard, id))
+        };
+        disks[&id].find_shard(id, shard, config).is_some_and(|replica| {
+            let has_other_marker = replica.history.map(|it| it.token) != Some(config.history.token);
+            replica.has_records
+                && (has_other_marker
+                    || config.history.number < MIN_UNIQUE_LOSS_MARKER && is_unknown())
         })
     })
 }

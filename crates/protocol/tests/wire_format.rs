@@ -190,6 +190,7 @@ fn build_standby_report() -> StandbyReport {
     let stored = StoredState {
         map: build_map(),
         shards: [(ShardId(1), STORED_SHARD)].into(),
+        nonces: [(ShardId(1), [4, 5, 6, 7])].into(),
         fingerprint: 2,
     };
     let (reason, contents) = (StandbyReason::AwaitsUpgrade, DirectoryContents::Stored(stored));

@@ -65,6 +65,7 @@ impl Disk {
         DirectoryContents::Stored(StoredState {
             map: replica.get_map().clone(),
             shards: replica.iter_stored_shards().collect(),
+            nonces: replica.iter_shard_records().map(|(id, record)| (id, record.nonces)).collect(),
             fingerprint: FxBuildHasher.hash_one((&self.map, &self.record)),
         })
     }

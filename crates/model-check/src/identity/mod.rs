@@ -11,6 +11,7 @@
 mod disk;
 mod scenarios;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -43,6 +44,8 @@ pub enum IdentityMutation {
     AdmitDiskWithoutToken,
     /// `cluster upgrade` gives the token to a disk of another history too.
     UpgradeEveryDisk,
+    /// `cluster upgrade` compares only the markers.
+    UpgradeWithoutNonces,
     /// `cluster restore` keeps the previous id.
     RestoreWithSameId,
     /// A command publishes once two nodes have stored its token.
@@ -207,7 +210,14 @@ impl IdentityModel {
                 StandbyReport { reason, contents: contents.clone(), initial_map, next_node_id: 0 },
             )
         };
-        let reports = (0..).zip(&contents).map(build_report).collect();
+        let mut reports: BTreeMap<_, _> = (0..).zip(&contents).map(build_report).collect();
+        if self.has_mutation(IdentityMutation::UpgradeWithoutNonces) {
+            for report in reports.values_mut() {
+                if let DirectoryContents::Stored(stored) = &mut report.contents {
+                    stored.nonces.clear();
+                }
+            }
+        }
         let FoundingPlan { mut map, mut holders, excluded } =
             FoundingPlan::build(kind, &reports, &[]).ok()?;
         // The nodes whose disks are excluded need the operator.

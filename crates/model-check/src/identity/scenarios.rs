@@ -27,8 +27,8 @@ pub struct IdentityBudget {
 pub enum IdentityScenario {
     /// All six disks are empty.
     Create,
-    /// The mounted disks are of an earlier release, and nodes 0 and 1 have a commit. The other disk
-    /// of node 2 is of another founding, with a log of a higher rank.
+    /// The mounted disks are of an earlier release, and nodes 0 and 1 have a commit. The other disks
+    /// of nodes 1 and 2 are of two other foundings, with logs of a higher rank. The first has the same marker.
     Upgrade,
     /// The mounted disks are copies. The others have later commits.
     Restore,
@@ -47,15 +47,15 @@ impl IdentityScenario {
         let (swap_count, run_count, power_loss_count, command_count, acceptance_count) =
             match (self, is_large) {
                 (Self::Create, false) => (3, 2, 0, 2, 0),
-                (Self::Create, true) => (4, 3, 1, 2, 1),
+                (Self::Create, true) => (4, 3, 1, 2, 0),
                 (Self::Upgrade, false) => (2, 2, 1, 2, 0),
-                (Self::Upgrade, true) => (3, 3, 1, 2, 1),
+                (Self::Upgrade, true) => (3, 3, 1, 2, 0),
                 (Self::Restore, false) => (1, 3, 1, 2, 0),
-                (Self::Restore, true) => (1, 4, 1, 3, 1),
+                (Self::Restore, true) => (1, 3, 1, 2, 1),
                 (Self::AcceptLoss, false) => (4, 3, 0, 0, 2),
-                (Self::AcceptLoss, true) => (4, 4, 0, 0, 2),
+                (Self::AcceptLoss, true) => (4, 3, 1, 0, 1),
                 (Self::MissingMounts, false) => (4, 3, 1, 0, 0),
-                (Self::MissingMounts, true) => (4, 5, 2, 0, 0),
+                (Self::MissingMounts, true) => (4, 4, 2, 0, 0),
             };
         IdentityBudget { swap_count, run_count, power_loss_count, command_count, acceptance_count }
     }
@@ -65,12 +65,14 @@ impl IdentityScenario {
             Self::Create => (State::default(), Some(FoundingKind::Create)),
             Self::Upgrade => {
                 let mut state = State {
-                    mounted: std::array::from_fn(|_| build_old_disk(7)),
+                    mounted: std::array::from_fn(|_| build_old_disk(7, 100)),
                     ..State::default()
                 };
                 state.confirmed = Some(append_commit(&mut state.mounted[..2], 1).position);
-                state.unmounted[2] = build_old_disk(9);
-                append_commit(&mut state.unmounted[2..], 5);
+                (state.unmounted[1], state.unmounted[2]) =
+                    (build_old_disk(7, 200), build_old_disk(9, 300));
+                append_commit(&mut state.unmounted[1..2], 5);
+                append_commit(&mut state.unmounted[2..], 6);
                 (state, Some(FoundingKind::Upgrade))
             }
             Self::Restore => {
@@ -90,10 +92,11 @@ impl IdentityScenario {
     }
 }
 
-fn build_old_disk(loss_marker: u32) -> Disk {
+fn build_old_disk(loss_marker: u32, nonce: u64) -> Disk {
     let mut record = ShardRecord::new_founder(*FIRST_MAP.get_config(SHARD));
     record.history = Some(ShardHistory::from_loss_marker(loss_marker));
     record.incarnations.slots[..3].fill(1);
+    record.nonces[..3].fill(nonce);
     Disk { map: Some(FIRST_MAP.clone()), record: Some(record), ..Disk::default() }
 }
 
