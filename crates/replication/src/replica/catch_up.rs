@@ -23,6 +23,8 @@ use crate::instrumentation::count_branch;
 
 /// The estimated bytes of the paced copies in progress, and those of all others.
 const PULL_BUDGET_BYTES: u64 = 128 << 20;
+/// The failed copies after which a target is dropped. Its records may have reached no peer.
+pub(super) const MAX_TARGET_FAILURES: u32 = 6;
 /// The limits of buffered records, for the node and for one database.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_BUFFERED_RECORDS: usize = 1024;

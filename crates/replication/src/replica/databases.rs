@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::ops::{Index, RangeBounds};
+use std::sync::Arc;
 
 use foldhash::HashMap;
-use pagegate_protocol::DatabaseId;
+use pagegate_protocol::{ClusterMap, DatabaseId, ShardId};
 
 use super::database::Database;
+use super::lag_counts::{LagCounts, ShardLagCounts};
 
 #[derive(Clone, Debug)]
 struct Entry {
@@ -56,18 +58,24 @@ pub(super) struct Databases {
     partitions: Vec<LogPartition>,
     /// While this is not 0, a database could be mistaken for absent, so every access panics.
     lent_count: usize,
-}
-
-impl Default for Databases {
-    fn default() -> Self {
-        let partitions = vec![LogPartition::default()];
-        Self { partition_indexes: BTreeMap::new(), partitions, lent_count: 0 }
-    }
+    lag_counts: ShardLagCounts,
+    /// The database that was last borrowed for a change, with its part of `lag_counts`.
+    uncounted: Option<(DatabaseId, LagCounts)>,
 }
 
 // The boxes are a part of the values' type, which callers name.
 #[allow(clippy::borrowed_box)]
 impl Databases {
+    pub fn new(map: Arc<ClusterMap>) -> Self {
+        Self {
+            partition_indexes: BTreeMap::new(),
+            partitions: vec![LogPartition::default()],
+            lent_count: 0,
+            lag_counts: ShardLagCounts::new(map),
+            uncounted: None,
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.partition_indexes.len()
     }
@@ -83,7 +91,21 @@ impl Databases {
 
     pub fn get_mut(&mut self, id: &DatabaseId) -> Option<&mut Box<Database>> {
         self.assert_complete();
-        self.partitions.iter_mut().find_map(|partition| partition.get_mut(id))
+        self.count_last_change();
+        let database = self.partitions.iter_mut().find_map(|partition| partition.get_mut(id))?;
+        self.uncounted = Some((*id, LagCounts::from_database(database)));
+        Some(database)
+    }
+
+    fn count_last_change(&mut self) {
+        if let Some((id, old)) = self.uncounted.take() {
+            let database = self.partitions.iter().find_map(|partition| partition.get(&id));
+            self.lag_counts.apply_change((old, database.expect("a removal counts first")));
+        }
+    }
+
+    pub fn get_lag_counts(&self, shard: ShardId) -> LagCounts {
+        self.lag_counts.get_counts(shard, self.uncounted.map(|(id, old)| (old, &*self[&id])))
     }
 
     fn find_partition(&self, id: &DatabaseId) -> Option<usize> {
@@ -96,19 +118,21 @@ impl Databases {
         id: DatabaseId,
         create_database: impl FnOnce() -> Box<Database>,
     ) -> &mut Box<Database> {
-        let index = self.find_partition(&id).unwrap_or_else(|| {
+        if self.find_partition(&id).is_none() {
             let entry = Entry { database: create_database(), is_accessed: false };
             self.partitions[0].entries.insert(id, entry);
             self.partition_indexes.insert(id, 0);
-            0
-        });
-        self.partitions[index].get_mut(&id).expect("the partition has the database")
+        }
+        self.get_mut(&id).expect("it was inserted above")
     }
 
     pub fn remove(&mut self, id: &DatabaseId) -> Option<Box<Database>> {
         self.assert_complete();
+        self.count_last_change();
         let index = self.partition_indexes.remove(id)?;
-        self.partitions[index].entries.remove(id).map(|entry| entry.database)
+        let database = self.partitions[index].entries.remove(id)?.database;
+        assert!(database.catch_up.is_none(), "the lagging database {id} was removed");
+        Some(database)
     }
 
     pub fn values(&self) -> impl Iterator<Item = &Box<Database>> {
@@ -131,8 +155,12 @@ impl Databases {
         mut update: impl FnMut(&mut Box<Database>),
     ) {
         self.assert_complete();
+        self.count_last_change();
         for (id, index) in self.partition_indexes.range(ids) {
-            update(self.partitions[*index].get_mut(id).expect("the partition has the database"));
+            let database = self.partitions[*index].get_mut(id).expect("the partition has it");
+            let old = LagCounts::from_database(database);
+            update(database);
+            self.lag_counts.apply_change((old, database));
         }
     }
 
@@ -173,7 +201,9 @@ impl Databases {
         self.partition_indexes.insert(id, index);
     }
 
+    /// No lagging database may change while it is lent.
     pub fn lend_partition(&mut self, index: usize) -> LogPartition {
+        self.count_last_change();
         self.lent_count += 1;
         std::mem::take(self.get_partition_mut(index))
     }

@@ -15,6 +15,7 @@ use pagegate_protocol::{
     ClusterMap, DatabaseId, MapError, NodeId, NodeInfo, Reply, Request, ShardId,
 };
 
+use super::lag_counts::Lag;
 use super::shard::Shard;
 use super::{Change, LogChange, Replica, ReplicaOutput, ShardRecord};
 use crate::instrumentation::count_branch;
@@ -186,10 +187,9 @@ impl Replica {
 
     /// Returns whether `shard` is recovered and none of its logs is known to be damaged.
     pub(super) fn is_complete(&self, shard: &Shard) -> bool {
-        let mut lagging = self.pulls.lagging.range(self.map.get_id_range(shard.id));
         shard.is_recovered()
             && self.find_confirmation_condition(shard.id).is_none()
-            && lagging.all(|id| !self.databases[id].log.pages.is_damaged())
+            && self.count_lagging_logs(shard.id, Lag::Damaged) == 0
     }
 
     /// Fetches or offers the map, given that `peer` has `version`.

@@ -8,6 +8,7 @@ mod copy_sources;
 mod database;
 mod databases;
 mod interface;
+mod lag_counts;
 mod log;
 mod membership;
 mod pages;
@@ -106,9 +107,9 @@ impl Replica {
         Self {
             shards: own_configs.map(build_shard).collect(),
             node,
+            databases: Databases::new(map.clone()),
             map,
             membership: Membership::default(),
-            databases: Databases::default(),
             pulls: Pulls::default(),
             silent_nodes: SilentNodes::default(),
             changed_logs: ChangedLogs::default(),

@@ -9,7 +9,8 @@ use pagegate_protocol::{
     TransferPart,
 };
 
-use super::catch_up::{Pull, Pulls};
+use super::catch_up::{MAX_TARGET_FAILURES, Pull, Pulls};
+use super::lag_counts::Lag;
 use super::{Pace, Replica, ReplicaOutput, TICK_INTERVAL};
 use crate::instrumentation::count_branch;
 
@@ -21,8 +22,6 @@ const EMPTY_PULL_BYTES: u64 = 128 << 10;
 const UNKNOWN_PULL_BYTES: u64 = 32 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 const DISK_SPACE_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// The failed copies after which a target is dropped. Its records may have reached no peer.
-const MAX_TARGET_FAILURES: u32 = 6;
 /// While its full copy does not fit, a damaged log asks for one only once in this many attempts.
 const ATTEMPTS_PER_OVERSIZED_COPY: u32 = 32;
 
@@ -34,18 +33,12 @@ impl Replica {
 
     /// Returns whether a log lags because the disk has no space for its copy.
     pub fn is_waiting_for_disk_space(&self) -> bool {
-        self.pulls.lagging.iter().any(|id| self.awaits_disk_space(id))
+        self.iter_lagging_shards(Lag::LacksSpace).next().is_some()
     }
 
     /// The same for the shards in which this node is no learner.
     pub fn is_voter_waiting_for_disk_space(&self) -> bool {
-        let mut waiting = self.pulls.lagging.iter().filter(|id| self.awaits_disk_space(id));
-        waiting.any(|id| !self.is_learner(self.map.get_shard(*id)))
-    }
-
-    fn awaits_disk_space(&self, id: &DatabaseId) -> bool {
-        let catch_up = self.databases.get(id).and_then(|database| database.catch_up.as_ref());
-        catch_up.is_some_and(|catch_up| catch_up.awaited_disk_bytes.is_some())
+        self.iter_lagging_shards(Lag::LacksSpace).any(|shard| !self.is_learner(shard))
     }
 
     fn is_learner(&self, shard: ShardId) -> bool {
@@ -54,25 +47,14 @@ impl Replica {
 
     /// Returns why the logs of `shard` are incomplete, if any is.
     pub(super) fn find_catch_up_condition(&self, shard: ShardId) -> Option<ShardCondition> {
-        let is_confirmed = |id: &&DatabaseId| {
-            self.databases[*id].catch_up.as_ref().is_some_and(|catch_up| !catch_up.is_unconfirmed)
-        };
-        let lagging = self.pulls.lagging.range(self.map.get_id_range(shard)).filter(is_confirmed);
-        if self.is_learner(shard) && lagging.clone().any(|id| self.awaits_disk_space(id)) {
+        let count_logs = |lag| self.count_lagging_logs(shard, lag);
+        if count_logs(Lag::ConfirmedAndLacksSpace) > 0 && self.is_learner(shard) {
             return Some(ShardCondition::LacksSpace);
         }
-        let has_no_source = |id: &&DatabaseId| {
-            let database = &self.databases[*id];
-            database.catch_up.as_ref().is_some_and(|catch_up| {
-                (database.log.pages.is_damaged() || catch_up.required.is_some())
-                    && catch_up.failure_count >= MAX_TARGET_FAILURES
-                    && catch_up.awaited_disk_bytes.is_none()
-            })
-        };
-        match (lagging.clone().filter(has_no_source).count(), lagging.count()) {
+        match (count_logs(Lag::NoIntactCopy), count_logs(Lag::Confirmed)) {
             (_, 0) => None,
-            (0, lagging_count) => Some(ShardCondition::CatchingUp(lagging_count as u32)),
-            (failed_count, _) => Some(ShardCondition::NoIntactCopy(failed_count as u32)),
+            (0, lagging_count) => Some(ShardCondition::CatchingUp(lagging_count)),
+            (failed_count, _) => Some(ShardCondition::NoIntactCopy(failed_count)),
         }
     }
 

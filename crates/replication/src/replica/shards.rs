@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use pagegate_protocol::admin::ShardCondition;
 use pagegate_protocol::{
-    DatabaseId, Incarnations, ListPage, MemberState, NodeId, Reply, ShardConfig, ShardId,
-    StoredShard,
+    Incarnations, ListPage, MemberState, NodeId, Reply, ShardConfig, ShardId, StoredShard,
 };
 
+use super::lag_counts::Lag;
 use super::shard::{Context, Shard};
 use super::{ConnectionId, Replica, ReplicaOutput};
 use crate::instrumentation::{Bug, has_bug};
@@ -168,22 +168,14 @@ impl Replica {
         };
         let mut peers: Vec<_> = shard.iter_required_peers().filter(is_unreachable).collect();
         peers.sort_unstable();
-        let lacks_source = |id: &DatabaseId| {
-            let catch_up = self.databases[id].catch_up.as_ref();
-            catch_up.is_some_and(|it| it.required.is_some() && it.failure_count > 0)
-        };
-        let mut lagging = self.pulls.lagging.range(self.map.get_id_range(shard.id));
-        (!peers.is_empty() && (lagging.any(lacks_source) || self.has_undecided_pages(shard.id)))
+        let lacks_source = self.count_lagging_logs(shard.id, Lag::RequiredCopyFailed) > 0;
+        (!peers.is_empty() && (lacks_source || self.has_undecided_pages(shard.id)))
             .then_some(ShardCondition::WaitingForPeers(peers))
     }
 
     /// Iterates over the shards that vote, except on databases that are below their required rank.
     pub fn iter_recovering_shards(&self) -> impl Iterator<Item = ShardId> {
-        let is_recovering = |shard: &&Shard| {
-            let mut lagging = self.pulls.lagging.range(self.map.get_id_range(shard.id));
-            shard.is_recovering() && lagging.any(|id| !self.databases[id].is_recovered())
-        };
-        self.shards.values().filter(is_recovering).map(|shard| shard.id)
+        self.iter_lagging_shards(Lag::Unrecovered).filter(|id| self.shards[id].is_recovering())
     }
 
     /// Lists the shards that this node is joining and has copied, each with its current epoch, given

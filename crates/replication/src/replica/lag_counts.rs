@@ -1,0 +1,113 @@
+//! Counts each shard's lagging logs, so that a status visits none of them.
+//!
+//! The counts follow from the databases alone. Only the database that was last borrowed for a change
+//! can differ from them, so no code that changes a catch-up needs to maintain them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pagegate_protocol::{ClusterMap, ShardId};
+
+use super::Replica;
+use super::catch_up::MAX_TARGET_FAILURES;
+use super::database::Database;
+
+/// What can be true of a log that has a [`CatchUp`](super::catch_up::CatchUp).
+#[derive(Clone, Copy)]
+pub(super) enum Lag {
+    /// Its lag is reported.
+    Confirmed,
+    /// Its copy waits for disk space.
+    LacksSpace,
+    ConfirmedAndLacksSpace,
+    /// It is below the rank that the restart requires.
+    Unrecovered,
+    /// A copy that the restart requires has failed.
+    RequiredCopyFailed,
+    /// Every copy that would recover or repair it has failed.
+    NoIntactCopy,
+    Damaged,
+}
+
+/// For each [`Lag`], the number of logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct LagCounts([u32; Lag::Damaged as usize + 1]);
+
+impl LagCounts {
+    pub fn from_database(database: &Database) -> Self {
+        let mut counts = Self::default();
+        let Some(catch_up) = &database.catch_up else { return counts };
+        let (is_confirmed, is_required) = (!catch_up.is_unconfirmed, catch_up.required.is_some());
+        let lacks_space = catch_up.awaited_disk_bytes.is_some();
+        let is_damaged = database.log.pages.is_damaged();
+        let has_no_source = catch_up.failure_count >= MAX_TARGET_FAILURES && !lacks_space;
+        for (lag, is_true) in [
+            (Lag::Confirmed, is_confirmed),
+            (Lag::LacksSpace, lacks_space),
+            (Lag::ConfirmedAndLacksSpace, is_confirmed && lacks_space),
+            (Lag::Unrecovered, !database.is_recovered()),
+            (Lag::RequiredCopyFailed, is_required && catch_up.failure_count > 0),
+            (Lag::NoIntactCopy, is_confirmed && (is_damaged || is_required) && has_no_source),
+            (Lag::Damaged, is_damaged),
+        ] {
+            counts.0[lag as usize] = is_true.into();
+        }
+        counts
+    }
+
+    /// Returns the counts with the part `old` replaced by `new`.
+    fn replace(self, old: Self, new: Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] - old.0[index] + new.0[index]))
+    }
+}
+
+/// A change of one database: its counts before, and its state now.
+pub(super) type LagChange<'a> = (LagCounts, &'a Database);
+
+#[derive(Clone, Debug)]
+pub(super) struct ShardLagCounts {
+    /// Any map of the cluster. They all give a database the same shard.
+    map: Arc<ClusterMap>,
+    counts: BTreeMap<ShardId, LagCounts>,
+}
+
+impl ShardLagCounts {
+    pub fn new(map: Arc<ClusterMap>) -> Self {
+        Self { map, counts: BTreeMap::new() }
+    }
+
+    pub fn apply_change(&mut self, (old, database): LagChange<'_>) {
+        let new = LagCounts::from_database(database);
+        if new != old {
+            let counts = self.counts.entry(self.map.get_shard(database.id)).or_default();
+            *counts = counts.replace(old, new);
+        }
+    }
+
+    /// Returns the counts of `shard` as if `pending` were applied.
+    pub fn get_counts(&self, shard: ShardId, pending: Option<LagChange<'_>>) -> LagCounts {
+        let counts = self.counts.get(&shard).copied().unwrap_or_default();
+        let pending = pending.filter(|(_, database)| self.map.get_shard(database.id) == shard);
+        pending.map_or(counts, |(old, new)| counts.replace(old, LagCounts::from_database(new)))
+    }
+}
+
+impl Replica {
+    /// Returns the number of logs of `shard` of which `lag` is true.
+    pub(super) fn count_lagging_logs(&self, shard: ShardId, lag: Lag) -> u32 {
+        if self.pulls.lagging.is_empty() {
+            return 0;
+        }
+        let count = self.databases.get_lag_counts(shard).0[lag as usize];
+        let lagging = || self.pulls.lagging.range(self.map.get_id_range(shard));
+        let count_log = |id| LagCounts::from_database(&self.databases[id]).0[lag as usize];
+        debug_assert_eq!(count, lagging().map(count_log).sum::<u32>(), "in shard {shard}");
+        count
+    }
+
+    /// Iterates over the shards with a log of which `lag` is true.
+    pub(super) fn iter_lagging_shards(&self, lag: Lag) -> impl Iterator<Item = ShardId> {
+        let shards = self.shards.keys().copied().take_while(|_| !self.pulls.lagging.is_empty());
+        shards.filter(move |shard| self.count_lagging_logs(*shard, lag) > 0)
+    }
+}
