@@ -12,9 +12,13 @@ use tokio::sync::oneshot;
 
 use crate::PARTITION_COUNT;
 
+/// A runtime takes several descriptors, so a low limit on them also limits the threads.
+const MIN_CONNECTIONS_PER_THREAD: usize = 32;
+
 /// Returns one for every two cores. Checkpoints and the WAL need the others.
-fn count_threads() -> usize {
-    (thread::available_parallelism().map_or(1, usize::from) / 2).clamp(1, PARTITION_COUNT)
+fn count_threads(connection_limit: usize) -> usize {
+    let core_count = thread::available_parallelism().map_or(1, usize::from);
+    (core_count / 2).min(connection_limit / MIN_CONNECTIONS_PER_THREAD).clamp(1, PARTITION_COUNT)
 }
 
 /// Dropping it ends the threads' tasks, and waits for the threads.
@@ -26,9 +30,9 @@ pub(super) struct CommitThreads {
 }
 
 impl CommitThreads {
-    pub fn spawn() -> io::Result<Self> {
+    pub fn spawn(connection_limit: usize) -> io::Result<Self> {
         let mut pool = Self { runtimes: Vec::new(), stop_senders: Vec::new(), threads: Vec::new() };
-        for _ in 0..count_threads() {
+        for _ in 0..count_threads(connection_limit) {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let (stop_sender, stop_receiver) = oneshot::channel();
             pool.runtimes.push(Arc::new(runtime.handle().clone()));

@@ -41,7 +41,8 @@ impl Server {
     }
 }
 
-fn compute_connection_limit() -> Result<usize, NodeError> {
+/// Returns the most accepted connections that the process has descriptors for.
+pub(super) fn compute_connection_limit() -> Result<usize, NodeError> {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     if limit < MIN_DESCRIPTOR_LIMIT {
         return Err(NodeError::DescriptorLimit { found: limit, minimum: MIN_DESCRIPTOR_LIMIT });
@@ -55,11 +56,9 @@ pub(super) async fn accept_connections(
     listener: TcpListener,
     acceptor: Acceptor,
     commit_threads: Arc<CommitThreads>,
+    connection_limit: usize,
 ) {
-    let (mut tasks, connection_limit) = match compute_connection_limit() {
-        Ok(limit) => (JoinSet::new(), limit),
-        Err(error) => return server.fail(error),
-    };
+    let mut tasks = JoinSet::new();
     let (mut has_reached_limit, mut has_failed) = (false, false);
     for number in 0.. {
         while tasks.try_join_next().is_some() {}

@@ -212,7 +212,9 @@ pub(crate) async fn run_server(
     tracing::info!(node = %config.id, address = config.listen, "recovered and listening");
 
     let (fatal_errors, mut fatal_error_receiver) = mpsc::unbounded_channel();
-    let commit_threads = Arc::new(CommitThreads::spawn().map_err(NodeError::Threads)?);
+    let connection_limit = connections::compute_connection_limit()?;
+    let commit_threads =
+        Arc::new(CommitThreads::spawn(connection_limit).map_err(NodeError::Threads)?);
     let server = Arc::new_cyclic(|this| Server {
         this: this.clone(),
         urgency: Mutex::new(node.get_urgency()),
@@ -253,6 +255,7 @@ pub(crate) async fn run_server(
         listener,
         acceptor,
         commit_threads.clone(),
+        connection_limit,
     ));
     tasks
         .spawn(controller::rewrite_state_file_periodically(server.clone(), options.scrub_interval));
