@@ -14,17 +14,15 @@ use super::lag_counts::{LagCounts, ShardLagCounts};
 #[derive(Clone, Debug)]
 struct Entry {
     database: Box<Database>,
-    /// Whether the database is in [`LogPartition::accessed_ids`].
-    is_accessed: bool,
+    /// Whether the database is in [`LogPartition::listed_ids`].
+    is_listed: bool,
 }
 
 impl Entry {
-    /// The only mutable access to a database, so `accessed_ids` has every dirty one.
-    fn access(&mut self, accessed_ids: &mut Vec<DatabaseId>) -> &mut Box<Database> {
-        if !std::mem::replace(&mut self.is_accessed, true) {
-            accessed_ids.push(self.database.id);
+    fn add_to_list(&mut self, listed_ids: &mut Vec<DatabaseId>) {
+        if !std::mem::replace(&mut self.is_listed, true) {
+            listed_ids.push(self.database.id);
         }
-        &mut self.database
     }
 }
 
@@ -35,8 +33,8 @@ impl Entry {
 #[derive(Clone, Debug, Default)]
 pub struct LogPartition {
     entries: HashMap<DatabaseId, Entry>,
-    /// The databases that may be dirty. One that has moved or was removed may be listed too.
-    accessed_ids: Vec<DatabaseId>,
+    /// The dirty databases. One that is clean, has moved or was removed may be listed too.
+    listed_ids: Vec<DatabaseId>,
     /// The databases that changed while the partition was lent, and are not in `ChangedLogs`.
     pub(super) changed_ids: Vec<DatabaseId>,
 }
@@ -47,7 +45,25 @@ impl LogPartition {
     }
 
     pub(super) fn get_mut(&mut self, id: &DatabaseId) -> Option<&mut Box<Database>> {
-        self.entries.get_mut(id).map(|entry| entry.access(&mut self.accessed_ids))
+        let entry = self.entries.get_mut(id)?;
+        entry.add_to_list(&mut self.listed_ids);
+        Some(&mut entry.database)
+    }
+
+    /// Records what has become of the database `id`, whose part of `lag_counts` was `old`. Returns
+    /// false if it is in another partition.
+    fn record_change(
+        &mut self,
+        id: &DatabaseId,
+        old: LagCounts,
+        lag_counts: &mut ShardLagCounts,
+    ) -> bool {
+        let Some(entry) = self.entries.get_mut(id) else { return false };
+        if entry.database.dirty_since.is_some() {
+            entry.add_to_list(&mut self.listed_ids);
+        }
+        lag_counts.apply_change((old, &entry.database));
+        true
     }
 }
 
@@ -59,8 +75,9 @@ pub(super) struct Databases {
     /// While this is not 0, a database could be mistaken for absent, so every access panics.
     lent_count: usize,
     lag_counts: ShardLagCounts,
-    /// The database that was last borrowed for a change, with its part of `lag_counts`.
-    uncounted: Option<(DatabaseId, LagCounts)>,
+    /// The database that was last borrowed for a change, with its part of `lag_counts`. Only it can
+    /// differ from those counts, or be dirty and not listed.
+    unrecorded: Option<(DatabaseId, LagCounts)>,
 }
 
 // The boxes are a part of the values' type, which callers name.
@@ -72,7 +89,7 @@ impl Databases {
             partitions: vec![LogPartition::default()],
             lent_count: 0,
             lag_counts: ShardLagCounts::new(map),
-            uncounted: None,
+            unrecorded: None,
         }
     }
 
@@ -91,21 +108,25 @@ impl Databases {
 
     pub fn get_mut(&mut self, id: &DatabaseId) -> Option<&mut Box<Database>> {
         self.assert_complete();
-        self.count_last_change();
-        let database = self.partitions.iter_mut().find_map(|partition| partition.get_mut(id))?;
-        self.uncounted = Some((*id, LagCounts::from_database(database)));
+        self.record_last_change();
+        let database =
+            &mut self.partitions.iter_mut().find_map(|it| it.entries.get_mut(id))?.database;
+        self.unrecorded = Some((*id, LagCounts::from_database(database)));
         Some(database)
     }
 
-    fn count_last_change(&mut self) {
-        if let Some((id, old)) = self.uncounted.take() {
-            let database = self.partitions.iter().find_map(|partition| partition.get(&id));
-            self.lag_counts.apply_change((old, database.expect("a removal counts first")));
+    fn record_last_change(&mut self) {
+        if let Some((id, old)) = self.unrecorded.take() {
+            let is_found = self
+                .partitions
+                .iter_mut()
+                .any(|it| it.record_change(&id, old, &mut self.lag_counts));
+            assert!(is_found, "the change of {id} was not recorded before its removal");
         }
     }
 
     pub fn get_lag_counts(&self, shard: ShardId) -> LagCounts {
-        self.lag_counts.get_counts(shard, self.uncounted.map(|(id, old)| (old, &*self[&id])))
+        self.lag_counts.get_counts(shard, self.unrecorded.map(|(id, old)| (old, &*self[&id])))
     }
 
     fn find_partition(&self, id: &DatabaseId) -> Option<usize> {
@@ -119,7 +140,7 @@ impl Databases {
         create_database: impl FnOnce() -> Box<Database>,
     ) -> &mut Box<Database> {
         if self.find_partition(&id).is_none() {
-            let entry = Entry { database: create_database(), is_accessed: false };
+            let entry = Entry { database: create_database(), is_listed: false };
             self.partitions[0].entries.insert(id, entry);
             self.partition_indexes.insert(id, 0);
         }
@@ -128,7 +149,7 @@ impl Databases {
 
     pub fn remove(&mut self, id: &DatabaseId) -> Option<Box<Database>> {
         self.assert_complete();
-        self.count_last_change();
+        self.record_last_change();
         let index = self.partition_indexes.remove(id)?;
         let database = self.partitions[index].entries.remove(id)?.database;
         assert!(database.catch_up.is_none(), "the lagging database {id} was removed");
@@ -155,32 +176,39 @@ impl Databases {
         mut update: impl FnMut(&mut Box<Database>),
     ) {
         self.assert_complete();
-        self.count_last_change();
+        self.record_last_change();
         for (id, index) in self.partition_indexes.range(ids) {
-            let database = self.partitions[*index].get_mut(id).expect("the partition has it");
+            let partition = &mut self.partitions[*index];
+            let database =
+                &mut partition.entries.get_mut(id).expect("the partition has it").database;
             let old = LagCounts::from_database(database);
             update(database);
-            self.lag_counts.apply_change((old, database));
+            partition.record_change(id, old, &mut self.lag_counts);
         }
     }
 
     /// Lists the dirty databases, in no order. It visits only those that were dirty at the last
-    /// call, or have been accessed for a change since then.
+    /// call, or have changed since then.
     pub fn list_dirty_ids(&mut self) -> Vec<DatabaseId> {
         self.assert_complete();
+        self.record_last_change();
         let mut dirty_ids = Vec::new();
-        for LogPartition { entries, accessed_ids, .. } in &mut self.partitions {
+        for LogPartition { entries, listed_ids, .. } in &mut self.partitions {
             // A database that has moved away and back is listed twice.
-            accessed_ids.sort_unstable();
-            accessed_ids.dedup();
-            accessed_ids.retain(|id| {
+            listed_ids.sort_unstable();
+            listed_ids.dedup();
+            listed_ids.retain(|id| {
                 entries.get_mut(id).is_some_and(|entry| {
-                    entry.is_accessed = entry.database.dirty_since.is_some();
-                    entry.is_accessed
+                    entry.is_listed = entry.database.dirty_since.is_some();
+                    entry.is_listed
                 })
             });
-            dirty_ids.extend_from_slice(accessed_ids);
+            dirty_ids.extend_from_slice(listed_ids);
         }
+        debug_assert_eq!(
+            dirty_ids.len(),
+            self.values().filter(|it| it.dirty_since.is_some()).count()
+        );
         dirty_ids
     }
 
@@ -196,14 +224,14 @@ impl Databases {
         let Some(old_index) = self.find_partition(&id).filter(|old| *old != index) else { return };
         let entry = self.partitions[old_index].entries.remove(&id).expect("found above");
         let partition = self.get_partition_mut(index);
-        partition.entries.insert(id, Entry { is_accessed: true, ..entry });
-        partition.accessed_ids.push(id);
+        partition.listed_ids.extend(entry.is_listed.then_some(id));
+        partition.entries.insert(id, entry);
         self.partition_indexes.insert(id, index);
     }
 
     /// No lagging database may change while it is lent.
     pub fn lend_partition(&mut self, index: usize) -> LogPartition {
-        self.count_last_change();
+        self.record_last_change();
         self.lent_count += 1;
         std::mem::take(self.get_partition_mut(index))
     }
