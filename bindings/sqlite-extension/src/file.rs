@@ -43,7 +43,7 @@ enum FileState {
 }
 
 pub struct Binding {
-    pub cluster_id: ClusterId,
+    pub authority_id: ClusterId,
     pub generation: OpenGeneration,
     pub transaction: Transaction,
     pub token_formatter: TokenFormatter,
@@ -76,14 +76,14 @@ impl ConnectionFile {
         let FileState::Unbound(target) = &self.state else { panic!("a file is opened twice") };
         let target = target.as_ref().map_err(SqlError::clone)?;
         let convert = |error| SqlError::from_error(&error, &target.name, ffi::SQLITE_CANTOPEN);
-        let (cluster_id, generation) =
+        let (authority_id, generation) =
             run_blocking(|| registry::open_generation(target)).map_err(convert)?;
         let mut file = generation.database.open_file();
         let header = run_blocking(|| file.read_header()).map_err(convert)?;
         self.state = FileState::ReadingHeader(header);
         let token_formatter = TokenFormatter::new(generation.database.get_last_ticket());
         let transaction = Transaction::Idle;
-        Ok(Binding { cluster_id, generation, transaction, token_formatter, file, connection })
+        Ok(Binding { authority_id, generation, transaction, token_formatter, file, connection })
     }
 
     pub fn finish_open(&mut self, binding: Binding) {

@@ -212,7 +212,7 @@ impl Call<'_> {
         let name = self.get_name()?;
         let mut slots = registry::list_slots(&name);
         if let Ok(binding) = self.get_binding() {
-            slots.retain(|slot| slot.cluster_id == binding.cluster_id);
+            slots.retain(|slot| slot.authority_id == binding.authority_id);
         }
         if slots.len() > 1 {
             return Err(build_error(format!(

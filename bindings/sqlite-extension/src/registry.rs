@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use pagegate::binding::{SharedDatabase, load_cluster_id, load_config};
+use pagegate::binding::{SharedDatabase, load_authority_id, load_config};
 use pagegate::{
     DatabaseName, Error, Generation, Host, HostConfig, OpenOptions, TicketId, Timeline,
 };
@@ -36,7 +36,7 @@ static GENERATIONS: RwLock<FxHashMap<Option<Timeline>, SharedDatabase>> =
 
 /// One name in one cluster.
 pub struct Slot {
-    pub cluster_id: ClusterId,
+    pub authority_id: ClusterId,
     /// Held during an open or a close.
     state: Mutex<SlotState>,
 }
@@ -57,10 +57,10 @@ struct SlotState {
 pub fn open_generation(target: &Target) -> Result<(ClusterId, OpenGeneration), Error> {
     process::install_handlers();
     let config = load_config(&target.cluster_path)?;
-    let cluster_id = load_cluster_id(&config)?;
-    let result = find_or_create_slot(cluster_id.clone(), &target.name).open(target, config);
+    let authority_id = load_authority_id(&config)?;
+    let result = find_or_create_slot(authority_id.clone(), &target.name).open(target, config);
     remove_unused_slots(&target.name);
-    Ok((cluster_id, result?))
+    Ok((authority_id, result?))
 }
 
 fn resolve_path(path: &Path) -> PathBuf {
@@ -77,13 +77,13 @@ fn find_or_start_host(key: (ClusterId, PathBuf), config: HostConfig) -> Result<H
     Ok(hosts.entry(key).or_insert(process::start_host(config)?).clone())
 }
 
-fn find_or_create_slot(cluster_id: ClusterId, name: &DatabaseName) -> Arc<Slot> {
+fn find_or_create_slot(authority_id: ClusterId, name: &DatabaseName) -> Arc<Slot> {
     let mut slots = SLOTS.lock();
     let slots = slots.entry(name.clone()).or_default();
-    if let Some(slot) = slots.iter().find(|slot| slot.cluster_id == cluster_id) {
+    if let Some(slot) = slots.iter().find(|slot| slot.authority_id == authority_id) {
         return slot.clone();
     }
-    let slot = Arc::new(Slot { cluster_id, state: Mutex::default() });
+    let slot = Arc::new(Slot { authority_id, state: Mutex::default() });
     slots.push(slot.clone());
     slot
 }
@@ -205,7 +205,7 @@ impl Slot {
         if let Some((generation, _)) = &state.current {
             return Ok(generation.clone());
         }
-        let key = (self.cluster_id.clone(), resolve_path(&target.cluster_path));
+        let key = (self.authority_id.clone(), resolve_path(&target.cluster_path));
         let host = find_or_start_host(key, config)?;
         let database = state.open_database(&host, &target.name, target.options, start_time)?;
         Ok(state.install_generation(database, host))

@@ -33,7 +33,7 @@ pub(crate) const ORPHAN_PREFIX: &str = "orphan-";
 /// The node that a data directory belongs to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
-    pub cluster_id: String,
+    pub authority_id: String,
     pub node: NodeId,
     pub shard_count: u32,
 }
@@ -50,8 +50,11 @@ impl Identity {
 
 impl fmt::Display for Identity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { cluster_id, node, shard_count } = self;
-        write!(formatter, "node {node} of cluster {cluster_id} with {shard_count} shards")
+        let Self { authority_id, node, shard_count } = self;
+        write!(
+            formatter,
+            "node {node} of cluster authority {authority_id} with {shard_count} shards"
+        )
     }
 }
 

@@ -55,8 +55,8 @@ impl Simulation {
         for &node in nodes {
             let map = self.map.clone();
             if self.find_pause(crate::Endpoint::Node(node)).is_none() {
-                self.update_node(node, |core, now| {
-                    core.install_map(map, now).expect("the maps form one history")
+                self.update_node(node, |core, _| {
+                    core.install_map(map).expect("the maps form one history")
                 });
             }
         }

@@ -18,7 +18,7 @@ fn has_intact_wal(disk: &SimulatedDisk, anchor: WalAnchor) -> bool {
 fn start_node(disk: &SimulatedDisk, nonce: u64) {
     let build_node = |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
     let map = Arc::new(ClusterMap::build((0..3).map(build_node).collect(), 1).unwrap());
-    let identity = Identity { cluster_id: "test".into(), node: NodeId(0), shard_count: 1 };
+    let identity = Identity { authority_id: "test".into(), node: NodeId(0), shard_count: 1 };
     recover_node(&open_directory(disk), identity, map, StorageOptions::default(), nonce).unwrap();
 }
 

@@ -20,7 +20,7 @@ pub async fn run_node(
 ) -> Result<(), NodeError> {
     let options = ServerOptions::from_config(&config)?;
     let identity = Identity {
-        cluster_id: config.load_cluster_id()?,
+        authority_id: config.load_authority_id()?,
         node: config.id,
         shard_count: config.shard_count,
     };

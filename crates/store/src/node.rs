@@ -27,6 +27,8 @@ use pagegate_engine::{Group, Outbox};
 const DISK_LOW: &str = "its disk is nearly full; delete databases or add space";
 /// A node that has refused no record for this long, and has space for any, reports no full disk.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(5);
+/// The maps that the WAL takes beyond its limits.
+const RESERVED_MAP_COUNT: u32 = 8;
 const SUCCESSOR_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A storage node without I/O. After any call, the driver takes the jobs and wakes the
@@ -40,6 +42,8 @@ pub struct Node {
     connection_count: usize,
     durable_map_version: u64,
     deferred_map: Option<Arc<ClusterMap>>,
+    /// The maps that were adopted under overload, since the WAL last had space and had synced all.
+    overload_map_count: u32,
     /// As measured for the last tick.
     free_disk_bytes: u64,
     /// What remains of it after the folds since then, and the groups and merges that have started.
@@ -65,6 +69,7 @@ impl Node {
         Self {
             durable_map_version: replica.get_map().version,
             deferred_map: None,
+            overload_map_count: 0,
             replica: SharedReplica(Arc::new(replica)),
             outbox,
             engine,
@@ -101,14 +106,15 @@ impl Node {
     }
 
     /// Adopts `map` if its version is higher, and returns whether it did. The node then starts the
-    /// copies that the map requires, and passes it on to its peers and to hosts. A node that is
-    /// overloaded adopts the map at a later tick, so that its WAL stays bounded.
-    pub fn install_map(&mut self, map: Arc<ClusterMap>, _now: Duration) -> Result<bool, MapError> {
+    /// copies that the map requires, and passes it on to its peers and to hosts. Only an overloaded node that has
+    /// used up its reserve for maps adopts it at a later tick, so that its WAL stays bounded.
+    pub fn install_map(&mut self, map: Arc<ClusterMap>) -> Result<bool, MapError> {
         if map.version <= self.get_map().version {
             return Ok(false);
         }
         self.get_map().check_successor(&map)?;
-        if !self.is_overloaded() {
+        if !self.is_overloaded() || self.overload_map_count < RESERVED_MAP_COUNT {
+            self.overload_map_count += u32::from(self.is_overloaded());
             return self.replica.install_map(map, &mut self.outbox);
         }
         count_branch("node: map deferred by overload");
@@ -118,9 +124,9 @@ impl Node {
         Ok(false)
     }
 
-    fn install_map_or_log(&mut self, map: Arc<ClusterMap>, now: Duration) {
+    fn install_map_or_log(&mut self, map: Arc<ClusterMap>) {
         let version = map.version;
-        if let Err(error) = self.install_map(map, now) {
+        if let Err(error) = self.install_map(map) {
             tracing::error!(version, %error, "a cluster map was refused");
         }
     }
@@ -193,7 +199,7 @@ impl Node {
         now: Duration,
     ) {
         if let Request::InstallMap(map) = request {
-            return self.install_map_or_log(map, now);
+            return self.install_map_or_log(map);
         }
         if let Request::GetCredit { sequence } = request {
             return self
@@ -216,7 +222,7 @@ impl Node {
     pub fn handle_reply(&mut self, peer: NodeId, reply: Reply, now: Duration) {
         self.has_found_successor |= self.replica.is_superseded(&reply);
         match reply {
-            Reply::Map(map) => self.install_map_or_log(map, now),
+            Reply::Map(map) => self.install_map_or_log(map),
             // Each step of a restart writes to the WAL. The replica asks its peers again.
             Reply::Probed { .. } | Reply::Summary { .. } if self.is_wal_blocked() => {}
             reply => self.replica.handle_reply(peer, reply, now, &mut self.outbox),
@@ -241,10 +247,11 @@ impl Node {
             now < self.last_refusal_time + REFUSAL_MEMORY || self.lacks_space_for_chunks();
         self.update_storage_state();
         self.update_copy_admission();
-        if !self.is_overloaded()
-            && let Some(map) = self.deferred_map.take()
-        {
-            self.install_map_or_log(map, now);
+        if !self.is_wal_blocked() && self.durable_map_version == self.get_map().version {
+            self.overload_map_count = 0;
+        }
+        if let Some(map) = self.deferred_map.take() {
+            self.install_map_or_log(map);
         }
         if !self.outbox.is_group_full() {
             self.replica.tick(now, &mut self.outbox);

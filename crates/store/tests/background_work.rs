@@ -356,7 +356,7 @@ fn a_restart_with_many_shards_repeats_its_requests_at_a_bounded_rate() {
     let describe = |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
     let map = Arc::new(ClusterMap::build((0..3).map(describe).collect(), SHARD_COUNT).unwrap());
     let identity =
-        Identity { cluster_id: "test".into(), node: NodeId(0), shard_count: SHARD_COUNT };
+        Identity { authority_id: "test".into(), node: NodeId(0), shard_count: SHARD_COUNT };
     let directory = Directory::new(Arc::new(MemoryDisk::default()));
     let (mut node, mut commit_loop) =
         recover_node(&directory, identity, map, StorageOptions::default(), 1).unwrap();

@@ -84,8 +84,8 @@ impl ClusterConfig {
     }
 
     /// Returns the fingerprint of the certificate authority's public key.
-    pub fn load_cluster_id(&self) -> Result<String, ConfigError> {
-        Ok(credentials::load_cluster_id(&self.ca)?)
+    pub fn load_authority_id(&self) -> Result<String, ConfigError> {
+        Ok(credentials::load_authority_id(&self.ca)?)
     }
 }
 
@@ -172,8 +172,8 @@ impl NodeConfig {
     }
 
     /// Returns the fingerprint of the certificate authority's public key.
-    pub fn load_cluster_id(&self) -> Result<String, ConfigError> {
-        Ok(credentials::load_cluster_id(&self.ca)?)
+    pub fn load_authority_id(&self) -> Result<String, ConfigError> {
+        Ok(credentials::load_authority_id(&self.ca)?)
     }
 
     fn load_credential(&self) -> Result<Credential, CredentialError> {

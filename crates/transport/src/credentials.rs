@@ -165,7 +165,7 @@ pub(crate) fn parse_role(certificate: &CertificateDer<'_>) -> Option<Role> {
 }
 
 /// Returns the first 128 bits, in hexadecimal, of the SHA-256 of the authority's public key.
-pub(crate) fn load_cluster_id(ca_path: &Path) -> Result<String, CredentialError> {
+pub(crate) fn load_authority_id(ca_path: &Path) -> Result<String, CredentialError> {
     let digest = Sha256::digest(load_public_key(ca_path)?);
     Ok(digest[..16].iter().map(|byte| format!("{byte:02x}")).collect())
 }

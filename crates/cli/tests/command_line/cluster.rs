@@ -150,9 +150,9 @@ async fn init_writes_a_relocatable_cluster_and_never_overwrites_one() {
     assert!(node.load_acceptor().is_ok() && !node.fault_injection);
     assert_eq!((node.listen.as_str(), &node.nodes), ("0.0.0.0:7400", &config.nodes));
 
-    let cluster_id = config.load_cluster_id().unwrap();
+    let authority_id = config.load_authority_id().unwrap();
     build_init_command(&path, ["a", "b", "c"]).expect_failure("exists").await;
-    assert_eq!(config.load_cluster_id().unwrap(), cluster_id);
+    assert_eq!(config.load_authority_id().unwrap(), authority_id);
 }
 
 #[tokio::test]

@@ -52,8 +52,8 @@ fn edit_file(path: &Path, offset: usize, bytes: &[u8]) {
     fs::write(path, file).unwrap();
 }
 
-/// Replaces the data directory `target` with a copy of `source` that belongs to `cluster_id`.
-fn copy_data_directory(source: &Path, target: &Path, cluster_id: &str) {
+/// Replaces the data directory `target` with a copy of `source` that belongs to `authority_id`.
+fn copy_data_directory(source: &Path, target: &Path, authority_id: &str) {
     let _ = fs::remove_dir_all(target);
     fs::create_dir_all(target).unwrap();
     let files = read_files(source);
@@ -63,7 +63,7 @@ fn copy_data_directory(source: &Path, target: &Path, cluster_id: &str) {
     for name in MANIFEST_NAMES {
         // From version 2 on, a revision of four bytes precedes the identifier and its length.
         let offset = if files[name][VERSION_OFFSET] == 1 { 13 } else { 17 };
-        edit_file(&target.join(name), offset, cluster_id.as_bytes());
+        edit_file(&target.join(name), offset, authority_id.as_bytes());
     }
 }
 
@@ -86,9 +86,9 @@ async fn restore_cluster(version: &str) -> TestCluster {
     copy_config(cluster.get_config_path());
     for index in 0..NODE_COUNT {
         copy_config(cluster.get_node_config_path(index));
-        let (source, cluster_id) =
-            (fixture.join(format!("node-{index}")), config.load_cluster_id());
-        copy_data_directory(&source, &cluster.get_node_directory(index), &cluster_id.unwrap());
+        let (source, authority_id) =
+            (fixture.join(format!("node-{index}")), config.load_authority_id());
+        copy_data_directory(&source, &cluster.get_node_directory(index), &authority_id.unwrap());
     }
     cluster.synchronize_nodes().unwrap();
     cluster

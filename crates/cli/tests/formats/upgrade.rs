@@ -72,7 +72,7 @@ async fn a_disk_that_missed_the_upgrade_is_kept_and_does_not_vote() {
 
     cluster.kill_node(0).unwrap();
     let (source, config) = (get_fixture_directory(version).join("node-0"), read_config(&cluster));
-    copy_data_directory(&source, &directory, &config.load_cluster_id().unwrap());
+    copy_data_directory(&source, &directory, &config.load_authority_id().unwrap());
     let files = read_files(&directory);
     cluster.start_node(0).unwrap();
     wait_for_standby(&cluster, 0, StandbyReason::Excluded(config.cluster_id.unwrap())).await;

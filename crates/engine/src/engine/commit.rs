@@ -189,7 +189,7 @@ mod tests {
         let describe =
             |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
         let map = Arc::new(ClusterMap::build((0..3).map(describe).collect(), 2).unwrap());
-        let identity = Identity { cluster_id: "test".into(), node: NodeId(0), shard_count: 2 };
+        let identity = Identity { authority_id: "test".into(), node: NodeId(0), shard_count: 2 };
         let directory = Directory::new(Arc::new(MemoryDisk::default()));
         let root = Root::new(identity.clone(), wal::create_wal(&directory, 1).unwrap());
         let root_files = RootFiles::read(&directory, &identity).unwrap().1;

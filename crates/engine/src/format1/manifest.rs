@@ -51,7 +51,7 @@ struct StoredLog {
 
 #[derive(Deserialize)]
 pub(super) struct Manifest {
-    cluster_id: String,
+    authority_id: String,
     node: NodeId,
     shard_count: u32,
     pub sequence: u64,
@@ -74,7 +74,7 @@ impl Manifest {
 
     pub fn get_identity(&self) -> Identity {
         let (node, shard_count) = (self.node, self.shard_count);
-        Identity { cluster_id: self.cluster_id.clone(), node, shard_count }
+        Identity { authority_id: self.authority_id.clone(), node, shard_count }
     }
 }
 

@@ -37,8 +37,8 @@ pub fn drain_host(host: &Host, timeout: Duration) -> Vec<DatabaseName> {
 }
 
 /// Returns a value that is equal for all configurations of one cluster.
-pub fn load_cluster_id(config: &HostConfig) -> Result<String, Error> {
-    config.get_cluster()?.load_cluster_id().map_err(|error| Error::Config(error.to_string()))
+pub fn load_authority_id(config: &HostConfig) -> Result<String, Error> {
+    config.get_cluster()?.load_authority_id().map_err(|error| Error::Config(error.to_string()))
 }
 
 /// One generation, which any number of connections share. Clones refer to the same generation.

@@ -132,8 +132,8 @@ impl Simulation {
         } else if self.now < poll.earliest_answer || !self.can_answer(leader, node) {
             return None;
         }
-        self.update_node(node, |core, now| {
-            core.install_map(poll.map.clone(), now).expect("the maps form one history")
+        self.update_node(node, |core, _| {
+            core.install_map(poll.map.clone()).expect("the maps form one history")
         });
         let wal_wait = self.get_wal_wait(node);
         Some(self.get_status(node).map(|status| NodeStatus { wal_wait, ..status }))

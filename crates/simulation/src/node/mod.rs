@@ -154,7 +154,7 @@ impl Simulation {
         directory: &Directory,
     ) -> Result<(Node, CommitLoop), OpenError> {
         let identity = Identity {
-            cluster_id: "simulation".to_owned(),
+            authority_id: "simulation".to_owned(),
             node: NodeId(node as u32),
             shard_count: self.profile.shard_count,
         };

@@ -36,7 +36,7 @@ fn the_fixed_seeds_pass_and_reach_every_fault_and_branch() {
     // Fewer than one seed in 300 reaches the branches of these scenarios.
     flushing::a_large_batch_is_atomic_across_checkpoints_and_power_loss();
     losses::two_old_disks_wait_for_the_operator_and_then_yield_to_the_third();
-    membership::a_node_with_a_full_wal_adopts_a_map_later();
+    membership::a_node_with_a_full_wal_adopts_eight_maps_at_once_and_the_rest_later();
     regressions::a_retried_delete_keeps_a_database_that_a_rival_has_created_since();
     fencing::an_open_adopts_another_log_when_the_only_copy_of_its_first_choice_is_gone();
     fencing::a_copy_is_discarded_if_a_late_start_record_replaced_its_base();

@@ -96,7 +96,7 @@ fn three_missing_mounts_wait_although_their_first_map_is_an_old_one() {
         for node in [D, E, F] {
             simulation.replace_disk(node, None);
             simulation.start_node(node);
-            simulation.update_node(node, |core, now| core.install_map(old_map.clone(), now));
+            simulation.update_node(node, |core, _| core.install_map(old_map.clone()));
         }
         simulation.run_for(SETTLE_TIME);
         for node in [D, E, F].into_iter().filter(|_| restarts_between_maps) {

@@ -234,17 +234,19 @@ fn a_learner_reports_no_full_disk_while_its_copies_only_wait_for_their_turn() {
 }
 
 #[test]
-pub fn a_node_with_a_full_wal_adopts_a_map_later() {
+pub fn a_node_with_a_full_wal_adopts_eight_maps_at_once_and_the_rest_later() {
     let (mut simulation, session) = start_cluster_with_spares();
     simulation.stall_maintenance(C, Duration::from_secs(10));
     let wal_bytes = fill_wal(&mut simulation, session, C);
-    for _ in 0..20 {
+    for index in 0..20 {
+        let version = simulation.get_status(C).unwrap().map_version;
         simulation.begin_replacement(SHARD, C, D);
         simulation.abort_replacement(SHARD);
         simulation.publish_map(&[C]);
         simulation.run_for(SETTLE_TIME);
+        assert_eq!(simulation.get_status(C).unwrap().map_version > version, index < 8);
     }
-    assert_eq!(simulation.get_status(C).unwrap().wal_bytes, wal_bytes);
+    assert_eq!(simulation.get_status(C).unwrap().wal_bytes, wal_bytes + 8 * 4096);
     simulation.wait_until_complete();
     simulation.check_recovery();
 }

@@ -37,8 +37,9 @@ struct Upgrade {
 }
 
 impl Upgrade {
-    fn plan(directories: [Files; 3], cluster_id: &str, shard_count: u32) -> Self {
-        let build_identity = |node| Identity { cluster_id: cluster_id.into(), node, shard_count };
+    fn plan(directories: [Files; 3], authority_id: &str, shard_count: u32) -> Self {
+        let build_identity =
+            |node| Identity { authority_id: authority_id.into(), node, shard_count };
         let reports = directories.iter().zip((0..).map(NodeId)).map(|(files, node)| {
             let disk = MemoryDisk::new(files.clone());
             let directory = Directory::new(Arc::new(disk.clone()));

@@ -147,7 +147,7 @@ mod tests {
         let describe =
             |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
         let map = Arc::new(ClusterMap::build((0..3).map(describe).collect(), 2).unwrap());
-        let identity = Identity { cluster_id: "test".into(), node: NodeId(0), shard_count: 2 };
+        let identity = Identity { authority_id: "test".into(), node: NodeId(0), shard_count: 2 };
         let directory = Directory::new(Arc::new(MemoryDisk::new(Default::default())));
         let (mut node, _) =
             recover_node(&directory, identity, map, StorageOptions::default(), 1).unwrap();
@@ -171,5 +171,12 @@ mod tests {
             assert_eq!(is_taken(&mut node, &large), group_mib < 16);
             node.outbox.persist_extension(database, &large, 0);
         }
+
+        // It still adopts a bounded number of maps at once.
+        let is_adopted = |version: &u64| {
+            let map = ClusterMap { version: *version, ..ClusterMap::clone(node.get_map()) };
+            node.install_map(Arc::new(map)).unwrap()
+        };
+        assert_eq!((2..20).filter(is_adopted).collect::<Vec<_>>(), Vec::from_iter(2..10));
     }
 }

@@ -98,7 +98,7 @@ impl LocalNode for Adapter {
     }
 
     fn install_map(&self, map: Arc<ClusterMap>) {
-        if let Err(error) = self.get_server().update_node(|node, now| node.install_map(map, now)) {
+        if let Err(error) = self.get_server().update_node(|node, _| node.install_map(map)) {
             tracing::error!(%error, "the controller's map was refused");
         }
     }

@@ -37,11 +37,11 @@ fn minimal_files_get_defaults_and_resolved_paths() {
     assert!(!node.fault_injection && node.latency.max.is_zero());
     assert!(node.load_acceptor().is_ok() && node.load_connector().is_ok());
     assert_eq!(node.build_map().unwrap(), cluster.build_map().unwrap());
-    assert_eq!(node.load_cluster_id().unwrap(), cluster.load_cluster_id().unwrap());
+    assert_eq!(node.load_authority_id().unwrap(), cluster.load_authority_id().unwrap());
 
     let other_authority = TestAuthority::generate();
     let other = NodeConfig { ca: other_authority.get_ca_path(), ..node.clone() };
-    assert_ne!(other.load_cluster_id().unwrap(), node.load_cluster_id().unwrap());
+    assert_ne!(other.load_authority_id().unwrap(), node.load_authority_id().unwrap());
 }
 
 #[test]

@@ -49,7 +49,7 @@ pub fn recover_member(
 ) -> Result<(Node, CommitLoop), OpenError> {
     let describe = |id| NodeInfo { id: NodeId(id), address: String::new(), zone: id.to_string() };
     let map = Arc::new(ClusterMap::build((0..3).map(describe).collect(), 2).unwrap());
-    let identity = Identity { cluster_id: "test".into(), node: NodeId(id), shard_count: 2 };
+    let identity = Identity { authority_id: "test".into(), node: NodeId(id), shard_count: 2 };
     recover_node(directory, identity, map, options, nonce)
 }
 
