@@ -4,8 +4,9 @@
  */
 
 import { AsyncResource } from "node:async_hooks";
+import { performance } from "node:perf_hooks";
 import { isNativeError } from "node:util/types";
-import { createError, PagegateError, StoppedError, UsageError } from "./errors.js";
+import { createError, PagegateError, RetryableError, StoppedError, UsageError } from "./errors.js";
 import { BEGIN, COMMIT, IS_REQUIRED, IS_SYNCHRONOUS, ROLL_BACK, STATUS_OK } from "./native.js";
 import type { Output } from "./outputs.js";
 import { readError } from "./query.js";
@@ -91,14 +92,17 @@ export abstract class Body implements QueuedBody, InvokedBody {
   #outputs: Output[] | undefined;
   /** Gives a body that starts later the `AsyncLocalStorage` contexts of its caller. */
   #callerContext: AsyncResource | undefined;
-  /** A stop that a statement found before its event arrived. It replaces the function's error. */
-  #stopError: StoppedError | undefined;
+  /** A missed deadline, or a stop that a statement found. It replaces the function's error. */
+  #ungatedError: Error | undefined;
+  readonly #deadlineMs: number | undefined;
 
   constructor(
     readonly session: Session,
     private readonly entry: CallEntry,
     readonly isSynchronous: boolean,
-  ) {}
+  ) {
+    if (entry.startTimeoutMs > 0) this.#deadlineMs = performance.now() + entry.startTimeoutMs;
+  }
 
   /** Must not throw. */
   protected abstract callFunction(): void;
@@ -133,17 +137,25 @@ export abstract class Body implements QueuedBody, InvokedBody {
     const { entry, root, session } = this;
     if (status === STATUS_OK && this.state === "beginning") {
       this.state = "open";
-      if (this.#callerContext) this.#callerContext.runInAsyncScope(this.#invokeFunction, this);
+      if (this.#deadlineMs !== undefined && performance.now() > this.#deadlineMs)
+        this.#missDeadline();
+      else if (this.#callerContext) this.#callerContext.runInAsyncScope(this.#invokeFunction, this);
       else this.#invokeFunction();
       return;
     }
     this.state = "ended";
     if (status !== STATUS_OK)
       session.recordErrorResponse(entry, status, sequence, readError(response));
-    else if (this.#stopError) session.recordFailure(entry, this.#stopError);
+    else if (this.#ungatedError) session.recordFailure(entry, this.#ungatedError);
     else if (root.hasFailed) session.recordRollback(entry, sequence, root.getError());
     else session.recordCommit(entry, sequence, root.result, this.#outputs);
     session.continueCalls();
+  }
+
+  #missDeadline(): void {
+    const message = "the call had not started by its deadline; nothing was applied";
+    this.root.recordError((this.#ungatedError = new RetryableError("DEADLINE_EXCEEDED", message)));
+    this.endTransaction();
   }
 
   #invokeFunction(): void {
@@ -174,7 +186,7 @@ export abstract class Body implements QueuedBody, InvokedBody {
     const stop = error instanceof StoppedError ? error : this.session.findStopError();
     if (!stop) return error;
     this.root.recordError(stop);
-    return (this.#stopError = this.session.explainStop(stop));
+    return (this.#ungatedError = this.session.explainStop(stop));
   }
 
   protected get outputCount(): number {

@@ -38,6 +38,8 @@ export interface CallOptions {
    * holds the change, so that no later call becomes durable without this one.
    */
   required?: boolean;
+  /** If the call's turn comes later than this, it does not run, and fails with `DEADLINE_EXCEEDED`. */
+  startTimeoutMs?: number;
 }
 
 export interface TransactionOptions extends CallOptions {
@@ -55,13 +57,21 @@ export interface DatabaseOwner {
   handleStop(): void;
 }
 
-const CALL_OPTION_NAMES = ["required"];
-const TRANSACTION_OPTION_NAMES = ["required", "idleTimeoutMs"];
+const CALL_OPTION_NAMES = ["required", "startTimeoutMs"];
+const TRANSACTION_OPTION_NAMES = [...CALL_OPTION_NAMES, "idleTimeoutMs"];
 
-function checkCallOptions(options: CallOptions | undefined, names: readonly string[]): void {
+function applyCallOptions(
+  entry: CallEntry,
+  options: CallOptions | undefined,
+  names: readonly string[],
+): void {
   if (options === undefined) return;
   checkOptions(options, names);
   if (options.required !== undefined) checkBoolean("required", options.required);
+  const { startTimeoutMs } = options;
+  if (startTimeoutMs === undefined) return;
+  if (entry.isRequired) throw new UsageError("a required call cannot have startTimeoutMs");
+  entry.startTimeoutMs = checkInteger("startTimeoutMs", startTimeoutMs, 1, MAX_TIMEOUT_MS);
 }
 
 function writeOperation(operation: Operation, sqlArguments: unknown[]): Operation {
@@ -199,7 +209,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     const argumentCount = arguments.length;
     return this.#startBody("transaction()", options, (session, entry) => {
       checkArgumentCount("transaction()", argumentCount, 2);
-      checkCallOptions(options, TRANSACTION_OPTION_NAMES);
+      applyCallOptions(entry, options, TRANSACTION_OPTION_NAMES);
       const timeoutMs = options?.idleTimeoutMs ?? session.durabilityTimeoutMs;
       checkInteger("idleTimeoutMs", timeoutMs, 1, MAX_TIMEOUT_MS);
       return isAsynchronous(checkFunction("body", body))
@@ -217,7 +227,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     const argumentCount = arguments.length;
     return this.#startBody("synchronousTransaction()", options, (session, entry) => {
       checkArgumentCount("synchronousTransaction()", argumentCount, 2);
-      checkCallOptions(options, CALL_OPTION_NAMES);
+      applyCallOptions(entry, options, CALL_OPTION_NAMES);
       return new SynchronousTask(session, entry, checkFunction("body", body));
     });
   }
@@ -225,9 +235,9 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
   /** Runs `entries` in one transaction on a library thread. It costs the event loop least. */
   batch(entries: readonly BatchEntry[], options?: CallOptions): Call<QueryResult[]> {
     const argumentCount = arguments.length;
-    return this.#startBatch("batch()", RUN_BATCH, options, (session) => {
+    return this.#startBatch("batch()", RUN_BATCH, options, (session, entry) => {
       checkArgumentCount("batch()", argumentCount, 2);
-      checkCallOptions(options, CALL_OPTION_NAMES);
+      applyCallOptions(entry, options, CALL_OPTION_NAMES);
       return writeBatchRequest(session, entries);
     });
   }
@@ -276,7 +286,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
     operation: string,
     nativeOperation: number,
     options: CallOptions | undefined,
-    writeRequest: (session: Session) => ResultReader,
+    writeRequest: (session: Session, entry: CallEntry) => ResultReader,
   ): Call<T> {
     const entry = this.#createEntry(operation, options);
     const reader = this.#prepareCall(entry, writeRequest);

@@ -12,6 +12,7 @@ export type ErrorCode =
   | StopCode
   | `SQLITE_${string}`
   | "REFUSED"
+  | "DEADLINE_EXCEEDED"
   | "UNAVAILABLE"
   | "TOO_LARGE"
   | "FILE_TOO_LARGE"
@@ -46,8 +47,10 @@ export class PagegateError<Code extends ErrorCode = ErrorCode> extends Error {
   }
 }
 
-/** The backlog or the queue is full, or the store did not answer. A transaction was not applied. */
-export class RetryableError extends PagegateError<"REFUSED" | "UNAVAILABLE"> {}
+/** The host is overloaded, a call started too late, or the store did not answer. A transaction was not applied. */
+export class RetryableError extends PagegateError<
+  "REFUSED" | "DEADLINE_EXCEEDED" | "UNAVAILABLE"
+> {}
 
 /** The generation has stopped for good. */
 export class StoppedError extends PagegateError<StopCode> {
@@ -83,7 +86,8 @@ export function translateError(error: unknown): Error {
 export function createError(code: string, message: string): PagegateError {
   if (code.startsWith("SQLITE_")) return new SqliteError(code as `SQLITE_${string}`, message);
   if (code.startsWith("STOPPED_")) return new StoppedError(code as StopCode, message);
-  if (code === "REFUSED" || code === "UNAVAILABLE") return new RetryableError(code, message);
+  if (code === "REFUSED" || code === "DEADLINE_EXCEEDED" || code === "UNAVAILABLE")
+    return new RetryableError(code, message);
   // Node-API reports an argument of the wrong type with a code such as `StringExpected`.
   if (code === "USAGE" || code !== code.toUpperCase()) return new UsageError(message);
   return new PagegateError(code as ErrorCode, message);

@@ -59,6 +59,8 @@ export interface InvokedBody {
 export class CallEntry {
   /** Its position among the calls of the generation, refused ones included. */
   index = 0;
+  /** It is 0 for a call without a deadline. */
+  startTimeoutMs = 0;
   next: CallEntry | undefined;
   /** `rolled-back` waits, like `committed`, until `sequence` is durable. `failed` has been reported. */
   state: "queued" | "committed" | "rolled-back" | "failed" = "queued";
@@ -162,6 +164,7 @@ export class Session implements CallOwner, BarrierOwner {
   /** The request is in `sharedWords`. `operation` is `RUN_BATCH` or `RUN_AUTOCOMMIT`. */
   submitBatch(entry: CallEntry, operation: number, reader: ResultReader): void {
     entry.reader = reader;
+    sharedWords.writeNumber(entry.startTimeoutMs);
     sharedWords.writeNumber(this.callCount);
     const depth = enterSection(this);
     this.#admitEntry(entry, operation);

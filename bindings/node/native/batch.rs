@@ -7,6 +7,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
+use std::time::Instant;
 
 use pagegate::binding::{self, CallMode};
 use pagegate::{Call, Database, Transaction};
@@ -32,6 +33,7 @@ impl Batch {
         database: &Database,
         mode: CallMode,
         is_required: bool,
+        deadline: Option<Instant>,
         request: &[Word],
         (notifier, database_id, index): (Arc<Notifier>, u32, f64),
     ) -> Result<(), Failure> {
@@ -41,7 +43,7 @@ impl Batch {
             run_statements(transaction, SavepointPolicy::Any, &request, &mut results)
                 .map(|()| results)
         };
-        let mut call = binding::submit_call(database, mode, is_required, closure);
+        let mut call = binding::submit_call(database, mode, is_required, deadline, closure);
         if !call.is_admitted() {
             let poll = Pin::new(&mut call).poll(&mut Context::from_waker(Waker::noop()));
             let Poll::Ready(Err(error)) = poll else { unreachable!("a refused call has failed") };

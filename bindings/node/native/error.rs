@@ -36,6 +36,7 @@ impl From<Error> for Failure {
             Error::Stopped(StopReason::RequiredCallFailed) => "STOPPED_REQUIRED_CALL",
             Error::Stopped(_) => "STOPPED_INTERNAL_FAILURE",
             Error::Refused => "REFUSED",
+            Error::DeadlineExceeded => "DEADLINE_EXCEEDED",
             Error::Unavailable(_) => "UNAVAILABLE",
             Error::TooLarge { .. } => "TOO_LARGE",
             Error::FileTooLarge => "FILE_TOO_LARGE",

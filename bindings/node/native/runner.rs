@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
 
 use pagegate::binding::{self, CallMode, Commit, Lease, LeaseRequest, WorkingSet};
 use pagegate::{Database, Error, Gated, rusqlite};
@@ -262,16 +263,21 @@ impl Runner {
         Ok(())
     }
 
-    /// `request` ends with the index of the call, which its event repeats.
+    /// `request` ends with the milliseconds within which the call must start or 0, and with its
+    /// index, which its event repeats.
     fn submit_batch(
         &mut self,
         mode: CallMode,
         is_required: bool,
         request: &[Word],
     ) -> Result<(), Failure> {
-        let (index, request) = request.split_last().ok_or_else(build_malformed_failure)?;
+        let [request @ .., timeout_ms, index] = request else {
+            return Err(build_malformed_failure());
+        };
+        let timeout = Duration::from_millis(f64::from_bits(*timeout_ms) as u64);
+        let deadline = (!timeout.is_zero()).then(|| Instant::now() + timeout);
         let destination = (self.notifier.clone(), self.database_id, f64::from_bits(*index));
-        Batch::submit(&self.database, mode, is_required, request, destination)
+        Batch::submit(&self.database, mode, is_required, deadline, request, destination)
     }
 }
 

@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { setImmediate as waitForImmediate, setTimeout as sleep } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
-import { type Database, type Transaction, UsageError } from "pagegate";
+import { type CallOptions, type Database, type Transaction, UsageError } from "pagegate";
 import { isPending, RecordingSocket, waitUntil } from "./cluster.js";
 import {
   CHECK_ERROR,
@@ -343,4 +343,20 @@ test("a statement that is not awaited has no effect after a stop or a timeout", 
     void savedTx?.run(INSERT, 1);
     await waitForImmediate();
   }
+});
+
+test("a call whose turn comes after its deadline does not run", async () => {
+  const db = await createDatabase();
+  const startCalls = (options: CallOptions) => [
+    db.transaction((tx) => tx.run(INSERT, 1), options),
+    db.synchronousTransaction((tx) => tx.run(INSERT, 2), options),
+    db.batch([[INSERT, 3]], options),
+  ];
+  void db.transaction(async () => sleep(50));
+  const expected = { name: "RetryableError", code: "DEADLINE_EXCEEDED" };
+  const failures = startCalls({ startTimeoutMs: 10 }).map((call) => assert.rejects(call, expected));
+  await Promise.all([...failures, ...startCalls({ startTimeoutMs: 600_000 })]);
+  assert.deepEqual(await readLog(db), [1, 2, 3]);
+  const required = db.batch([], { required: true, startTimeoutMs: 10 });
+  await assert.rejects(required, /required call cannot have startTimeoutMs/);
 });

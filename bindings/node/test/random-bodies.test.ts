@@ -81,6 +81,7 @@ class Program {
     readonly isLocal: boolean,
   ) {
     this.#gate = db.gate(this.socket);
+    if (random.isOneIn(3)) db.beforeFlush(() => this.#makeCall(true));
   }
 
   #createBlock(mayFail: boolean, depth: number): Block {
@@ -129,12 +130,12 @@ class Program {
     if (block.throws) throw new Error("refused");
   }
 
-  #makeCall(): void {
+  #makeCall(isInHook = false): void {
     const { db, random } = this;
-    const [isAsked, isRequired] = [random.isOneIn(2), random.isOneIn(8)];
+    const [isAsked, isRequired] = [random.isOneIn(2), isInHook || random.isOneIn(8)];
     const isClaimed = isRequired || !isAsked;
     let block = this.#createBlock(!isClaimed || random.isOneIn(isRequired ? 3 : 10), 0);
-    const options = { required: isRequired };
+    const options = { required: isRequired && !isInHook };
     const form = random.pick([
       "batch",
       "asynchronous",
@@ -177,8 +178,8 @@ class Program {
       else this.#makeCall();
       if (this.random.isOneIn(4)) await Promise.resolve();
     }
-    this.#runIndex++;
     await waitForImmediate();
+    this.#runIndex++;
     if (this.random.isOneIn(3)) await sleep(this.random.getInteger(4));
   }
 }
@@ -201,8 +202,8 @@ async function checkSeed(seed: number, isLocal: boolean): Promise<string[]> {
   for (let index = 0; index < 16; index++) {
     if (index === fenceIndex) opening = nextHost.open(name);
     if (index === closeIndex) {
-      mustStop = program.calls.some(({ isClaimed, block }) => isClaimed && isFailing(block));
       db.close().catch(ignoreError);
+      mustStop = program.calls.some(({ isClaimed, block }) => isClaimed && isFailing(block));
     }
     await program.runTurn();
   }

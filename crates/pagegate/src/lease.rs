@@ -12,7 +12,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use futures_channel::oneshot as result_channel;
 use pagegate_host::{CallTiming, Error, LocalGeneration, StopReason, Task};
@@ -99,13 +98,6 @@ impl Lease {
     /// Returns the counts with which the next [`Self::begin`] starts.
     pub(crate) fn get_row_counts(&mut self) -> &mut RowCounts {
         &mut self.turn.connections.row_counts
-    }
-
-    /// Adds `duration`, which the call spent in a binding's own queue, to its measured time.
-    pub fn add_queue_duration(&mut self, duration: Duration) {
-        if let Some(timing) = &mut self.timing {
-            timing.add_queue_duration(duration);
-        }
     }
 
     /// Makes any other end than a commit stop the generation, before the next call runs.

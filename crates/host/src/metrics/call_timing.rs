@@ -147,13 +147,6 @@ impl CallTiming {
     pub(super) fn into_span(self) -> Span {
         self.details.and_then(|details| details.span).unwrap_or_else(Span::none)
     }
-
-    /// Adds `duration`, which the call spent in a binding's own queue before this timing started.
-    pub fn add_queue_duration(&mut self, duration: Duration) {
-        let duration_us = u32::try_from(duration.as_micros()).unwrap_or(u32::MAX);
-        self.start.0 = self.start.0.saturating_sub(duration_us.into());
-        self.turn_start_us = self.turn_start_us.saturating_add(duration_us);
-    }
 }
 
 /// The waits of the call that has a generation's turn.
