@@ -1,5 +1,6 @@
 //! Small transactions, in which SQLite changes the host's pages in place, and the events that end that.
 
+use pagegate::ConnectionSetup;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -85,8 +86,15 @@ async fn pragma_in_a_transaction_keeps_its_changes_in_every_journal_mode() {
     let host = cluster.connect_host().await;
     for mode in ["MEMORY", "PERSIST", "TRUNCATE", "DELETE"] {
         let pragmas = format!("PRAGMA journal_mode = {mode}; PRAGMA journal_size_limit = 1000");
-        let mut room = ModeledDatabase::create_with_pragmas(&host, mode, &pragmas).await;
+        let setup = ConnectionSetup::new(move |connection| connection.execute_batch(&pragmas));
+        // Only databases that share their connections lend their pages.
+        let mut peer =
+            ModeledDatabase::create_with_setup(&host, &format!("peer-{mode}"), setup.clone()).await;
+        peer.run_durably(&SCHEMA.join(";")).await;
+        peer.assert_local_contents().await;
+        let mut room = ModeledDatabase::create_with_setup(&host, mode, setup).await;
         room.run_durably(&SCHEMA.join(";")).await;
+        let mut lent_page_count = 0;
         let update = "UPDATE player SET gold = gold + 1 WHERE id IN (1, 500)";
         for pragma in ["locking_mode", "journal_mode", "shrink_memory", "quick_check", "page_count"]
         {
@@ -95,10 +103,36 @@ async fn pragma_in_a_transaction_keeps_its_changes_in_every_journal_mode() {
             for sql in [update, update, &before, update, update, &between] {
                 room.model.execute_batch(sql).unwrap();
                 let sql = sql.to_owned();
-                let call = room.database.transaction(move |it| it.execute_batch(&sql));
-                call.await.unwrap().into_value_without_durability().unwrap();
+                let call = room
+                    .database
+                    .transaction(move |it| it.execute_batch(&sql).map(|()| it.count_lent_pages()));
+                lent_page_count += call.await.unwrap().into_value_without_durability().unwrap();
             }
         }
+        assert!(lent_page_count > 0 || pagegate::rusqlite::version_number() < 3_040_001);
         room.assert_stored_contents(&cluster).await;
+    }
+}
+
+/// SQLite 3.45 to 3.47 read an overflow page from the file, even if their cache has it.
+#[tokio::test]
+async fn overflow_pages_can_be_read_again_in_one_transaction() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let mut rooms = Vec::new();
+    for name in ["first", "second"] {
+        let mut room = ModeledDatabase::create(&host, name).await;
+        let sql = "CREATE TABLE document (body, tail);
+            INSERT INTO document VALUES (printf('%.*c', 20000, 'b'), 7)";
+        room.run_durably(sql).await;
+        rooms.push(room);
+    }
+    for room in rooms.iter().cycle().take(8) {
+        let call = room.database.transaction(|it| {
+            let tail: i64 = it.query_row("SELECT tail FROM document", [], |row| row.get(0))?;
+            let body: String = it.query_row("SELECT body FROM document", [], |row| row.get(0))?;
+            Ok::<_, pagegate::rusqlite::Error>((tail, body))
+        });
+        assert_eq!(call.durable().await.unwrap(), (7, "b".repeat(20000)));
     }
 }

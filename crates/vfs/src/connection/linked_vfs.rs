@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 
 use pagegate_host::Error;
+use pagegate_protocol::PAGE_SIZE;
 use rusqlite::ffi::{self, SQLITE_OK};
 
 use super::authorizer::ARE_HEAP_LIMITS_IGNORED;
@@ -128,6 +129,9 @@ impl MainFile for LeasedFile {
         self.access_pages(ffi::SQLITE_IOERR_READ, |pages, file| {
             if pages.record_read(buffer.as_ptr()) {
                 return Ok(SQLITE_OK);
+            } else if offset + buffer.len() as u64 > PAGE_SIZE as u64 {
+                // Some versions read an overflow page past their cache, which may have it.
+                pages.recall_pages(file);
             }
             let length = file.read(offset, buffer)?;
             Ok(finish_read(buffer, length))

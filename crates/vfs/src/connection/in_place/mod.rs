@@ -13,7 +13,8 @@
 //!    page, and that fetch recalls every page. A violation stops the generation.
 //! 2. While pages are lent, SQLite's cache holds no others but page 1, and the file has no staged
 //!    write. SQLite therefore spills none, and writes a lent page only in its COMMIT.
-//! 3. The host's cache gets a changed page back only together with the publication of its patch.
+//! 3. While pages are lent, the file reads no page but the first from the host's cache.
+//! 4. The host's cache gets a changed page back only together with the publication of its patch.
 
 mod journal;
 mod page_cache;
