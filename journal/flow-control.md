@@ -1,0 +1,42 @@
+# Flow control between hosts and nodes
+
+## Problem
+
+A host sent every record at once, dropped frames when a node's queue was full, and repaired that for each database: a probe after 250 ms,
+and then the whole window again. Each repair added load to a node that was already behind. In 0.1.0:
+
+- 20,000 databases at 50,000 commits/s did not recover from a stall of 15 s, although the nodes had carried that rate before it.
+- With one node slow and another dead, tickets failed while a quorum was running.
+- 160 imports on nodes with 5% of a core failed 48 to 51 times, and the nodes received the data 2.1 to 2.6 times.
+
+The simulator reproduced all three once it charged CPU time and bandwidth (`simulation/tests/simulation/collapses.rs`).
+
+## Design
+
+One numbered request, `GetCredit`, does both jobs. A node answers it after everything that precedes it on the connection, so the answer
+returns the credit of those bytes and proves that each earlier request was answered or lost. Nothing is sent twice before that proof.
+[Architecture](../docs/architecture.md#flow-control-and-loss) lists the resulting rules.
+
+| Option | Outcome |
+|---|---|
+| A number on every frame, echoed by every reply frame | Not built. Frames belong to the transport, which the simulator does not run, and replies leave a node in the order of its fsyncs. A request in the same stream needs neither change. |
+| The node grants bytes for each class | Reduced to an initial share. A node does not know the round trip, so a grant that fills a path of 100 ms would queue for seconds on a throttled node nearby. The sender measures the rate of the answers instead. |
+| A limit that follows the delay | Kept. From 2 to 2,000 MB/s at 25 ms, the unit test's sender uses over 90% of the node's rate, and the round trip stays below 350 ms, or 75 ms from 200 MB/s. |
+| A connection for each class | Not built. The records of one database change class, and must stay in order. Opens wait behind the bulk data in flight, which is about one more round trip. |
+| A credit class for opens and reads | Not built. An open has one request in flight, and reads have their own window and connection. |
+| Tell a slow node which shards it missed | One `Sync` for each database instead. A notice for a shard would start a comparison of all of its logs, which is the work of the repair stream. |
+| Credit between nodes | Not built. A receiver already admits copies by size, and a source reads a slice only when the connection has taken the last. |
+
+## Failures on the way
+
+- **Periodic requests are load too.** With credit for records in place, the simulated imports still failed. One node had received 2,599
+  `GetMap` and 618 `GetCredit` for 83 `Append`: each stalled host asked for the map twice a second, and its open queued behind those.
+  Gating the map requests alone moved the queue to the reports of silent nodes (6,923 of them). Both now wait while a node has an old
+  request unanswered, which left 371 and none.
+- A caller that awaited a request of the same instant as the last `GetCredit` sent a second one. Waiting for the first answer cut them from
+  7,101 to 4,773 for 3,500 records. The 160 simulated imports then end after 131 s with 1.06 times the data; 8 at a time take 111 s.
+- A wait for credit first counted towards `durability_timeout`, so a node that made steady progress stopped databases at the end of the line.
+- A replica that copied on every `Sync` fetched records that were still on their way from the host. It now copies only durable ones.
+
+The deliberate bugs `SendWithoutCredit`, `ExchangeBeforeSettlement`, `IgnoreLostReply` and `WithholdFromQuorum` each remove one rule, and
+the simulator finds each.
