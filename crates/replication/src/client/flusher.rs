@@ -73,6 +73,7 @@ pub(super) struct Flusher {
     last_progress: Duration,
     /// The time since `last_progress` in which a record waited for a node that returned credit.
     credit_wait: Duration,
+    last_tick: Duration,
 }
 
 impl Flusher {
@@ -96,6 +97,7 @@ impl Flusher {
             acknowledged: route.create_votes(),
             last_progress: now,
             credit_wait: Duration::ZERO,
+            last_tick: now,
             pending: PendingRecords::new(route, start),
         }
     }
@@ -455,6 +457,8 @@ impl Flusher {
             }
             return;
         }
+        let previous_tick = std::mem::replace(&mut self.last_tick, now).max(self.last_progress);
+        let mut is_recovery_waiting = false;
         for slot in 0..self.count_slots() {
             let connection = &mut window.connections[self.streams[slot].connection];
             if !self.is_stalled(connection.credits.get_timeout(), now)
@@ -468,10 +472,17 @@ impl Flusher {
             {
                 self.credit_wait = self.credit_wait.max(time.saturating_sub(self.last_progress));
             }
+            is_recovery_waiting |=
+                stream.is_recovery_waiting(connection) && !connection.credits.is_overdue(now);
             stream.detect_loss(&self.pending, connection, now, output);
             if !stream.is_withheld() {
                 self.streams.iter_mut().for_each(Stream::stop_withholding);
             }
+        }
+        if is_recovery_waiting {
+            // A recovery can repeat, so the time between its waits still counts.
+            let stall = now.saturating_sub(self.last_progress);
+            self.credit_wait = stall.min(self.credit_wait + now.saturating_sub(previous_tick));
         }
     }
 }

@@ -75,6 +75,12 @@ impl Stream {
         self.is_waiting && self.next_index < pending.get_end_index()
     }
 
+    /// Returns whether the request for the replica's head, or a resend, waits for credit.
+    pub fn is_recovery_waiting(&self, connection: &Connection) -> bool {
+        self.state == ReplicaState::Recovering
+            && (self.is_waiting || !connection.has_passed(self.queue_position))
+    }
+
     #[inline]
     pub fn has_unsent(&self, pending: &PendingRecords) -> bool {
         (self.next_index < pending.get_end_index() || !self.missing.is_empty())

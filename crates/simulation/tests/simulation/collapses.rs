@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use pagegate_replication::client::OpenMode;
-use pagegate_simulation::Endpoint::Node;
+use pagegate_simulation::Endpoint::{Host, Node};
 use pagegate_simulation::{Profile, SessionState, Simulation, Termination, Throttle, Write};
 
 use crate::support::{A, B, C};
@@ -55,6 +55,24 @@ fn few_rooms_recover_from_a_stall_under_their_load() {
 #[test]
 fn many_rooms_recover_from_a_stall_under_their_load() {
     run_stall(400);
+}
+
+#[test]
+fn a_long_exchange_of_heads_after_a_stall_fails_no_ticket() {
+    let mut profile = Profile { database_count: 400, ..Profile::build_scaled(100) };
+    // The heads of these rooms exceed the credit as those of 100 times as many do.
+    profile.client.credit_unit_bytes /= 100;
+    let mut simulation = start_rooms(profile, 1);
+    simulation.set_load(500, Write::Small);
+    for node in [A, B, C] {
+        simulation.disconnect_link(Host(0), node, 27 * SECOND);
+        simulation.set_throttle(Node(node), Throttle::from_milliseconds(2, 200));
+    }
+    let disconnected = run_phase(&mut simulation, "disconnected", 27);
+    simulation.set_load(0, Write::Small);
+    run_phase(&mut simulation, "draining", 60);
+    simulation.check_tickets(disconnected, 90 * SECOND);
+    simulation.check_contents();
 }
 
 /// A slow node can carry the load on which a quorum needs it. With `has_lagged`, the load before
