@@ -36,6 +36,8 @@ returns the credit of those bytes and proves that each earlier request was answe
 - A caller that awaited a request of the same instant as the last `GetCredit` sent a second one. Waiting for the first answer cut them from
   7,101 to 4,773 for 3,500 records. The 160 simulated imports then end after 131 s with 1.06 times the data; 8 at a time take 111 s.
 - A wait for credit first counted towards `durability_timeout`, so a node that made steady progress stopped databases at the end of the line.
+- That exemption first covered only a record's first send. On a busy machine, some tickets of 20,000 databases still failed 30 s after a stall
+  began. A simulated reconnection with a long exchange of heads failed 12,978 of 13,632 tickets, and none once that wait was exempt too.
 - A replica that copied on every `Sync` fetched records that were still on their way from the host. It now copies only durable ones.
 
 The deliberate bugs `SendWithoutCredit`, `ExchangeBeforeSettlement`, `IgnoreLostReply` and `WithholdFromQuorum` each remove one rule, and

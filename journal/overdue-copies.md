@@ -27,6 +27,14 @@ count. Instead, an attempt whose `Prepare` two connected nodes have not reached 
 promises arrive, the start record gets four times their duration, and at least 3 s. A log that cannot be copied is thus left as early as
 before if the nodes were only paused.
 
+## Handshakes
+
+With credit in place, 14 of 160 real imports on throttled nodes still failed, in each of two runs. Ten of the second run's errors named a reset
+connection: the node refused a handshake that had waited 3 s, and the client went to the end of the queue. Connected hosts also kept
+that queue full, I infer, by replacing connections that were only slow. The node now lets a handshake wait for as long as any client does, and a
+handshake of over 500 ms delays the first replacement by four times its duration. The next run had no failure, and 1.12 times the
+data in traffic. I did not measure the two changes separately.
+
 ## A side effect
 
 The planner took a lagging member for one that gains whenever the highest remaining work of the last two intervals was below that of the

@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
-const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Heartbeats and the replies to pings stay below this between two calls of `has_pending_input`.
 const MIN_PROGRESS_BYTES: usize = 4 << 10;
 

@@ -29,7 +29,7 @@ use crate::{FrameReader, FrameWriter, defer_log};
 /// Covers the TCP handshake, and then that of TLS with the greeting.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest that a client waits for a slow node, and therefore that node for the client's answer.
-const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A client of another wire version or cluster retries twice in each second, so its warning is limited.
 const MISMATCH_WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -296,7 +296,7 @@ impl Acceptor {
         stream: TcpStream,
         host_runtime: Option<&Handle>,
     ) -> io::Result<(Role, Connection)> {
-        run_handshake(HANDSHAKE_TIMEOUT, self.handshake_rate.admit_handshake(&stream)).await?;
+        self.handshake_rate.admit_handshake(&stream).await?;
         run_handshake(MAX_HANDSHAKE_TIMEOUT, async {
             let acceptor = TlsAcceptor::from(self.config.load_config().await);
             let address = stream.peer_addr()?;

@@ -14,6 +14,8 @@ use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::connection::{HANDSHAKE_TIMEOUT, MAX_HANDSHAKE_TIMEOUT};
+
 const MIN_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(2);
 /// Bounds the effect of a handshake during which the process was paused.
 const MAX_HANDSHAKE_COST: Duration = Duration::from_millis(25);
@@ -23,8 +25,6 @@ const INTERVAL_PER_COST: u32 = 2;
 const COST_SAMPLE_COUNT: u64 = 32;
 /// How far admissions may run ahead of the rate: 128 handshakes at the minimum interval.
 const BURST_DURATION: Duration = Duration::from_millis(256);
-/// A client that has waited longer would give up during its handshake.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct HandshakeRate {
     /// The time up to which the admitted handshakes have used the rate. Waiters are served in order.
@@ -42,8 +42,9 @@ impl HandshakeRate {
     /// Waits until the handshake on `stream` may start. A client that has sent nothing, or has closed
     /// its connection, uses none of the rate.
     pub async fn admit_handshake(&self, stream: &TcpStream) -> io::Result<()> {
-        let is_at_end = stream.peek(&mut [0]).await? == 0;
-        let mut used_until = timeout(QUEUE_TIMEOUT, self.used_until.lock()).await?;
+        let is_at_end = timeout(HANDSHAKE_TIMEOUT, stream.peek(&mut [0])).await?? == 0;
+        // A refusal would send the client to the end of the queue, so only its own timeout ends the wait.
+        let mut used_until = timeout(MAX_HANDSHAKE_TIMEOUT, self.used_until.lock()).await?;
         if is_at_end || stream.ready(Interest::READABLE).await?.is_read_closed() {
             let message = "the client closed the connection before its handshake";
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));

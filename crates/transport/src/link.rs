@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-use crate::activity::Activity;
+use crate::activity::{Activity, MIN_SILENCE_TIMEOUT};
 use crate::connection::HANDSHAKE_TIMEOUT;
 use crate::{ConnectError, Connection, Connector, FrameBuffer, FrameReader, SendQueue};
 
@@ -134,6 +134,14 @@ struct SilenceHistory {
 }
 
 impl SilenceHistory {
+    /// Counts a slow handshake as a silence that ends at `now`.
+    fn record_handshake(&mut self, duration: Duration, now: Instant) {
+        if duration >= MIN_SILENCE_TIMEOUT {
+            self.end_time = Some(now);
+            self.replacement_delay = self.replacement_delay.max(2 * duration);
+        }
+    }
+
     /// Returns how long to wait for the old connection before opening another.
     fn start_silence(&mut self, now: Instant) -> Duration {
         let is_repeated = self.end_time.is_some_and(|time| now < time + REPEATED_SILENCE_PERIOD);
@@ -168,6 +176,7 @@ impl Driver {
         let mut connection = self.reconnect(&mut backoff).await;
         loop {
             let connected_at = Instant::now();
+            silences.record_handshake(connection.handshake_duration, connected_at);
             self.report_up();
             let address = connection.peer_address;
             let (reader, writer) = connection.into_split();
@@ -288,5 +297,15 @@ mod tests {
             delay.as_millis()
         });
         assert_eq!(delays_ms, [0, 250, 500, 1000, 2000, 4000, 8000, 8000, 0, 250]);
+    }
+
+    #[test]
+    fn a_slow_handshake_delays_the_first_replacement() {
+        let delays_ms = [(100, 1), (600, 1), (5000, 1), (600, 10)].map(|(duration_ms, gap_s)| {
+            let (mut history, now) = (SilenceHistory::default(), Instant::now());
+            history.record_handshake(Duration::from_millis(duration_ms), now);
+            history.start_silence(now + Duration::from_secs(gap_s)).as_millis()
+        });
+        assert_eq!(delays_ms, [0, 2400, 8000, 0]);
     }
 }
