@@ -50,7 +50,7 @@ done
 
 # The closing lines of nextest, libtest, node --test, pytest and the test scripts.
 closing_pattern='^ *Summary \[|^ *(FAIL|TIMEOUT|SIG[A-Z]+) \[|^test result: [a-zA-Z]+\. [1-9]|^ℹ (tests|pass|fail|cancelled) |^✖ '
-closing_pattern+='|^(FAILED|ERROR) |[0-9]+ (passed|failed).* in [0-9.]+s|^The (checker|installed) '
+closing_pattern+='|^(FAILED|ERROR) |^[0-9]+ (passed|failed).* in [0-9.]+s|^The (checker|installed) '
 printf '\n==> Results after %s s\n' "$SECONDS"
 for path in "$PAGEGATE_LOG_DIRECTORY"/*.passed "${failed_paths[@]}"; do
     cat "$path"
