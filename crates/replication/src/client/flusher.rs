@@ -285,9 +285,8 @@ impl Flusher {
         let patch_bytes = record.patches.len();
         // The record moves through the request, because the first clone of its patches allocates.
         let request = self.pending.build_append(record);
-        if ready_count > 0 {
-            output.send(&nodes[..ready_count], &request);
-        }
+        // Without a ready node the list is empty, and the output still observes the record.
+        output.send(&nodes[..ready_count], &request);
         let Request::Append { record, .. } = request else { unreachable!("built above") };
         self.pending.push(PendingRecord { record, charge, class });
         for &slot in &ready[..ready_count] {
