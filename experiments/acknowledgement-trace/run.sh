@@ -3,6 +3,7 @@
 trace=experiments/acknowledgement-trace/trace.py
 run_workload() { # WINDOW_SECONDS VARIANTS OPTIONS...
   local log; log=$(mktemp)
+  # shellcheck disable=SC2016
   python3 $trace "$1" "$2" sh -c 'exec "$@" >"$0" 2>&1' "$log" target/release/pagegate-bench run workloads/peak.toml \
     --host-cores 16 --time-table --verify-percent 2 --warmup 3s --duration "$(($1 + 1))s" "${@:3}"
   grep -E '^\| \*\*(All|Bare)|rror' "$log" | tr -s ' ' | cut -c1-90

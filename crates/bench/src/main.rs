@@ -4,8 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
-use pagegate_bench::monitor::Monitor;
-use pagegate_bench::{chaos, host, run};
+use pagegate_bench::{chaos, host, monitor, run};
 
 #[global_allocator]
 static ALLOCATOR: allocator::SubcommandAllocator = allocator::SubcommandAllocator;
@@ -43,7 +42,7 @@ fn main() -> ExitCode {
     let result = match command {
         Command::Run(options) => run::run_benchmark(*options),
         Command::Host(options) => host::run_host(options),
-        Command::Monitor { config } => Monitor::bind(&config).and_then(Monitor::serve_connections),
+        Command::Monitor { config } => monitor::run_monitor(&config),
         Command::Chaos(options) => chaos::run_chaos(*options),
         Command::Store { config } => pagegate_cli::run_store(&config),
     };

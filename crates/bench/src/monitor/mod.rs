@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use pagegate_protocol::admin::Latency;
-use pagegate_transport::NodeConfig;
+use pagegate_transport::{NodeConfig, bind_listener};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 
 use crate::control::write_message;
@@ -38,6 +38,12 @@ fn get_monitor_address(node_address: &str) -> Result<String> {
     address.with_context(|| format!("cannot add {PORT_OFFSET} to the port of {node_address}"))
 }
 
+/// `pagegate-bench monitor`.
+pub fn run_monitor(config_path: &Path) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    runtime.block_on(Monitor::bind(config_path))?.serve_connections()
+}
+
 pub struct Monitor {
     listener: TcpListener,
     data_directory: PathBuf,
@@ -48,7 +54,7 @@ pub struct Monitor {
 impl Monitor {
     /// Listens beside the node of `config_path`. Creates the pid file beside that configuration, to
     /// which the node writes at each later start.
-    pub fn bind(config_path: &Path) -> Result<Self> {
+    pub async fn bind(config_path: &Path) -> Result<Self> {
         let NodeConfig { listen, data_directory, latency, .. } =
             NodeConfig::from_file(config_path)?;
         let pid_path = config_path.with_extension("pid");
@@ -56,7 +62,9 @@ impl Monitor {
         pid_file.with_context(|| format!("cannot create {pid_path:?}"))?;
         let address = get_monitor_address(&listen)?;
         let listener =
-            TcpListener::bind(&address).with_context(|| format!("cannot listen on {address}"))?;
+            bind_listener(&address).await.with_context(|| format!("cannot listen on {address}"))?;
+        let listener = listener.into_std()?;
+        listener.set_nonblocking(false)?;
         Ok(Self { listener, data_directory, pid_path, latency })
     }
 

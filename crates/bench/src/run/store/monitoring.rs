@@ -68,7 +68,7 @@ impl Store {
         if let Some(cluster) = &self.local_cluster {
             let cluster = cluster.lock().await;
             for index in cluster.list_node_indexes() {
-                let monitor = Monitor::bind(&cluster.get_node_config_path(index))?;
+                let monitor = Monitor::bind(&cluster.get_node_config_path(index)).await?;
                 thread::Builder::new().spawn(move || monitor.serve_connections())?;
             }
         }
