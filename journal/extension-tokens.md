@@ -18,6 +18,11 @@ token of an explicit `ROLLBACK` was still durable.
 A token is the ticket of the commits before its transaction, and the number of one byte in a table of the process. The prototype kept a whole ticket for each of
 65,536 tokens, which is two seconds at 30,000 commits/s. One byte allows 4 million. The numbers start at random, so another process's token is unknown.
 
+The function first kept its name, `pagegate_generation()`, whose ticket had covered every commit up to the call of `pagegate_ticket`. That was a mistake. In Python's
+default mode, `SELECT gold, pagegate_generation() ...; UPDATE ...; COMMIT` is two transactions, and during a stall its ticket was `durable` while the update was pending.
+Letting a read's ticket cover later commits would repair only that program, and not one that takes a single ticket after several writes. So the function is now
+`pagegate_token()`, and the old name is an error.
+
 ## What a VFS cannot see
 
 The end of a transaction that has not written makes no call if it holds no lock, or if a cursor keeps its lock. I looked for any other trace in

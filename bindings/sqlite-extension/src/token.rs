@@ -1,4 +1,4 @@
-//! The tokens of `pagegate_generation`, and the outcomes of their transactions.
+//! The tokens of `pagegate_token`, and the outcomes of their transactions.
 //!
 //! A token's text is `TICKET#NUMBER`. The ticket covers the commits before the transaction, which
 //! holds a lock, so its own commit can only be the next one. The number selects one byte of a table
@@ -110,7 +110,7 @@ pub fn parse_token(text: &str) -> Option<(&str, u64, TokenNumber)> {
 /// Returns the ticket of the transaction of `token`, or why it has none.
 pub fn issue_ticket(token: &str) -> Result<String, String> {
     let (prefix, base_sequence, number) = parse_token(token)
-        .ok_or_else(|| format!("token {token:?} is not a result of pagegate_generation()"))?;
+        .ok_or_else(|| format!("token {token:?} is not a result of pagegate_token()"))?;
     let outcome = TABLE.lock().find_outcome(number).copied();
     let reason = match outcome {
         Some(TransactionOutcome::Unchanged) => return Ok(format_ticket(prefix, base_sequence)),

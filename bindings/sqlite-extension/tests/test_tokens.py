@@ -29,9 +29,9 @@ CREATE TABLE t (id INTEGER PRIMARY KEY, parent REFERENCES t DEFERRABLE INITIALLY
 INSERT INTO t (id, v) VALUES (1, x'00'), (2, x'00');
 """
 # With two rows, `fetchone` leaves the statement running.
-INSERT_ROWS = "INSERT INTO t (id, parent) VALUES (?1, ?2), (-?1, 1) RETURNING pagegate_generation()"
+INSERT_ROWS = "INSERT INTO t (id, parent) VALUES (?1, ?2), (-?1, 1) RETURNING pagegate_token()"
 CONFLICT = "INSERT OR ROLLBACK INTO t (id) VALUES (1)"
-READ_TOKEN = "SELECT pagegate_generation() FROM t WHERE id = 1"
+READ_TOKEN = "SELECT pagegate_token() FROM t WHERE id = 1"
 STATUS = "SELECT pagegate_status(pagegate_ticket(?))"
 ABSENT_PARENT = 10**9
 
@@ -58,7 +58,7 @@ def violate_foreign_key(db: sqlite3.Connection, _reader: sqlite3.Connection) -> 
 
 def violate_foreign_key_after_another_write(db: sqlite3.Connection, _: sqlite3.Connection) -> str:
     cursor, _token = start_insert(db, ABSENT_PARENT)
-    token = query_value(db, "INSERT INTO t (id) VALUES (5) RETURNING pagegate_generation()")
+    token = query_value(db, "INSERT INTO t (id) VALUES (5) RETURNING pagegate_token()")
     with pytest.raises(sqlite3.IntegrityError):
         cursor.fetchall()
     return str(token)
@@ -197,7 +197,7 @@ def test_rolled_back_write_has_no_ticket_and_stops_nothing(
     token = discard_write(db, reader)
     if discard_write is interrupt_statement:
         cursor.close()
-    insert = "INSERT INTO t (id) VALUES (9) RETURNING pagegate_generation()"
+    insert = "INSERT INTO t (id) VALUES (9) RETURNING pagegate_token()"
     assert is_durable(query_value(db, insert))
     cursor.close()
     for connection in [db, reader]:
@@ -240,7 +240,7 @@ def test_open_write_has_no_ticket(
 
 def test_ticket_covers_exactly_the_file_at_its_commit(cluster: Cluster, name: str) -> None:
     db = open_database(cluster, name)
-    cursor = db.execute("SELECT pagegate_generation() FROM t")
+    cursor = db.execute("SELECT pagegate_token() FROM t")
     durable_tokens = [query_value(db, READ_TOKEN), cursor.fetchone()[0]]
     db.executescript("BEGIN IMMEDIATE; DELETE FROM t WHERE id = 99")
     durable_tokens.append(query_value(db, TOKEN))
@@ -255,6 +255,22 @@ def test_ticket_covers_exactly_the_file_at_its_commit(cluster: Cluster, name: st
         assert query_value(db, STATUS, token) == "pending"
         assert [query_value(db, STATUS, it) for it in durable_tokens] == ["durable"] * 3
     assert is_durable(token)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT v, pagegate_generation() FROM t",
+        "UPDATE t SET v = 1 RETURNING pagegate_generation()",
+        "SELECT pagegate_ticket()",
+    ],
+)
+def test_replaced_function_names_its_replacement(cluster: Cluster, name: str, sql: str) -> None:
+    """Their tickets covered the later commits too, which that of a token does not."""
+    db = open_database(cluster, name)
+    with pytest.raises(sqlite3.OperationalError, match=r"pagegate_token\(\)"):
+        db.execute(sql).fetchall()
+    assert query_value(db, "SELECT count(*) FROM t WHERE v = 1") == 0
 
 
 @pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
