@@ -37,6 +37,8 @@ export interface SectionOwner {
 
 const TIME_SLICE_MS = 1;
 const PREFETCH_DISTANCE = 3;
+/** With one body for each turn, a busy database falls behind whenever many others are ready. */
+const MAX_BODIES_PER_TURN = 16;
 
 /** Captured now, because a test's fake timers may replace them. */
 const nextTick = process.nextTick.bind(process);
@@ -52,6 +54,10 @@ let isBodyRunning = false;
 const readyBodies: ReadyBody[] = [];
 const readyIds: number[] = [];
 let readyIndex = 0;
+/** The database whose turn it is, the bodies that it has begun, and the next one. */
+let turnDatabaseId = -1;
+let turnBodyCount = 0;
+let successor: ReadyBody | undefined;
 
 let runIndex = 0;
 let isRunOpen = false;
@@ -84,9 +90,22 @@ function runRound(): void {
   beginReadyBodies();
 }
 
+function hasReadyBody(): boolean {
+  return successor !== undefined || readyIndex < readyBodies.length;
+}
+
 function beginReadyBodies(): void {
-  while (readyIndex < readyBodies.length && !isBodyRunning && !isTimeSliceOver())
-    readyBodies[readyIndex++]?.begin();
+  while (hasReadyBody() && !isBodyRunning && !isTimeSliceOver()) {
+    let body = successor;
+    successor = undefined;
+    if (!body) {
+      turnDatabaseId = readyIds[readyIndex] as number;
+      turnBodyCount = 0;
+      body = readyBodies[readyIndex++];
+    }
+    turnBodyCount++;
+    body?.begin();
+  }
   if (2 * readyIndex <= readyBodies.length) return;
   for (let index = readyIndex; index < readyBodies.length; index++) {
     readyBodies[index - readyIndex] = readyBodies[index] as ReadyBody;
@@ -107,6 +126,10 @@ export function addRoundListener(listener: RoundListener): void {
 
 export function addReadyBody(body: ReadyBody, databaseId: number): void {
   requestRound();
+  if (databaseId === turnDatabaseId && turnBodyCount < MAX_BODIES_PER_TURN && !successor) {
+    successor = body;
+    return;
+  }
   readyIds[readyBodies.length] = databaseId;
   readyBodies.push(body);
 }
@@ -120,8 +143,7 @@ export function writeNextDatabaseIds(words: WordBuffer): void {
 /** Returns whether a body whose turn has come may start on the stack of its caller. */
 export function canBeginAtOnce(isSynchronous: boolean): boolean {
   if (isInsideSection()) return false;
-  if (!isSynchronous)
-    return !isBodyRunning && readyIndex === readyBodies.length && !isTimeSliceOver();
+  if (!isSynchronous) return !isBodyRunning && !hasReadyBody() && !isTimeSliceOver();
   // A caller that does not await would go on regardless, and fill its database's queue.
   if (isInSynchronousSequence) return true;
   if (isTimeSliceOver()) return false;
@@ -167,7 +189,12 @@ function endRun(): void {
   isRunOpen = false;
   timeSliceEndMs = Infinity;
   for (const listener of listeners) listener.handleRunEnd();
-  if (readyIndex < readyBodies.length) requestRound();
+  // A turn ends with the time slice, so that long bodies delay other databases only once.
+  const [body, databaseId] = [successor, turnDatabaseId];
+  successor = undefined;
+  turnDatabaseId = -1;
+  if (body) addReadyBody(body, databaseId);
+  if (hasReadyBody()) requestRound();
 }
 
 /** Returns the argument of `leaveSection`. */

@@ -124,3 +124,12 @@ test(
     assertKnownIssue(await call.durable(), false, true);
   },
 );
+
+test("the queued bodies of a busy database delay a quiet one by one turn at most", async () => {
+  const [busy, quiet] = [await createDatabase(), await createDatabase()];
+  const order: Database[] = [];
+  const startCall = (db: Database) =>
+    db.transaction(async (tx) => (await tx.get("SELECT 1"), order.push(db)));
+  await Promise.all([...Array<Database>(1000).fill(busy), quiet].map(startCall));
+  assert(order.indexOf(quiet) <= 17, `${order.indexOf(quiet)} bodies preceded the quiet one`);
+});
