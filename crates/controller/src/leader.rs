@@ -9,7 +9,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use pagegate_protocol::admin::NodeStatus;
-use pagegate_protocol::{ClusterMap, NodeId};
+use pagegate_protocol::{ClusterMap, NodeId, RecentMaps};
 use tokio::task::JoinError;
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 
@@ -84,6 +84,8 @@ struct Leader<'a> {
     changes: FuturesUnordered<BoxFuture<'a, ()>>,
     /// The map of the previous step, whose nodes all receive the next one.
     previous_map: Arc<ClusterMap>,
+    recent_maps: RecentMaps,
+    start_time: Instant,
     /// The version of the newest map that a node has reported.
     max_served_version: u64,
     last_round: Option<Instant>,
@@ -102,6 +104,8 @@ impl<'a> Leader<'a> {
             polled_ids: BTreeSet::new(),
             changes: FuturesUnordered::new(),
             previous_map: controller.storage.expect_state().machine.map.clone(),
+            recent_maps: RecentMaps::default(),
+            start_time: Instant::now(),
             max_served_version: 0,
             last_round: None,
             is_changing_voters: false,
@@ -157,15 +161,25 @@ impl<'a> Leader<'a> {
             ids.extend(joining.filter(|id| self.planner.observations.get_status(*id).is_some()));
         }
         ids.retain(|id| self.polled_ids.insert(*id));
+        self.recent_maps.record_map(&map, self.start_time.elapsed());
+        let difference = self.recent_maps.build_difference(&map);
         for id in ids {
             let version = self.planner.observations.get_status(id).map(|status| status.map_version);
             let new_map = (version < Some(map.version)).then(|| map.clone());
+            let message = match &difference {
+                Some(difference)
+                    if new_map.is_some() && version >= Some(difference.base_version) =>
+                {
+                    Message::PollWithDifference(difference.clone())
+                }
+                _ => Message::Poll(new_map.clone()),
+            };
             let controller = self.controller;
             let poll = async move {
                 if id == controller.setup.own_id {
                     return (id, Some(controller.answer_poll(new_map)));
                 }
-                (id, controller.peers.call(id, &Message::Poll(new_map)).await.ok())
+                (id, controller.peers.call(id, &message).await.ok())
             };
             self.polls.push(poll.boxed());
         }

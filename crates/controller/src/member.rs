@@ -283,6 +283,10 @@ impl Controller {
             Message::GetProcessNonce => Ok(codec::encode(&self.setup.process_nonce)),
             Message::Activate => activate().map(|_| Vec::new()),
             Message::Poll(map) => Ok(codec::encode(&self.answer_poll(map))),
+            Message::PollWithDifference(difference) => {
+                let map = difference.apply_to(&self.node.get_map()).map(Arc::new);
+                Ok(codec::encode(&self.answer_poll(map)))
+            }
         }
     }
 

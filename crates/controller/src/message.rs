@@ -4,7 +4,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use pagegate_protocol::{ClusterMap, NodeId, Role, ShardHistory, ShardId};
+use pagegate_protocol::{ClusterMap, MapDifference, NodeId, Role, ShardHistory, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::planner::{BlockReason, Health};
@@ -25,6 +25,8 @@ pub(crate) enum Message {
     Activate,
     /// From the leader, with its map if the node lacks it. The response is a `NodeStatus`.
     Poll(Option<Arc<ClusterMap>>),
+    /// The same, for a node that has reported a recent map.
+    PollWithDifference(Arc<MapDifference>),
 }
 
 /// A request from an operator. All but `GetStatus` need the admin credential. All are idempotent.

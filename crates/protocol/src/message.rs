@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{AdminReply, AdminRequest};
 use crate::{
     ChangeRequest, Changes, ClusterMap, DatabaseId, DatabaseName, Generation, Head, Incarnations,
-    LogState, MemberState, NodeId, Position, ProcessNonces, Record, Role, ShardConfig, ShardId,
-    StoredShard, TransferPart,
+    LogState, MapDifference, MemberState, NodeId, Position, ProcessNonces, Record, Role,
+    ShardConfig, ShardId, StoredShard, TransferPart,
 };
 
 /// The unit of the share in [`Reply::Credit`].
@@ -197,6 +197,8 @@ pub enum Request {
         config_epoch: u32,
         token: u64,
     },
+    /// As `InstallMap`, for a receiver that has a recent map. Any other ignores it.
+    UpdateMap(Arc<MapDifference>),
 }
 
 impl Request {
@@ -207,6 +209,7 @@ impl Request {
             | Self::Announce { .. }
             | Self::GetPageDigest { .. }
             | Self::Compare { .. }
+            | Self::UpdateMap(_)
             | Self::InstallMap(_) => {
                 matches!(role, Role::Node(_))
             }
@@ -395,6 +398,8 @@ pub enum Reply {
         shard: ShardId,
         config: ShardConfig,
     },
+    /// Replaces the `Map` that a node sends after a change, if it is much shorter.
+    MapDifference(Arc<MapDifference>),
 }
 
 impl Reply {

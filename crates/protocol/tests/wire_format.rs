@@ -65,6 +65,12 @@ fn build_map() -> Arc<ClusterMap> {
     })
 }
 
+fn build_map_difference() -> Arc<MapDifference> {
+    let mut map = ClusterMap::clone(&build_map());
+    (map.version, map.shards[0].epoch) = (map.version + 1, map.shards[0].epoch + 1);
+    Arc::new(MapDifference::from_maps(&build_map(), &map))
+}
+
 fn build_requests() -> Vec<Request> {
     let (database, generation, shard) = (build_name().to_id(), GENERATION, ShardId(18));
     let (config_epoch, token, durable_index) = (19, 20, 3);
@@ -125,6 +131,7 @@ fn build_requests() -> Vec<Request> {
         Request::GetCredit { sequence: 30 },
         Request::GetMap { known_version: 25 },
         Request::InstallMap(build_map()),
+        Request::UpdateMap(build_map_difference()),
         Request::ReportSilentNodes(vec![NodeId(12)]),
         Request::ReadChanges {
             database,
@@ -265,6 +272,7 @@ fn build_replies() -> Vec<Reply> {
         Reply::EarlierConfig { shard, config: CONFIG },
         Reply::MapVersion(39),
         Reply::Map(build_map()),
+        Reply::MapDifference(build_map_difference()),
         Reply::Admin { token, reply: AdminReply::Status(Box::new(build_status())) },
         Reply::Admin { token, reply: AdminReply::Done { shard_count: 40 } },
         Reply::Admin { token, reply: AdminReply::Refused("reason".into()) },

@@ -198,6 +198,10 @@ impl Node {
         request: Request,
         now: Duration,
     ) {
+        if let Request::UpdateMap(difference) = request {
+            let map = difference.apply_to(self.get_map());
+            return map.into_iter().for_each(|map| self.install_map_or_log(Arc::new(map)));
+        }
         if let Request::InstallMap(map) = request {
             return self.install_map_or_log(map);
         }

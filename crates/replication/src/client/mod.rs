@@ -352,6 +352,10 @@ impl Client {
             return match reply {
                 Reply::MapVersion(version) => self.handle_map_version(node, version, now, output),
                 Reply::Map(map) => self.install_map(map, now, output),
+                Reply::MapDifference(difference) => match difference.apply_to(&self.map) {
+                    Some(map) => self.install_map(Arc::new(map), now, output),
+                    None => self.handle_map_version(node, difference.version, now, output),
+                },
                 Reply::EarlierConfig { shard, config } => {
                     self.earlier_epochs.configs.record_config(&self.map, shard, config);
                 }

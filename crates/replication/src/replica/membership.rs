@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagegate_protocol::{
-    ClusterMap, DatabaseId, MapError, NodeId, NodeInfo, Reply, Request, ShardId,
+    ClusterMap, DatabaseId, MapError, NodeId, NodeInfo, RecentMaps, Reply, Request, ShardId,
 };
 
 use super::lag_counts::Lag;
@@ -37,6 +37,7 @@ pub(super) struct Membership {
     last_gossip_peer: Option<NodeId>,
     next_gossip: Duration,
     next_exchanges: BTreeMap<NodeId, Duration>,
+    recent_maps: RecentMaps,
 }
 
 impl Replica {
@@ -74,11 +75,19 @@ impl Replica {
         if self.map.nodes.iter().any(has_moved) {
             owners.extend(self.databases.values().filter_map(|state| state.get_owner_connection()));
         }
+        let difference = self.membership.recent_maps.build_difference(&map);
+        let (request, reply) = match difference {
+            Some(difference) => {
+                count_branch("membership: map sent as a difference");
+                (Request::UpdateMap(difference.clone()), Reply::MapDifference(difference))
+            }
+            None => (Request::InstallMap(map.clone()), Reply::Map(map.clone())),
+        };
         for peer in peers.into_iter().filter(|peer| self.last_heard.contains_key(peer)) {
-            output.send_request(peer, &Request::InstallMap(map.clone()));
+            output.send_request(peer, &request);
         }
         for connection in owners {
-            output.send_reply(connection, &Reply::Map(map.clone()));
+            output.send_reply(connection, &reply);
         }
         self.apply_map(map);
         for id in changed {
@@ -218,6 +227,7 @@ impl Replica {
 
     pub(super) fn tick_membership(&mut self, now: Duration, output: &mut impl ReplicaOutput) {
         let membership = &mut self.membership;
+        membership.recent_maps.record_map(&self.map, now);
         if !membership.retired.is_empty() && now >= membership.next_retired_poll {
             membership.next_retired_poll = now + RETIRED_POLL_INTERVAL;
             for (&shard, complete) in &membership.retired {

@@ -111,6 +111,7 @@ impl Replica {
             }
             Request::ReportSilentNodes(ids) => return self.handle_silent_nodes_report(ids),
             Request::InstallMap(_)
+            | Request::UpdateMap(_)
             | Request::GetCredit { .. }
             | Request::Admin { .. }
             | Request::Controller { .. } => return,

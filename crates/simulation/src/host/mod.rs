@@ -140,6 +140,7 @@ impl Simulation {
                 || matches!(
                     reply,
                     Reply::Map(_)
+                        | Reply::MapDifference(_)
                         | Reply::MapVersion(_)
                         | Reply::EarlierConfig { .. }
                         | Reply::Credit { .. }
