@@ -14,8 +14,6 @@ use crate::ControllerOptions;
 
 /// A node whose WAL write lasts this long answers its peers no more than a paused one.
 const HUNG_DISK_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a node may keep an old map and still take part in new moves.
-const OLD_MAP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a leader that reaches no majority keeps leading although another voter reaches more
 /// nodes. Within it, each voter has noticed which of its peers are silent.
 const MINORITY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,8 +34,6 @@ pub struct Observations {
     hung_statuses: BTreeMap<NodeId, NodeStatus>,
     /// The nodes that answer the leader, but make no progress with their peers.
     isolated_ids: BTreeSet<NodeId>,
-    /// The version of each node that takes writes and has an old map, and how long it has kept that.
-    old_maps: BTreeMap<NodeId, (u64, Duration)>,
     /// How long the leader has reached no majority.
     minority_duration: Duration,
 }
@@ -53,7 +49,6 @@ impl Observations {
             statuses: BTreeMap::new(),
             hung_statuses: BTreeMap::new(),
             isolated_ids: BTreeSet::new(),
-            old_maps: BTreeMap::new(),
             minority_duration: Duration::ZERO,
         }
     }
@@ -76,15 +71,6 @@ impl Observations {
     pub fn advance_time(&mut self, map: &ClusterMap, elapsed: Duration) {
         let elapsed = elapsed.min(MAX_STEP);
         self.isolated_ids = self.find_isolated_ids(map);
-        // A node with a full WAL defers maps until its checkpoint.
-        let statuses = self.statuses.iter();
-        let old_maps = statuses
-            .filter(|(_, status)| status.map_version < map.version && !status.is_refusing_writes)
-            .map(|(id, status)| {
-                let previous = self.old_maps.get(id).filter(|it| it.0 == status.map_version);
-                (*id, (status.map_version, previous.map_or(Duration::ZERO, |it| it.1 + elapsed)))
-            });
-        self.old_maps = old_maps.collect();
         self.disk_space.advance_time(&self.statuses, elapsed);
         self.lag.advance_time(map, &self.statuses, elapsed);
         let find_answer = |id| self.statuses.get(&id).or_else(|| self.hung_statuses.get(&id));
@@ -183,11 +169,6 @@ impl Observations {
     /// Returns whether the node answers both the leader and its peers.
     pub(super) fn is_reachable(&self, id: NodeId) -> bool {
         self.statuses.contains_key(&id) && !self.isolated_ids.contains(&id)
-    }
-
-    /// Returns whether the node refuses or defers the maps, and so cannot learn of a move to it.
-    pub(super) fn keeps_old_map(&self, id: NodeId) -> bool {
-        self.old_maps.get(&id).is_some_and(|(_, age)| *age >= OLD_MAP_TIMEOUT)
     }
 
     pub(super) fn has_complete_replica(&self, id: NodeId, shard: ShardId) -> bool {

@@ -162,10 +162,11 @@ impl Context<'_> {
     }
 
     fn has_sources(&self, shard: ShardId, leaving: NodeId) -> bool {
-        self.map.get_members(shard).into_iter().filter(|id| *id != leaving).all(|id| {
-            self.observations.has_complete_replica(id, shard)
-                && !self.observations.keeps_old_map(id)
-        })
+        self.map
+            .get_members(shard)
+            .into_iter()
+            .filter(|id| *id != leaving)
+            .all(|id| self.observations.has_complete_replica(id, shard))
     }
 
     /// Returns whether the zones of `shard` stay distinct if `joining` replaces `leaving`.

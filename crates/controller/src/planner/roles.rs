@@ -44,11 +44,7 @@ impl Roles {
             _ if map.draining_nodes.contains(&id) => Role::Leaving(MoveReason::Draining),
             Health::Lagging => Role::Leaving(MoveReason::Lagging),
             Health::Suspect | Health::Unstable => Role::Frozen,
-            Health::Up
-                if !observations.is_reachable(id)
-                    || observations.disk_space.is_full(id)
-                    || observations.keeps_old_map(id) =>
-            {
+            Health::Up if !observations.is_reachable(id) || observations.disk_space.is_full(id) => {
                 Role::Donor
             }
             Health::Up if observations.moves.is_avoided(id) => Role::Receiver { max_load: 0 },

@@ -29,7 +29,7 @@ pub fn choose_voters(
         if voters.contains(&id) {
             !observations.detector.is_failed_voter(id)
         } else {
-            observations.get_health(id) == Health::Up && !observations.keeps_old_map(id)
+            observations.get_health(id) == Health::Up
         }
     };
     let active = map.nodes.iter().filter(|node| !map.draining_nodes.contains(&node.id));

@@ -478,8 +478,9 @@ fn target_that_keeps_an_old_map_gives_way() {
     assert_eq!(find_target(&fleet), Some(NodeId(4)));
 }
 
-/// Returns a fleet a minute after the death of node 2. Node 0 keeps an old map, and node 3 is a spare.
-fn lose_node_beside_old_map() -> Fleet {
+/// A node reports a map only once it is fsynced.
+#[test]
+fn dead_node_is_replaced_beside_a_member_that_reports_an_old_map() {
     let mut fleet = Fleet::new(3, 3, 1, 1);
     fleet.edit_status = |id, status| {
         if id.0 == 0 {
@@ -490,36 +491,7 @@ fn lose_node_beside_old_map() -> Fleet {
     fleet.run_seconds(15);
     fleet.down_ids.insert(NodeId(2));
     fleet.run_seconds(60);
-    fleet
-}
-
-/// A new epoch would part the two members that still commit.
-#[test]
-fn shard_keeps_its_epoch_while_a_staying_member_keeps_an_old_map() {
-    assert_eq!(lose_node_beside_old_map().map.shards[0].epoch, 1);
-}
-
-/// An expected failure: the age of an old map starts again after a failed poll.
-#[test]
-#[should_panic(expected = "a move has begun")]
-fn shard_keeps_its_epoch_after_a_failed_poll_of_a_member_with_an_old_map() {
-    let mut fleet = lose_node_beside_old_map();
-    fleet.map.set_draining(NodeId(2), true).unwrap();
-    fleet.run_seconds(5);
-    assert_eq!(fleet.map.shards[0].epoch, 1);
-    fleet.down_ids.insert(NodeId(0));
-    fleet.run_seconds(1);
-    fleet.down_ids.remove(&NodeId(0));
-    fleet.run_seconds(8);
-    assert_eq!(fleet.map.shards[0].epoch, 1, "a move has begun");
-}
-
-/// An expected failure: a node that defers the map for one shard lacks it for all.
-#[test]
-#[should_panic(expected = "the dead node is not replaced")]
-fn dead_node_is_replaced_beside_a_member_that_keeps_an_old_map() {
-    let members = lose_node_beside_old_map().map.shards[0].members;
-    assert!(!members.contains(&NodeId(2)), "the dead node is not replaced");
+    assert!(!fleet.map.shards[0].members.contains(&NodeId(2)), "the dead node is not replaced");
 }
 
 #[test]
@@ -532,21 +504,6 @@ fn learner_keeps_its_copy_while_its_disk_defers_a_map() {
     };
     fleet.run_seconds(15);
     assert_eq!(list_joining_ids(&fleet), [3], "the move was aborted");
-}
-
-#[test]
-fn node_that_keeps_an_old_map_becomes_no_voter() {
-    let mut fleet = Fleet::new(3, 3, 1, 1);
-    fleet.edit_status = |id, status| {
-        if id.0 == 3 {
-            status.map_version = 1;
-        }
-    };
-    (3..5).for_each(|id| fleet.map.add_node(build_node(id, 2)).unwrap());
-    fleet.run_seconds(15);
-    fleet.map.set_draining(NodeId(2), true).unwrap();
-    fleet.run_seconds(5);
-    assert_eq!(fleet.voters, [0, 1, 4].map(NodeId).into());
 }
 
 /// Node 3 cannot connect to the members of the shards that it has left, and so keeps its old map.
