@@ -40,7 +40,8 @@ A move takes three maps, so four at a time would need 60 rounds for that doublin
 
 ## Progress
 
-A learner reports its remaining work for each shard. A move is aborted when that has reached no new minimum for `failure_timeout`, and at least 10 s.
+A learner reports its remaining work for each shard: the databases that it lacks, less the bytes that have arrived of them. The first version counted
+databases alone, so one that took over 30 s to arrive would have started again. A move is aborted when that has reached no new minimum for `failure_timeout`, and at least 10 s.
 
 - A count of received bytes was rejected: a copy that starts again for ever would look like progress.
 - A node copies its shards in any order, so a shard whose work is known also lives on the progress of the node's others.
@@ -69,6 +70,20 @@ alone, and left 8 of 32 shards on a node that could carry 20. Once it keeps up, 
 leave. That errs towards redundancy. The limit is in the leader's memory, so a new leader returns the shards, and relieves the node again.
 
 The rules for progress and lag were written against the planner's model first, and met the simulated data plane a few minutes after they had landed.
+
+## Maps as differences
+
+In a profile of 15 nodes that grew to 30, with 4,096 shards, the symbols that encode, decode and check maps had over 20% of the samples. With 8,192 shards a map
+has over 70 KB, and went to every peer and every owner of a changed shard.
+
+| Option | Result |
+|---|---|
+| The difference from the sender's previous map | Not built. A host that is one unrelated version behind would need a round trip for the whole map, while its tickets wait for the new epoch. |
+| The difference from what each connection last received | Not built. It needs state for each connection in the replica, and so in the model check. |
+| **The difference from the sender's map of two to three seconds ago** | Chosen. It applies to any map since then, because a shard's epoch only rises. After three moves it has under 100 bytes. |
+
+The list of nodes can change and change back, so an omitted list travels as its checksum. If over half of the shards have changed, the whole map is
+sent, so the busiest seconds of a doubling gain least. Raft's log and the WAL still store whole maps, and checking a map still visits every shard.
 
 ## Doubling with processes
 

@@ -10,7 +10,7 @@
 //! | `costs`, `load` | The time that work takes, and the latency of tickets under a load |
 //! | `node`, `host` | The drivers of the production code |
 //! | `workload`, `faults` | The random choices of users and of the environment |
-//! | `controller` | Membership changes |
+//! | `controller` | Membership changes: random ones, or those of the production planner |
 //! | `oracle` | The promises, against the contents that hosts wrote |
 //! | `phases` | Liveness and resource bounds after the faults end |
 //!
@@ -20,6 +20,7 @@
 //!
 //! ```text
 //! cargo run --profile simulation -p pagegate-simulation -- --count 1000000
+//! cargo run --profile simulation -p pagegate-simulation -- --load --count 10000
 //! cargo run --profile simulation -p pagegate-simulation -- --seed 7 --trace
 //! TRACE=1 cargo test -p pagegate-simulation NAME_OF_A_SCENARIO
 //! ```

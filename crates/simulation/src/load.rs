@@ -192,7 +192,7 @@ impl Simulation {
 
     /// Ends the load, the planner and the faults, and checks the replicas against what hosts wrote.
     pub fn check_contents(&mut self) {
-        (self.load.commits_per_s, self.resources.leader) = (0, None);
+        (self.load.commits_per_s, self.leader) = (0, None);
         self.end_faults();
         self.finish_replacements();
         self.wait_until_drained();

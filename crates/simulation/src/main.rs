@@ -28,7 +28,7 @@ struct Arguments {
     #[arg(long)]
     no_faults: bool,
     /// Runs a steady load on machines of limited speed, with the planner and one fault, and also
-    /// checks the latency of tickets. Such a seed takes about 30 times as long.
+    /// checks the latency of tickets. Such a seed takes about five times as long.
     #[arg(long)]
     load: bool,
     /// Enables a deliberate bug, such as SkipFence.

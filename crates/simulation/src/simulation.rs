@@ -10,6 +10,7 @@ use pagegate_protocol::{ClusterMap, DatabaseName, NodeId, SessionId};
 use pagegate_replication::replica::TICK_INTERVAL;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::controller::Leader;
 use crate::costs::Resources;
 use crate::host::{Host, Session};
 use crate::load::Load;
@@ -53,6 +54,8 @@ pub struct Simulation {
     pub(crate) initial_map: Arc<ClusterMap>,
     /// What the controller has read from nodes and not yet acted on.
     pub(crate) polled_statuses: Vec<(usize, NodeStatus)>,
+    /// The production planner, once a scenario has started it.
+    pub(crate) leader: Option<Leader>,
     pub(crate) names: Vec<DatabaseName>,
     pub(crate) network: Network,
     pub(crate) resources: Resources,
@@ -103,6 +106,7 @@ impl Simulation {
             profile,
             initial_map: map.clone(),
             polled_statuses: Vec::new(),
+            leader: None,
             map,
         };
         (0..simulation.nodes.len()).for_each(|node| simulation.start_node(node));

@@ -46,11 +46,11 @@ impl Simulation {
     /// Lets the planner change the map from now on, with `node` as the first leader.
     pub fn start_planner(&mut self, node: usize, options: ControllerOptions) {
         assert!(self.profile.costs.is_some(), "the planner needs a cost model");
-        self.resources.leader = Some(Leader::new(node, options, self.now));
+        self.leader = Some(Leader::new(node, options, self.now));
     }
 
     fn get_leader(&self) -> &Leader {
-        self.resources.leader.as_ref().expect("the planner has been started")
+        self.leader.as_ref().expect("the planner has been started")
     }
 
     pub fn get_health(&self, node: usize) -> Health {
@@ -88,7 +88,7 @@ impl Simulation {
 
     /// Runs a step if `node` leads, or is elected now.
     pub(crate) fn tick_leader(&mut self, node: usize) {
-        let Some(leader) = &self.resources.leader else { return };
+        let Some(leader) = &self.leader else { return };
         let ids = || self.map.nodes.iter().map(|info| info.id.0 as usize);
         if leader.node != node && self.now < leader.last_step + ELECTION_TIMEOUT
             || !self.nodes[node].is_running()
@@ -97,7 +97,7 @@ impl Simulation {
         {
             return;
         }
-        let mut leader = self.resources.leader.take().expect("found above");
+        let mut leader = self.leader.take().expect("found above");
         if self.now >= leader.last_step + ELECTION_TIMEOUT {
             self.write_trace(format_args!("node {node} leads the controller"));
             leader = Leader::new(node, leader.options, self.now);
@@ -116,7 +116,7 @@ impl Simulation {
             self.commit_map(plan.map);
         }
         leader.block_reasons = plan.block_reasons;
-        self.resources.leader = Some(leader);
+        self.leader = Some(leader);
     }
 
     /// Returns the result of `poll`, unless it is still in progress.

@@ -66,13 +66,6 @@ impl Activity {
 }
 
 impl Simulation {
-    /// Returns the bytes that `client` has queued for `node`, and not yet written to the socket.
-    pub fn get_queued_bytes(&self, client: Endpoint, node: usize) -> usize {
-        let connections = self.resources.connections.values();
-        let connections = connections.filter(|it| (it.client, it.node) == (client, node));
-        connections.map(|connection| connection.requests.queue.queued_bytes).sum()
-    }
-
     /// Lists the peers whose replies have reached the machine of `node`, and are not yet read.
     pub(crate) fn list_unread_peers(&self, node: usize) -> Vec<usize> {
         let machine = self.resources.machines.get(&Endpoint::Node(node));

@@ -26,7 +26,6 @@ pub use self::processor::Throttle;
 pub(crate) use self::storage::DiskLane;
 use self::storage::Storage;
 use self::stream::{Connection, Interface};
-use crate::controller::Leader;
 use crate::{Endpoint, Simulation};
 
 /// The number of databases up to which every check that visits all of them runs.
@@ -103,7 +102,6 @@ pub(crate) struct Resources {
     machines: BTreeMap<Endpoint, Machine>,
     /// The connections that have carried a frame. A closed one is removed at the next tick.
     connections: BTreeMap<ConnectionId, Connection>,
-    pub leader: Option<Leader>,
 }
 
 impl Simulation {

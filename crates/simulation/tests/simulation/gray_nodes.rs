@@ -144,6 +144,13 @@ fn a_silent_node_is_dead_after_the_failure_timeout() {
 }
 
 #[test]
+fn a_seed_under_load_determines_every_frame_and_branch() {
+    let options = RunOptions { has_load: true, ..RunOptions::default() };
+    let [first, second] = [(); 2].map(|()| run_seeds(0..4, options, |_| ()).to_string());
+    assert_eq!(first, second);
+}
+
+#[test]
 fn seeds_under_load_pass() {
     let report = run_seeds(0..40, RunOptions { has_load: true, ..RunOptions::default() }, |_| ());
     assert!(report.failures.is_empty(), "{report}");
