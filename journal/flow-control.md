@@ -42,3 +42,19 @@ returns the credit of those bytes and proves that each earlier request was answe
 
 The deliberate bugs `SendWithoutCredit`, `ExchangeBeforeSettlement`, `IgnoreLostReply` and `WithholdFromQuorum` each remove one rule, and
 the simulator finds each.
+
+## Measured
+
+These are real processes on a machine with a load of 60 to 190 on 32 cores, one run each, so only large differences mean anything.
+
+| Case | 0.1.0 | With credit |
+|---|---|---|
+| 20,000 databases at 50,000 commits/s, after a stall of 15 s | No commit resolved for 20 s, and 6,485 tickets failed | Drained within 5 s; no failure |
+| One node at 4 to 7% of a core, and then another killed | Over a million tickets failed | None failed; they waited up to 36 s for the slow node's copies |
+| 160 imports on nodes with 5% of a core | 130 failed | None failed, with [ordered handshakes](overdue-copies.md#handshakes); 122 s |
+| One database, 500 values of 256 KiB per second offered, 25 ms | 274 per second, p99 2,369 ms | 464 per second, p99 162 ms |
+
+In three earlier runs of the first case the host got about one of its three cores, and did not keep up with the load. In the last case the
+old limit was a window of 2 MiB for each round trip. The run also includes two changes whose own gain is unmeasured: a large payload is
+shared by the three frames instead of copied, and frames from 96 KiB on are encrypted by the background threads. That takes the largest
+cost off a flusher thread without moving databases between threads, which would have to keep their records in order across connections.

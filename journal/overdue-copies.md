@@ -17,7 +17,8 @@ Links had the same flaw: 500 ms of silence dropped the queue of a connection tha
 | Leave a source only while another peer answers | Kept. If all peers seem silent, the cause is probably local. |
 | Derive the timeouts from round trips | Kept, in one type, `RoundTrip`: for a link's silence, the pings of sources and requests for credit. A sample counts as at most twice the timeout, so one pause changes little. |
 
-In the simulator, the slow node now receives 1.02 times the data, and is complete after 59 s. The deliberate bug `DiscardOverdueCopy`
+In the simulator, the slow node now receives 1.02 times the data, and is complete after 59 s. The real node received 1.06 times the data and was
+complete after 54 s, where 0.1.0 received 4.7 times the data on the same machine (one run each). The deliberate bug `DiscardOverdueCopy`
 restores the old behaviour.
 
 ## Opens
