@@ -268,6 +268,7 @@ pub(crate) async fn run_server(
         _ = tasks.join_next() => Err(fatal_error_receiver.try_recv().unwrap_or(NodeError::Panicked)),
     };
     server.stopped.get_or_init(|| ());
+    server.transfers.stop_slices();
     tasks.shutdown().await;
     drop(stop_controller);
     let _ = controller_task.await;

@@ -16,7 +16,7 @@ use pagegate_protocol::DatabaseId;
 use pagegate_replication::replica::{ConnectionId, Pace};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{SemaphorePermit, oneshot};
+use tokio::sync::{SemaphorePermit, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Server;
@@ -79,6 +79,7 @@ pub(super) struct Transfers {
     catch_up_limiter: RateLimiter,
     repair_limiter: RateLimiter,
     copies: Mutex<HashMap<(ConnectionId, DatabaseId), Copies>>,
+    is_stopped: watch::Sender<bool>,
 }
 
 impl Transfers {
@@ -89,7 +90,14 @@ impl Transfers {
             catch_up_limiter: RateLimiter::new(CATCH_UP_BYTES_PER_S),
             repair_limiter: RateLimiter::new(repair_bytes_per_s),
             copies: Mutex::default(),
+            is_stopped: watch::Sender::new(false),
         }
+    }
+
+    /// Ends the task of each current and later slice. One that waited for a stopped job thread would
+    /// keep the server, and thus the lock of its data directory, forever.
+    pub fn stop_slices(&self) {
+        self.is_stopped.send_replace(true);
     }
 
     fn add_slice(&self, info: &TransferInfo) {
@@ -131,7 +139,11 @@ pub(super) fn spawn_slice(server: &Server, job: Job, info: TransferInfo) {
     let owner = server.this.upgrade().expect("the caller holds the server");
     server.transfers.add_slice(&info);
     server.transfers.runtime.spawn(async move {
-        send_slice(&owner, &queue, (job, info), reservation).await;
+        let mut is_stopped = owner.transfers.is_stopped.subscribe();
+        tokio::select! {
+            _ = send_slice(&owner, &queue, (job, info), reservation) => {}
+            _ = is_stopped.wait_for(|is_stopped| *is_stopped) => {}
+        }
         owner.transfers.remove_slice(&info);
     });
 }
