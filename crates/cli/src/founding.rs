@@ -83,7 +83,10 @@ impl FoundingCommand {
 
     /// Takes the next steps that the nodes permit.
     pub async fn advance(&mut self) -> Result<FoundingProgress> {
-        let answers = self.collect_answers().await;
+        let mut answers = self.collect_answers().await;
+        if self.kind == FoundingKind::Create {
+            self.replace_outdated_initial_maps(&mut answers)?;
+        }
         let published_id = self.published.as_ref().and_then(|it| it.map.cluster_id);
         let is_finishing = answers
             .running
@@ -121,6 +124,20 @@ impl FoundingCommand {
                 (Err(error), None) => return Err(error.into()),
             };
         Ok(FoundingProgress::Waiting(reason))
+    }
+
+    /// After `add-node` or `remove-node`, the nodes' files define no first map of the current nodes.
+    /// `cluster.toml` then defines it.
+    fn replace_outdated_initial_maps(&self, answers: &mut Answers) -> Result<()> {
+        let collect_ids =
+            |nodes: &[NodeInfo]| nodes.iter().map(|node| node.id).collect::<BTreeSet<_>>();
+        let ids = collect_ids(&self.config.nodes);
+        let mut maps = answers.standby.values().map(|report| report.initial_map.as_ref());
+        if maps.any(|map| map.is_none_or(|map| collect_ids(&map.nodes) != ids)) {
+            let map = Arc::new(self.config.build_map()?);
+            answers.standby.values_mut().for_each(|report| report.initial_map = Some(map.clone()));
+        }
+        Ok(())
     }
 
     /// The command must reach nodes of any cluster, so no connection states or keeps an id.
@@ -205,7 +222,10 @@ impl FoundingCommand {
         let voters = choose_initial_voters(&candidates);
         // A voter goes first, so that no published map lacks its controller.
         holders.sort_by_key(|id| !voters.contains(id));
-        let next_node_id = answers.standby.values().map(|it| it.next_node_id).fold(0, u32::max);
+        // A node that was added after the copies still has a valid credential for its id.
+        let listed_ids = self.config.nodes.iter().map(|node| node.id.0.saturating_add(1));
+        let reported_ids = answers.standby.values().map(|report| report.next_node_id);
+        let next_node_id = reported_ids.chain(listed_ids).fold(0, u32::max);
         let founding = Founding { map: Arc::new(map), voters, next_node_id };
         self.published = Some(founding.clone());
         let publish = |id: &NodeId| self.call_node(*id, FoundingRequest::Publish(founding.clone()));
@@ -264,7 +284,11 @@ impl FoundingCommand {
         }
         let _lock = lock_config_files(&self.config_path)?;
         update_config(&self.config_path, |config: &mut ClusterConfig| {
-            config.cluster_id = Some(id)
+            config.cluster_id = Some(id);
+            if self.kind == FoundingKind::Restore {
+                // Nodes may have been added or removed since the copies.
+                config.nodes = map.nodes.clone();
+            }
         })?;
         ClusterDirectory::from_config_path(&self.config_path).record_creation()?;
         Ok(FoundingProgress::Finished { id, excluded })

@@ -210,8 +210,8 @@ pub enum FoundingError {
     )]
     NotEmpty(NodeId),
     #[error(
-        "`[[nodes]]`, `shard_count`, `ranges_per_node` or `seeds_only` differs on node {0}; make \
-         them equal on all initial nodes"
+        "`[[nodes]]`, `shard_count` or `ranges_per_node` differs on node {0}; make them equal on \
+         all initial nodes"
     )]
     DifferentInitialMap(NodeId),
     #[error("no node has a cluster map in its data directory; check the mounts")]

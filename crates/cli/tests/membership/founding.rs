@@ -6,14 +6,14 @@ use std::time::Duration;
 use pagegate::{Error, Outcome};
 use pagegate_protocol::admin::{AdminReply, AdminRequest, FoundingRequest};
 use pagegate_protocol::founding::{Founding, StandbyReason};
-use pagegate_protocol::{ClusterId, Role};
+use pagegate_protocol::{ClusterId, NodeId, Role};
 use pagegate_transport::{ClusterConfig, RpcClient};
 use rustix::process::Signal;
 
 use crate::support::command::{Invocation, format_path};
 use crate::support::ledger::Ledger;
 use crate::support::{TestCluster, wait_until};
-use crate::{wait_for_status, wait_until_healthy};
+use crate::{add_node, destroy_node, remove_node, wait_for_status, wait_until_healthy};
 
 fn read_cluster_id(cluster: &TestCluster) -> Option<ClusterId> {
     ClusterConfig::from_file(cluster.get_config_path()).unwrap().cluster_id
@@ -191,6 +191,47 @@ async fn a_second_creation_refuses_the_disks_and_hosts_of_the_first() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_is_created_again_after_its_nodes_have_changed() {
+    let mut cluster = TestCluster::start().await;
+    add_node(&mut cluster).await;
+    remove_node(&mut cluster, NodeId(0)).await;
+    let ids = [1, 2, 3].map(NodeId);
+    ids.into_iter().for_each(|id| destroy_node(&mut cluster, id));
+    (1..4).for_each(|index| cluster.start_node(index).unwrap());
+    remove_cluster_id(&cluster);
+    run_founding_command(&mut cluster, "create").await;
+    let status = wait_until_healthy(&cluster).await;
+    assert_eq!(status.nodes.iter().map(|node| node.id).collect::<Vec<_>>(), ids);
+    create_room(&cluster, 3).await;
+    cluster.verify_prefix("room", 3..=3).await;
+}
+
+/// The copies that wait for the repair rate must not keep their node's data directory locked.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_suspends_nodes_that_send_copies() {
+    let storage = toml::toml! { repair_mib_per_s = 1 };
+    let mut cluster = TestCluster::start_with(|options| options.storage = Some(storage)).await;
+    create_room(&cluster, 10).await.database.close().await.unwrap();
+    let host = cluster.connect_host().await;
+    for index in 0..24 {
+        let database = host.open_or_create(&format!("large/{index}")).await.unwrap();
+        let sql = "CREATE TABLE t AS SELECT randomblob(500000)";
+        database.transaction(|tx| tx.execute_batch(sql)).durable().await.unwrap();
+        database.close().await.unwrap();
+    }
+    cluster.wait_until_ready().await.unwrap();
+    destroy_node(&mut cluster, NodeId(0));
+    cluster.start_node(0).unwrap();
+    wait_for_status(&cluster, "node 0 copies its shards", |status| {
+        let shards = status.nodes[0].status.iter().flat_map(|it| &it.incomplete_shards);
+        shards.filter(|(_, condition)| condition.is_voting()).count() > 4
+    })
+    .await;
+    run_founding_command(&mut cluster, "restore").await;
+    cluster.verify_prefix("room", 10..=10).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restore_refuses_the_replaced_disks_and_expires_their_tickets() {
     let mut cluster = TestCluster::start().await;
     let mut room = create_room(&cluster, 10).await;
@@ -214,6 +255,22 @@ async fn a_restore_refuses_the_replaced_disks_and_expires_their_tickets() {
     cluster.wait_until_ready().await.unwrap();
     cluster.kill_node(2).unwrap();
     cluster.verify_prefix("room", 20..=20).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_the_copies_lack_is_added_again_under_a_new_id() {
+    let mut cluster = TestCluster::start().await;
+    create_room(&cluster, 10).await.database.close().await.unwrap();
+    (0..3).for_each(|index| copy_directory(&mut cluster, index));
+    add_node(&mut cluster).await;
+    cluster.kill_node(3).unwrap();
+    swap_directories(&mut cluster, "old", "copy");
+    run_founding_command(&mut cluster, "restore").await;
+
+    add_node(&mut cluster).await;
+    let status = wait_until_healthy(&cluster).await;
+    assert_eq!(status.nodes.iter().map(|node| node.id.0).collect::<Vec<_>>(), [0, 1, 2, 4]);
+    cluster.verify_prefix("room", 10..=10).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

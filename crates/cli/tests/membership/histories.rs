@@ -32,7 +32,7 @@ async fn no_node_uses_a_first_map_until_all_files_agree() {
     })
     .await;
     let create = cluster.build_command(&["cluster", "create"]);
-    create.expect_failure("`seeds_only` differs on node 5").await;
+    create.expect_failure("`ranges_per_node` differs on node 5").await;
     assert_eq!(
         (status.map_version, cluster.get_admin().get_cluster_status().await.map_version),
         (0, 0)
