@@ -48,6 +48,9 @@ fn random_faults_and_operations_end_repaired_and_balanced() {
             fleet.map.draining_nodes.is_empty() && fleet.block_reasons.is_empty(),
             "seed {seed}"
         );
+        let voters = fleet.map.nodes.iter().filter(|node| fleet.voters.contains(&node.id));
+        let voter_zones: BTreeSet<_> = voters.map(|node| &node.zone).collect();
+        assert_eq!(voter_zones.len(), fleet.voters.len(), "seed {seed}: two voters share a zone");
         for node in &fleet.map.nodes {
             for other in fleet.map.nodes.iter().filter(|other| other.zone == node.zone) {
                 assert!(fleet.get_load(node.id) <= fleet.get_load(other.id) + 1, "seed {seed}");

@@ -30,6 +30,9 @@ pub enum IdentityScenario {
     /// The mounted disks are of an earlier release, and nodes 0 and 1 have a commit. The other disks
     /// of nodes 1 and 2 are of two other foundings, with logs of a higher rank. The first has the same marker.
     Upgrade,
+    /// The same with the disks of release 0.1.0, which have neither markers nor nonces. It fails, and
+    /// is not in [`Self::ALL`].
+    UpgradeOfFormat1,
     /// The mounted disks are copies. The others have later commits.
     Restore,
     /// A running cluster, in which nodes 0 and 1 have a commit of a high rank.
@@ -48,8 +51,8 @@ impl IdentityScenario {
             match (self, is_large) {
                 (Self::Create, false) => (3, 2, 0, 2, 0),
                 (Self::Create, true) => (4, 3, 1, 2, 0),
-                (Self::Upgrade, false) => (2, 2, 1, 2, 0),
-                (Self::Upgrade, true) => (3, 3, 1, 2, 0),
+                (Self::Upgrade | Self::UpgradeOfFormat1, false) => (2, 2, 1, 2, 0),
+                (Self::Upgrade | Self::UpgradeOfFormat1, true) => (3, 3, 1, 2, 0),
                 (Self::Restore, false) => (1, 3, 1, 2, 0),
                 (Self::Restore, true) => (1, 3, 1, 2, 1),
                 (Self::AcceptLoss, false) => (4, 3, 0, 0, 2),
@@ -63,14 +66,17 @@ impl IdentityScenario {
     pub(super) fn build_initial_state(self) -> (State, Option<FoundingKind>) {
         match self {
             Self::Create => (State::default(), Some(FoundingKind::Create)),
-            Self::Upgrade => {
+            Self::Upgrade | Self::UpgradeOfFormat1 => {
+                let build_disk = |loss_marker, nonce| match self {
+                    Self::Upgrade => build_old_disk(loss_marker, nonce),
+                    _ => build_old_disk(0, 0),
+                };
                 let mut state = State {
-                    mounted: std::array::from_fn(|_| build_old_disk(7, 100)),
+                    mounted: std::array::from_fn(|_| build_disk(7, 100)),
                     ..State::default()
                 };
                 state.confirmed = Some(append_commit(&mut state.mounted[..2], 1).position);
-                (state.unmounted[1], state.unmounted[2]) =
-                    (build_old_disk(7, 200), build_old_disk(9, 300));
+                (state.unmounted[1], state.unmounted[2]) = (build_disk(7, 200), build_disk(9, 300));
                 append_commit(&mut state.unmounted[1..2], 5);
                 append_commit(&mut state.unmounted[2..], 6);
                 (state, Some(FoundingKind::Upgrade))

@@ -75,7 +75,7 @@ fn members_that_vote_do_not_keep_probing_each_other() {
 
 /// Restarts `node`, and stops it once it has stored an incarnation. Returns its announcements, which
 /// no peer has received.
-fn store_unannounced_incarnation(simulation: &mut Simulation, node: usize) -> Vec<Envelope> {
+pub fn store_unannounced_incarnation(simulation: &mut Simulation, node: usize) -> Vec<Envelope> {
     let peers = [A, B, C].into_iter().filter(|peer| *peer != node).map(Endpoint::Node);
     let is_announcement = |request: Request| matches!(request, Request::Announce { incarnation, .. } if incarnation > 0);
     simulation.stop_node(node, Termination::Crash);

@@ -8,6 +8,7 @@ use pagegate_replication::client::{OpenError, OpenMode};
 use pagegate_simulation::Endpoint::{Host, Node};
 use pagegate_simulation::{Envelope, LinkMode, SessionState, Simulation, Termination, Write};
 
+use crate::histories::store_unannounced_incarnation;
 use crate::support::*;
 
 #[test]
@@ -122,6 +123,26 @@ fn a_late_announcement_of_a_lost_disk_does_not_exclude_its_successor() {
     simulation.run_for(SETTLE_TIME);
     assert_eq!(simulation.get_session(session).flushed, sequence);
     simulation.check_recovery();
+}
+
+/// An expected failure: a process on an empty disk skips an incarnation number, so its late
+/// announcement exceeds that of the next process, which has the intact disk again.
+#[test]
+#[should_panic(expected = "a late announcement exceeds")]
+fn a_late_announcement_of_a_missing_mount_does_not_exclude_the_intact_disk() {
+    let (mut simulation, _) = start_cluster();
+    simulation.stop_node(A, Termination::Crash);
+    let disk = simulation.get_disk(A).copy_synced_state();
+    simulation.replace_disk(A, None);
+    let announcements = store_unannounced_incarnation(&mut simulation, A);
+    simulation.replace_disk(A, Some(disk));
+    simulation.start_node(A);
+    simulation.wait_until_complete();
+    let expected = get_incarnation_of_a(&simulation, A);
+    simulation.deliver_frames(announcements);
+    simulation.run_for(SETTLE_TIME);
+    let known = get_incarnation_of_a(&simulation, C);
+    assert_eq!(known, expected, "a late announcement exceeds the incarnation of the intact disk");
 }
 
 #[test]
