@@ -77,8 +77,11 @@ async fn bad_frame_closes_only_its_connection() {
             connect_tls(&cluster, &[&WireVersion::CURRENT.to_alpn_identifier()]).await.unwrap();
         stream.write_all(&bytes).await.unwrap();
         stream.flush().await.unwrap();
-        let result = await_with_timeout("the node to close the connection", stream.read_u8()).await;
-        assert!(result.is_err(), "{:?} was answered", &bytes[..4]);
+        // A frame that arrives slowly gets heartbeats, which are empty frames.
+        let mut received = Vec::new();
+        let close = stream.read_to_end(&mut received);
+        drop(await_with_timeout("the node to close the connection", close).await);
+        assert!(received.iter().all(|byte| *byte == 0), "{:?} was answered", &bytes[..4]);
         room.commit_durably(1).await;
     }
     let mut socket = TcpStream::connect(load_host_connector(&cluster).1.address).await.unwrap();
