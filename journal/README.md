@@ -14,19 +14,26 @@ the [manual](../README.md) describes the current product.
 - [A node's return](catch-up.md)
 - [Chaos runs and the history checker](chaos.md)
 - [The cost of checkpoints and catch-up](checkpoints.md)
+- [Only an operator's command begins a history](cluster-identity.md)
 - [Summaries, and the comparison of logs](comparison.md)
 - [One connection for many databases](connection-pool.md)
+- [No connection state outlives a call](connection-state.md)
 - [The controller](controller.md)
 - [Copy operations in patches, and short WAL entries](copy-operations.md)
 - [Review of the storage engine under disk damage](disk-damage-review.md)
 - [An export after an abandoned open](export.md)
 - [The extension's tickets fail closed](extension-tickets.md)
+- [The extension's tickets name a transaction](extension-tokens.md)
 - [Review of the queued-call API for false results](false-results-review.md)
 - [Checks for results that are false](false-results.md)
+- [Tests in parallel](fast-tests.md)
 - [The shape of the fenced log](fenced-log.md)
 - [The figures of release 0.1.0](figures-of-0.1.0.md)
 - [The figures of format 2](figures-of-format-2.md)
 - [Rare failures of the tests](flaky-tests.md)
+- [Flow control between hosts and nodes](flow-control.md)
+- [Wake times and namespaces in format 3](format-3-records.md)
+- [The handler form](handler-form.md)
 - [Handing rooms over](handover.md)
 - [Health by progress](health.md)
 - [Bounding the backlog, send queues included](host-backlog.md)
@@ -37,26 +44,35 @@ the [manual](../README.md) describes the current product.
 - [The page cache and the local files](host-page-cache.md)
 - [Learners](learners.md)
 - [The load generator](load-generator.md)
+- [Patches instead of writes to the local files](local-file-patches.md)
 - [Membership change](membership.md)
 - [Migrating format 1](migration.md)
 - [Model check of the production state machines](model-check.md)
 - [Moves](moves.md)
 - [The Node.js binding](node-binding.md)
+- [What a Node.js call costs the event loop](node-event-loop-cost.md)
+- [The Node.js package infers nothing](node-explicit-intent.md)
 - [Transactions in Node.js](node-transactions.md)
 - [Failures that a Node.js program never sees](node-unseen-failures.md)
 - [Metrics, readiness and certificates](operations.md)
 - [Outcomes across clean closes](outcomes.md)
+- [Overdue copies and derived timeouts](overdue-copies.md)
 - [Page reads under overload](page-reads.md)
 - [The page store: layers in shared segments](page-store-layout.md)
 - [The pager's cost on a shared connection](pager-cost.md)
+- [Exclusive locking, and SQLite's pages in place](pages-in-place.md)
 - [Peak load, before and after queued calls](peak-load.md)
 - [Measuring SlateDB](peers.md)
 - [Placement](placement.md)
+- [A target placement, and moves that are judged by their progress](planner.md)
 - [Prior art, compared with the code](prior-art.md)
+- [Admission by queue time](queue-delay.md)
 - [Reviews of the code outside the simulation](review.md)
 - [One history, and one process for each node](running-copies.md)
 - [Scale runs](scale.md)
+- [Work that grew with a node's size](scans-under-the-lock.md)
 - [Silent connections and silent peers](silent-connections.md)
+- [Work takes time in the simulator](simulation-costs.md)
 - [One million seeds](simulation-million.md)
 - [Deterministic simulation](simulation.md)
 - [Explaining a slow call](slow-calls.md)
@@ -67,6 +83,8 @@ the [manual](../README.md) describes the current product.
 - [Threads of the storage node](store-threads.md)
 - [Tail latency at peak load](tail-latency.md)
 - [Gaps in the tests](test-gaps.md)
+- [Where the time goes: `fcdbd0b` at full size](time-table-fcdbd0b.md)
+- [How the benchmark shows where the time goes](time-table.md)
 - [Transport: TLS framing, injected latency and TCP timeouts](transport.md)
 - [The WAL of format 2](wal.md)
 - [Bytes on the wire](wire-bytes.md)
@@ -87,7 +105,7 @@ the [manual](../README.md) describes the current product.
 - [A stored blob passed for a WAL frame header](bug-blob-as-wal-header.md)
 - [A stalled log reader stopped tickets and the controller](bug-blocked-log.md)
 - [A full or slow cache disk cost intact local pages](bug-cache-disk-regressions.md)
-- [A cached statement ignores a redefined function (open)](bug-cached-statement-keeps-function.md)
+- [A cached statement ignores a redefined function](bug-cached-statement-keeps-function.md)
 - [Cancelled calls keep cold rooms cold](bug-cancelled-fetch.md)
 - [A VACUUM let the chaos checker excuse a commit that was missing from a burst](bug-chaos-burst-after-vacuum.md)
 - [The chaos clients accepted more errors than the cases that justified them](bug-chaos-clients-accept-too-much.md)
@@ -98,7 +116,7 @@ the [manual](../README.md) describes the current product.
 - [The controller never replaced or removed a node](bug-controller-makes-no-progress.md)
 - [Copies between nodes timed out and started again for ever](bug-copies-start-again.md)
 - [A node whose copies timed out reported complete replicas](bug-copy-timeouts-clear-lag.md)
-- [A cursor that outlives its connection commits a row without its words (open)](bug-cursor-outlives-close.md)
+- [A cursor that outlives its connection commits a row without its words](bug-cursor-outlives-close.md)
 - [A damaged inode ended the node at every start](bug-damaged-inodes.md)
 - [The benchmark's deploy test lost its warm-up](bug-deploy-test-warmup.md)
 - [Checkpoints failed with a low limit of descriptors](bug-descriptor-limit.md)
@@ -134,7 +152,7 @@ the [manual](../README.md) describes the current product.
 - [A statement rollback undid other statements' writes, and their ticket resolved](bug-extension-statement-rollback.md)
 - [A failed call left state in its connection](bug-failed-call-state.md)
 - [A failing write of the root left two catalogs each second](bug-failed-root-write.md)
-- [An open that its setup fails has taken effect (open)](bug-failed-setup-fences.md)
+- [An open that its setup fails has taken effect](bug-failed-setup-fences.md)
 - [Faults at the first start made an intact disk look foreign](bug-first-start-markers.md)
 - [Forked workers own one database at once](bug-forked-workers-share-nonces.md)
 - [The test of a full queue failed now and then](bug-full-queue-test.md)
