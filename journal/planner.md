@@ -45,6 +45,7 @@ databases alone, so one that took over 30 s to arrive would have started again. 
 
 - A count of received bytes was rejected: a copy that starts again for ever would look like progress.
 - A node copies its shards in any order, so a shard whose work is known also lives on the progress of the node's others.
+- The planner no longer tracks nodes with an old map, because a node now adopts a map at once.
 - The clock stops while a staying member is down, which is not the target's fault.
 - No counter sees the inside of one WAL write. So the timeout doubles with each stall of a shard, and any disk finishes in the end.
 - After a stall the shard avoids that node for one timeout. For ten, the node takes only replicas that must move and have no other target. A backoff for
@@ -56,6 +57,7 @@ that restarts keeps its copy. A joint epoch still ends at the first failed poll.
 ## Lag
 
 A member is *lagging* if it was behind for over half of the last `failure_timeout`, and its remaining work was highest in the last third of that time.
+Work that was added in that third counts towards it.
 
 "No new minimum", as for moves, was rejected: a node discovers its lag over seconds, so the first report is the minimum, and every long repair would
 count as lagging. The shards in which it is behind then move, at most an eighth of its replicas at once. The first version used the growing limit
@@ -64,7 +66,7 @@ alone, and left 8 of 32 shards on a node that could carry 20. Once it keeps up, 
 | Case | Before | After |
 |---|---|---|
 | Simulated: a node with 4% of a core, and a zone's loss after 75 s | Tickets wait until the run ends, 15 s | Lagging after 30 to 35 s, current 15 s later; at most 0.23 s |
-| The same with processes: 10,000 commits/s of 4 KiB, one run at `2438dcc` | 18 to 22 s | At most 53 ms |
+| The same with processes: 10,000 commits/s of 4 KiB, one run each at `2438dcc` and `21b5ca2` | 18 to 22 s | At most 53 and 46 ms |
 
 **It overshoots.** The node kept 2 of 32 shards in the simulator, and 2 of 128 with processes, because it works off its backlog more slowly than its shards
 leave. That errs towards redundancy. The limit is in the leader's memory, so a new leader returns the shards, and relieves the node again.
@@ -87,13 +89,18 @@ sent, so the busiest seconds of a doubling gain least. Raft's log and the WAL st
 
 ## Doubling with processes
 
-50 nodes and 50 more, 4,096 shards, 5,000 commits/s, all nodes on eight cores of a machine at a load of 95 to 128. At `2438dcc`, without LTO:
+4,096 shards, release builds without LTO, on a machine at a load of 60 to 130. Each figure is one run, and other work shared the cores, so they decide no
+latency. `21b5ca2` has the map differences, and also credits and a new start of nodes, so the gain of the differences alone was not measured.
 
-| Run | Until ready | Worst second's p99 |
-|---|--:|--:|
-| Before, on a quieter machine | About 16 minutes, inferred from 15 s | 116 ms |
-| Data on a shared disk | 44 s | 14.9 s |
-| Data on tmpfs | 70 s | 5.1 s |
+| Case | Commit | Until ready | Worst second's p99 |
+|---|---|--:|--:|
+| 50 nodes and 50 more on eight cores, 5,000 commits/s | `fcdbd0b`, on a quieter machine | About 16 minutes, inferred from 15 s | 116 ms |
+| | `2438dcc`, data on a shared disk | 44 s | 14.9 s |
+| | `2438dcc` | 70 s | 5.1 s |
+| | `21b5ca2` | 56 s | 272 ms |
+| 15 nodes and 15 more on four cores, 2,000 commits/s | `2438dcc` | 34 and 31 s | 184 and 179 ms |
+| | `21b5ca2` | 22 s | 136 ms |
 
-The goals of 30 s and 1 s are missed there. The 100 nodes use over four of the eight cores without any move, and other work shared those cores, so these
-runs decide no latency.
+**The goal of 30 s for 100 nodes is missed.** They use 4.7 of their eight cores without any move, and 6.3 while moving. In the second run at `2438dcc`, hardly a shard had
+moved after the first 15 s. Each node connects to every other then, and TLS handshakes are the largest symbol in the profile of the smaller case. Linking only
+the peers of a node's shards is the next step.

@@ -55,7 +55,10 @@ time of links and CPUs. Raft is reduced to one history of maps and an election a
 
 A seed under load has one fault: a slow CPU, disk or link, a lossy link, a one-way partition or firewall, a pause, a stall, a crash, a power loss or
 an emptied disk, on a node or a zone, often during a move. No ticket may fail or wait over 1 s, and the p99 must return to within 10 ms of the earlier
-one under the same load.
+one under the same load. Such a seed costs five times as much as a safety seed.
+
+These seeds are gentle: with one fault, the other two members hide most defects. Of 100, the deliberate bug `JointBeforeLearnerCopy` fails 17, and
+`WithholdFromQuorum` and `ResolveAtOneAck` none. The directed scenarios, which add a second failure, are the stronger check of recovery.
 
 ## Not modelled
 
