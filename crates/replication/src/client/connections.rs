@@ -53,7 +53,8 @@ pub(super) struct Connection {
     queued_bytes: usize,
     queue_limit_bytes: usize,
     popped_count: u64,
-    /// The bytes that waiting sessions have sent ahead of `queue`. Each side gets half of the credit.
+    /// The bytes that sessions have sent ahead of `queue`, in the class of its first entry. Each side
+    /// gets half of that class's credit.
     queue_deficit_bytes: usize,
     /// The latest send time that a caller of [`Self::is_settled`] has awaited since the last tick.
     awaited_send_time: Option<Duration>,
@@ -126,7 +127,7 @@ impl Connection {
         output: &mut impl ClientOutput,
     ) {
         let bytes = patch_bytes + REQUEST_OVERHEAD_BYTES;
-        if !self.queue.is_empty() {
+        if matches!(self.queue.front(), Some(QueueEntry::Request(first, _)) if *first == class) {
             self.queue_deficit_bytes += bytes;
         }
         if self.credits.charge(class, bytes, now) {

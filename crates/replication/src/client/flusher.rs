@@ -465,8 +465,11 @@ impl Flusher {
             {
                 continue;
             }
+            // The credit of a node that has acknowledged the oldest record cannot end the stall.
+            let is_vote_missing = self.lacks_ack(slot, self.pending.get_first_index());
             let stream = &mut self.streams[slot];
-            if stream.is_waiting_for_credit(&self.pending)
+            if is_vote_missing
+                && stream.is_waiting_for_credit(&self.pending)
                 && let Some(time) = connection.credits.get_last_reply_time()
             {
                 self.credit_wait = self.credit_wait.max(time.saturating_sub(self.last_progress));
