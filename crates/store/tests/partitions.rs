@@ -6,9 +6,13 @@ mod cluster;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+use std::thread;
 use std::time::Duration;
 
-use pagegate_protocol::{DatabaseName, Generation, Position, Record, RecordKind, Request, Role};
+use pagegate_protocol::{
+    DatabaseName, Generation, Position, Record, RecordKind, Reply, Request, Role, codec,
+};
 use pagegate_replication::replica::ConnectionId;
 use pagegate_store::{
     CommitLoop, Destination, Files, JobContext, MemoryDisk, PARTITION_COUNT, SharedNode,
@@ -28,6 +32,15 @@ struct Owner {
 }
 
 impl Owner {
+    fn new(index: usize) -> Self {
+        Self {
+            name: format!("room/{index}").parse().unwrap(),
+            connection: ConnectionId(100),
+            generation: GENERATION,
+            head: Position::default(),
+        }
+    }
+
     fn build_append(&mut self, kind: RecordKind) -> Request {
         let record = Record::seal(self.generation, self.head, kind, 0, 0, Default::default());
         let durable_index = std::mem::replace(&mut self.head, record.get_position()).index;
@@ -122,13 +135,7 @@ fn partitions_change_neither_the_replies_nor_the_recovered_logs() {
     for seed in 0..20 {
         let mut random = StdRng::seed_from_u64(seed);
         let (mut actual, mut expected) = (Server::start(), Server::start());
-        let create_owner = |index| Owner {
-            name: format!("room/{index}").parse().unwrap(),
-            connection: ConnectionId(100),
-            generation: GENERATION,
-            head: Position::default(),
-        };
-        let mut owners: Vec<_> = (0..12).map(create_owner).collect();
+        let mut owners: Vec<_> = (0..12).map(Owner::new).collect();
         for round in 0..20 {
             let now = Duration::from_secs(2 + 2 * round);
             for _ in 0..random.random_range(1..40) {
@@ -159,6 +166,90 @@ fn partitions_change_neither_the_replies_nor_the_recovered_logs() {
         }
     }
     assert!(exclusive_count < total_count / 2, "{exclusive_count} of {total_count} were exclusive");
+}
+
+/// What the threads of a test know of each other's requests.
+#[derive(Default)]
+struct Traffic {
+    names: BTreeMap<u64, DatabaseName>,
+    /// A batch that another thread repeats through another connection, possibly before its sender.
+    repeated: Vec<Request>,
+}
+
+fn send_batches(
+    node: &SharedNode,
+    owners: &mut [Owner],
+    traffic: &Mutex<Traffic>,
+    seed: u64,
+    now: Duration,
+) {
+    let mut random = StdRng::seed_from_u64(seed);
+    for _ in 0..20 {
+        let batch = draw_batch(owners, &mut random);
+        let mut traffic = traffic.lock().unwrap();
+        traffic.names.extend(owners.iter().map(|it| (it.generation.nonce, it.name.clone())));
+        let repeated = match random.random_ratio(1, 5) {
+            true => std::mem::replace(&mut traffic.repeated, batch.1.clone()),
+            false => Vec::new(),
+        };
+        drop(traffic);
+        for (connection, mut requests) in [(draw_connection(&mut random), repeated), batch] {
+            node.handle_in_partition(connection, &mut requests);
+            if !requests.is_empty() {
+                node.lock().handle_requests((connection, Role::Host), &mut requests, now).unwrap();
+            }
+            thread::yield_now();
+        }
+    }
+}
+
+#[test]
+fn a_restart_finds_each_record_that_was_acknowledged_during_parallel_commits() {
+    let Server { node, mut commit_loop, context, disk, .. } = Server::start();
+    let (mut owners, traffic) = (Vec::from_iter((0..12).map(Owner::new)), Mutex::default());
+    let mut ack_count = 0;
+    for round in 0..30 {
+        let (now, mut groups) = (Duration::from_secs(2 + 4 * round), Vec::new());
+        thread::scope(|scope| {
+            let (node, traffic) = (&node, &traffic);
+            let spawn_sender = |(owners, seed)| {
+                scope.spawn(move || send_batches(node, owners, traffic, seed, now))
+            };
+            let senders: Vec<_> = owners.chunks_mut(3).zip(4 * round..).map(spawn_sender).collect();
+            // Only this thread writes to the disk, so each copy of the files is consistent.
+            let mut is_last = false;
+            while !is_last {
+                is_last = senders.iter().all(|sender| sender.is_finished());
+                if node.exchange_group(&mut commit_loop, now) {
+                    let (mut files, mut frames) = (None, Vec::new());
+                    let send = |destination, frame| {
+                        files.get_or_insert_with(|| disk.copy_files());
+                        if matches!(destination, Destination::Connection(_)) {
+                            frames.extend(frame);
+                        }
+                    };
+                    commit_loop.commit_group(send).unwrap();
+                    groups.extend(files.map(|files| (files, frames)));
+                }
+                let job = node.lock().take_job(now);
+                if let Some(completion) = job.map(|job| job.run(&context, |_, _| ()).unwrap()) {
+                    node.lock().complete_job(completion, now);
+                }
+            }
+        });
+        for (files, frames) in groups {
+            let recovered = Cluster::recover([files, Files::new(), Files::new()], 2).unwrap();
+            for reply in codec::decode_all(&frames) {
+                let Reply::Ack { nonce, head, .. } = reply.unwrap() else { continue };
+                let name = &traffic.lock().unwrap().names[&nonce];
+                let actual = recovered.get_head(0, name).position;
+                assert!(actual.index >= head.index, "{name} ends at {actual:?}, before {head:?}");
+                ack_count += 1;
+            }
+        }
+    }
+    assert!(ack_count > 4000, "{ack_count} acknowledgements");
+    assert!(node.lock().get_status().checkpoint_count >= 3);
 }
 
 #[test]
