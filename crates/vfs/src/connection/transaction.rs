@@ -3,7 +3,6 @@
 use std::any::Any;
 use std::cell::OnceCell;
 use std::fmt;
-use std::ops::Deref;
 use std::rc::Rc;
 
 use rusqlite::blob::Blob;
@@ -18,6 +17,20 @@ use super::statement_cache::{CacheEntry, Statement, StatementCache};
 ///
 /// It cannot configure the connection, which other databases share. Define functions, collations and
 /// modules in a [`ConnectionSetup`](super::ConnectionSetup).
+///
+/// ```
+/// fn count_changes(tx: &pagegate_vfs::Transaction<'_>) -> u64 {
+///     tx.changes()
+/// }
+/// ```
+///
+/// It is no `Connection`, through which a closure could replace the hooks that detect a rollback:
+///
+/// ```compile_fail,E0308
+/// fn count_changes(tx: &pagegate_vfs::Transaction<'_>) -> u64 {
+///     rusqlite::Connection::changes(tx)
+/// }
+/// ```
 pub struct Transaction<'a> {
     pub(super) raw: &'a Connection,
     pub(super) state: &'a ConnectionState,
@@ -226,17 +239,6 @@ impl<'a> Transaction<'a> {
     pub fn get_attachment<S: Default + Send + 'static>(&self) -> &'a S {
         let attachment = self.attachment.get_or_init(|| Box::new(S::default()));
         attachment.downcast_ref().expect("a connection has attachments of one type")
-    }
-}
-
-/// The connection is closed after the call, so nothing that is defined on it lasts.
-#[doc(hidden)]
-impl Deref for Transaction<'_> {
-    type Target = Connection;
-
-    fn deref(&self) -> &Connection {
-        self.state.record_connection_change();
-        self.raw
     }
 }
 
