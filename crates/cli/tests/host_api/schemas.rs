@@ -168,6 +168,35 @@ async fn index_with_like_is_maintained_only_with_the_default_like() {
     assert_eq!(query_value::<String>(&mut db, "PRAGMA integrity_check").await, "ok");
 }
 
+/// With `writable_schema`, SQLite skips an index that it cannot parse, and a write then misses it.
+#[tokio::test(flavor = "multi_thread")]
+async fn writable_schema_corrupts_no_index_with_like() {
+    let cluster = TestCluster::start().await;
+    let host = cluster.connect_host().await;
+    let schema =
+        "CREATE TABLE player (name); CREATE INDEX bot ON player (name) WHERE name LIKE 'bot%'";
+    run_durably(&mut host.open_or_create("room").await.unwrap(), schema).await;
+    let open_with_setup = async |sql: String| {
+        let setup = ConnectionSetup::new(move |it| it.execute_batch(&sql));
+        host.open_with("room", OpenOptions::new().connection_setup(&setup)).await
+    };
+    let unlock = "PRAGMA writable_schema = ON";
+    let script = format!("{unlock}; INSERT INTO player VALUES ('BOT'); PRAGMA writable_schema = 0");
+    for value in ["ON", "OFF"] {
+        let pragma = format!("PRAGMA case_sensitive_like = {value}");
+        let db = open_with_setup(pragma.clone()).await.unwrap();
+        let error = submit_sql(&db, &script).durable().await.unwrap_err();
+        assert!(error.to_string().contains("can corrupt an index"), "{error}");
+        for sql in [format!("{unlock}; {pragma}"), format!("{pragma}; {unlock}")] {
+            let error = open_with_setup(sql).await.unwrap_err();
+            assert!(error.to_string().contains("can corrupt an index"), "{error}");
+        }
+    }
+    let mut db = host.open("room").await.unwrap();
+    run_durably(&mut db, &script).await;
+    assert_eq!(query_value::<String>(&mut db, "PRAGMA integrity_check").await, "ok");
+}
+
 /// SQLite fixes a connection's encoding only at a row of the schema.
 #[tokio::test(flavor = "multi_thread")]
 async fn encoding_stays_after_the_last_table_is_dropped() {

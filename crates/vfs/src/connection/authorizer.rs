@@ -135,10 +135,30 @@ fn check_applicable(state: &ConnectionState, name: &[u8], value: &[u8]) -> Resul
     {
         return Err("SQLite cannot change case_sensitive_like while a statement is running");
     }
+    check_like_indexes(state, name, value)?;
     if is_one_of(name, HEAP_LIMIT_PRAGMAS) && value != b"0" && ARE_HEAP_LIMITS_IGNORED.load(Relaxed)
     {
         return Err("SQLite cannot enforce a heap limit, because its memory statistics are off");
     }
+    Ok(())
+}
+
+/// After either value of `case_sensitive_like`, SQLite cannot parse an index that uses `LIKE`. With
+/// `writable_schema` it then skips that index, and a write corrupts it.
+fn check_like_indexes(state: &ConnectionState, name: &[u8], value: &[u8]) -> Result<(), Denial> {
+    let replaces_like = is_one_of(name, &["case_sensitive_like"]);
+    let has_replaced_like = replaces_like || state.has_replaced_like.get();
+    let is_schema_writable = match is_one_of(name, &["writable_schema"]) {
+        true => !is_one_of(value, &BOOLEAN_SPELLINGS[0]) && !is_one_of(value, &["reset"]),
+        false => replaces_like && state.is_option_enabled(ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA),
+    };
+    if has_replaced_like && is_schema_writable {
+        return Err(
+            "writable_schema together with case_sensitive_like can corrupt an index; open \
+                    the database without case_sensitive_like to edit its schema",
+        );
+    }
+    state.has_replaced_like.set(has_replaced_like);
     Ok(())
 }
 

@@ -125,6 +125,8 @@ pub(super) struct ConnectionState {
     /// Why the authorizer denied the last statement that it denied.
     pub denial: Cell<Option<&'static str>>,
     pub assigned_pragmas: RefCell<AssignedPragmas>,
+    /// Whether `PRAGMA case_sensitive_like` has replaced the deterministic `like`.
+    pub has_replaced_like: Cell<bool>,
     /// The virtual tables of the parsed schema.
     pub virtual_table_names: RefCell<Vec<String>>,
     /// One bit for each [`Callback`] that SQLite has called.
