@@ -18,10 +18,19 @@ token of an explicit `ROLLBACK` was still durable.
 A token is the ticket of the commits before its transaction, and the number of one byte in a table of the process. The prototype kept a whole ticket for each of
 65,536 tokens, which is two seconds at 30,000 commits/s. One byte allows 4 million. The numbers start at random, so another process's token is unknown.
 
-The function first kept its name, `pagegate_generation()`, whose ticket had covered every commit up to the call of `pagegate_ticket`. That was a mistake. In Python's
-default mode, `SELECT gold, pagegate_generation() ...; UPDATE ...; COMMIT` is two transactions, and during a stall its ticket was `durable` while the update was pending.
-Letting a read's ticket cover later commits would repair only that program, and not one that takes a single ticket after several writes. So the function is now
-`pagegate_token()`, and the old name is an error.
+## A read before the driver's `BEGIN`
+
+The ticket of `pagegate_generation()` used to cover every commit up to the call of `pagegate_ticket`. In Python's default mode, `SELECT gold, pagegate_generation() ...; UPDATE ...; COMMIT`
+is two transactions. With tokens, its ticket was `durable` during a stall while the update was pending. A line in the manual had seemed enough, and was not.
+
+| Option | Result |
+|---|---|
+| Rename the function, and make the old name an error | Built and reverted. It breaks every correct program, and a renamed program has the same false ticket. |
+| Refuse a token in an autocommit read | It breaks the correct reads. |
+| Let a read's ticket cover the later commits | A poll may never catch up, and a later write that is rolled back unseen is still reported as durable. |
+| **An autocommit read's token fails once the connection's next write has ended without a token** | Chosen. A correct read gets that error too if such a write precedes its ticket; it can take the ticket in its own statement. |
+
+A write's token is not ended in that way, so a program still has to read one in each of its write transactions.
 
 ## What a VFS cannot see
 

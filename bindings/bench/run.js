@@ -85,7 +85,7 @@ function openDriverRoom(index) {
     const runTransaction = db.transaction(runMoves);
     return { db, commit: () => runTransaction(takeMoves()) };
   }
-  const getToken = db.prepare("SELECT pagegate_token()").pluck();
+  const getToken = db.prepare("SELECT pagegate_generation()").pluck();
   const runTransaction = db.transaction((firstIndex) => {
     runMoves(firstIndex);
     return getToken.get();

@@ -32,7 +32,7 @@ def transfer_gold(db: sqlite3.Connection, trade_id: str, amount: int) -> tuple[s
             db.execute("UPDATE player SET gold = gold - ? WHERE name = 'ada'", [amount])
             db.execute("UPDATE player SET gold = gold + ? WHERE name = 'bob'", [amount])
             reply = f"ada has {gold - amount} gold"
-        (token,) = db.execute("SELECT pagegate_token()").fetchone()
+        (token,) = db.execute("SELECT pagegate_generation()").fetchone()
     return reply, token
 
 

@@ -78,7 +78,7 @@ def query_value(connection: sqlite3.Connection, sql: str, *parameters: object) -
 
 
 def take_read_token(connection: sqlite3.Connection) -> str:
-    sql = "SELECT pagegate_token() FROM (SELECT count(*) FROM sqlite_schema)"
+    sql = "SELECT pagegate_generation() FROM (SELECT count(*) FROM sqlite_schema)"
     return str(query_value(connection, sql))
 
 
@@ -124,7 +124,7 @@ class Transaction:
                 self.connection.execute(sql, values).fetchall()
             return []
         returns_token = "RETURNING" in sql and not self.connection.in_transaction
-        cursor = self.connection.execute(sql + ", pagegate_token()" * returns_token, values)
+        cursor = self.connection.execute(sql + ", pagegate_generation()" * returns_token, values)
         self.open_cursors.callback(cursor.close)
         rows = cursor.fetchmany(1) if mode == "first" else cursor.fetchall()
         if "RETURNING" in sql:
@@ -155,7 +155,7 @@ class Transaction:
                 self.connection.execute(random.choice(["BEGIN", "BEGIN IMMEDIATE"]))
             result = self.run_script(command.get("script", {"schema": None, "statements": []}))
             if is_explicit:
-                self.token = query_value(self.connection, "SELECT pagegate_token()")
+                self.token = query_value(self.connection, "SELECT pagegate_generation()")
                 self.connection.execute("ROLLBACK" if command["rolls_back"] else "COMMIT")
             elif command["operation"] == "vacuum":
                 self.connection.execute("VACUUM")

@@ -17,7 +17,7 @@ use crate::handle::{BusyHandler, ConnectionHandle};
 use crate::process::run_blocking;
 use crate::registry::{self, ClusterId};
 use crate::target::Target;
-use crate::token::TokenFormatter;
+use crate::token::{ReadGuard, TokenFormatter};
 use crate::transaction::Transaction;
 use crate::{api, process};
 
@@ -46,6 +46,7 @@ pub struct Binding {
     pub authority_id: ClusterId,
     pub generation: OpenGeneration,
     pub transaction: Transaction,
+    pub read_guard: ReadGuard,
     pub token_formatter: TokenFormatter,
     file: SharedFile,
     connection: ConnectionHandle,
@@ -82,8 +83,16 @@ impl ConnectionFile {
         let header = run_blocking(|| file.read_header()).map_err(convert)?;
         self.state = FileState::ReadingHeader(header);
         let token_formatter = TokenFormatter::new(generation.database.get_last_ticket());
-        let transaction = Transaction::Idle;
-        Ok(Binding { authority_id, generation, transaction, token_formatter, file, connection })
+        let (transaction, read_guard) = (Transaction::Idle, ReadGuard::default());
+        Ok(Binding {
+            authority_id,
+            generation,
+            transaction,
+            read_guard,
+            token_formatter,
+            file,
+            connection,
+        })
     }
 
     pub fn finish_open(&mut self, binding: Binding) {
@@ -200,12 +209,16 @@ impl MainFile for ConnectionFile {
     }
 
     fn unlock(&mut self, level: c_int) {
-        let Ok(Binding { file, transaction, connection, .. }) = self.get_binding() else { return };
+        let Ok(Binding { file, transaction, read_guard, connection, .. }) = self.get_binding()
+        else {
+            return;
+        };
         file.unlock(level);
         // A rollback unlocks before it ends the write transaction.
         if transaction.is_writing() && file.is_locked() && connection.has_read_transaction() {
             transaction.cancel_write_lock(connection.has_explicit_transaction());
         }
+        transaction.record_write_end(read_guard);
         transaction.record_unlock(file.is_locked());
     }
 
@@ -220,6 +233,7 @@ impl MainFile for ConnectionFile {
     fn commit(&mut self) -> c_int {
         let code = self.run_operation(ffi::SQLITE_IOERR_COMMIT_ATOMIC, |binding| {
             let has_changes = run_blocking(|| binding.file.commit())?;
+            binding.transaction.record_write_end(&mut binding.read_guard);
             binding.transaction.record_commit(has_changes);
             Ok(SQLITE_OK)
         });

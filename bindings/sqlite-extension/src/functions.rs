@@ -28,9 +28,8 @@ struct Function {
     run: fn(&mut Call<'_>) -> Result<Value, SqlError>,
 }
 
-static TICKET_FUNCTIONS: [Function; 7] = [
-    Function { name: c"pagegate_generation", argument_counts: 0..=0, run: report_replacement },
-    Function { name: c"pagegate_token", argument_counts: 0..=0, run: get_token },
+static TICKET_FUNCTIONS: [Function; 6] = [
+    Function { name: c"pagegate_generation", argument_counts: 0..=0, run: get_token },
     Function { name: c"pagegate_ticket", argument_counts: 0..=1, run: issue_ticket },
     Function { name: c"pagegate_flush", argument_counts: 0..=0, run: issue_flush_ticket },
     Function { name: c"pagegate_wait", argument_counts: 1..=2, run: wait_for_ticket },
@@ -151,7 +150,7 @@ impl Call<'_> {
     fn lock_database(&mut self) -> Result<(), SqlError> {
         // SAFETY: no binding is borrowed.
         let code = unsafe { self.connection.execute_sql(c"PRAGMA main.schema_version") };
-        SqlError::check_code(code, "lock the database for pagegate_token()")
+        SqlError::check_code(code, "lock the database for pagegate_generation()")
     }
 
     fn get_name(&self) -> Result<DatabaseName, SqlError> {
@@ -236,16 +235,6 @@ impl Call<'_> {
     }
 }
 
-/// The result of `pagegate_generation` also covered later commits. A token in its place would give a
-/// program that relies on that a durable ticket without its write.
-fn report_replacement(_call: &mut Call<'_>) -> Result<Value, SqlError> {
-    Err(build_error(
-        "pagegate_generation() has been replaced by pagegate_token(), whose ticket covers no later \
-         transaction; read it after the last write, because a driver may run earlier reads in \
-         transactions of their own",
-    ))
-}
-
 fn get_token(call: &mut Call<'_>) -> Result<Value, SqlError> {
     let is_explicit = call.connection.has_explicit_transaction();
     let mut binding = call.get_binding()?;
@@ -256,7 +245,7 @@ fn get_token(call: &mut Call<'_>) -> Result<Value, SqlError> {
     }
     if !binding.is_locked() {
         return Err(build_error(
-            "pagegate_token() needs an open transaction; call it before COMMIT, or in the \
+            "pagegate_generation() needs an open transaction; call it before COMMIT, or in the \
              statement that reads or writes the data",
         ));
     }
@@ -269,14 +258,16 @@ fn get_token(call: &mut Call<'_>) -> Result<Value, SqlError> {
             "the connection's last write transaction was rolled back; run BEGIN, or close its cursors",
         ),
     })?;
+    let is_autocommit_read = !is_explicit && !binding.transaction.is_writing();
+    let guard = is_autocommit_read.then(|| binding.read_guard.get_number(number));
     let base_sequence = binding.generation.database.get_last_ticket().sequence;
-    Ok(Value::Text(binding.token_formatter.format_token(base_sequence, number).into()))
+    Ok(Value::Text(binding.token_formatter.format_token(base_sequence, number, guard).into()))
 }
 
 fn issue_ticket(call: &mut Call<'_>) -> Result<Value, SqlError> {
     if call.arguments.is_empty() {
         return Err(build_error(
-            "pagegate_ticket() needs a token: read pagegate_token() inside the transaction, \
+            "pagegate_ticket() needs a token: read pagegate_generation() inside the transaction, \
              and call pagegate_ticket(token) after its commit; or call pagegate_flush() for every \
              commit so far",
         ));

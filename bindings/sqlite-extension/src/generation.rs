@@ -30,7 +30,7 @@ impl OpenGeneration {
         let Some(generation) = self.lossy_generation else { return Ok(ticket) };
         let message = format!(
             "{:?}: generation {generation} has lost a commit of this process, which may be the \
-             caller's; read pagegate_token() inside each transaction, and call \
+             caller's; read pagegate_generation() inside each transaction, and call \
              pagegate_ticket(token)",
             self.database.get_name().as_str()
         );

@@ -7,7 +7,7 @@
 //! unlock. The end of any other transaction can be invisible: it may hold no lock, and an open cursor
 //! keeps the SHARED lock beyond it. Wherever that makes a token ambiguous, the result is an error.
 
-use crate::token::{TokenNumber, TransactionOutcome};
+use crate::token::{ReadGuard, TokenNumber, TransactionOutcome};
 
 #[derive(Clone, Copy, Default)]
 pub enum Transaction {
@@ -86,6 +86,13 @@ impl Transaction {
         if let Self::Writing { token } = *self {
             set_outcome(token, TransactionOutcome::Unchanged);
             *self = token.map_or(Self::Idle, |token| Self::Reading { token, is_explicit });
+        }
+    }
+
+    /// Precedes [`Self::record_commit`] and [`Self::record_unlock`].
+    pub fn record_write_end(self, read_guard: &mut ReadGuard) {
+        if let Self::Writing { token } = self {
+            read_guard.record_write(token.is_some());
         }
     }
 

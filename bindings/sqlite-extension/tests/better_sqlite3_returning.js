@@ -7,7 +7,7 @@ new Database(":memory:").loadExtension(process.env.PAGEGATE_EXTENSION).close();
 const [db, reader] = [0, 1].map(() => new Database(process.argv[2], { timeout: 10 }));
 db.exec(`CREATE TABLE trade (
   id INTEGER PRIMARY KEY, parent REFERENCES trade DEFERRABLE INITIALLY DEFERRED, payload)`);
-const sql = "INSERT INTO trade VALUES (?, ?, randomblob(100000)) RETURNING id, pagegate_token()";
+const sql = "INSERT INTO trade VALUES (?, ?, randomblob(100000)) RETURNING id, pagegate_generation()";
 const insert = db.prepare(sql).raw();
 const wait = db.prepare("SELECT pagegate_wait(pagegate_ticket(?))").pluck();
 const results = [];

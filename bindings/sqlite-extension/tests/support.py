@@ -17,7 +17,7 @@ PACKAGE_DIRECTORY = Path(__file__).resolve().parent.parent
 REPOSITORY_DIRECTORY = PACKAGE_DIRECTORY.parent.parent
 TIMEOUT_S = 300
 STOPPED = "SQLITE_IOERR_VNODE"
-TOKEN = "SELECT pagegate_token()"
+TOKEN = "SELECT pagegate_generation()"
 
 
 class Cluster:

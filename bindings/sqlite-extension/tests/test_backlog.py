@@ -131,7 +131,7 @@ def test_commit_that_does_not_fit_waits_for_the_backlog(cluster: Cluster, name: 
     with ThreadPoolExecutor(1) as executor:
         with cluster.inject_fault("stall"):
             db.execute("INSERT INTO t VALUES ('b')")
-            cursor = db.execute(f"{FILL_BACKLOG}, (NULL) RETURNING pagegate_token()")
+            cursor = db.execute(f"{FILL_BACKLOG}, (NULL) RETURNING pagegate_generation()")
             (token,) = cursor.fetchone()
             close = executor.submit(cursor.close)
             with pytest.raises(TimeoutError):

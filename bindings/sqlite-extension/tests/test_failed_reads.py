@@ -90,7 +90,7 @@ def test_failed_read_stops_the_generation(
 
 def test_read_that_returns_its_error_as_a_row_gets_no_ticket(cluster: Cluster, name: str) -> None:
     db, other = open_evicted_database(cluster, name)
-    cursor = db.execute("SELECT pagegate_token() FROM player, (VALUES (1), (2))")
+    cursor = db.execute("SELECT pagegate_generation() FROM player, (VALUES (1), (2))")
     (token,) = cursor.fetchone()
     with cluster.inject_fault("stall"):
         get_error_name(db, "PRAGMA integrity_check(replay)")

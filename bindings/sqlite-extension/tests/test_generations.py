@@ -129,7 +129,7 @@ def test_lost_write_fails_the_name_until_reopen(cluster: Cluster, name: str) -> 
     assert query_value(db, "SELECT pagegate_reopen(?)", name) == 1
     assert get_error_name(db, "SELECT pagegate_flush()") == STOPPED
     db = connect(uri)
-    token = query_value(db, "INSERT INTO t VALUES ('later') RETURNING pagegate_token()")
+    token = query_value(db, "INSERT INTO t VALUES ('later') RETURNING pagegate_generation()")
     assert query_value(db, "SELECT pagegate_wait(pagegate_ticket(?))", token) == 1
     assert [get_status(control, kept_ticket), get_status(control, ticket)] == ["durable", "lost"]
     with pytest.raises(sqlite3.OperationalError, match="is lost"):
@@ -184,12 +184,12 @@ def test_close_flushes_and_lets_the_database_move_back(cluster: Cluster, name: s
         ("SELECT pagegate_status(x'ff')", "not UTF-8"),
         ("SELECT pagegate_reopen('')", "name is empty"),
         ("SELECT pagegate_ticket(NULL)", "token is NULL"),
-        ("SELECT pagegate_ticket('text')", "not a result of pagegate_token"),
-        ("SELECT pagegate_ticket(pagegate_flush())", "not a result of pagegate_token"),
+        ("SELECT pagegate_ticket('text')", "not a result of pagegate_generation"),
+        ("SELECT pagegate_ticket(pagegate_flush())", "not a result of pagegate_generation"),
         ("SELECT pagegate_ticket(pagegate_flush() || '#1')", "from another process"),
         ("SELECT pagegate_ticket()", r"pagegate_ticket\(token\).*pagegate_flush\(\)"),
-        ("SELECT pagegate_token()", "needs an open transaction"),
-        ("SELECT pagegate_wait(pagegate_token()) FROM sqlite_schema", "is a token"),
+        ("SELECT pagegate_generation()", "needs an open transaction"),
+        ("SELECT pagegate_wait(pagegate_generation()) FROM sqlite_schema", "is a token"),
     ],
 )
 def test_bad_argument_is_an_error(cluster: Cluster, name: str, sql: str, message: str) -> None:

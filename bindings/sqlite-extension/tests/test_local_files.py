@@ -298,7 +298,7 @@ class Session:
             return self.finalize_statement(statement)
         template, statement = generator.choice(STATEMENTS), ctypes.c_void_p()
         # Any function call makes SQLite use a statement journal.
-        token_sql = "pagegate_token()" if self.is_remote else "random()"
+        token_sql = "pagegate_generation()" if self.is_remote else "random()"
         sql = template.format(n=number, token=token_sql)
         output = ctypes.byref(statement)
         if code := self.api.sqlite3_prepare_v2(self.db.handle, sql.encode(), -1, output, None):

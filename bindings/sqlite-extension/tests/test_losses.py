@@ -13,7 +13,7 @@ FLUSH = "SELECT pagegate_flush()"
 WAIT = "SELECT pagegate_wait(pagegate_flush())"
 WAIT_FOR_TOKEN = "SELECT pagegate_wait(pagegate_ticket(?))"
 STATUS = "SELECT pagegate_status(pagegate_ticket(?))"
-INSERT = "INSERT INTO t VALUES (?) RETURNING pagegate_token()"
+INSERT = "INSERT INTO t VALUES (?) RETURNING pagegate_generation()"
 
 
 class Room:
@@ -75,10 +75,10 @@ def test_loss_fails_the_flush_for_the_life_of_the_process(room: Room) -> None:
 
 
 def test_status_describes_the_transaction_of_the_token(room: Room) -> None:
-    others, read = [connect(room.uri), connect(room.uri)], "SELECT pagegate_token() FROM t"
+    others, read = [connect(room.uri), connect(room.uri)], "SELECT pagegate_generation() FROM t"
     kept_tokens = [query_value(room.db, INSERT, "kept"), query_value(room.db, read)]
     with contextlib.closing(room.db.execute("SELECT * FROM t UNION ALL SELECT * FROM t")):
-        kept_tokens.append(query_value(room.db, "SELECT pagegate_token()"))
+        kept_tokens.append(query_value(room.db, "SELECT pagegate_generation()"))
     assert query_value(room.db, WAIT) == 1
     with room.stop_generation("partition", "--hosts"):
         lost_tokens = [query_value(db, INSERT, "lost") for db in others]

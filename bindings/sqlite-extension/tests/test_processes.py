@@ -230,7 +230,7 @@ cursor = db.execute("SELECT * FROM t WHERE column1 LIKE '%'")
 db.execute("INSERT INTO t VALUES (3)")
 db = connect()
 cursor.close()
-db.executescript("BEGIN; SELECT pagegate_token(); INSERT INTO t VALUES (4); COMMIT")
+db.executescript("BEGIN; SELECT pagegate_generation(); INSERT INTO t VALUES (4); COMMIT")
 """
     run_on_sqlite_build(cluster, "debug", program, name)
     assert cluster.recover_rows(name, "SELECT count(*) FROM t") == ["4"]
@@ -242,7 +242,7 @@ connect().executescript("CREATE TABLE t (v)")
 connect().executescript("PRAGMA journal_mode = MEMORY; INSERT INTO t VALUES (1)")
 # With SQLITE_ENABLE_API_ARMOR, SQLite refuses some calls on a closed connection.
 db = connect()
-cursor = db.execute("INSERT INTO t VALUES (2), (3) RETURNING pagegate_token()")
+cursor = db.execute("INSERT INTO t VALUES (2), (3) RETURNING pagegate_generation()")
 token = cursor.fetchone()
 db.close()
 del cursor

@@ -112,7 +112,7 @@ class Application:
     def run_autocommit(self, db: sqlite3.Connection) -> None:
         """Takes the first row, and abandons the statement after any other steps."""
         parameters = self.draw_parameters()
-        cursor = db.execute(f"{INSERT} RETURNING pagegate_token()", parameters)
+        cursor = db.execute(f"{INSERT} RETURNING pagegate_generation()", parameters)
         (token,), writes = cursor.fetchone(), [parameters]
         try:
             self.requests.append(Request(parameters[0], token, has_seen_commit=False))
@@ -145,7 +145,7 @@ class Application:
             fence = executor.submit(self.cluster.run_command, "sql", self.name, "--create")
             while not fence.done():
                 parameters = (next(self.burst_ids), None, 0)
-                sql = f"{INSERT} RETURNING pagegate_token()"
+                sql = f"{INSERT} RETURNING pagegate_generation()"
                 [(token,), _] = db.execute(sql, parameters).fetchall()
                 self.stock.execute(INSERT, parameters)
                 ticket = query_value(self.control, "SELECT pagegate_ticket(?)", token)

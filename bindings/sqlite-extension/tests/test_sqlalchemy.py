@@ -30,7 +30,7 @@ T = TypeVar("T")
 
 WAIT_FOR_DURABILITY = text("SELECT pagegate_wait(pagegate_flush())")
 WAIT_FOR_TOKEN = text("SELECT pagegate_wait(pagegate_ticket(:token))")
-GET_TOKEN = text("SELECT pagegate_token()")
+GET_TOKEN = text("SELECT pagegate_generation()")
 
 # Their fixtures write to the main and to an attached database in one transaction, which is refused.
 SUITE_FILTER = "not SameNamedSchemaTableTest and not TableViaSelectTest"

@@ -29,9 +29,9 @@ CREATE TABLE t (id INTEGER PRIMARY KEY, parent REFERENCES t DEFERRABLE INITIALLY
 INSERT INTO t (id, v) VALUES (1, x'00'), (2, x'00');
 """
 # With two rows, `fetchone` leaves the statement running.
-INSERT_ROWS = "INSERT INTO t (id, parent) VALUES (?1, ?2), (-?1, 1) RETURNING pagegate_token()"
+INSERT_ROWS = "INSERT INTO t (id, parent) VALUES (?1, ?2), (-?1, 1) RETURNING pagegate_generation()"
 CONFLICT = "INSERT OR ROLLBACK INTO t (id) VALUES (1)"
-READ_TOKEN = "SELECT pagegate_token() FROM t WHERE id = 1"
+READ_TOKEN = "SELECT pagegate_generation() FROM t WHERE id = 1"
 STATUS = "SELECT pagegate_status(pagegate_ticket(?))"
 ABSENT_PARENT = 10**9
 
@@ -58,7 +58,7 @@ def violate_foreign_key(db: sqlite3.Connection, _reader: sqlite3.Connection) -> 
 
 def violate_foreign_key_after_another_write(db: sqlite3.Connection, _: sqlite3.Connection) -> str:
     cursor, _token = start_insert(db, ABSENT_PARENT)
-    token = query_value(db, "INSERT INTO t (id) VALUES (5) RETURNING pagegate_token()")
+    token = query_value(db, "INSERT INTO t (id) VALUES (5) RETURNING pagegate_generation()")
     with pytest.raises(sqlite3.IntegrityError):
         cursor.fetchall()
     return str(token)
@@ -197,7 +197,7 @@ def test_rolled_back_write_has_no_ticket_and_stops_nothing(
     token = discard_write(db, reader)
     if discard_write is interrupt_statement:
         cursor.close()
-    insert = "INSERT INTO t (id) VALUES (9) RETURNING pagegate_token()"
+    insert = "INSERT INTO t (id) VALUES (9) RETURNING pagegate_generation()"
     assert is_durable(query_value(db, insert))
     cursor.close()
     for connection in [db, reader]:
@@ -240,7 +240,7 @@ def test_open_write_has_no_ticket(
 
 def test_ticket_covers_exactly_the_file_at_its_commit(cluster: Cluster, name: str) -> None:
     db = open_database(cluster, name)
-    cursor = db.execute("SELECT pagegate_token() FROM t")
+    cursor = db.execute("SELECT pagegate_generation() FROM t")
     durable_tokens = [query_value(db, READ_TOKEN), cursor.fetchone()[0]]
     db.executescript("BEGIN IMMEDIATE; DELETE FROM t WHERE id = 99")
     durable_tokens.append(query_value(db, TOKEN))
@@ -250,27 +250,34 @@ def test_ticket_covers_exactly_the_file_at_its_commit(cluster: Cluster, name: st
         assert find_ticket(token) is None
         insert.close()
         ticket, read_token = query_value(db, "SELECT pagegate_flush()"), query_value(db, READ_TOKEN)
-        db.execute("DELETE FROM t WHERE id = 3")
+        query_value(db, "DELETE FROM t WHERE id = 3 RETURNING pagegate_generation()")
         assert find_ticket(token) == find_ticket(read_token) == ticket
         assert query_value(db, STATUS, token) == "pending"
         assert [query_value(db, STATUS, it) for it in durable_tokens] == ["durable"] * 3
     assert is_durable(token)
 
 
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT v, pagegate_generation() FROM t",
-        "UPDATE t SET v = 1 RETURNING pagegate_generation()",
-        "SELECT pagegate_ticket()",
-    ],
-)
-def test_replaced_function_names_its_replacement(cluster: Cluster, name: str, sql: str) -> None:
-    """Their tickets covered the later commits too, which that of a token does not."""
-    db = open_database(cluster, name)
-    with pytest.raises(sqlite3.OperationalError, match=r"pagegate_token\(\)"):
-        db.execute(sql).fetchall()
-    assert query_value(db, "SELECT count(*) FROM t WHERE v = 1") == 0
+@pytest.mark.parametrize("has_cursor", [False, True])
+@pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
+def test_read_before_an_implicit_begin_gives_its_write_no_ticket(
+    cluster: Cluster, name: str, has_cursor: bool, ending: str
+) -> None:
+    """In its default mode, Python runs BEGIN only before the UPDATE."""
+    other, db = open_database(cluster, name), sqlite3.connect(cluster.build_uri(name), uri=True)
+    other_token = query_value(other, READ_TOKEN)
+    cursor = db.execute("SELECT * FROM t" if has_cursor else "")
+    with cluster.inject_fault("stall"):
+        tokens = [query_value(db, READ_TOKEN) for _ in range(3)]
+        ticket = query_value(db, "SELECT pagegate_ticket(pagegate_generation()) FROM t LIMIT 1")
+        db.execute("UPDATE t SET v = 1")
+        db.execute(ending)
+        for token in tokens:
+            with pytest.raises(sqlite3.OperationalError, match="after the last write"):
+                db.execute(STATUS, [token])
+        cursor.close()
+        assert query_value(db, "SELECT pagegate_status(?)", ticket) == "durable"
+        assert find_ticket(other_token) == ticket
+    assert is_durable(query_value(db, READ_TOKEN))
 
 
 @pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
