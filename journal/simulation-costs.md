@@ -60,6 +60,16 @@ one under the same load. Such a seed costs five times as much as a safety seed.
 These seeds are gentle: with one fault, the other two members hide most defects. Of 100, the deliberate bug `JointBeforeLearnerCopy` fails 17, and
 `WithholdFromQuorum` and `ResolveAtOneAck` none. The directed scenarios, which add a second failure, are the stronger check of recovery.
 
+## Fresh seeds
+
+104,000 safety seeds and 7,800 under load ran on four builds between `635718e` and `ea9c697`. None lost a commit or failed a ticket, and four failed a check.
+
+| Seed | Cause | State |
+|---|---|---|
+| 3033536 and 3071520 | A host sealed a record for which no node was ready, so the oracle never saw it. The second has the same message, and was not traced. | Fixed by `cde7a94` |
+| 3039277 at `635718e` | A dead process's announcement arrived after its rolled-back node had recovered. That node then counted as lost beside a second rollback, and the shard waited for an operator. | Open |
+| 51704 with `--load` at `ea9c697` | A joint epoch began just after a staying member had become slow. The joining node's log followed that member's, so the new set had no quorum, and tickets waited 1.3 s. | Open |
+
 ## Not modelled
 
 The cost of one call beyond its messages and bytes, so a quadratic status or checkpoint is free. A node's second core, its partitions' locks, and the
