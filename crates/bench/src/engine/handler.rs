@@ -6,7 +6,7 @@ use std::time::Instant;
 use pagegate::{Database, Mailbox};
 use pagegate_host::CallTrace;
 
-use super::pagegate::{classify_call_error, classify_error, run_arrival_statements};
+use super::calls::{classify_call_error, classify_error, run_arrival_statements};
 use super::{Completion, ExecutionError, Submission};
 use crate::metrics::Arrival;
 use crate::schedule::Schedule;

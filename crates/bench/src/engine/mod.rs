@@ -1,5 +1,6 @@
 //! The systems under test, behind the one interface that the load generator drives.
 
+mod calls;
 pub mod handler;
 pub mod pagegate;
 #[cfg(feature = "slatedb")]

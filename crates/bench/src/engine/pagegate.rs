@@ -6,18 +6,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
 use pagegate::{
-    BacklogPolicy, CallError, Database, Error, Host, HostConfig, Outcome, OutputGate,
-    OutputReceiver, Prefetch, Transaction,
+    BacklogPolicy, Database, Error, Host, HostConfig, Outcome, OutputGate, OutputReceiver,
+    Prefetch, Transaction,
 };
 use pagegate_host::CallTrace;
 use pagegate_transport::ClusterConfig;
 use parking_lot::Mutex;
 
+use super::calls::{classify_call_error, classify_error, run_arrival_statements};
 use super::handler::Handler;
 use super::{CallForm, Completion, Engine, Environment, ExecutionError, Submission};
 use crate::affinity::format_database_name;
 use crate::metrics::Arrival;
-use crate::schedule::Schedule;
 use crate::seeding::seed_file;
 use crate::verification::{Outcomes, compare_contents, inspect_database};
 
@@ -76,38 +76,6 @@ fn configure_phase_host(
     let cluster_file =
         environment.setup.cluster_file.as_deref().context("no cluster file is configured")?;
     configure_host(cluster_file, options, &environment.directory.join(phase))
-}
-
-/// It draws the values itself, so that every engine allocates and frees them on one thread.
-pub(super) fn run_arrival_statements(
-    transaction: &Transaction<'_>,
-    schedule: &Schedule,
-    actor: u32,
-    sequence: u64,
-) -> rusqlite::Result<()> {
-    let request = schedule.draw_request(actor, sequence);
-    let prepare = |sql: &str| transaction.prepare_cached(sql);
-    schedule.get_program(&request).run_statements_with(prepare, &request.values)
-}
-
-pub(super) fn classify_call_error(error: CallError<impl Into<anyhow::Error>>) -> ExecutionError {
-    match error {
-        CallError::RolledBack(error) | CallError::MapFailed(error) => {
-            ExecutionError::Fatal(error.into())
-        }
-        CallError::NotApplied(error) => classify_error(error),
-        CallError::Unknown { ticket, reason } => {
-            ExecutionError::Unknown { ticket_id: ticket.to_string(), reason: reason.to_string() }
-        }
-    }
-}
-
-pub(super) fn classify_error(error: Error) -> ExecutionError {
-    match error {
-        error if error.is_retryable() => ExecutionError::Refused,
-        Error::Stopped(_) => ExecutionError::NotApplied(error.to_string()),
-        error => ExecutionError::Fatal(error.into()),
-    }
 }
 
 impl PagegateEngine {

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use super::phase_log::PhaseLog;
 use super::store::{ClusterSample, NodeRestart, StoreSample};
-use super::time_table::TimeSamples;
 use crate::control::{HostDescription, HostSample};
-use crate::metrics::{Histogram, WARMUP_WINDOW, Windows};
+use crate::metrics::{Histogram, TicketTrace, WARMUP_WINDOW, Windows};
+use crate::monitor::probe::Probe;
 
 /// Times are seconds from the end of the warm-up.
 #[derive(Serialize)]
@@ -84,4 +85,12 @@ impl Measurements {
             self.windows.entry(index).or_default().merge_window(&window);
         }
     }
+}
+
+/// What the time table needs beyond the report. Each probe has its host's index.
+#[derive(Default)]
+pub struct TimeSamples {
+    pub phase_log: PhaseLog,
+    pub traces: Vec<TicketTrace>,
+    pub probes: Vec<(usize, Probe)>,
 }

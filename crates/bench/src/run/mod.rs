@@ -6,6 +6,7 @@ mod fault;
 mod hosts;
 mod measurements;
 mod options;
+mod phase_log;
 mod placement;
 mod progress;
 mod report;
@@ -147,7 +148,11 @@ async fn run_in_directory(
     measurements.error = result.as_ref().err().map(|error| format!("{error:#}"));
     let node_count = store.as_ref().map_or(0, Store::get_node_count);
     let is_tmpfs = system::is_tmpfs(directory.path());
-    let report = Report::build(options, schedule, node_count, is_tmpfs, measurements);
+    let samples = std::mem::take(&mut measurements.time_samples);
+    let host_tickets = measurements.host_tickets.clone();
+    let mut report = Report::build(options, schedule, node_count, is_tmpfs, measurements);
+    report.time_table =
+        options.time_table.then(|| report::TimeTable::build(&report, &samples, &host_tickets));
     if options.keep_databases {
         eprintln!("keeping the databases {name_prefix}*");
     }

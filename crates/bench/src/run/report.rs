@@ -9,7 +9,6 @@ use super::fault::FaultOption;
 use super::measurements::{LeftHost, LostHost, Measurements};
 use super::options::{PlacementKind, RunOptions};
 use super::store::{ClusterSample, NodeRestart, StoreSample};
-use super::time_table::TimeTable;
 use crate::MIB;
 use crate::control::{HostDescription, HostSample};
 use crate::engine::{CallForm, EngineKind};
@@ -229,6 +228,15 @@ fn compute_increase<Sample>(samples: &[Sample], counter: impl Fn(&Sample) -> u64
     samples.last().map_or(0, &counter).saturating_sub(samples.first().map_or(0, &counter))
 }
 
+/// The field names are keys of `--json`.
+#[derive(Serialize)]
+pub struct TimeTable {
+    pub probe_ms: Percentiles,
+    pub ticket_phases_ms: BTreeMap<&'static str, Percentiles>,
+    #[serde(rename = "time_table")]
+    pub markdown: String,
+}
+
 impl Report {
     pub fn build(
         options: &RunOptions,
@@ -284,7 +292,7 @@ impl Report {
             warnings.push("this is a debug build".to_owned());
         }
         let mismatches = measurements.mismatches.iter().take(MAX_LISTED_MISMATCH_COUNT);
-        let mut report = Self {
+        Self {
             workload: schedule.workload.name.clone(),
             error: measurements.error,
             name_prefix: measurements.name_prefix,
@@ -363,11 +371,7 @@ impl Report {
             timeline,
             cluster_statuses: measurements.cluster_samples,
             time_table: None,
-        };
-        let (samples, host_tickets) = (&measurements.time_samples, &measurements.host_tickets);
-        report.time_table =
-            options.time_table.then(|| TimeTable::build(&report, samples, host_tickets));
-        report
+        }
     }
 }
 

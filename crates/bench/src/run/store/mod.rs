@@ -19,7 +19,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::options::RunOptions;
-use super::time_table::{Machine, PhaseLog};
+use super::phase_log::{Machine, PhaseLog};
 use crate::system;
 pub use faults::NodeRestart;
 pub use monitoring::ClusterSample;

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::Store;
 use crate::monitor::{Monitor, receive_usage};
-use crate::run::time_table::{Machine, PhaseLog};
+use crate::run::phase_log::{Machine, PhaseLog};
 
 /// A status needs a new connection to each node, so it is less frequent than the other samples.
 const STATUS_INTERVAL: Duration = Duration::from_secs(5);

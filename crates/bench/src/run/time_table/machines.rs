@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use pagegate_protocol::NodeId;
 
 use super::markdown::{Table, build_row};
-use super::phase_log::{LOAD_PHASE, Machine, MachineRecord, Phase};
 use crate::MIB;
 use crate::metrics::Histogram;
 use crate::monitor::usage::{Counter, Usage};
+use crate::run::phase_log::{LOAD_PHASE, Machine, MachineRecord, Phase};
 
 const ROLES: [&str; 2] = ["host", "node"];
 const LISTED_MACHINE_COUNT: usize = 3;

@@ -2,35 +2,14 @@
 
 mod machines;
 mod markdown;
-mod phase_log;
 mod tickets;
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
-
-use super::report::{Percentiles, Report};
-use crate::metrics::{Histogram, TicketTrace};
-use crate::monitor::probe::Probe;
-pub use phase_log::{LOAD_PHASE, Machine, PhaseLog};
+use super::measurements::TimeSamples;
+use super::report::{Percentiles, Report, TimeTable};
+use crate::metrics::Histogram;
 use tickets::Interval;
-
-/// What the time table needs beyond the report. Each probe has its host's index.
-#[derive(Default)]
-pub struct TimeSamples {
-    pub phase_log: PhaseLog,
-    pub traces: Vec<TicketTrace>,
-    pub probes: Vec<(usize, Probe)>,
-}
-
-/// The field names are keys of `--json`.
-#[derive(Serialize)]
-pub struct TimeTable {
-    pub probe_ms: Percentiles,
-    pub ticket_phases_ms: BTreeMap<&'static str, Percentiles>,
-    #[serde(rename = "time_table")]
-    pub markdown: String,
-}
 
 impl TimeTable {
     pub fn build(

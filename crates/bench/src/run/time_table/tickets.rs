@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use pagegate_protocol::NodeId;
 
-use super::TimeSamples;
 use super::markdown::{Table, build_row};
 use crate::metrics::{Histogram, TICKET_PHASE_COUNT, TicketTrace};
 use crate::monitor::probe::Probe;
+use crate::run::measurements::TimeSamples;
 use crate::run::report::{Percentiles, Report, find_median_p99_ms};
 
 /// The key and the label of each of [`TicketTrace::durations_us`].
