@@ -52,6 +52,7 @@ the [manual](../README.md) describes the current product.
 - [The Node.js binding](node-binding.md)
 - [What a Node.js call costs the event loop](node-event-loop-cost.md)
 - [The Node.js package infers nothing](node-explicit-intent.md)
+- [Partitions of the storage node](node-partitions.md)
 - [Transactions in Node.js](node-transactions.md)
 - [Failures that a Node.js program never sees](node-unseen-failures.md)
 - [Metrics, readiness and certificates](operations.md)
