@@ -230,7 +230,8 @@ class Generation:
             return {"rejected": {"ticket": None}}
         if not ticket:
             try:
-                token = self.take_read_token(connection)
+                # It never writes. A rejected write would end the read token of a pooled connection.
+                token = self.take_read_token(self.ticket_connection)
             except sqlite3.Error as error:
                 return {"unticketed": convert_error(error)}
             ticket = find_ticket(ticket_connection, token)
