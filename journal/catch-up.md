@@ -20,7 +20,7 @@ The figures of the runs between these changes were not recorded, so none has a g
 
 ## Result
 
-`4119079` on seven machines of 8 cores, at 600,000 commits/s on 2,000 databases of 1 MiB. [The performance page](../docs/performance.md#a-nodes-return) has the four runs.
+`4119079` on seven machines of 8 cores, at 600,000 commits/s on 2,000 databases of 1 MiB. [The figures of format 2](figures-of-format-2.md#a-nodes-return) have the four runs.
 The worst second after a return from about 30 s of downtime is 109 to 123 ms, against 122, 1,078 and 2,519 ms in 0.1.0. The return is no longer worse than the downtime
 itself, 114 to 142 ms, in which each ticket waits for the slower of two nodes. Both miss the goal of 37 ms.
 

@@ -1,6 +1,6 @@
 # The figures of format 2
 
-Every run behind [the performance page](../docs/performance.md), which describes the machines. Each commit ran on a different machine of that kind, and so did the moves of 60 MiB.
+Every run behind the performance page of format 2, on otherwise idle virtual machines with 32 AMD EPYC cores, 125 GiB and one disk with ext4. Each commit ran on a different machine of that kind, and so did the moves of 60 MiB.
 All runs use `pagegate-bench run` with `--host-cores 16 --latency 25ms`. Every run passed verification and had no failed ticket.
 
 ## Against release 0.1.0, and ten minutes
@@ -152,3 +152,82 @@ Earlier runs of `transaction` at 30,000/s needed 26 to 31 us on the event loop, 
 | `better-sqlite3` | small | 2,000 | 10,000 | 36-44 | 55-62 | 1.42-1.63 | 1.63-1.69 | 39-334 |
 | `better-sqlite3` | small | 1 | 30,000 | 8-10 | 18-21 | 2.04-2.35 | 1.97-3.09 | 34-95 |
 | `better-sqlite3` | large | 2,000 | 300 | 998-1,278 | 1,430-1,673 | 1.28-1.57 | 1.38-1.69 | 47-432 |
+
+## Goals and figures
+
+Each row is `peak.toml --max-size-mib 5` with `--warmup 4s --duration 12s` and the arguments shown. Most are single runs, and those with smaller or fewer databases
+say so. Every database passed verification, no ticket failed, and steal was below 1%.
+The rows of commits up to `f4ccd7a` lack the longer tail at peak load.
+
+| Situation | Goal | Measured | Result | Arguments | Commit |
+|---|---|---|---|---|---|
+| Peak load | 600,000 commits/s for ten minutes | Held, with no read pause. A node levels at 16.7 GiB of disk and under 700 MiB of RSS. | Met | `--duration 10m` | `73f91b3` |
+| Its tickets | p99 30 ms | p50 32 ms, p99 55 ms: 38 to 51 in nine minutes, and 115 in the last. An earlier run stalled for 4.3 s at that point. | **Missed** | The same run | `73f91b3` |
+| One minute, three runs | The same | p50 36 to 48 ms; p99 270, 456 and 175 ms. In [alternating runs](cost-of-the-fixes.md), `f4ccd7a` had a p99 of 100, 46 and 143. | **Missed** | `--warmup 10s --duration 60s` | `f81583b` |
+| Their local commits | p99 1 ms | 127 to 420 ms | **Missed** | The same runs | `f81583b` |
+| Host CPU per commit | 0.65 times SQLite on `:memory:` | 21.6 us against 15.8: 1.4 times | **Missed** | Ten minutes; `--engine sqlite-memory` | `73f91b3`, `fa7d80b` |
+| Per commit and replica | 1.5 us; 150 wire bytes | 2.0 us; 122 bytes | CPU **missed** | `--max-size-mib 1` | `ad5f768` |
+| Commits per core, nodes included | 2 times SlateDB in memory | 0.6 times at 150,000/s. 0.9 times at 600,000/s, of which SlateDB completes 434,000. | **Missed** | `--max-size-mib 1`; `--engine slatedb` | `fa7d80b` |
+| 1,000,000 commits/s | p99 35 ms | 996,000/s with a p99 of 980 ms | **Missed** | `--max-size-mib 1 --actors 3334` | `fa7d80b` |
+| A round trip of 15 to 40 ms | p99 45 ms | 107 ms | **Missed** | `--max-size-mib 1 --latency 15ms..40ms` | `fa7d80b` |
+| Databases of 5 to 60 MiB | Peak load with an RSS of 4 GiB | 600,500/s on 600 databases; p99 92 ms; 2.0 GiB | Met with 600 of 2,000 | No `--max-size-mib`; `--actors 600 --rate-scale 3.3333` | `ad5f768` |
+| A node is killed for 5 s | p99 35 ms in the worst second | 100 ms. It votes 6 s after its restart and has caught up after 18 s. | **Missed** | `--warmup 5s --duration 130s --fault kill-node@8s+5s` | `fa7d80b` |
+| A node is paused for 5 s | The same | 59 ms | **Missed** | Also `--fault pause-node@33s+5s` | `fa7d80b` |
+| All nodes stall for 5 s | No refusal; no ticket over 6 s; recovery in 3 s | No refusal; 6.2 s; the earlier latency after 4 s | Times **missed** | Also `--fault stall@52s+5s` | `fa7d80b` |
+| A node is killed for 30 s | p99 35 ms in the worst second | 119 ms. It votes after 8 s, and was still catching up when the load ended after 25 s. | **Missed** | Also `--fault kill-node@75s+30s` | `fa7d80b` |
+| All nodes stall for 25 s | Level RSS; quiet rooms commit | Level at 3.7 GiB, then 4.0; quiet rooms' local p99 310 ms; recovery in 18 s | Met | `--max-size-mib 1 --duration 55s --actors 2100 --quiet-actors 100 --fault stall@2s+25s` | `ad5f768` |
+| The same, with refusals | Also retryable refusals, and recovery | All retried, none in a quiet room. Tickets still took 12 s, 30 s after the stall. | Recovery **missed** | 5 MiB, `--duration 60s --host-option backlog_policy=refuse` | `fa7d80b` |
+| A room of 5 MiB moves | First durable commit: p99 110 ms | 111 ms | **Missed** by 1 ms | `room-moves.toml --warmup 3s --duration 15s` | `ad5f768` |
+| A room of 60 MiB moves | The same | 108 ms | Met | That file with `size_mib.min = 60`, no `--max-size-mib`; `--actors 24 --warmup 2s --duration 20s` | `ad5f768` |
+| 300 rooms move at once | The same | 308 ms | **Missed** | `mass-moves.toml --actors 600 --warmup 3s --duration 16s` | `ad5f768` |
+| A host is lost | 2,000 rooms commit within 3 s | 1.5 s | Met | `lost-host.toml --warmup 5s --duration 8s` | `ad5f768` |
+| A typical host, 20,000/s | Host CPU 25 us | 69 us, and 41 for SQLite on `:memory:`; p99 29 ms | **Missed** | `fleet.toml` | `fa7d80b` |
+| An ORM, 150,000/s | The CPU of SQLite on `:memory:`; p99 30 ms | 1.4 times; 32 ms | **Missed** | `orm.toml` | `fa7d80b` |
+| Text search, 100,000/s | The same | 1.1 to 1.2 times; 29 to 34 ms after its first seconds | **Missed** | `text-search.toml` | `fa7d80b`, `ad5f768` |
+| Rooms that tick together | The same | 1.7 times; 55 ms, and 34 for SQLite on `:memory:` | **Missed** | `synchronized-ticks.toml` | `ad5f768` |
+| Neighbours of bulk changes | p99 30 ms, p99.9 40 ms | 29.6 and 85 ms | p99.9 **missed** | [`--heavy-actors 4`](../crates/bench/README.md#figures) on 200 databases | `ad5f768` |
+| Large values; many indexes | The same | p99 29.2 and 29.0 ms; p99.9 at most 30.4 | Met, at 2,100 and 6,900/s | `large-values.toml`, `many-indexes.toml`; `--actors 250` | `ad5f768` |
+| A working set above the cache | The same | 28.9 and 29.4 ms | Met, at 6,400/s | `cold-scans.toml --actors 60`, no `--max-size-mib` | `ad5f768` |
+
+Two figures are from 24 cores with the nodes on tmpfs. At `476a510`, the first second of `text-search.toml --actors 1000 --rate-scale 2 --warmup 0s --duration 6s` has a p99 of
+[300 to 480 ms](cache-growth.md). At `89cdf29`, one node takes [1,550,000 appends/s](store-threads.md) from `measure_node --rate 0 --connections 3`, against a goal of 2,000,000.
+
+## A node's page store
+
+One node in simulated time, with the patches of `peak.toml`, on ext4 in a loop device and with no read from a cache. The WAL and the scrub
+are not included. [`experiments/page-store-layout`](../experiments/page-store-layout) has the commands; each row is one run.
+
+| Databases | Commits/s | Device operations/s: mean, worst tenth | MiB/s read, written | Disk use over live data |
+|---|---|---|---|---|
+| 25,000 of 0.27 MiB | 250,000 | 653, 1,533 | 52, 52 | At most 2.3 |
+| 2,000 of 5 MiB | 600,000 | 683, 904 | 65, 68 | At most 1.46 |
+
+An open of a database of 5 to 50 MiB that is in no cache takes about 68 reads and 2.3 MiB.
+
+## On separate machines
+
+Four hosts and three nodes had 8 cores and a disk each, and a round trip of 25 ms injected plus about 2 ms. The commit is `4119079`, and the
+databases have 1 MiB. Each row is one run. No ticket failed, every database passed verification, and steal was at most 1.4%.
+
+### Many databases
+
+`many-databases.toml`, with `zeroblob(210)` as each row's value:
+
+| Databases | Commits/s | Disks | Device operations/s of a node (goal: 3,000) | Ticket p99, ms | Arguments |
+|---|---|---|---|---|---|
+| 25,000 | 250,000 | No cap | 1,170 to 1,460 | 34.6 | `--hosts 4 --actors 6250 --duration 90s` |
+| 16,000 | 160,000 | 3,000 IOPS and 125 MiB/s for 120 of the 200 s | 1,170 to 1,510 | 32.0 to 33.4 with the cap, 31.7 to 32.4 without | `--hosts 4 --actors 4000 --duration 200s --period-s 20` |
+
+### A node's return
+
+`peak.toml --hosts 4 --actors 500 --max-size-mib 1` offers 600,000 commits/s, with a p99 of about 39 ms. One node loses power. **Every run misses the
+goal** of 10 ms above the round trip.
+
+| Downtime | Worst second's p99 while down, ms | After the restart, ms | Caught up after |
+|---|---|---|---|
+| 5 s | 57 | 89 | 21 s |
+| 28 s | 114 | 109 | 26 s |
+| 30 s | 142 | 118 | Over 40 s |
+| 30 s | 132 | 123 | 57 s |
+
+If a second node fails during that catch-up, tickets wait for the first: up to 11 s at this load, and 0.5 to 1 s at 3,000 to 45,000 commits/s.
