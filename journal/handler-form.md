@@ -25,3 +25,18 @@ The handler may have changed its state before a statement fails, so a message is
 state is unchanged. A message that never started, because of its deadline or a refusal, stops nothing.
 
 The reply callback gets the message back. The prototype passed only the result, and so could not tell whom to answer after a stop.
+
+## Measured
+
+`peak.toml --max-size-mib 1 --host-cores 16 --latency 25ms --warmup 3s --duration 12s` on tmpfs, with 32 Intel cores. These are single runs beside light other load, with
+2 to 5% of the databases verified, so they show only the direction. [The time table](time-table-format-3.md) has alternating runs.
+
+| Commits/s | Form | Ticket p50 / p99, ms | Host CPU, us | Of that, tokio and library threads |
+|---|---|--:|--:|--:|
+| 600,000 | `transaction` | 28.0 / 31.3 | 18.3 | 5.4 and 10.0 |
+| 600,000 | Handler | 27.7 / 29.4 | 16.0 | 2.6 and 10.4 |
+| 1,200,000 | `transaction` | 59 / 527 | 12.9 | |
+| 1,200,000 | Handler | 36 / 81 | 12.7 | |
+
+It saves 2.3 us, less than half of the prototype's gain: the release task is still a hand-off for each reply. At twice the load `transaction` waits in tokio, before the
+library sees the call.

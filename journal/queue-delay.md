@@ -24,6 +24,20 @@ a tick falls into it, which is right on average.
 
 The last figure is from the discrete model in `queue_delay.rs`. An empty queue cannot end the overload, because refusals empty the queue in each cycle.
 
+## Measured
+
+One run, on tmpfs: 500 rooms on two host cores get 80,000 commits/s, then 240,000 for 10 s, then 80,000 again. The host completed 184,000 to 238,000/s during the burst,
+so this is only about 1.2 times its capacity; the same burst was 1.7 times that of `fcdbd0b`, on another machine.
+
+| | Ticket p99 in each second, ms | Quiet rooms' p99, ms |
+|---|--:|--:|
+| The burst's seconds 3 to 5, from the first refusals on | 554 to 560 | 96 to 261 |
+| The rest of the burst | 146 to 476 | 81 to 110 |
+| From 2 s after it | 28 to 34 | 28 to 36 |
+
+The host is current 2 s after the burst. The goal of 500 ms from the third second on is missed, and quiet rooms do not keep their latency: a lane serves its databases in
+turn, so each waits for one round of the busy ones.
+
 ## Deadlines
 
 A deadline is checked when the call's turn comes. A timer could fail the call sooner, but its failure would then be recorded out of order, and would fail a
