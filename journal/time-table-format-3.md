@@ -79,4 +79,12 @@ cut the local p99 to 1.8 ms.
   on cores that are 80% busy, with four threads waiting for a core on average. The largest at the median is the wait for the flusher, 1.2 ms.
 - **The host's CPU.** A commit costs 20 us, and its SQL and page comparison alone need 5.
 
-No run had a failing node, so the figure that matters most is unmeasured on this code.
+None of these runs had a failing node. Two single runs on another machine, with 32 Intel cores and light other load, show only the direction:
+
+| Run at 600,000 commits/s | Ticket p99, ms |
+|---|---|
+| 5 MiB on one disk, 30 s, 1% steal, 5% of the databases verified | 34.9, beside a probe's 28.0. The worst second had 39. |
+| 1 MiB on tmpfs, all verified, no failed ticket: seconds without a fault | 30 to 32 |
+| The same run: a node is killed for 5 s and catches up | At most 41 in any second |
+| A node is paused for 5 s | At most 39 |
+| All nodes stall for 5 s | The longest ticket took 5.5 s. The p99 was 32 ms again 2 s after the stall. |
