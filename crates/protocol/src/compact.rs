@@ -94,7 +94,7 @@ pub fn encode_compact(request: &Request, output: &mut Vec<u8>) {
 pub fn encode_without_patches<'a>(request: &'a Request, output: &mut Vec<u8>) -> Option<&'a Bytes> {
     let (tag, config_epoch, record, durable_index) = match request {
         Request::Append { config_epoch, record, durable_index, .. }
-            if !record.kind.is_boundary() =>
+            if matches!(record.kind, RecordKind::Batch | RecordKind::Chunk) =>
         {
             let tag = if record.kind == RecordKind::Batch { BATCH_TAG } else { CHUNK_TAG };
             (tag, config_epoch, record, durable_index)

@@ -10,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::log_state::{HistoryEntry, Lineage};
 use crate::{
     DatabaseName, Generation, Head, LogState, Position, Record, RecordKind, StartFormat, Timeline,
+    WakeTime,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -19,6 +20,7 @@ enum EncodedKind {
     StartFormat1 { name: DatabaseName, exists: bool },
     StartFormat2 { name: DatabaseName, exists: bool, issues_tickets: bool, loss_marker: u32 },
     Close,
+    WakeBatch(Option<WakeTime>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +47,7 @@ impl From<RecordKind> for EncodedKind {
                 }
             },
             RecordKind::Close => Self::Close,
+            RecordKind::WakeBatch(time) => Self::WakeBatch(time),
         }
     }
 }
@@ -62,6 +65,7 @@ impl From<EncodedKind> for RecordKind {
                 Self::Start { name, exists, format }
             }
             EncodedKind::Close => Self::Close,
+            EncodedKind::WakeBatch(time) => Self::WakeBatch(time),
         }
     }
 }
@@ -98,6 +102,7 @@ enum EncodedState {
     UnnamedFormat1(StateFormat1),
     NamedFormat1(DatabaseName, StateFormat1),
     Format2(StateFormat2),
+    WithWakeTime(StateFormat2, WakeTime),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -129,7 +134,7 @@ impl From<&LogState> for EncodedState {
     fn from(state: &LogState) -> Self {
         let LogState { exists, file_size, commit_sequence, .. } = *state;
         let (name, history) = (state.name.clone(), state.history.iter());
-        let Some(&Lineage { timeline, loss_marker, creator, last_expired, is_closed }) =
+        let Some(&Lineage { timeline, loss_marker, creator, last_expired, is_closed, wake_time }) =
             state.lineage.as_deref()
         else {
             let history = history.map(|entry| (entry.last, entry.commit_sequence)).collect();
@@ -142,7 +147,7 @@ impl From<&LogState> for EncodedState {
         let encode_entry = |&HistoryEntry { first, last, commit_sequence }| {
             (first, (last != first).then_some(last), commit_sequence)
         };
-        Self::Format2(StateFormat2 {
+        let fields = StateFormat2 {
             name,
             exists,
             file_size,
@@ -153,7 +158,11 @@ impl From<&LogState> for EncodedState {
             creator,
             last_expired,
             is_closed,
-        })
+        };
+        match wake_time {
+            Some(time) => Self::WithWakeTime(fields, time),
+            None => Self::Format2(fields),
+        }
     }
 }
 
@@ -168,7 +177,7 @@ impl StateFormat1 {
 }
 
 impl StateFormat2 {
-    fn into_state(self, head: Head) -> LogState {
+    fn into_state(self, head: Head, wake_time: Option<WakeTime>) -> LogState {
         let Self { name, exists, file_size, commit_sequence, history, .. } = self;
         let Self { timeline, loss_marker, creator, last_expired, is_closed, .. } = self;
         let decode_entry = |(first, last, commit_sequence): (_, Option<_>, _)| HistoryEntry {
@@ -178,7 +187,8 @@ impl StateFormat2 {
         };
         let history = history.into_iter().map(decode_entry).collect();
         let timeline = Timeline(timeline);
-        let lineage = Lineage { timeline, loss_marker, creator, last_expired, is_closed };
+        let lineage =
+            Lineage { timeline, loss_marker, creator, last_expired, is_closed, wake_time };
         let lineage = Some(Box::new(lineage));
         LogState { head, name, exists, file_size, commit_sequence, history, lineage }
     }
@@ -196,7 +206,8 @@ impl<'de> Deserialize<'de> for LogState {
         Ok(match state {
             EncodedState::UnnamedFormat1(fields) => fields.into_state(head, None),
             EncodedState::NamedFormat1(name, fields) => fields.into_state(head, Some(name)),
-            EncodedState::Format2(fields) => fields.into_state(head),
+            EncodedState::Format2(fields) => fields.into_state(head, None),
+            EncodedState::WithWakeTime(fields, time) => fields.into_state(head, Some(time)),
         })
     }
 }

@@ -9,7 +9,9 @@
 //! By invariant 3, every ticket of any other ended generation of the timeline has survived. That is
 //! why a clean close needs no entry.
 
-use crate::{DatabaseName, Generation, Head, Record, RecordKind, SessionId, StartFormat, Timeline};
+use crate::{
+    DatabaseName, Generation, Head, Record, RecordKind, SessionId, StartFormat, Timeline, WakeTime,
+};
 
 /// The number of entries in a log's history.
 pub const HISTORY_LENGTH: usize = 16;
@@ -58,12 +60,18 @@ pub(crate) struct Lineage {
     pub last_expired: Generation,
     /// Whether the head's generation has issued no ticket above `commit_sequence`, and never will.
     pub is_closed: bool,
+    pub wake_time: Option<WakeTime>,
 }
 
 impl LogState {
     /// Returns the highest loss marker of a start record since the database was created.
     pub fn get_loss_marker(&self) -> u32 {
         self.lineage.as_ref().map_or(0, |lineage| lineage.loss_marker)
+    }
+
+    /// Returns the time of the last [`RecordKind::WakeBatch`] since the database was created.
+    pub fn get_wake_time(&self) -> Option<WakeTime> {
+        self.lineage.as_ref().and_then(|lineage| lineage.wake_time)
     }
 
     /// Returns whether the head's generation may still write, or has ended without a close record.
@@ -76,6 +84,10 @@ impl LogState {
         match &record.kind {
             RecordKind::Chunk => return self.head = record.get_head(),
             RecordKind::Batch => self.exists = true,
+            RecordKind::WakeBatch(time) => {
+                self.exists = true;
+                self.lineage.iter_mut().for_each(|it| it.wake_time = *time);
+            }
             RecordKind::Close => self.lineage.iter_mut().for_each(|it| it.is_closed = true),
             RecordKind::Start { name, exists, format } => {
                 let is_continued = self.exists && *exists;
@@ -112,6 +124,7 @@ impl LogState {
             creator: if is_continued { Generation::default() } else { start.generation },
             last_expired: Generation::default(),
             is_closed: false,
+            wake_time: None,
         };
         let previous = self.lineage.as_deref().filter(|_| is_continued);
         let mut lineage = previous.copied().unwrap_or(new_lineage);

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{DatabaseName, Generation, MAX_FILE_SIZE, patch};
+use crate::{DatabaseName, Generation, MAX_FILE_SIZE, WakeTime, patch};
 
 /// The longest patch list of a record. With the records before it in a transfer, it fits a frame.
 const MAX_PATCH_BYTES: usize = 4 << 20;
@@ -48,6 +48,8 @@ pub enum RecordKind {
     Start { name: DatabaseName, exists: bool, format: StartFormat },
     /// Ends a generation cleanly: it has issued no ticket above this record's `commit_sequence`.
     Close,
+    /// A `Batch` that also sets or clears the database's wake time.
+    WakeBatch(Option<WakeTime>),
 }
 
 /// What a start record states beyond its name. A log applies each record by the rules of the format
@@ -68,6 +70,11 @@ impl RecordKind {
     pub fn new_start(name: DatabaseName, exists: bool) -> Self {
         let format = StartFormat::Version2 { issues_tickets: true, loss_marker: 0 };
         Self::Start { name, exists, format }
+    }
+
+    /// Returns whether the record completes commits.
+    pub fn is_batch(&self) -> bool {
+        matches!(self, Self::Batch | Self::WakeBatch(_))
     }
 
     /// Returns whether the record begins or ends a generation, and so changes no page.
@@ -147,6 +154,7 @@ impl Record {
                 (kind + u64::from(*exists), xxh3_64_with_seed(name.as_str().as_bytes(), seed))
             }
             RecordKind::Close => (8, 0),
+            RecordKind::WakeBatch(time) => (9, time.map_or(0, WakeTime::to_unix_ms)),
         };
         let Generation { epoch, counter, nonce } = self.generation;
         let index = self.previous.index;
@@ -189,7 +197,7 @@ impl Record {
                 continue;
             }
             lists.push((record.get_position().index, record.patches));
-            if record.kind == RecordKind::Batch {
+            if record.kind.is_batch() {
                 complete_count = lists.len();
             }
         }

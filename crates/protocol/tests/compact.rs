@@ -4,7 +4,8 @@ use bytes::Bytes;
 use pagegate_protocol::compact::{Decoded, RequestDecoder, encode_compact};
 use pagegate_protocol::patch::{self, ZERO_PAGE};
 use pagegate_protocol::{
-    Ack, DatabaseId, Generation, Incarnations, Position, Record, RecordKind, Reply, Request, codec,
+    Ack, DatabaseId, Generation, Incarnations, Position, Record, RecordKind, Reply, Request,
+    WakeTime, codec,
 };
 use proptest::prelude::*;
 
@@ -36,6 +37,19 @@ fn decode(decoder: &mut RequestDecoder, bytes: Vec<u8>) -> Result<Decoded, codec
 #[test]
 fn the_short_form_decodes_like_the_full_form_once_the_generation_is_known() {
     [RecordKind::Batch, RecordKind::Chunk].into_iter().for_each(check_short_form);
+}
+
+#[test]
+fn a_batch_with_a_wake_time_keeps_the_full_form_and_its_hash_covers_the_time() {
+    let times = [None, Some(WakeTime::from_unix_ms(0)), Some(WakeTime::from_unix_ms(2))];
+    let kinds = times.map(RecordKind::WakeBatch).into_iter().chain([RecordKind::Batch]);
+    let mut hashes = std::collections::BTreeSet::new();
+    for kind in kinds {
+        let request = build_append_of_kind(1, kind.clone());
+        assert_eq!(encode_short(&request) == codec::encode(&request), kind != RecordKind::Batch);
+        let Request::Append { record, .. } = request else { unreachable!() };
+        assert!(hashes.insert(record.hash));
+    }
 }
 
 fn check_short_form(kind: RecordKind) {

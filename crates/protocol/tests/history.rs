@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use pagegate_protocol::{
     Generation, HISTORY_LENGTH, LogState, Outcome, Record, RecordKind, SessionId, StartFormat,
-    Timeline, codec,
+    Timeline, WakeTime, codec,
 };
 use proptest::prelude::*;
 
@@ -29,7 +29,7 @@ impl Log {
     }
 
     fn append(&mut self, generation: Generation, kind: RecordKind) {
-        let sequence = self.state.commit_sequence + u64::from(kind == RecordKind::Batch);
+        let sequence = self.state.commit_sequence + u64::from(kind.is_batch());
         let previous = self.state.head.position;
         self.state.apply(&Record::seal(generation, previous, kind, sequence, 0, Bytes::new()));
         // A checkpoint can store the state after any record.
@@ -241,4 +241,29 @@ proptest! {
             prop_assert!(outcome == expected || may_expire && outcome == Outcome::Expired);
         }
     }
+}
+
+#[test]
+fn a_wake_time_lasts_until_a_batch_changes_it_or_the_database_is_deleted() {
+    let mut log = Log::new("room");
+    log.open();
+    let set_wake_time = |log: &mut Log, time| {
+        log.append(log.state.head.generation, RecordKind::WakeBatch(time));
+        assert_eq!(log.state.get_wake_time(), time);
+    };
+    let time = Some(WakeTime::from_unix_ms(1_800_000_000_000));
+    set_wake_time(&mut log, time);
+    log.commit();
+    log.close();
+    log.open();
+    // An accepted loss starts a timeline, and keeps the pages.
+    log.start(true, StartFormat::Version2 { issues_tickets: true, loss_marker: 1 });
+    assert_eq!(log.state.get_wake_time(), time);
+    set_wake_time(&mut log, None);
+    set_wake_time(&mut log, time);
+    log.start(false, OWNER);
+    assert_eq!(log.state.get_wake_time(), None);
+    // The batch of an import creates the database.
+    set_wake_time(&mut log, time);
+    assert!(log.state.exists);
 }

@@ -145,7 +145,7 @@ impl Node {
     /// frees the chunks of a batch that never completes, so they leave space for other commits.
     fn lacks_space_for(&self, record: &Record) -> bool {
         match record.kind {
-            RecordKind::Batch => self.is_disk_low(),
+            RecordKind::Batch | RecordKind::WakeBatch(_) => self.is_disk_low(),
             RecordKind::Chunk => self.lacks_space_for_chunks(),
             // A database can still be opened, read, closed and deleted.
             RecordKind::Start { .. } | RecordKind::Close => false,

@@ -128,7 +128,7 @@ impl CatchUp {
 
     /// Returns whether the oldest buffered record is a batch, so that its generation has started.
     pub fn has_buffered_batches(&self) -> bool {
-        self.buffer.values().next().is_some_and(|(record, _)| record.kind == RecordKind::Batch)
+        self.buffer.values().next().is_some_and(|(record, _)| record.kind.is_batch())
     }
 
     /// Returns whether a nearly full disk should still make the copy. Without it the database could

@@ -75,7 +75,9 @@ impl Database {
     /// Persists and applies `change`, and notifies an owner that it fences.
     pub fn write(&mut self, change: LogChange, output: &mut impl ReplicaOutput) {
         let lsn = match &change {
-            LogChange::Append { record, durable_index } if self.log.is_extended_by(record) => {
+            LogChange::Append { record, durable_index }
+                if record.kind == RecordKind::Batch && self.log.is_extended_by(record) =>
+            {
                 output.persist_extension(self.id, record, *durable_index)
             }
             _ => output.persist(&Change::Log(self.id, change.clone())),
