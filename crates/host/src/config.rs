@@ -57,7 +57,7 @@ pub struct HostConfig {
     /// background. With 0, pages are fetched only on demand. Default: 128.
     pub prefetch_mib_per_s: usize,
     /// How long a database is unused before its pages move from memory to the local files. Its next
-    /// transaction reads them back. Default: `"30s"`.
+    /// transaction reads them back. One from `acquire` is closed instead. Default: `"30s"`.
     #[serde(with = "humantime_serde")]
     pub idle_timeout: Duration,
     /// How long pending commits may make no progress before the generation stops. Default: `"30s"`.
@@ -66,6 +66,10 @@ pub struct HostConfig {
     /// How long an open, a listing or a status query retries. Default: `"30s"`.
     #[serde(with = "humantime_serde")]
     pub open_timeout: Duration,
+    /// How long one statement may run, without its waits for pages, before its call fails with
+    /// [`Error::StatementTimeout`]. Migrations are exempt. Default: no limit.
+    #[serde(with = "humantime_serde")]
+    pub statement_timeout: Option<Duration>,
     /// A call that takes this long to become durable is counted, and explained by a `tracing` event.
     /// Default: `"250ms"`.
     #[serde(with = "humantime_serde")]
@@ -103,6 +107,7 @@ impl Default for HostConfig {
             idle_timeout: Duration::from_secs(30),
             durability_timeout: client.durability_timeout,
             open_timeout: client.open_timeout,
+            statement_timeout: None,
             slow_call_threshold: Duration::from_millis(250),
             flusher_thread_count: core_count.div_ceil(8),
             frame_delay: Duration::from_millis(1),
@@ -179,7 +184,9 @@ impl HostConfig {
             ),
             ("frame_delay", self.frame_delay, Duration::ZERO..=Duration::from_millis(50)),
         ];
-        for (key, value, range) in durations {
+        let statement_timeout = (self.statement_timeout)
+            .map(|value| ("statement_timeout", value, Duration::from_millis(1)..=MAX_TIMEOUT));
+        for (key, value, range) in durations.into_iter().chain(statement_timeout) {
             if !range.contains(&value) {
                 return Err(format!("{key} is {value:?}; it must be in {range:?}"));
             }

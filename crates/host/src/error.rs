@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use pagegate_protocol::{DatabaseName, MAX_FILE_SIZE, NameError};
 use pagegate_replication::client::{OpenError, StopReason};
@@ -23,6 +24,17 @@ pub enum Error {
     /// The call's turn came after its deadline. Nothing was applied, and the call can be retried.
     #[error("the call had not started by its deadline; nothing was applied")]
     DeadlineExceeded,
+    /// A statement ran for longer than this `statement_timeout`. Nothing was applied.
+    #[error("a statement exceeded the statement_timeout of {0:?}; nothing was applied")]
+    StatementTimeout(Duration),
+    /// A migration of the open has failed. The earlier ones are applied, and nothing of this one.
+    #[error("migration {version} failed: {reason}")]
+    Migration {
+        /// Its position in the list, from 1.
+        version: u32,
+        /// SQLite's error.
+        reason: String,
+    },
     /// The transaction can never fit the host's backlog. Nothing was applied.
     #[error(
         "the commit needs {required_bytes} bytes of backlog, but host_backlog_mib allows one \

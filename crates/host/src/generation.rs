@@ -13,6 +13,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use pagegate_protocol::cpu_cache::AddressRange;
 use pagegate_protocol::{DatabaseName, Generation, LogState, Timeline};
@@ -20,6 +21,7 @@ use pagegate_replication::client::{StopReason, compute_commit_charge};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, mpsc, oneshot, watch};
 
+use crate::activity::{ActivityCounters, ActivityHistory};
 use crate::backlog::Reservation;
 use crate::cache::PageCache;
 use crate::call_failures::{CallFailures, CoveredFailures};
@@ -83,6 +85,7 @@ pub struct LocalGeneration {
     pub cache: Mutex<PageCache>,
     pub(crate) writer: Writer,
     committed: AtomicU64,
+    pub(crate) activity: ActivityCounters,
     pub(crate) turn_waits: TurnWaits,
     /// The number of trim intervals since the last use, or `IDLE_MARKER`.
     pub(crate) idle_interval_count: AtomicU32,
@@ -94,6 +97,7 @@ pub struct LocalGeneration {
     /// The fetch whose caller was cancelled. Its sender is dropped when it has installed its pages.
     pub(crate) detached_fetch: Mutex<Option<watch::Receiver<()>>>,
     close_result: OnceCell<Result<(), StopReason>>,
+    pub(crate) activity_history: Mutex<ActivityHistory>,
     name: DatabaseName,
     /// The log after this generation's start record.
     opened_state: LogState,
@@ -113,6 +117,7 @@ impl LocalGeneration {
             cache: Mutex::new(cache),
             writer,
             committed: AtomicU64::new(opened_state.commit_sequence),
+            activity: ActivityCounters::default(),
             turn_waits: TurnWaits::default(),
             idle_interval_count: AtomicU32::new(IDLE_MARKER),
             state: AtomicU8::new(GenerationState::Running as u8),
@@ -121,6 +126,7 @@ impl LocalGeneration {
             call_failures: Arc::default(),
             detached_fetch: Mutex::default(),
             close_result: OnceCell::new(),
+            activity_history: Mutex::default(),
             name,
             opened_state,
             owner: OnceLock::new(),
@@ -179,6 +185,21 @@ impl LocalGeneration {
 
     pub fn get_committed(&self) -> u64 {
         self.committed.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn count_own_commits(&self) -> u64 {
+        self.get_committed() - self.opened_state.commit_sequence
+    }
+
+    /// Records that the call of `timing` has left the queue.
+    #[inline]
+    pub fn start_turn(&self, timing: &mut CallTiming) {
+        timing.start_turn(&self.activity);
+    }
+
+    /// Returns how long the running call has waited for pages.
+    pub fn get_page_wait(&self) -> Duration {
+        Duration::from_micros(self.turn_waits.pages_us.load(Ordering::Relaxed).into())
     }
 
     /// Returns a ticket for every commit so far.
@@ -301,7 +322,8 @@ impl LocalGeneration {
         assert_eq!(cache.get_sequence(), sequence, "a commit must advance the cache by one");
         reservation.transfer_to_flusher(compute_commit_charge(patches.len()));
         self.committed.store(sequence, Ordering::Release);
-        timing.end_turn(&self.turn_waits);
+        self.activity.add_bytes(patches.len());
+        timing.end_turn(&self.turn_waits, &self.activity);
         self.writer.commit(patches, cache.get_file_size(), timing);
         Ok(sequence)
     }
@@ -309,7 +331,7 @@ impl LocalGeneration {
     /// Ends the timing of a call without a commit. It is reported only if it is slow already.
     #[inline]
     pub fn end_timing(&self, mut timing: CallTiming) {
-        timing.end_turn(&self.turn_waits);
+        timing.end_turn(&self.turn_waits, &self.activity);
         let duration = timing.get_local_duration();
         if !duration.is_zero()
             && duration >= self.get_config().slow_call_threshold

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
+use crate::activity::get_period_index;
 use crate::generation::{IDLE_MARKER, LocalGeneration};
 
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
@@ -57,6 +58,7 @@ fn trim_heap() {
 
 /// Frees what `generation` holds beyond its needs. Returns whether it is still in use.
 fn trim_generation(generation: &LocalGeneration) -> bool {
+    generation.sample_activity(get_period_index());
     let idle_timeout = generation.get_config().idle_timeout;
     let increment = |count: u32| {
         if TRIM_INTERVAL * (count + 1) < idle_timeout { count + 1 } else { IDLE_MARKER }

@@ -4,6 +4,7 @@
 //! commit is charged to the `backlog` and handed to a `flusher_thread`, which replicates it and
 //! advances the generation's [`Progress`].
 
+mod activity;
 mod backlog;
 pub mod cache;
 mod call_failures;
@@ -37,6 +38,7 @@ mod ticket_id;
 mod unit_tests;
 mod upload;
 
+pub use activity::{ActivityMetric, DatabaseActivity};
 pub use backlog::Reservation;
 pub use call_failures::{CallFailures, CoveredFailures};
 pub use catalog::{DatabaseInfo, DatabaseStatus};

@@ -5,7 +5,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagegate_host::{DatabaseInfo, DatabaseStatus, Error, HostConfig, HostStatistics};
+use pagegate_host::{
+    ActivityMetric, DatabaseActivity, DatabaseInfo, DatabaseStatus, Error, HostConfig,
+    HostStatistics,
+};
 use pagegate_protocol::DatabaseName;
 use pagegate_vfs::SqlConnection;
 
@@ -179,6 +182,16 @@ impl Host {
     /// Returns the current resource use. The cost is proportional to the number of open databases.
     pub fn get_statistics(&self) -> HostStatistics {
         self.inner.get_statistics()
+    }
+
+    /// Returns the `count` open databases with the highest `metric` in the last 10 to 20 seconds, the
+    /// highest first. It omits those with 0. The cost is proportional to the number of open databases.
+    pub fn get_busiest_databases(
+        &self,
+        metric: ActivityMetric,
+        count: usize,
+    ) -> Vec<DatabaseActivity> {
+        self.inner.get_busiest_databases(metric, count)
     }
 
     /// Returns the host's metrics in the OpenMetrics text format, for an application that has its

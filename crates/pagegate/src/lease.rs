@@ -73,7 +73,7 @@ pub struct Lease {
 impl Lease {
     #[inline]
     pub(crate) fn new(turn: Turn, mut timing: CallTiming) -> Self {
-        timing.start_turn();
+        turn.queue.generation.start_turn(&mut timing);
         Self {
             state: LeaseState::NotApplied,
             pinning: Pinning::None,

@@ -52,8 +52,8 @@ pub use handler::{HandlerError, HandlerResult, Mailbox, SendError};
 pub use host::Host;
 pub use open_options::{OpenOptions, OpenSettings};
 pub use pagegate_host::{
-    BacklogPolicy, DatabaseInfo, DatabaseStatus, Error, HostConfig, HostStatistics, Outcome,
-    StopReason, TicketId, TicketKind,
+    ActivityMetric, BacklogPolicy, DatabaseActivity, DatabaseInfo, DatabaseStatus, Error,
+    HostConfig, HostStatistics, Outcome, StopReason, TicketId, TicketKind,
 };
 pub use pagegate_protocol::{DatabaseName, Generation, MAX_FILE_SIZE, NameError, Timeline};
 pub use pagegate_vfs::{ConnectionSetup, Statement, Transaction};

@@ -9,6 +9,7 @@ use tracing::level_filters::LevelFilter;
 use tracing::{Level, Span};
 
 use super::call_trace::{CallTrace, Stage};
+use crate::activity::ActivityCounters;
 
 /// It lags the precise clock by up to one tick of the kernel, and costs a fraction of it.
 #[cfg(target_os = "linux")]
@@ -99,25 +100,30 @@ impl CallTiming {
 
     /// Records that the call has left the queue.
     #[inline]
-    pub fn start_turn(&mut self) {
+    pub(crate) fn start_turn(&mut self, activity: &ActivityCounters) {
         self.record_stage(Stage::Started);
-        self.turn_start_us = self.measure_offset_us();
+        let coarse_time = Timestamp::from_clock(COARSE_CLOCK);
+        self.turn_start_us = self.measure_offset_us(coarse_time);
+        activity.start_turn(coarse_time.0 as u32);
     }
 
     #[inline]
-    pub(crate) fn end_turn(&mut self, waits: &TurnWaits) {
+    pub(crate) fn end_turn(&mut self, waits: &TurnWaits, activity: &ActivityCounters) {
         self.record_stage(Stage::Committed);
-        self.turn_end_us = self.measure_offset_us().max(self.turn_start_us);
+        let (coarse_time, mut wait_us) = (Timestamp::from_clock(COARSE_CLOCK), 0);
+        self.turn_end_us = self.measure_offset_us(coarse_time).max(self.turn_start_us);
         if waits.pages_us.load(Relaxed) | waits.backlog_us.load(Relaxed) != 0 {
             let details = self.details.get_or_insert_default();
             details.pages_us = waits.pages_us.swap(0, Relaxed);
             details.backlog_us = waits.backlog_us.swap(0, Relaxed);
+            wait_us = details.pages_us.saturating_add(details.backlog_us);
         }
+        activity.end_turn(coarse_time.0 as u32, wait_us);
     }
 
     #[inline]
-    fn measure_offset_us(&self) -> u32 {
-        if Timestamp::from_clock(COARSE_CLOCK).count_us_since(self.start) < MIN_OFFSET_US {
+    fn measure_offset_us(&self, coarse_time: Timestamp) -> u32 {
+        if coarse_time.count_us_since(self.start) < MIN_OFFSET_US {
             return 0;
         }
         Timestamp::read_clock().count_us_since(self.start)

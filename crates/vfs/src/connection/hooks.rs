@@ -1,9 +1,10 @@
-//! The connection's hooks. They end a statement when its generation stops, keep a closure from
+//! The connection's hooks. They end a statement at a stop or a timeout, keep a closure from
 //! committing what SQLite or the library has already given up, and notice a rollback that the closure
 //! was not told of.
 
 use std::ffi::{CStr, c_int, c_void};
 
+use pagegate_host::Error;
 use rusqlite::{Connection, ffi};
 
 use super::authorizer::install_authorizer;
@@ -105,8 +106,11 @@ unsafe extern "C" fn handle_progress(context: *mut c_void) -> c_int {
     if !matches!(state.phase.get(), Phase::Transaction | Phase::Autocommit) {
         return 0;
     }
-    let running = state.file.borrow().get_generation().check_running();
-    c_int::from(running.map_err(|reason| state.record_failure(reason)).is_err())
+    let file = state.file.borrow();
+    let generation = file.get_generation();
+    let result = generation.check_running().map_err(Error::from);
+    let result = result.and_then(|()| state.statement_timer.check_timeout(generation));
+    c_int::from(result.map_err(|error| state.record_failure(error)).is_err())
 }
 
 unsafe extern "C" fn handle_commit(context: *mut c_void) -> c_int {

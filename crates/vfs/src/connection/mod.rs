@@ -17,6 +17,7 @@ mod setup;
 mod sql_connection;
 mod state;
 mod statement_cache;
+mod statement_timer;
 mod transaction;
 
 pub use linked_vfs::initialize_sqlite;

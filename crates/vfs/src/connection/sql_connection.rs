@@ -36,6 +36,7 @@ use super::state::{
     CacheFlush, ConnectionState, ImplicitRollback, Locking, Phase, Reuse, SchemaState, StateScope,
 };
 use super::statement_cache::StatementCache;
+use super::statement_timer::install_statement_timer;
 use super::transaction::Transaction;
 use crate::commit::PendingCommit;
 use crate::file::{Failure, MissPolicy};
@@ -94,6 +95,10 @@ impl SqlConnection {
         // SAFETY: `state` is dropped after the connection, here and in `drop`.
         let (connection, declared) =
             unsafe { open_connection(&state, config.sqlite_cache_kib, setup)? };
+        if let Some(timeout) = config.statement_timeout {
+            // SAFETY: as above.
+            unsafe { install_statement_timer(&state, timeout) };
+        }
         // rusqlite's cache has only the library's queries: two for each virtual table.
         connection.set_prepared_statement_cache_capacity(OWN_STATEMENT_CACHE_CAPACITY);
         // SQLite raises `max_page_count` to the size of the largest file that it has seen.

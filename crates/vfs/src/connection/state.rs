@@ -9,6 +9,7 @@ use rusqlite::ffi;
 use super::in_place::InPlacePages;
 use super::keyword::find_first_keyword;
 use super::settings::AssignedPragmas;
+use super::statement_timer::StatementTimer;
 use crate::file::{DatabaseFile, Failure};
 
 /// Who runs statements on the connection.
@@ -118,6 +119,7 @@ pub(super) struct ConnectionState {
     pub schema_state: Cell<SchemaState>,
     pub cache_flush: Cell<CacheFlush>,
     pub implicit_rollback: Cell<ImplicitRollback>,
+    pub statement_timer: StatementTimer,
     /// The number of `Statement`s that exist.
     pub statement_count: Cell<usize>,
     /// The file's first failure in this call. It is the call's result, whatever the closure returns.

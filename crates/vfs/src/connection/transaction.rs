@@ -222,6 +222,15 @@ impl<'a> Transaction<'a> {
         self.raw
     }
 
+    /// Runs `run_statements` without `statement_timeout`. It must not panic.
+    #[doc(hidden)]
+    pub fn run_without_timeout<T>(&self, run_statements: impl FnOnce() -> T) -> T {
+        let timeout = self.state.statement_timer.timeout.take();
+        let result = run_statements();
+        self.state.statement_timer.timeout.set(timeout);
+        result
+    }
+
     /// Returns whether this call has dropped a view, which a binding's cached statements may still read.
     #[doc(hidden)]
     pub fn has_dropped_view(&self) -> bool {

@@ -1,0 +1,148 @@
+//! Ranks the open databases by their recent commits, bytes and SQL time.
+//!
+//! A call only adds to totals. The idle tracker samples them once a second, and assigns the
+//! difference to the current period. All databases of a process share the periods' boundaries.
+
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use pagegate_protocol::DatabaseName;
+
+use crate::generation::LocalGeneration;
+use crate::host::Host;
+
+/// A result covers the current period and the previous one.
+const PERIOD: Duration = Duration::from_secs(10);
+
+/// What [`Host::get_busiest_databases`](crate::Host::get_busiest_databases) ranks by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ActivityMetric {
+    /// [`DatabaseActivity::commit_count`].
+    Commits,
+    /// [`DatabaseActivity::byte_count`].
+    Bytes,
+    /// [`DatabaseActivity::sql_time`].
+    SqlTime,
+}
+
+/// The work of one open database in the last 10 to 20 seconds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct DatabaseActivity {
+    /// The database's name.
+    pub name: DatabaseName,
+    /// Its local commits.
+    pub commit_count: u64,
+    /// The changes that those commits send to each replica.
+    pub byte_count: u64,
+    /// The time in which its calls ran, reads included, without their waits for pages and for the
+    /// backlog. It is sampled at the kernel's clock ticks, which are 1 to 10 ms apart.
+    pub sql_time: Duration,
+}
+
+/// One value for each [`ActivityMetric`]. The time is in microseconds.
+type Counts = [u64; 3];
+
+/// Only the call that has the generation's turn writes them.
+#[derive(Default)]
+pub(crate) struct ActivityCounters {
+    byte_count: AtomicU64,
+    sql_us: AtomicU64,
+    /// The wrapping coarse time at which the running turn began. It is 0 without one.
+    turn_start_us: AtomicU32,
+}
+
+impl ActivityCounters {
+    #[inline]
+    pub fn add_bytes(&self, byte_count: usize) {
+        self.byte_count.store(self.byte_count.load(Relaxed) + byte_count as u64, Relaxed);
+    }
+
+    #[inline]
+    pub fn start_turn(&self, coarse_time_us: u32) {
+        self.turn_start_us.store(coarse_time_us | 1, Relaxed);
+    }
+
+    /// A turn counts with the clock ticks that fall into it, which estimates short ones without bias.
+    #[inline]
+    pub fn end_turn(&self, coarse_time_us: u32, wait_us: u32) {
+        let start_us = self.turn_start_us.load(Relaxed);
+        self.turn_start_us.store(0, Relaxed);
+        if start_us != 0 && start_us != coarse_time_us | 1 {
+            let sql_us = (coarse_time_us | 1).wrapping_sub(start_us).saturating_sub(wait_us);
+            self.sql_us.store(self.sql_us.load(Relaxed) + u64::from(sql_us), Relaxed);
+        }
+    }
+}
+
+/// A generation's totals at the starts of the last two periods, and at its last sample.
+#[derive(Default)]
+pub(crate) struct ActivityHistory {
+    period_index: u64,
+    period_starts: [Counts; 2],
+    last_sample: Counts,
+}
+
+impl ActivityHistory {
+    /// Returns the growth of `totals` in the period `period_index` and the one before it.
+    fn add_sample(&mut self, period_index: u64, totals: Counts) -> Counts {
+        for _ in 0..period_index.saturating_sub(self.period_index).min(2) {
+            self.period_starts = [self.period_starts[1], self.last_sample];
+        }
+        self.period_index = self.period_index.max(period_index);
+        self.last_sample = totals;
+        std::array::from_fn(|index| totals[index] - self.period_starts[0][index])
+    }
+}
+
+pub(crate) fn get_period_index() -> u64 {
+    static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
+    START_TIME.elapsed().as_secs() / PERIOD.as_secs()
+}
+
+impl LocalGeneration {
+    pub(crate) fn sample_activity(&self, period_index: u64) -> Counts {
+        let mut history = self.activity_history.lock();
+        let ActivityCounters { byte_count, sql_us, .. } = &self.activity;
+        let totals = [self.count_own_commits(), byte_count.load(Relaxed), sql_us.load(Relaxed)];
+        history.add_sample(period_index, totals)
+    }
+}
+
+impl Host {
+    /// Returns at most `count` databases whose `metric` is above 0, the highest first.
+    pub fn get_busiest_databases(
+        &self,
+        metric: ActivityMetric,
+        count: usize,
+    ) -> Vec<DatabaseActivity> {
+        if self.check_not_forked().is_err() {
+            return Vec::new();
+        }
+        let generations = self.context.registry.list_generations(None);
+        let period_index = get_period_index();
+        let samples = generations.iter().map(|it| (it.sample_activity(period_index), it));
+        let mut samples: Vec<_> = samples.filter(|it| it.0[metric as usize] > 0).collect();
+        let get_rank = |(counts, _): &(Counts, _)| std::cmp::Reverse(counts[metric as usize]);
+        if count < samples.len() {
+            samples.select_nth_unstable_by_key(count, get_rank);
+            samples.truncate(count);
+        }
+        samples.sort_by_key(|sample| (get_rank(sample), sample.1.get_name()));
+        let activities = samples.into_iter().map(|([commit_count, byte_count, sql_us], it)| {
+            let (name, sql_time) = (it.get_name().clone(), Duration::from_micros(sql_us));
+            DatabaseActivity { name, commit_count, byte_count, sql_time }
+        });
+        activities.collect()
+    }
+}
+
+#[test]
+fn a_sample_covers_its_period_and_the_previous_one() {
+    let mut history = ActivityHistory::default();
+    let samples = [(5, 1), (5, 3), (6, 7), (7, 7), (8, 7), (20, 9), (19, 10), (21, 10), (23, 10)];
+    let counts =
+        samples.map(|(period_index, total)| history.add_sample(period_index, [total; 3])[0]);
+    assert_eq!(counts, [1, 3, 7, 4, 0, 2, 3, 3, 0]);
+}
