@@ -1,0 +1,237 @@
+//! The requests to the bucket. Each has a timeout, and each read is verified.
+
+use std::error::Error;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutPayload};
+use pagegate_protocol::ClusterId;
+
+use crate::{ArchiveError, ArchiveUrl};
+
+/// It also bounds a directory on a file system that hangs.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// The object that the leader rewrites before each point. It is the only one that changes.
+const PROBE_KEY: &str = "probe";
+/// A read is repeated in case the damage happened on its way.
+const READ_ATTEMPT_COUNT: usize = 3;
+/// The most keys that S3 deletes in one request.
+const DELETE_BATCH_LENGTH: usize = 1000;
+
+/// The archive of one cluster.
+#[derive(Clone, Debug)]
+pub struct Archive {
+    store: Arc<dyn ObjectStore>,
+    url: ArchiveUrl,
+    cluster_id: ClusterId,
+}
+
+/// An object in a listing.
+pub(crate) struct ListedObject {
+    pub key: String,
+    /// The last component of `key`.
+    pub name: String,
+    /// By the bucket's clock.
+    pub modified: SystemTime,
+}
+
+fn build_unavailable_error(url: &ArchiveUrl, error: &dyn Error) -> ArchiveError {
+    let mut reason = error.to_string();
+    let root = std::iter::successors(error.source(), |cause| (*cause).source()).last();
+    if let Some(root) = root.map(ToString::to_string).filter(|root| !reason.contains(root)) {
+        reason = format!("{reason}: {root}");
+    }
+    ArchiveError::Unavailable { url: url.to_string(), reason }
+}
+
+async fn run_request<T>(
+    url: &ArchiveUrl,
+    request: impl Future<Output = object_store::Result<T>>,
+) -> Result<T, ArchiveError> {
+    match tokio::time::timeout(REQUEST_TIMEOUT, request).await {
+        Ok(result) => result.map_err(|error| build_unavailable_error(url, &error)),
+        Err(_) => Err(ArchiveError::Unavailable {
+            url: url.to_string(),
+            reason: format!("no response within {REQUEST_TIMEOUT:?}"),
+        }),
+    }
+}
+
+impl Archive {
+    /// Sends no request. A directory must exist.
+    pub fn open(url: &ArchiveUrl, cluster_id: ClusterId) -> Result<Self, ArchiveError> {
+        let store = url.build_store().map_err(|error| build_unavailable_error(url, &error))?;
+        let store = Arc::new(PrefixStore::new(store, cluster_id.to_string()));
+        Ok(Self { store, url: url.clone(), cluster_id })
+    }
+
+    /// As [`Self::open`], but creates a missing directory.
+    pub fn open_for_writing(url: &ArchiveUrl, cluster_id: ClusterId) -> Result<Self, ArchiveError> {
+        if let ArchiveUrl::Directory(path) = url {
+            // Certificates protect the pages on the network, and this mode does on the disk.
+            let mut builder = std::fs::DirBuilder::new();
+            std::os::unix::fs::DirBuilderExt::mode(builder.recursive(true), 0o700)
+                .create(path)
+                .map_err(|error| build_unavailable_error(url, &error))?;
+        }
+        Self::open(url, cluster_id)
+    }
+
+    /// Opens the only archive under `url`, or the one whose cluster id ends `url`.
+    pub async fn discover(url: &ArchiveUrl) -> Result<Self, ArchiveError> {
+        let store = url.build_store().map_err(|error| build_unavailable_error(url, &error))?;
+        let path = match url {
+            ArchiveUrl::Directory(path) => path.to_string_lossy(),
+            ArchiveUrl::S3(url) => url.path().into(),
+        };
+        let last_component = path.trim_end_matches('/').rsplit('/').next().unwrap_or_default();
+        let listing = run_request(url, store.list_with_delimiter(None)).await?;
+        let names = listing.common_prefixes.iter().filter_map(Path::filename);
+        let ids: Vec<ClusterId> = names.filter_map(|name| name.parse().ok()).collect();
+        match (&ids[..], last_component.parse()) {
+            ([], Ok(cluster_id)) => Ok(Self { store, url: url.clone(), cluster_id }),
+            ([], Err(_)) => Err(ArchiveError::Missing(format!("{url} holds no archive"))),
+            ([cluster_id], _) => Self::open(url, *cluster_id),
+            _ => Err(ArchiveError::Missing(format!(
+                "{url} holds the archives of the clusters {}; append one of these ids to its path",
+                ids.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+            ))),
+        }
+    }
+
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.cluster_id
+    }
+
+    pub fn get_url(&self) -> &ArchiveUrl {
+        &self.url
+    }
+
+    /// Writes `token` to the probe object, and returns the bucket's time.
+    pub async fn write_probe(&self, token: u64) -> Result<SystemTime, ArchiveError> {
+        self.write_object(PROBE_KEY, format!("{token:016x}\n").into()).await?;
+        let metadata = run_request(&self.url, self.store.head(&PROBE_KEY.into())).await?;
+        Ok(metadata.last_modified.into())
+    }
+
+    /// Fails unless this process sees the result of [`Self::write_probe`] with `token`. A directory
+    /// that the nodes do not share would otherwise give points that nobody can read.
+    pub async fn check_probe(&self, token: u64) -> Result<(), ArchiveError> {
+        match self.read_object(PROBE_KEY, None).await? {
+            Some(bytes) if bytes == format!("{token:016x}\n") => Ok(()),
+            _ => Err(ArchiveError::Unavailable {
+                url: self.url.to_string(),
+                reason: "this node does not see what the leader wrote there; all nodes need the \
+                         same bucket or a shared directory"
+                    .to_owned(),
+            }),
+        }
+    }
+
+    pub(crate) async fn write_object(
+        &self,
+        key: &str,
+        payload: PutPayload,
+    ) -> Result<(), ArchiveError> {
+        run_request(&self.url, self.store.put(&key.into(), payload)).await.map(drop)
+    }
+
+    /// Returns `None` if the object is missing, and fewer bytes if it ends before `range` does.
+    async fn read_object(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Bytes>, ArchiveError> {
+        let (path, start) = (Path::from(key), range.as_ref().map(|range| range.start));
+        let options = GetOptions { range: range.map(GetRange::Bounded), ..GetOptions::default() };
+        let request = async {
+            match self.store.get_opts(&path, options).await {
+                Ok(result) => result.bytes().await.map(Some),
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                // No error type says that a range starts beyond a truncated object.
+                Err(error) => match self.store.head(&path).await {
+                    Ok(metadata) if Some(metadata.size) <= start => Ok(Some(Bytes::new())),
+                    _ => Err(error),
+                },
+            }
+        };
+        run_request(&self.url, request).await
+    }
+
+    /// Reads an object or its `range`, and returns the result of `verify`.
+    pub(crate) async fn read_verified<T>(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        verify: impl Fn(Bytes) -> Result<T, ArchiveError>,
+    ) -> Result<T, ArchiveError> {
+        for attempt in 1.. {
+            let bytes = self.read_object(key, range.clone()).await?;
+            match verify(bytes.ok_or_else(|| ArchiveError::from_damage(key, "is missing"))?) {
+                Err(error) if error.is_damage() && attempt < READ_ATTEMPT_COUNT => {}
+                result => return result,
+            }
+        }
+        unreachable!("the last attempt returns")
+    }
+
+    pub(crate) async fn list_objects(
+        &self,
+        prefix: &str,
+    ) -> Result<Vec<ListedObject>, ArchiveError> {
+        let (mut listing, mut objects) = (self.store.list(Some(&prefix.into())), Vec::new());
+        while let Some(object) = run_request(&self.url, listing.try_next()).await? {
+            objects.push(ListedObject {
+                key: object.location.to_string(),
+                name: object.location.filename().unwrap_or_default().to_owned(),
+                modified: object.last_modified.into(),
+            });
+        }
+        Ok(objects)
+    }
+
+    pub(crate) async fn delete_objects(&self, keys: Vec<String>) -> Result<(), ArchiveError> {
+        for batch in keys.chunks(DELETE_BATCH_LENGTH) {
+            let paths: Vec<_> = batch.iter().map(|key| Ok(Path::from(&**key))).collect();
+            let results = self.store.delete_stream(stream::iter(paths).boxed());
+            let results = results.map(|result| match result {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+                Err(error) => Err(error),
+            });
+            run_request(&self.url, results.try_collect::<()>()).await?;
+        }
+        Ok(())
+    }
+
+    /// Removes the files `NAME#N` under `prefix` whose NAME `is_garbage`. A process that dies while it
+    /// writes to a directory leaves one, and no listing shows it.
+    pub(crate) async fn delete_partial_files(
+        &self,
+        prefix: &str,
+        is_garbage: impl Fn(&str) -> bool,
+    ) -> Result<(), ArchiveError> {
+        let ArchiveUrl::Directory(root) = &self.url else { return Ok(()) };
+        let delete = async {
+            let directory = root.join(self.cluster_id.to_string()).join(prefix);
+            let mut entries = tokio::fs::read_dir(directory).await?;
+            while let Some(entry) = entries.next_entry().await? {
+                let name = entry.file_name();
+                if name.to_string_lossy().split_once('#').is_some_and(|it| is_garbage(it.0)) {
+                    tokio::fs::remove_file(entry.path()).await?;
+                }
+            }
+            std::io::Result::Ok(())
+        };
+        match delete.await {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                Err(build_unavailable_error(&self.url, &error))
+            }
+            _ => Ok(()),
+        }
+    }
+}
