@@ -212,6 +212,7 @@ impl ClusterDirectory {
             admin_credential: Some(get_relative_credential_path(Role::Admin)),
             nodes: specification.nodes.clone(),
             host: None,
+            namespace: None,
         };
         // This file marks the directory as initialized, so it is written last.
         write_config(&self.get_config_path(), &config)

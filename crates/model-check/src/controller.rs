@@ -46,6 +46,7 @@ pub fn build_initial_map() -> ClusterMap {
         version: 1,
         nodes: (0..FIRST_HOST as u32).map(build_info).collect(),
         draining_nodes: Default::default(),
+        access: Default::default(),
         shards: vec![ShardConfig {
             history: Default::default(),
             epoch: 1,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::founding::{Founding, StandbyReason, StandbyReport};
-use crate::{ClusterId, ClusterMap, NodeId, Role, ShardId};
+use crate::{ClusterId, ClusterMap, NodeId, ShardId};
 
 /// An injected round trip, uniform in `min..=max`. Written `25ms` or `15ms..40ms`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -103,13 +103,6 @@ pub enum FoundingRequest {
     Prepare(ClusterId),
     /// Starts the node in the cluster of a token that it holds.
     Publish(Founding),
-}
-
-impl AdminRequest {
-    /// Returns whether a connection with `role` may send this request. Any role may read the status.
-    pub fn is_permitted(&self, role: Role) -> bool {
-        role == Role::Admin || *self == Self::GetStatus
-    }
 }
 
 /// The answer to an [`AdminRequest`].

@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::access::AccessTable;
 use crate::initial_placement::{DEFAULT_RANGES_PER_NODE, place_shards};
 use crate::{ClusterId, DatabaseId, NodeId, REPLICA_COUNT, ShardConfig, ShardId};
 
@@ -52,6 +54,8 @@ pub enum MapError {
     OtherCluster(ClusterId),
     #[error("shard {shard} is no longer in epoch {epoch}")]
     OtherEpoch { shard: ShardId, epoch: u32 },
+    #[error("the map has version {found} of the credentials, which precedes version {known}")]
+    EarlierAccess { found: u32, known: u32 },
 }
 
 /// The versioned placement of shards.
@@ -65,6 +69,8 @@ pub struct ClusterMap {
     /// The nodes that are being emptied for their removal. The others are active.
     pub draining_nodes: BTreeSet<NodeId>,
     pub shards: Vec<ShardConfig>,
+    /// Empty in the maps that hosts receive.
+    pub access: Arc<AccessTable>,
 }
 
 impl ClusterMap {
@@ -84,7 +90,8 @@ impl ClusterMap {
             ShardConfig::new(0, std::array::from_fn(|slot| nodes[(shard + slot) % nodes.len()].id))
         };
         let shards = (0..shard_count as usize).map(build_config).collect();
-        Ok(Self { cluster_id: None, version: 0, nodes, draining_nodes: BTreeSet::new(), shards })
+        let (draining_nodes, access) = Default::default();
+        Ok(Self { cluster_id: None, version: 0, nodes, draining_nodes, shards, access })
     }
 
     /// Calls [`Self::build_with_ranges`] with [`DEFAULT_RANGES_PER_NODE`].
@@ -100,14 +107,22 @@ impl ClusterMap {
         shard_count: u32,
         ranges_per_node: NonZeroU32,
     ) -> Result<Self, MapError> {
-        let Self { nodes, draining_nodes, .. } = Self::from_seeds(nodes, shard_count)?;
+        let Self { nodes, draining_nodes, access, .. } = Self::from_seeds(nodes, shard_count)?;
         let zone_count = nodes.iter().map(|node| &node.zone).collect::<BTreeSet<_>>().len();
         if zone_count < REPLICA_COUNT {
             return Err(MapError::TooFewZones(zone_count));
         }
         let shards = place_shards(&nodes, shard_count, ranges_per_node).into_iter();
         let shards = shards.map(|members| ShardConfig::new(1, members)).collect();
-        Ok(Self { cluster_id: None, version: 1, shards, nodes, draining_nodes })
+        Ok(Self { cluster_id: None, version: 1, shards, nodes, draining_nodes, access })
+    }
+
+    /// Returns the map for a host, which must not learn the names of other tenants.
+    pub fn strip_access(self: &Arc<Self>) -> Arc<Self> {
+        match self.access.version {
+            0 => self.clone(),
+            _ => Arc::new(Self { access: Arc::default(), ..Self::clone(self) }),
+        }
     }
 
     pub fn get_node(&self, id: NodeId) -> Option<&NodeInfo> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::access::AccessTable;
 use crate::{ClusterId, ClusterMap, NodeId, NodeInfo, ShardConfig, ShardId, codec};
 
 /// Hosts and nodes learn the current version about once a second, so a base that is at least two of
@@ -24,6 +25,8 @@ pub struct MapDifference {
     nodes: NodeList,
     draining_nodes: BTreeSet<NodeId>,
     shards: Vec<(ShardId, ShardConfig)>,
+    /// `None` if it is unchanged.
+    access: Option<Arc<AccessTable>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,6 +56,15 @@ impl MapDifference {
             },
             draining_nodes: map.draining_nodes.clone(),
             shards: configs.filter(|(shard, config)| base.get_config(*shard) != config).collect(),
+            access: (base.access.version != map.access.version).then(|| map.access.clone()),
+        }
+    }
+
+    /// See [`ClusterMap::strip_access`].
+    pub fn strip_access(self: &Arc<Self>) -> Arc<Self> {
+        match self.access {
+            None => self.clone(),
+            Some(_) => Arc::new(Self { access: None, ..Self::clone(self) }),
         }
     }
 
@@ -81,6 +93,7 @@ impl MapDifference {
             nodes: nodes.clone(),
             draining_nodes: self.draining_nodes.clone(),
             shards,
+            access: self.access.as_ref().unwrap_or(&map.access).clone(),
         })
     }
 }

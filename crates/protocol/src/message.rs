@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{AdminReply, AdminRequest};
 use crate::{
     ChangeRequest, Changes, ClusterMap, DatabaseId, DatabaseName, Generation, Head, Incarnations,
-    LogState, MapDifference, MemberState, NodeId, Position, ProcessNonces, Record, Role,
-    ShardConfig, ShardId, StoredShard, TransferPart,
+    LogState, MapDifference, MemberState, NodeId, Position, ProcessNonces, Record, ShardConfig,
+    ShardId, StoredShard, TransferPart,
 };
 
 /// The unit of the share in [`Reply::Credit`].
@@ -202,24 +202,6 @@ pub enum Request {
 }
 
 impl Request {
-    /// Returns whether a connection with `role` may send this request.
-    pub fn is_permitted(&self, role: Role) -> bool {
-        match self {
-            Self::Probe { .. }
-            | Self::Announce { .. }
-            | Self::GetPageDigest { .. }
-            | Self::Compare { .. }
-            | Self::UpdateMap(_)
-            | Self::InstallMap(_) => {
-                matches!(role, Role::Node(_))
-            }
-            Self::Pull { .. } | Self::GetMap { .. } | Self::Controller { .. } => true,
-            Self::PrepareHistory { .. } => role == Role::Admin,
-            Self::Admin { request, .. } => request.is_permitted(role),
-            _ => !matches!(role, Role::Node(_)),
-        }
-    }
-
     /// Returns whether the reply can be large. Such requests use a connection of their own, so
     /// that their replies do not delay acknowledgements.
     pub fn is_bulk(&self) -> bool {

@@ -72,6 +72,15 @@ impl DatabaseId {
         let low = self.low & !(MARKER_MASK | NUMBER_MASK) | MARKER | u64::from(namespace.0);
         Self { high: self.high, low }
     }
+
+    /// Returns the cursor of a page that ends with this stored identifier. A client compares it with
+    /// the hashes of names, whose last bits the stored identifier lacks.
+    pub fn to_cursor(self) -> Self {
+        match self.low & MARKER_MASK == MARKER {
+            true => Self { low: self.low | MARKER_MASK | NUMBER_MASK, ..self },
+            false => self,
+        }
+    }
 }
 
 #[cfg(test)]
@@ -99,6 +108,8 @@ mod tests {
                 let stored = sent.to_namespace(own);
                 prop_assert_eq!(stored.get_namespace(), own);
                 prop_assert_eq!(stored.to_namespace(own), stored);
+                prop_assert!(id <= stored.to_cursor());
+                prop_assert!(stored.to_cursor().to_namespace(own) >= stored);
                 prop_assert_eq!((stored.high, stored.low >> 52), (id.high, id.low >> 52));
             }
         }

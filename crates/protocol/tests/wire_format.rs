@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use pagegate_protocol::access::{AccessTable, HostIdentity};
 use pagegate_protocol::admin::{
     AdminReply, AdminRequest, Fault, FoundingRequest, Latency, NodeStatus, ShardCondition,
 };
@@ -56,7 +57,13 @@ fn build_log_summary() -> LogSummary {
 fn build_map() -> Arc<ClusterMap> {
     let nodes = vec![NodeInfo { id: NodeId(12), address: "a:1".into(), zone: "z".into() }];
     let draining_nodes = [NodeId(12)].into();
+    let mut access = AccessTable::default();
+    let (id, namespace) = ("c".parse().unwrap(), "n".parse().unwrap());
+    let identity = HostIdentity { id, namespace, is_read_only: true, creation_time_ms: 40 };
+    access.add_credential(&identity).unwrap();
+    access.revoke_credential(&identity.id, 41).unwrap();
     Arc::new(ClusterMap {
+        access: Arc::new(access),
         cluster_id: Some(CLUSTER_ID),
         version: 17,
         nodes,
@@ -80,6 +87,7 @@ fn build_requests() -> Vec<Request> {
         RecordKind::Start { name: build_name(), exists: true, format: StartFormat::Version1 },
         RecordKind::new_start(build_name(), true),
         RecordKind::Close,
+        RecordKind::WakeBatch(Some(pagegate_protocol::WakeTime::from_unix_ms(42))),
     ];
     let appends = kinds.map(build_record).map(|record| Request::Append {
         database,

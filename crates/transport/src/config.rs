@@ -5,6 +5,7 @@
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
+use pagegate_protocol::access::Label;
 use pagegate_protocol::admin::Latency;
 use pagegate_protocol::{
     ClusterId, ClusterMap, DEFAULT_RANGES_PER_NODE, MapError, NodeId, NodeInfo, Role,
@@ -53,6 +54,9 @@ pub struct ClusterConfig {
     pub nodes: Vec<NodeInfo>,
     /// The `[host]` table, which the host library parses.
     pub host: Option<toml::Table>,
+    /// The namespace that an operator has selected. A host then uses the admin credential.
+    #[serde(skip)]
+    pub namespace: Option<Label>,
 }
 
 impl ClusterConfig {
@@ -73,14 +77,21 @@ impl ClusterConfig {
 
     /// Loads the credential of `role`, which is `Role::Host` or `Role::Admin`.
     pub fn load_connector(&self, role: Role) -> Result<Connector, ConfigError> {
+        let connector = Connector::new(&self.load_credential(role)?)?;
+        let connector = connector.with_namespace(self.namespace.clone());
+        Ok(connector.with_cluster_id(ClusterIdCell::new(self.cluster_id)))
+    }
+
+    /// See [`Self::load_connector`].
+    pub fn load_credential(&self, role: Role) -> Result<Credential, ConfigError> {
+        let role = if self.namespace.is_some() { Role::Admin } else { role };
         let path = match role {
             Role::Host => Some(&self.host_credential),
             Role::Admin => self.admin_credential.as_ref(),
             Role::Node(_) => None,
         };
         let path = path.ok_or(ConfigError::MissingCredential(role))?;
-        let connector = Connector::new(&Credential::load(&self.ca, path, role)?)?;
-        Ok(connector.with_cluster_id(ClusterIdCell::new(self.cluster_id)))
+        Ok(Credential::load(&self.ca, path, role)?)
     }
 
     /// Returns the fingerprint of the certificate authority's public key.

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use pagegate_protocol::{ClusterId, NodeId, NodeInfo, Role, WireVersion};
+use pagegate_protocol::access::{AccessRefusal, AccessTable, Label};
+use pagegate_protocol::{ClusterId, Grant, NodeId, NodeInfo, Role, WireVersion};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use rustls::{AlertDescription, ClientConfig, ServerConfig};
@@ -14,11 +15,12 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::credentials::{Credential, CredentialError, format_dns_name, parse_role};
+use crate::credentials::{Credential, CredentialError};
 use crate::dial::connect_tcp;
 use crate::frame_rate::FrameRate;
 use crate::greeting::{ClusterIdCell, ClusterMismatch, Greetings};
 use crate::handshake_rate::HandshakeRate;
+use crate::identity::{Identity, format_dns_name};
 use crate::path_probe::PathProbes;
 use crate::reload::ReloadingConfig;
 use crate::resolve::Resolver;
@@ -54,6 +56,8 @@ enum ConnectCause {
     ExpiredServer,
     #[error("it rejected this credential (TLS alert {0:?})")]
     RejectedCredential(AlertDescription),
+    #[error("{0}")]
+    Refused(AccessRefusal),
     #[error("it {}", describe_protocol_mismatch())]
     ProtocolMismatch,
     #[error(
@@ -96,7 +100,12 @@ impl ConnectError {
                 rustls::Error::AlertReceived(Alert::NoApplicationProtocol | Alert::ProtocolVersion)
                 | rustls::Error::NoApplicationProtocol,
             ) => ConnectCause::ProtocolMismatch,
-            _ => error.downcast().map_or_else(ConnectCause::Io, ConnectCause::OtherCluster),
+            _ => match error.downcast() {
+                Ok(refusal) => ConnectCause::Refused(refusal),
+                Err(error) => {
+                    error.downcast().map_or_else(ConnectCause::Io, ConnectCause::OtherCluster)
+                }
+            },
         };
         Self { node: node.id, address: node.address.clone(), cause }
     }
@@ -104,6 +113,14 @@ impl ConnectError {
     /// Returns whether a retry cannot succeed: the credential, CA, cluster or protocol is wrong.
     pub fn is_permanent(&self) -> bool {
         !matches!(self.cause, ConnectCause::Io(_))
+    }
+
+    /// Returns why the node refused the valid certificate that the credential file has now.
+    pub fn get_refusal(&self) -> Option<&AccessRefusal> {
+        match &self.cause {
+            ConnectCause::Refused(refusal) => Some(refusal),
+            _ => None,
+        }
     }
 }
 
@@ -164,14 +181,25 @@ pub struct Connector {
     cluster_id: ClusterIdCell,
     /// A host or an operator without a cluster id keeps the first that a node states. A node does not.
     adopts_cluster_id: bool,
+    namespace: Option<Label>,
 }
 
 impl Connector {
     pub fn new(credential: &Credential) -> Result<Self, CredentialError> {
         let config = Arc::new(ReloadingConfig::new(credential, build_client_config)?);
-        let adopts_cluster_id = !matches!(parse_role(&credential.certificate), Some(Role::Node(_)));
+        let adopts_cluster_id = !matches!(credential.identity, Identity::Node(_));
         let (resolver, path_probes, cluster_id) = Default::default();
-        Ok(Self { config, resolver, path_probes, cluster_id, adopts_cluster_id })
+        Ok(Self { config, resolver, path_probes, cluster_id, adopts_cluster_id, namespace: None })
+    }
+
+    /// Selects the namespace of an operator's connections.
+    pub fn with_namespace(self, namespace: Option<Label>) -> Self {
+        Self { namespace, ..self }
+    }
+
+    /// Returns the identity of the first credential. A replacement has its namespace and rights.
+    pub fn get_identity(&self) -> &Identity {
+        &self.config.identity
     }
 
     /// Connects only to nodes of the cluster in `cluster_id`, and to nodes without a cluster.
@@ -222,16 +250,24 @@ impl Connector {
             let start = Instant::now();
             let (address, mut socket) = (stream.peer_addr()?, configure_socket(stream)?);
             socket.get_mut().mark_as_client();
-            let connector = TlsConnector::from(self.config.load_config().await);
+            let config = self.config.load_config().await;
+            let connector = TlsConnector::from(config.clone());
             let mut connection =
                 Connection::new(connector.connect(server_name, socket).await?.into(), address)?;
             let mut greetings = Greetings::new(self.cluster_id.clone());
             // A TLS 1.3 client finishes its handshake before the server verifies its certificate. If
             // the server refuses that, its alert explains the failure better than the write's error.
-            let written = connection.writer.write_frame(&greetings.encode_local_greeting()).await;
+            let greeting = greetings.encode_local_greeting(self.namespace.as_ref());
+            let written = connection.writer.write_frame(&greeting).await;
             let greeting = connection.reader.expect_frame().await?;
             written?;
-            greetings.receive_greeting(&greeting, self.adopts_cluster_id)?;
+            let refusal = greetings.receive_greeting(&greeting, self.adopts_cluster_id)?;
+            if let Some::<AccessRefusal>(refusal) = refusal {
+                return Err(match Arc::ptr_eq(&config, &self.config.load_config().await) {
+                    true => io::Error::other(refusal),
+                    false => io::Error::other("the credential was replaced during the handshake"),
+                });
+            }
             connection.reader.greetings = Some(greetings);
             connection.handshake_duration = start.elapsed();
             Ok(connection)
@@ -242,6 +278,13 @@ impl Connector {
         }
         result.map_err(describe)
     }
+}
+
+/// The peer of an accepted connection.
+#[derive(Clone, Debug)]
+pub struct Client {
+    pub identity: Identity,
+    pub grant: Grant,
 }
 
 /// Authenticates the connections that a node accepts.
@@ -285,17 +328,35 @@ impl Acceptor {
         }
     }
 
-    /// Performs the handshake on `stream`, and returns the role of the client's certificate.
+    /// Performs the handshake on `stream`, and returns the role of the client's certificate. It
+    /// refuses no valid certificate, so the caller must serve no database.
     pub async fn accept(&self, stream: TcpStream) -> io::Result<(Role, Connection)> {
-        self.accept_with_host_runtime(stream, None).await
+        let find_grant =
+            |identity: &Identity, _: Option<&Label>| Ok(Grant::from_role(identity.get_role()));
+        let (client, connection) = self.run_handshake(stream, None, find_grant).await?;
+        Ok((client.identity.get_role(), connection))
     }
 
-    /// Like [`Self::accept`]. If the client is a host, `host_runtime` then gets the socket's events.
-    pub async fn accept_with_host_runtime(
+    /// Accepts only a client that the result of `get_table` admits, and tells any other why. If the
+    /// client is a host, `host_runtime` then gets the socket's events.
+    pub async fn accept_client(
+        &self,
+        stream: TcpStream,
+        host_runtime: &Handle,
+        get_table: impl FnOnce() -> Arc<AccessTable>,
+    ) -> io::Result<(Client, Connection)> {
+        let find_grant = |identity: &Identity, namespace: Option<&Label>| {
+            identity.find_grant(namespace, &get_table())
+        };
+        self.run_handshake(stream, Some(host_runtime), find_grant).await
+    }
+
+    async fn run_handshake(
         &self,
         stream: TcpStream,
         host_runtime: Option<&Handle>,
-    ) -> io::Result<(Role, Connection)> {
+        find_grant: impl FnOnce(&Identity, Option<&Label>) -> Result<Grant, AccessRefusal>,
+    ) -> io::Result<(Client, Connection)> {
         self.handshake_rate.admit_handshake(&stream).await?;
         run_handshake(MAX_HANDSHAKE_TIMEOUT, async {
             let acceptor = TlsAcceptor::from(self.config.load_config().await);
@@ -309,9 +370,9 @@ impl Acceptor {
                     }
                 })?;
             let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-            let role = certificate
-                .and_then(parse_role)
-                .ok_or_else(|| io::Error::other("the client certificate has no pagegate role"))?;
+            let certificate = certificate.expect("the verifier requires a certificate");
+            let identity = Identity::from_certificate(certificate).map_err(io::Error::other)?;
+            let role = identity.get_role();
             if let Some(runtime) = host_runtime.filter(|_| role == Role::Host) {
                 stream.get_mut().0.get_mut().move_to_runtime(runtime)?;
             }
@@ -320,13 +381,17 @@ impl Acceptor {
             connection.writer.advertised_rate =
                 (role == Role::Host).then(|| (self.frame_rate.clone(), Duration::ZERO));
             let mut greetings = Greetings::new(self.cluster_id.clone());
-            // A client of another cluster gets this greeting too, so that its error names both ids.
-            connection.writer.write_frame(&greetings.encode_local_greeting()).await?;
             let greeting = connection.reader.expect_frame().await?;
-            let result = greetings.receive_greeting(&greeting, false);
-            result.inspect_err(|error| self.report_mismatch(address, error.to_string()))?;
+            let namespace = greetings.receive_greeting(&greeting, false);
+            let grant = namespace.map(|namespace| find_grant(&identity, namespace.as_ref()));
+            // A client of another cluster gets this greeting too, so that its error names both ids.
+            let refusal = grant.as_ref().ok().and_then(|grant| grant.as_ref().err());
+            connection.writer.write_frame(&greetings.encode_local_greeting(refusal)).await?;
+            let grant = grant.and_then(|grant| grant.map_err(io::Error::other));
+            let grant =
+                grant.inspect_err(|error| self.report_mismatch(address, error.to_string()))?;
             connection.reader.greetings = Some(greetings);
-            Ok((role, connection))
+            Ok((Client { identity, grant }, connection))
         })
         .await
     }

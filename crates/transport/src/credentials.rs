@@ -1,8 +1,7 @@
 //! A cluster's certificate authority, and the credentials that it issues.
 //!
-//! A credential is one PEM file with a certificate and its private key. The certificate's only DNS
-//! name states its role: `host.pagegate`, `admin.pagegate` or `node-7.pagegate`. Only a node's
-//! certificate is valid for a TLS server.
+//! A credential is one PEM file with a certificate and its private key. The certificate's only
+//! alternative name states its [`Identity`]. Only a node's certificate is valid for a TLS server.
 
 use std::fs::OpenOptions;
 use std::io::{self, Write};
@@ -10,7 +9,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use pagegate_protocol::{NodeId, Role};
+use pagegate_protocol::Role;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData,
@@ -20,8 +19,8 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use sha2::{Digest, Sha256};
 
 use crate::expiry::{DEFAULT_LIFETIME, set_validity};
+use crate::identity::Identity;
 
-const NAME_SUFFIX: &str = ".pagegate";
 const SECRET_FILE_MODE: u32 = 0o600;
 const PUBLIC_FILE_MODE: u32 = 0o644;
 
@@ -67,7 +66,7 @@ impl Authority {
             |path| std::fs::read_to_string(path).map_err(|error| build_load_error(path, error));
         let certificate_pem = read(certificate_path)?;
         let key = KeyPair::from_pem(&read(key_path)?)
-            .map_err(|error| build_load_error(key_path, error))?;
+            .map_err(|_| build_load_error(key_path, "no valid PEM private key"))?;
         if !key.subject_public_key_info().ends_with(&load_public_key(certificate_path)?) {
             let reason = format!("it is not the key of {certificate_path:?}");
             return Err(build_load_error(key_path, reason));
@@ -93,23 +92,28 @@ impl Authority {
         write_new_file(path, &pem, SECRET_FILE_MODE)
     }
 
-    /// Returns the contents of a credential file for `role`, with a new key.
+    /// Returns the contents of a credential file for `identity`, with a new key.
     pub fn issue_credential(
         &self,
-        role: Role,
+        identity: impl Into<Identity>,
         lifetime: Duration,
     ) -> Result<String, CredentialError> {
-        self.sign_new_key(role, lifetime).map_err(CredentialError::Generate)
+        self.sign_new_key(&identity.into(), lifetime).map_err(CredentialError::Generate)
     }
 
-    fn sign_new_key(&self, role: Role, lifetime: Duration) -> Result<String, rcgen::Error> {
-        let mut parameters = CertificateParams::new([format_dns_name(role)])?;
-        parameters.distinguished_name.push(DnType::CommonName, format_dns_name(role));
+    fn sign_new_key(
+        &self,
+        identity: &Identity,
+        lifetime: Duration,
+    ) -> Result<String, rcgen::Error> {
+        let mut parameters = CertificateParams::default();
+        parameters.subject_alt_names = vec![identity.to_alternative_name()?];
+        parameters.distinguished_name.push(DnType::CommonName, identity.to_string());
         set_validity(&mut parameters, lifetime);
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        if let Role::Node(_) = role {
+        if let Identity::Node(_) = identity {
             parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
         let key = generate_key()?;
@@ -123,6 +127,7 @@ pub struct Credential {
     pub(crate) ca: CertificateDer<'static>,
     pub(crate) certificate: CertificateDer<'static>,
     pub(crate) key: PrivateKeyDer<'static>,
+    pub identity: Identity,
 }
 
 impl Credential {
@@ -130,14 +135,16 @@ impl Credential {
     pub fn load(ca_path: &Path, path: &Path, expected_role: Role) -> Result<Self, CredentialError> {
         let ca = read_pem(ca_path, "certificate")?;
         let certificate = read_pem(path, "certificate")?;
-        let role = parse_role(&certificate)
-            .ok_or_else(|| build_load_error(path, "the certificate has no pagegate role"))?;
+        let identity = Identity::from_certificate(&certificate)
+            .map_err(|error| build_load_error(path, error))?;
+        let role = identity.get_role();
         if role != expected_role {
             let (role, expected_role) = (format_role(role), format_role(expected_role));
             let reason = format!("the certificate has role {role}; expected {expected_role}");
             return Err(build_load_error(path, reason));
         }
-        Ok(Self { path: path.to_owned(), ca, certificate, key: read_pem(path, "private key")? })
+        let key = read_pem(path, "private key")?;
+        Ok(Self { path: path.to_owned(), ca, certificate, key, identity })
     }
 }
 
@@ -147,20 +154,6 @@ pub fn format_role(role: Role) -> String {
         Role::Host => "host".to_owned(),
         Role::Admin => "admin".to_owned(),
         Role::Node(id) => format!("node-{id}"),
-    }
-}
-
-pub(crate) fn format_dns_name(role: Role) -> String {
-    format_role(role) + NAME_SUFFIX
-}
-
-/// Returns the role that `certificate` states. The caller verifies the signature.
-pub(crate) fn parse_role(certificate: &CertificateDer<'_>) -> Option<Role> {
-    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-    match certificate.valid_dns_names().next()?.strip_suffix(NAME_SUFFIX)? {
-        "host" => Some(Role::Host),
-        "admin" => Some(Role::Admin),
-        name => Some(Role::Node(NodeId(name.strip_prefix("node-")?.parse().ok()?))),
     }
 }
 
@@ -184,8 +177,13 @@ pub(crate) fn build_load_error(path: &Path, reason: impl ToString) -> Credential
 
 fn read_pem<T: PemObject>(path: &Path, section_name: &str) -> Result<T, CredentialError> {
     let bytes = std::fs::read(path).map_err(|error| build_load_error(path, error))?;
-    T::from_pem_slice(&bytes)
-        .map_err(|error| build_load_error(path, format!("no PEM {section_name}: {error}")))
+    parse_pem(&bytes, section_name).map_err(|error| build_load_error(path, error))
+}
+
+/// The parser's own error can quote a line of the file, which may be a part of a key.
+pub(crate) fn parse_pem<T: PemObject>(bytes: &[u8], section_name: &str) -> Result<T, String> {
+    T::from_pem_slice(bytes)
+        .map_err(|_| format!("no PEM {section_name}: it is missing or malformed"))
 }
 
 fn write_new_file(path: &Path, contents: &str, mode: u32) -> Result<(), CredentialError> {

@@ -1,12 +1,14 @@
 //! The first frame of each direction, which states the sender's cluster.
 //!
 //! Two sides with different cluster ids get no connection. A side without an id says so, and is
-//! checked again once it has one.
+//! checked again once it has one. An operator may append a namespace, and a node a refusal.
 
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, OnceLock};
 
 use pagegate_protocol::{ClusterId, codec};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 /// The cluster id of a process. It is set at most once, and clones share it.
 #[derive(Clone, Debug, Default)]
@@ -49,19 +51,28 @@ impl Greetings {
         Self { stated_id: cell.get(), cell, peer_id: None }
     }
 
-    pub fn encode_local_greeting(&self) -> Vec<u8> {
-        codec::encode(&self.stated_id)
+    pub fn encode_local_greeting(&self, suffix: Option<&impl Serialize>) -> Vec<u8> {
+        let mut frame = codec::encode(&self.stated_id);
+        suffix.into_iter().for_each(|suffix| codec::encode_into(suffix, &mut frame));
+        frame
     }
 
-    /// Records the peer's greeting. With `adopts_id`, an empty cell keeps the peer's id.
-    pub fn receive_greeting(&mut self, mut frame: &[u8], adopts_id: bool) -> io::Result<()> {
-        self.peer_id = codec::decode_next(&mut frame)
-            .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
-        let Some(peer_id) = self.peer_id else { return Ok(()) };
+    /// Records the peer's greeting, and returns its suffix. With `adopts_id`, an empty cell keeps the
+    /// peer's id.
+    pub fn receive_greeting<T: DeserializeOwned>(
+        &mut self,
+        mut frame: &[u8],
+        adopts_id: bool,
+    ) -> io::Result<Option<T>> {
+        let describe = |error| io::Error::new(ErrorKind::InvalidData, error);
+        self.peer_id = codec::decode_next(&mut frame).map_err(describe)?;
+        let suffix = (!frame.is_empty()).then(|| codec::decode_next(&mut frame));
+        let suffix = suffix.transpose().map_err(describe)?;
+        let Some(peer_id) = self.peer_id else { return Ok(suffix) };
         let local_id = if adopts_id { self.cell.set(peer_id).err() } else { self.cell.get() };
         match local_id.filter(|local_id| *local_id != peer_id) {
             Some(local_id) => Err(io::Error::other(ClusterMismatch { local_id, peer_id })),
-            None => Ok(()),
+            None => Ok(suffix),
         }
     }
 

@@ -11,14 +11,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use pagegate_protocol::Role;
 use parking_lot::{Condvar, Mutex};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, UnixTime};
 use tokio::sync::Notify;
 
-use crate::credentials::{Credential, CredentialError, build_load_error, parse_role};
+use crate::credentials::{Credential, CredentialError, build_load_error, parse_pem};
 use crate::expiry::{format_expiry_warning, parse_expiry};
+use crate::identity::Identity;
 use crate::tls::build_client_verifier;
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
@@ -36,7 +35,8 @@ type BuildConfig<T> = fn(&Credential) -> Result<T, rustls::Error>;
 pub(crate) struct ReloadingConfig<T> {
     path: PathBuf,
     ca: CertificateDer<'static>,
-    role: Option<Role>,
+    /// That of the first contents. Any later one has its role, namespace and rights.
+    pub identity: Identity,
     build_config: BuildConfig<T>,
     state: Mutex<State<T>>,
     read_timeout: Duration,
@@ -78,13 +78,13 @@ impl<T: Send + Sync + 'static> ReloadingConfig<T> {
         credential: &Credential,
         build_config: BuildConfig<T>,
     ) -> Result<Self, CredentialError> {
-        let Credential { path, ca, certificate, .. } = credential;
+        let Credential { path, ca, identity, .. } = credential;
         let state = State::new(credential, build_config).map_err(|e| build_load_error(path, e))?;
-        let (path, ca, role) = (path.clone(), ca.clone(), parse_role(certificate));
+        let (path, ca, identity) = (path.clone(), ca.clone(), identity.clone());
         Ok(Self {
             path,
             ca,
-            role,
+            identity,
             build_config,
             state: Mutex::new(state),
             read_timeout: READ_TIMEOUT,
@@ -198,17 +198,14 @@ impl<T: Send + Sync + 'static> ReloadingConfig<T> {
         if contents == state.adopted_contents && !contents.is_empty() {
             return Ok(false);
         }
-        let certificate = CertificateDer::from_pem_slice(&contents)
-            .map_err(|error| format!("no PEM certificate: {error}"))?;
+        let certificate = parse_pem(&contents, "certificate")?;
         let is_renewed = certificate != state.certificate;
         if is_renewed {
-            let key = PrivateKeyDer::from_pem_slice(&contents)
-                .map_err(|error| format!("no PEM private key: {error}"))?;
+            let key = parse_pem(&contents, "private key")?;
+            let identity = Identity::from_certificate(&certificate)?;
+            self.identity.check_replacement(&identity)?;
             let (path, ca) = (self.path.clone(), self.ca.clone());
-            let credential = Credential { path, ca, certificate, key };
-            if parse_role(&credential.certificate) != self.role {
-                return Err("the certificate has another role".to_owned());
-            }
+            let credential = Credential { path, ca, certificate, key, identity };
             let replacement = State::new(&credential, self.build_config)?;
             // The certificate of every role is valid for a TLS client.
             build_client_verifier(&credential)

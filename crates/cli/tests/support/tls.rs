@@ -37,9 +37,9 @@ pub async fn connect_tls(
     let socket = TcpStream::connect(&nodes[0].address).await?;
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
     let mut stream = connector.connect("node-0.pagegate".try_into().unwrap(), socket).await?;
-    let greeting_bytes = stream.read_u32_le().await?;
-    stream.read_exact(&mut vec![0; greeting_bytes as usize]).await?;
     // The greeting of a host without a cluster id.
     stream.write_all(&[1, 0, 0, 0, 0]).await?;
+    let greeting_bytes = stream.read_u32_le().await?;
+    stream.read_exact(&mut vec![0; greeting_bytes as usize]).await?;
     Ok(stream)
 }

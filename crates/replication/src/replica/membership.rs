@@ -55,6 +55,10 @@ impl Replica {
             return Ok(false);
         }
         self.map.check_successor(&map)?;
+        let (found, known) = (map.access.version, self.map.access.version);
+        if found < known {
+            return Err(MapError::EarlierAccess { found, known });
+        }
         count_branch("membership: map adopted");
         output.persist(&Change::Map(map.clone()));
 
@@ -79,9 +83,10 @@ impl Replica {
         let (request, reply) = match difference {
             Some(difference) => {
                 count_branch("membership: map sent as a difference");
-                (Request::UpdateMap(difference.clone()), Reply::MapDifference(difference))
+                let reply = Reply::MapDifference(difference.strip_access());
+                (Request::UpdateMap(difference), reply)
             }
-            None => (Request::InstallMap(map.clone()), Reply::Map(map.clone())),
+            None => (Request::InstallMap(map.clone()), Reply::Map(map.strip_access())),
         };
         for peer in peers.into_iter().filter(|peer| self.last_heard.contains_key(peer)) {
             output.send_request(peer, &request);

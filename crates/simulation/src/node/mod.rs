@@ -337,11 +337,11 @@ impl Simulation {
                 Endpoint::Host(_) => Role::Host,
                 Endpoint::Node(peer) => Role::Node(NodeId(peer as u32)),
             };
-            let requests: Vec<_> = envelope.decode_requests().collect();
-            assert!(
-                requests.iter().all(|request| request.is_permitted(role)),
-                "{role:?} sent {requests:?}"
-            );
+            let mut requests: Vec<_> = envelope.decode_requests().collect();
+            for request in &mut requests {
+                let result = pagegate_protocol::Grant::from_role(role).authorize_request(request);
+                assert_eq!(result, Ok(()), "{role:?} sent {request:?}");
+            }
             let connection = envelope.connection.expect("requests have a connection");
             let (_, frames) =
                 process.unread_frames.entry(connection).or_insert((role, VecDeque::new()));

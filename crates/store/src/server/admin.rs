@@ -2,16 +2,12 @@
 
 use std::time::UNIX_EPOCH;
 
-use pagegate_protocol::Role;
 use pagegate_protocol::admin::{AdminReply, AdminRequest, FoundingRequest, NodeStatus};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Server;
 
-pub(super) fn handle_request(server: &Server, role: Role, request: AdminRequest) -> AdminReply {
-    if !request.is_permitted(role) {
-        return AdminReply::Refused("the request needs the admin credential".to_owned());
-    }
+pub(super) fn handle_request(server: &Server, request: AdminRequest) -> AdminReply {
     if !matches!(request, AdminRequest::GetStatus | AdminRequest::Founding(_)) {
         tracing::info!(?request, "an operator's request");
     }

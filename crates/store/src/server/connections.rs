@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use pagegate_protocol::Role;
 use pagegate_replication::replica::ConnectionId;
-use pagegate_transport::{Acceptor, Connection};
+use pagegate_transport::{Acceptor, Client, Connection};
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -80,6 +80,7 @@ pub(super) async fn accept_connections(
                         tracing::debug!(%address, %error, "a connection ended");
                     }
                     server.replies.remove(id);
+                    server.clients.remove(id);
                 });
             }
             Err(error) => {
@@ -99,12 +100,13 @@ async fn serve_connection(
     acceptor: Acceptor,
     commit_runtime: Arc<Handle>,
 ) -> io::Result<()> {
-    let (role, connection) =
-        acceptor.accept_with_host_runtime(stream, Some(&commit_runtime)).await?;
+    let (client, connection) =
+        acceptor.accept_client(stream, &commit_runtime, || server.clients.get_table()).await?;
+    let role = client.identity.get_role();
     server.monitor.accepted_count.fetch_add(1, Relaxed);
     let bulk_request = Arc::new(Notify::new());
     let mut exchange =
-        Box::pin(exchange_frames(server.clone(), id, role, connection, bulk_request.clone()));
+        Box::pin(exchange_frames(server.clone(), id, client, connection, bulk_request.clone()));
     if role == Role::Host {
         let mut task = JoinSet::new();
         let run_until_bulk_request = async move {
@@ -128,18 +130,21 @@ async fn serve_connection(
 async fn exchange_frames(
     server: Arc<Server>,
     id: ConnectionId,
-    role: Role,
+    client: Client,
     connection: Connection,
     bulk_request: Arc<Notify>,
 ) -> io::Result<()> {
+    let role = client.identity.get_role();
+    let client = server.clients.insert(id, client);
     let (reader, writer) = connection.into_split();
     let reader = reader.with_latency(server.faults.get_latency(role));
     let queue = server.replies.insert(id, role);
     tokio::select! {
         biased;
+        () = client.wait_for_revocation() => Ok(()),
         () = server.faults.wait_for_disconnect(role) => Ok(()),
         // A host that closed its socket may have sent records that are still unread.
         () = async { drop(queue.frames.write_to(writer).await); std::future::pending().await } => Ok(()),
-        result = read_requests(&server, id, reader, &queue, &bulk_request) => result,
+        result = read_requests(&server, (id, &client), reader, &queue, &bulk_request) => result,
     }
 }

@@ -7,6 +7,7 @@
 //! | `store-tick` | Timers, and the checks of the data directory |
 //! | The pools of `workers` | All other disk work |
 
+mod access;
 mod admin;
 mod commit_threads;
 mod connections;
@@ -67,6 +68,7 @@ struct Server {
     jobs: JobQueues,
     transfers: transfers::Transfers,
     replies: replies::ReplyQueues,
+    clients: access::ConnectedClients,
     peers: RwLock<HashMap<NodeId, Link>>,
     /// The most announcements or replies of a peer that are handled under one lock of the node.
     peer_batch_length: usize,
@@ -93,6 +95,7 @@ impl Server {
         let guard = PanicGuard(self);
         let now = self.start.elapsed();
         let result = update(&mut node, now);
+        self.clients.apply_table(&node.get_map().access);
         let jobs: Vec<_> = std::iter::from_fn(|| node.take_job(now)).collect();
         let has_group = node.has_group();
         // A woken thread can preempt this one, which must not hold the lock then.
@@ -218,6 +221,7 @@ pub(crate) async fn run_server(
     let server = Arc::new_cyclic(|this| Server {
         this: this.clone(),
         urgency: Mutex::new(node.get_urgency()),
+        clients: access::ConnectedClients::new(node.get_map().access.clone()),
         node: SharedNode::new(node, |block| run_blocking(block)),
         wal_thread: OnceLock::new(),
         group_start: Mutex::default(),

@@ -3,12 +3,14 @@
 use std::io;
 use std::time::Duration;
 
+use pagegate_protocol::admin::AdminReply;
 use pagegate_protocol::compact::{Decoded, RequestDecoder};
 use pagegate_protocol::{Position, Reply, Request, Role, codec};
 use pagegate_replication::replica::ConnectionId;
 use pagegate_transport::FrameReader;
 use tokio::sync::Notify;
 
+use super::access::{AuditEvent, ConnectedClient};
 use super::replies::ReplyQueue;
 use super::{Server, admin};
 
@@ -43,13 +45,13 @@ fn is_same_announcer(previous: Option<&Request>, request: &Request) -> bool {
 
 pub(super) async fn read_requests(
     server: &Server,
-    id: ConnectionId,
+    (id, sender): (ConnectionId, &ConnectedClient),
     mut reader: FrameReader,
     queue: &ReplyQueue,
     bulk_request: &Notify,
 ) -> io::Result<()> {
     let (mut decoder, mut batch, role) = (RequestDecoder::default(), Vec::new(), queue.role);
-    let (mut request_count, mut has_notified) = (0, false);
+    let (mut request_count, mut has_notified, mut audit_events) = (0, false, Vec::new());
     let send_reply = |reply| server.replies.push(id, &codec::encode(&reply));
     while let Some(frame) = reader.read_frame().await? {
         let mut input = &frame[..];
@@ -60,7 +62,8 @@ pub(super) async fn read_requests(
                 Decoded::UnknownGeneration { nonce } => {
                     send_reply(Reply::Gap { nonce, head: Position::default(), end_index: None })
                 }
-                Decoded::Request(request) => {
+                Decoded::Request(mut request) => {
+                    let authorization = sender.client.grant.authorize_request(&mut request);
                     is_commit = is_on_commit_path(role, &request);
                     max_length = match request {
                         _ if is_commit => MAX_BATCH_LENGTH,
@@ -72,34 +75,45 @@ pub(super) async fn read_requests(
                         bulk_request.notify_one();
                         tokio::task::yield_now().await;
                     }
-                    match request {
-                        Request::Admin { token, request } => {
-                            let reply = admin::handle_request(server, role, request);
+                    match (request, authorization) {
+                        (Request::Admin { token, request }, _) => {
+                            let reply = match authorization {
+                                Ok(()) => admin::handle_request(server, request),
+                                Err(denial) => AdminReply::Refused(denial.to_string()),
+                            };
                             send_reply(Reply::Admin { token, reply });
                         }
-                        Request::Controller { token, payload } => {
+                        (_, Err(denial)) => {
+                            let credential = &sender.client.identity;
+                            tracing::warn!(%credential, "a connection was closed: {denial}");
+                            return Err(io::ErrorKind::PermissionDenied.into());
+                        }
+                        (Request::Controller { token, payload }, _) => {
                             let payload =
                                 server.handle_controller_request(role, &payload).await.into();
                             send_reply(Reply::Controller { token, payload });
                         }
-                        request
+                        (request, _)
                             if !is_commit
                                 && !is_same_announcer(batch.last(), &request)
                                 && server.is_foreign_start(role, &request).await => {}
-                        request if request.is_permitted(role) => batch.push(request),
-                        _ => {
-                            tracing::warn!(
-                                ?role,
-                                "a connection sent a request that its credential does not permit"
-                            );
-                            return Err(io::ErrorKind::PermissionDenied.into());
+                        (request, _) => {
+                            audit_events.extend(AuditEvent::from_request(&request));
+                            batch.push(request);
                         }
                     }
                 }
             }
             if batch.len() >= max_length || input.is_empty() {
                 request_count += if is_commit { batch.len() } else { YIELD_INTERVAL / 8 };
-                submit_batch(server, id, queue, &mut batch, is_commit).await;
+                submit_batch(
+                    server,
+                    (id, sender),
+                    queue,
+                    (&mut batch, &mut audit_events),
+                    is_commit,
+                )
+                .await;
                 if request_count >= YIELD_INTERVAL {
                     request_count = 0;
                     tokio::task::yield_now().await;
@@ -113,9 +127,9 @@ pub(super) async fn read_requests(
 /// Waits until the node has taken `batch`. The connection is not read meanwhile.
 async fn submit_batch(
     server: &Server,
-    id: ConnectionId,
+    (id, sender): (ConnectionId, &ConnectedClient),
     queue: &ReplyQueue,
-    batch: &mut Vec<Request>,
+    (batch, audit_events): (&mut Vec<Request>, &mut Vec<AuditEvent>),
     is_commit: bool,
 ) {
     while server.replies.is_full(queue)
@@ -129,12 +143,18 @@ async fn submit_batch(
     server.faults.wait_for_stall_end(queue.role).await;
     let has_appends = batch.iter().any(|request| matches!(request, Request::Append { .. }));
     let _guard = PauseGuard(server, has_appends);
-    if is_commit {
+    if is_commit && !sender.is_revoked() {
         server.handle_in_partition(id, batch);
     }
     while !batch.is_empty() {
-        let result =
-            server.update_node(|node, now| node.handle_requests((id, queue.role), batch, now));
+        let result = server.update_node(|node, now| {
+            if sender.is_revoked() {
+                batch.clear();
+                return Ok(());
+            }
+            audit_events.drain(..).for_each(|event| event.write_log(&sender.client, node));
+            node.handle_requests((id, queue.role), batch, now)
+        });
         let Err(pause) = result else { return };
         if has_appends {
             server.read_pauses.set_paused(true);

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use pagegate_metrics::{Exposition, Page, serve_pages};
 use pagegate_protocol::admin::{AdminReply, AdminRequest, NodeStatus};
-use pagegate_protocol::{ClusterMap, NodeInfo, Reply, Request, Role, codec};
+use pagegate_protocol::{ClusterMap, Grant, NodeInfo, Reply, Request, Role, codec};
 use pagegate_transport::{Acceptor, Connector, NodeConfig, RpcClient};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
@@ -117,7 +117,8 @@ impl Server {
         Ok(())
     }
 
-    fn handle_request(&self, role: Role, request: Request) -> Option<Reply> {
+    fn handle_request(&self, role: Role, mut request: Request) -> Option<Reply> {
+        let authorization = Grant::from_role(role).authorize_request(&mut request);
         let mut standby = self.standby.lock();
         let reason = standby.report.reason;
         Some(match request {
@@ -127,9 +128,8 @@ impl Server {
                 let payload = pagegate_controller::answer_in_standby(&payload, seeds, reason);
                 Reply::Controller { token, payload: payload.into() }
             }
-            Request::Admin { token, request } if !request.is_permitted(role) => {
-                let reason = "the request needs the admin credential".to_owned();
-                Reply::Admin { token, reply: AdminReply::Refused(reason) }
+            Request::Admin { token, .. } if let Err(denial) = authorization => {
+                Reply::Admin { token, reply: AdminReply::Refused(denial.to_string()) }
             }
             Request::Admin { token, request: AdminRequest::GetStatus } => {
                 let expiry = self.connector.get_expiry().duration_since(UNIX_EPOCH);

@@ -161,9 +161,9 @@ impl Cluster {
     }
 
     /// Sends a host's `request` to node `index`, and returns the replies.
-    pub fn call_node(&mut self, index: usize, request: Request) -> Vec<Reply> {
+    pub fn call_node(&mut self, index: usize, mut request: Request) -> Vec<Reply> {
         self.host_replies.clear();
-        if request.is_permitted(Role::Host) {
+        if pagegate_protocol::Grant::from_role(Role::Host).authorize_request(&mut request).is_ok() {
             self.members[index].node.handle_request(HOST_CONNECTION, Role::Host, request, self.now);
         }
         self.run_until_idle();
