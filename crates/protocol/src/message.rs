@@ -321,6 +321,8 @@ pub enum Reply {
         token: u64,
         /// Whether the member holds a complete replica without known damage.
         is_complete: bool,
+        /// The version of its [`AccessTable`](crate::access::AccessTable).
+        access_version: u32,
         state: MemberState,
         incarnations: Incarnations,
         nonces: ProcessNonces,

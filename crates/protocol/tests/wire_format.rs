@@ -265,6 +265,7 @@ fn build_replies() -> Vec<Reply> {
         Reply::Listing { token, databases, next, incarnations },
         Reply::Transfer { token, part },
         Reply::Probed {
+            access_version: 43,
             shard,
             token,
             is_complete: true,

@@ -241,6 +241,8 @@ mod tests {
 
     use rustix::fs::{CWD, Mode, mkfifoat};
 
+    use pagegate_protocol::Role;
+
     use super::*;
     use crate::credentials::Authority;
 

@@ -191,7 +191,11 @@ impl Replica {
         self.pulls.sources.record_reply(node, now);
         self.silent_nodes.record_reply(node);
         match reply {
-            Reply::Probed { shard, token, is_complete, state, incarnations, nonces }
+            // A shard serves no client until it has probed, so an old disk undoes no revocation.
+            Reply::Probed { access_version, .. } if access_version > self.map.access.version => {
+                self.exchange_map(node, u64::MAX, now, output);
+            }
+            Reply::Probed { shard, token, is_complete, state, incarnations, nonces, .. }
                 if self.is_current(node, shard, token, incarnations) =>
             {
                 if is_complete {

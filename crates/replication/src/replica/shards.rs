@@ -89,6 +89,7 @@ impl Replica {
             shard: id,
             token,
             is_complete: self.is_complete(shard),
+            access_version: self.map.access.version,
             state: record.get_state(),
             incarnations: record.incarnations,
             nonces: record.nonces,
