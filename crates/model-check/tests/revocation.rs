@@ -93,7 +93,8 @@ impl Model for Rule {
                 member.confirmed_round_count += 1;
             }
             Step::Restart { loses_disk } if state.restart_count < MAX_RESTART_COUNT => {
-                let is_other_loss = |other: usize| other != index && state.members[other].has_lost_disk;
+                let is_other_loss =
+                    |other: usize| other != index && state.members[other].has_lost_disk;
                 if loses_disk && (0..3).any(is_other_loss) {
                     return None;
                 } else if loses_disk || member.revocation == Knowledge::InMemory {

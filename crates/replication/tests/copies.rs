@@ -108,7 +108,15 @@ impl Receiver {
         PEERS.into_iter().for_each(|peer| replica.handle_link(peer, true, now, &mut output));
         let (state, mut logs) = (MemberState::Intact, logs.to_vec());
         logs.sort_by_key(|log| log.database);
-        let answer = Reply::Probed { shard, token, is_complete: true, state, incarnations, nonces };
+        let answer = Reply::Probed {
+            shard,
+            token,
+            is_complete: true,
+            access_version: 0,
+            state,
+            incarnations,
+            nonces,
+        };
         (incarnations.slots[slot], nonces[slot]) = (1, NONCE);
         let summary = ShardSummary { incarnations, nonces, state, is_recovered: true, logs };
         let page = Some(ListPage::First);
