@@ -9,4 +9,4 @@ passed the audit, which then ended the injected damage. The node reported the mi
 
 **Fix.** `Node::has_committed_pages`, which only the audit uses, is false until the catalog has been rewritten after a failed commit.
 
-**Test.** `a_node_with_a_failed_commit_does_not_count_as_repaired` replays the seed, which failed before.
+**Test.** `a_node_with_a_failed_commit_does_not_count_as_repaired` has the scenario.

@@ -17,4 +17,4 @@ map and the shard records of a commit already wait for the WAL.
 
 **Cost.** The files of a shard that a node has left are removed only once the WAL is synced, as those of a deleted database are.
 
-**Tests.** `a_commit_removes_no_log_before_the_wal_has_synced_the_removal` fails with `synced state lost` without the fix. `an_intact_node_discards_no_synced_log` has the seed.
+**Tests.** `a_commit_removes_no_log_before_the_wal_has_synced_the_removal` fails with `synced state lost` without the fix.

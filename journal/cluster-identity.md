@@ -53,7 +53,7 @@ The tests have other bounds, with two attempts of `accept-loss`. Create with an 
 It led to two changes:
 
 - **An old disk passed for the current one.** A node fsynced incarnation 2 and lost power before a peer knew it. An empty disk then took the same number, and voted. When the first disk returned beside
-  a second empty one, nothing showed its age. That is two losses, and so outside the failure model, but a member that has lost state now skips one number, which detects it.
+  a second empty one, nothing showed its age. That is two losses, and so outside the failure model, but the nonce of that number [now detects it](bug-late-announcement.md).
 - **A mutation went undetected**, because the model's foreign disk had another marker. Earlier releases used one marker in every history, and with that the unmutated upgrade had no evidence.
   It now leaves out a disk whose last process no peer knows.
 

@@ -194,13 +194,17 @@ reads a `.new` file, and truncates it before its next use. The audit now ignores
 ## Seed 309643: the audit ran out of polls
 
 Every node reported complete replicas, and the wait still timed out. Its polls grow to 13 s apart, each audited the nodes only up to the first that was busy, and two disks were replaced with five polls left. Each poll now audits
-every node. The timeout and the conditions are unchanged: `two_nodes_pass_their_audits_after_a_late_replacement`.
+every node. The timeout and the conditions are unchanged: `one_poll_audits_every_node`.
 
-## Seeds 638517, 891617 and 954153 (open)
+## Seeds 638517, 891617 and 954153
 
-No fix was tried for these, and their tests are expected to fail.
+They failed at `fcdbd0b`. Later changes of timing gave those numbers other courses, so each was traced at that commit, and is now a scenario in `repairs.rs`.
 
-- **891617 and 954153.** A node waits for the operator as a disk of another history, and one or both peers wait for it. That resembles [a reused incarnation number](bug-simulated-false-histories.md) under an earlier release's marker; the cause was not traced.
-  The tests are `repeated_crashes_during_starts_need_no_operator` and `damaged_disk_beside_intact_members_needs_no_operator`.
-- **638517.** A node lost a file, left the shard, and passed the audit. A scrub of its old log then reported damage. The audit excuses late reports of damaged blocks, but not of lost files, so it may be the audit that is wrong:
-  `node_that_has_left_a_shard_reports_no_damage_of_its_old_log`.
+| Seed | Cause | Fix | Test |
+|---|---|---|---|
+| 891617 | A disk used one incarnation for two processes. Its peers knew the first, and had restarted since. With no process in common, it counted as a disk of another history. | Histories have tokens, and nonces decide none. | `an_intact_disk_whose_peers_know_another_process_with_its_number_recovers`, which was an expected failure, and `repeated_crashes_during_starts_need_no_operator` |
+| 954153 | The same, for an old disk whose unannounced number an emptied one had taken | The same | `damaged_disk_beside_intact_members_needs_no_operator` |
+| 638517 | A scrub read a damaged segment of a retired log. The node deleted and forgot that log, and joined the shard again. The new log had copy number 0 again, so the late result marked it as damaged. | A scrub's result counts only while the catalog has one of the layers that it read. | `node_that_has_left_a_shard_reports_no_damage_of_its_old_log`, which fails without the fix |
+
+The first guess for 638517, that the audit was wrong, was itself wrong. The other seeds that tests had pinned were replaced in the same way, since a seed
+that has changed its course checks nothing.

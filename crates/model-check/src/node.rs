@@ -22,7 +22,7 @@ const CLOCK_STEP: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Disk {
     log: Option<Log>,
-    record: Option<ShardRecord>,
+    pub record: Option<ShardRecord>,
     map: Option<Arc<ClusterMap>>,
 }
 
@@ -135,6 +135,7 @@ impl Node {
     }
 
     pub fn handle_input(&mut self, input: Input, context: &Context, effects: &mut Effects) {
+        let had_lost_state = self.has_lost_state();
         if let Input::Restart { disk } = input {
             if let Some(disk) = disk {
                 (self.disk, self.is_damaged) = (context.disks[disk].clone(), true);
@@ -192,6 +193,12 @@ impl Node {
             self.replica.mark_dirty(context.database, 0);
         }
         self.verify_logs(context, effects);
+        let may_lose_state =
+            had_lost_state || self.is_damaged || context.scenario.copied_node.is_some();
+        if self.has_lost_state() && !may_lose_state {
+            let description = format!("node {address} has {:?}", self.disk.record);
+            effects.report_violation(SafetyProperty::IntactDiskStaysIntact, description);
+        }
         self.config_epoch = self.replica.get_map().get_config(SHARD).epoch;
         self.copied_epoch = self.replica.list_copied_shards(u64::MAX).pop().map(|(_, epoch)| epoch);
         self.vote = self.query_vote(context);
@@ -201,6 +208,10 @@ impl Node {
         if self.vote.is_some() && std::mem::take(&mut self.is_damaged) {
             count_branch("model: damaged node votes again");
         }
+    }
+
+    fn has_lost_state(&self) -> bool {
+        self.disk.record.as_ref().is_some_and(|record| record.state.has_lost_state())
     }
 
     fn recover_replica(&mut self, context: &Context) {

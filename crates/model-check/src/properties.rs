@@ -28,6 +28,9 @@ pub enum SafetyProperty {
     ReplicaMatchesHistory,
     /// No generation stops with `StopReason::Contradiction`, and no replica sends `Reply::Conflict`.
     NoContradiction,
+    /// Once a node has voted on its disk, no peer stores a higher incarnation for it, and no later
+    /// start finds that this disk has lost state. Only a running copy of the node is exempt.
+    IntactDiskStaysIntact,
     NoPanic,
 }
 
@@ -44,6 +47,22 @@ pub fn find_violation(cluster: &Cluster, state: &State) -> Option<Violation> {
     from_step
         .or_else(|| check_generations(cluster, state))
         .or_else(|| check_quorums(cluster, state))
+        .or_else(|| check_incarnations(cluster, state))
+}
+
+fn check_incarnations(cluster: &Cluster, state: &State) -> Option<Violation> {
+    cluster.context.scenario.copied_node.is_none().then_some(())?;
+    let voters = (0..).zip(cluster.iter_nodes(state)).filter(|(_, node)| node.vote.is_some());
+    let mut records = voters.filter_map(|(id, node)| Some((id, node.disk.record.as_ref()?)));
+    records.find_map(|(id, own)| {
+        let slot = own.config.find_slot(NodeId(id))?;
+        let peer = cluster.iter_nodes(state).flat_map(|peer| &peer.disk.record).find(|peer| {
+            peer.config == own.config
+                && peer.incarnations.slots[slot] > own.incarnations.slots[slot]
+        })?;
+        let description = format!("node {id} votes with {own:?}; a peer has {peer:?}");
+        Some(Violation { property: SafetyProperty::IntactDiskStaysIntact, description })
+    })
 }
 
 fn check_generations(cluster: &Cluster, state: &State) -> Option<Violation> {

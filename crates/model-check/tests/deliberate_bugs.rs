@@ -43,6 +43,11 @@ fn detects_reused_incarnation() {
 }
 
 #[test]
+fn detects_skipped_incarnation() {
+    assert_detected(Bug::SkipIncarnationAfterLoss, "missing-mount", &[IntactDiskStaysIntact]);
+}
+
+#[test]
 fn detects_promise_only_on_open() {
     assert_detected(Bug::PromiseOnlyOnOpen, "delete", LOST_WRITE);
 }

@@ -87,3 +87,8 @@ fn a_missing_token_excludes_an_intact_disk() {
     assert_fails(Mutation::PublishBeforeAllTokens, Scenario::AcceptLoss, NO_SERVICE);
     assert_fails(Mutation::Replica(Bug::OverwritePendingToken), Scenario::AcceptLoss, NO_SERVICE);
 }
+
+#[test]
+fn an_old_disk_with_the_number_of_a_later_process_loses_a_commit() {
+    assert_fails(Mutation::Replica(Bug::CompareOnlyNumbers), Scenario::MissingMounts, LOST_COMMIT);
+}

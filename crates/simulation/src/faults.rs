@@ -123,6 +123,11 @@ impl Simulation {
         self.nodes[node].mark_damaged();
     }
 
+    /// Returns whether `node` has injected damage that no audit has found repaired.
+    pub fn is_damaged(&self, node: usize) -> bool {
+        self.nodes[node].is_damaged
+    }
+
     /// Cuts the power of `node` and gives it `disk`, or an empty one. The node stays down.
     pub fn replace_disk(&mut self, node: usize, disk: Option<SimulatedDisk>) {
         self.stop_node(node, Termination::PowerLoss);
@@ -245,6 +250,7 @@ impl Simulation {
                         && self.update_node(node, |core, now| core.declare_intact(now)) > Some(0)
                     {
                         count_branch("fault: disk declared intact");
+                        self.has_declared_intact = true;
                     }
                 }
             }

@@ -101,7 +101,8 @@ impl Simulation {
         }
     }
 
-    fn is_complete(&mut self) -> bool {
+    /// Returns whether every shard is complete on every replica, and all damage is repaired.
+    pub fn is_complete(&mut self) -> bool {
         let nodes = 0..self.nodes.len();
         let is_complete = |node| {
             self.get_status(node).is_some_and(|status| {

@@ -66,6 +66,8 @@ pub struct Simulation {
     pub(crate) sessions: BTreeMap<SessionId, Session>,
     /// One for each database.
     pub(crate) oracles: Vec<Oracle>,
+    /// Whether a random fault has let a node start with one peer.
+    pub(crate) has_declared_intact: bool,
     /// By due time, then by the order of scheduling.
     events: BTreeMap<(Duration, u64), Event>,
     event_count: u64,
@@ -107,6 +109,7 @@ impl Simulation {
             initial_map: map.clone(),
             polled_statuses: Vec::new(),
             leader: None,
+            has_declared_intact: false,
             map,
         };
         (0..simulation.nodes.len()).for_each(|node| simulation.start_node(node));

@@ -9,6 +9,7 @@ pub fn list_small() -> Vec<Scenario> {
         build_rollback(),
         build_rollback_takeover(),
         build_two_rollbacks(),
+        build_missing_mount(),
         build_overlapping_restarts(),
         build_two_restarts(),
         build_running_copy(),
@@ -32,7 +33,12 @@ pub fn list_large() -> Vec<Scenario> {
     power_loss.setup.push(Restart { node: 0 });
     let mut copy = Scenario { name: "running-copy-large", ..build_running_copy() };
     copy.hosts[0].nodes = &[0, 1, 3];
-    vec![takeover, rollbacks, overlap, power_loss, copy]
+    let mut mount = Scenario { name: "missing-mount-large", ..build_missing_mount() };
+    mount.budget.restart_count = 1;
+    // The third process finds that the first two have taken one incarnation number.
+    let budget = Budget { restart_count: 3, ..Budget::default() };
+    let crash_loop = Scenario { name: "crash-loop", budget, ..build_missing_mount() };
+    vec![takeover, rollbacks, mount, crash_loop, overlap, power_loss, copy]
 }
 
 const ALL_RECOVERED: Goal = Goal {
@@ -85,6 +91,17 @@ fn build_two_rollbacks() -> Scenario {
     scenario
 }
 
+/// A node starts on an empty disk and on its own in any order. The announcements of the first
+/// process can arrive after those of the second.
+fn build_missing_mount() -> Scenario {
+    Scenario {
+        budget: Budget { rollback_count: 2, ..Budget::default() },
+        faulty_nodes: &[0],
+        goals: vec![ALL_RECOVERED],
+        ..build_base("missing-mount", &[plan_writer(1, 1, ALL_NODES)])
+    }
+}
+
 /// A rollback and an intact restart overlap, in any order, while the owner commits.
 fn build_overlapping_restarts() -> Scenario {
     let mut scenario = build_base("overlapping-restarts", &[plan_writer(1, 2, &[0, 1])]);
@@ -125,13 +142,13 @@ fn build_running_copy() -> Scenario {
 /// and takes over again, while the owner commits once more to node 1 and the copy.
 fn build_return_of_the_original() -> Scenario {
     let mut scenario = build_base("return-of-the-original", &[plan_writer(1, 3, &[1, 3])]);
-    (scenario.copied_node, scenario.max_incarnation) = (Some(0), 4);
+    (scenario.copied_node, scenario.max_incarnation) = (Some(0), 3);
     (scenario.budget.node_timeout_count, scenario.faulty_nodes) = (1, &[0]);
     scenario.setup.extend([StartCopy { is_recovered: true }, Commit { host: 0, nodes: &[1, 3] }]);
     scenario.goals.push(Goal {
         name: "the original votes with a higher incarnation than the copy",
         condition: |cluster, state| {
-            cluster.get_node(state, 0).incarnations.is_some_and(|known| known.slots[0] == 4)
+            cluster.get_node(state, 0).incarnations.is_some_and(|known| known.slots[0] == 3)
         },
     });
     scenario

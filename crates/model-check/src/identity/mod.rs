@@ -178,7 +178,9 @@ impl IdentityModel {
                 state.violation = Some("a quorum lacks a confirmed commit");
             }
         }
-        if state.expects_service && votes.iter().any(Option::is_none) {
+        // A foreign disk can also stop the shard, which would end the search before the loss.
+        let has_foreign_disk = self.has_mutation(IdentityMutation::UpgradeWithoutNonces);
+        if state.expects_service && !has_foreign_disk && votes.iter().any(Option::is_none) {
             state.violation = Some("a node does not vote after an undisturbed command");
         }
         let Some(quorum) = quorum else { return Some(()) };

@@ -80,11 +80,15 @@ impl Simulation {
         let Some(process) = &state.process else { return };
         let status = process.node.get_status();
         let mut records = process.node.get_replica().iter_shard_records();
+        // Only then can a peer forget the number that an announcement in flight is based on.
+        let may_hide_incarnations = self.profile.exceeds_failure_model || self.has_declared_intact;
+        let is_explained =
+            |shard| may_hide_incarnations && state.incarnation_history.explains_lost_state(shard);
         assert!(
             state.is_damaged
                 || status.damage_count == process.explained_damage_count
                     && !records.any(|(shard, record)| record.get_state().has_lost_state()
-                        && !state.incarnation_history.explains_lost_state(shard)),
+                        && !is_explained(shard)),
             "unexplained damage: node {node} reports {status:?}"
         );
     }

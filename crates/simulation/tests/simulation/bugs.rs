@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use crate::membership_safety::*;
 use crate::{
     exports, fault_matrix, flow_control, histories, idle_tails, losses, membership, page_store,
-    prefetches, restarts,
+    prefetches, regressions, restarts,
 };
 
 const MAX_SEED_COUNT: u64 = 5000;
@@ -132,6 +132,13 @@ fn get_detection(bug: Bug) -> (&'static str, Option<fn()>) {
         }
         Bug::AdoptOtherIncarnation | Bug::AcceptSecondNonce => {
             unreachable!("it is in MODEL_CHECKED_BUGS")
+        }
+        Bug::SkipIncarnationAfterLoss => (
+            "assertion `left == right` failed: a late announcement exceeds",
+            Some(regressions::a_late_announcement_of_a_missing_mount_does_not_exclude_the_intact_disk),
+        ),
+        Bug::CompareOnlyNumbers => {
+            ("no progress", Some(regressions::an_old_disk_with_the_number_of_a_later_process_is_detected))
         }
         Bug::CopyWithoutPromises | Bug::FinalMergeWithoutPromises => {
             (LOST_WRITE, Some(a_promise_on_the_leaving_member_is_carried_over))

@@ -25,6 +25,7 @@ mod migration;
 mod page_store;
 mod prefetches;
 mod regressions;
+mod repairs;
 mod restarts;
 mod seeds;
 mod support;

@@ -9,6 +9,7 @@ use pagegate_simulation::Endpoint::{Host, Node};
 use pagegate_simulation::{Envelope, LinkMode, SessionState, Simulation, Termination, Write};
 
 use crate::histories::store_unannounced_incarnation;
+use crate::losses::{swap_disk, wait_for_operator};
 use crate::support::*;
 
 #[test]
@@ -125,11 +126,8 @@ fn a_late_announcement_of_a_lost_disk_does_not_exclude_its_successor() {
     simulation.check_recovery();
 }
 
-/// An expected failure: a process on an empty disk skips an incarnation number, so its late
-/// announcement exceeds that of the next process, which has the intact disk again.
 #[test]
-#[should_panic(expected = "a late announcement exceeds")]
-fn a_late_announcement_of_a_missing_mount_does_not_exclude_the_intact_disk() {
+pub fn a_late_announcement_of_a_missing_mount_does_not_exclude_the_intact_disk() {
     let (mut simulation, _) = start_cluster();
     simulation.stop_node(A, Termination::Crash);
     let disk = simulation.get_disk(A).copy_synced_state();
@@ -143,6 +141,31 @@ fn a_late_announcement_of_a_missing_mount_does_not_exclude_the_intact_disk() {
     simulation.run_for(SETTLE_TIME);
     let known = get_incarnation_of_a(&simulation, C);
     assert_eq!(known, expected, "a late announcement exceeds the incarnation of the intact disk");
+    // The shard survives the loss of another disk without an operator, also across a restart of A.
+    simulation.stop_node(A, Termination::Crash);
+    simulation.replace_disk(B, None);
+    simulation.check_recovery();
+}
+
+/// The first disk of A stores an incarnation that no peer learns, and its second disk then votes
+/// with that number. The first one returns beside an empty disk of B, the second holder of a commit.
+#[test]
+pub fn an_old_disk_with_the_number_of_a_later_process_is_detected() {
+    let (mut simulation, session) = start_cluster();
+    store_unannounced_incarnation(&mut simulation, A);
+    let first_disk = swap_disk(&mut simulation, A, None);
+    simulation.wait_until_complete();
+    simulation.set_all_link_modes(Node(C), LinkMode::Drop);
+    let sequence = simulation.write_durably(session, Write::Small);
+    simulation.crash_host(0);
+    simulation.stop_node(B, Termination::Crash);
+    let second_disk = swap_disk(&mut simulation, A, Some(first_disk));
+    swap_disk(&mut simulation, B, None);
+    simulation.end_faults();
+    wait_for_operator(&mut simulation, &[A, B]);
+    swap_disk(&mut simulation, A, Some(second_disk));
+    assert_eq!(recover_sequence(&mut simulation, 1), sequence);
+    simulation.check_recovery();
 }
 
 #[test]

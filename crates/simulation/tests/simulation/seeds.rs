@@ -15,38 +15,6 @@ fn seeds_pass_without_faults() {
     assert!(report.failures.is_empty(), "{report}");
 }
 
-/// In each, a node reports injected damage after its logs have been repaired.
-#[test]
-fn late_reports_of_injected_damage_are_explained() {
-    for seed in [436_197, 639_204] {
-        let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
-        assert!(report.failures.is_empty(), "{report}");
-    }
-}
-
-/// A segment is lost that only the failed commit of a catalog refers to.
-#[test]
-fn a_node_with_a_failed_commit_does_not_count_as_repaired() {
-    let report = run_seeds(208_130..208_131, RunOptions::default(), |_| ());
-    assert!(report.failures.is_empty(), "{report}");
-}
-
-/// In each, a lost member raises the loss marker again after the other one has recovered.
-#[test]
-fn a_late_acceptance_does_not_make_the_survivor_report_lost_state() {
-    for seed in [2172, 5858] {
-        let report = run_seeds(seed..seed + 1, RunOptions::default(), |_| ());
-        assert!(report.failures.is_empty(), "{report}");
-    }
-}
-
-/// A catalog drops a log before the WAL has the map that removes it.
-#[test]
-fn an_intact_node_discards_no_synced_log() {
-    let report = run_seeds(471_956..471_957, RunOptions::default(), |_| ());
-    assert!(report.failures.is_empty(), "{report}");
-}
-
 #[test]
 fn a_seed_determines_every_frame_and_branch() {
     let options = RunOptions::default();
@@ -77,24 +45,4 @@ fn a_release_build_has_no_deliberate_bug() {
     );
     let output = run_binary(&["--bug", "SkipFence"]);
     assert!(String::from_utf8(output.stderr).unwrap().contains("--profile simulation"));
-}
-
-/// Two disks are replaced when only five polls of the wait remain.
-#[test]
-fn two_nodes_pass_their_audits_after_a_late_replacement() {
-    let report = run_seeds(309_643..309_644, RunOptions::default(), |_| ());
-    assert!(report.failures.is_empty(), "{report}");
-}
-
-/// All nodes crash again and again during their starts.
-#[test]
-fn repeated_crashes_during_starts_need_no_operator() {
-    let report = run_seeds(891_617..891_618, RunOptions::default(), |_| ());
-    assert!(report.failures.is_empty(), "{report}");
-}
-
-#[test]
-fn damaged_disk_beside_intact_members_needs_no_operator() {
-    let report = run_seeds(954_153..954_154, RunOptions::default(), |_| ());
-    assert!(report.failures.is_empty(), "{report}");
 }

@@ -45,6 +45,9 @@ impl Shard {
         let has_enough_peers = self.has_enough_peers();
         let (Phase::Probing(answers), true) = (&mut self.phase, has_enough_peers) else { return };
         let answers = std::mem::take(answers);
+        if self.is_number_of_other_disk(&answers) && !has_bug(Bug::CompareOnlyNumbers) {
+            self.record_rollback(context.output);
+        }
         self.lost_members = self.list_lost_members(|node| Some(answers.get(&node)?.state));
         if (!self.lost_members.is_empty() || self.expects_second_loss(&answers))
             && !has_bug(Bug::AnnounceDuringDoubleLoss)
@@ -63,20 +66,28 @@ impl Shard {
         }
         let (own_slot, own) = (self.get_own_slot(), self.get_own_incarnation());
         let known = answers.values().map(|it| it.incarnations.slots[own_slot]).fold(0, u32::max);
-        // A number that no peer has learned is used again rather than exceeded. No announcement in
-        // flight can then be above the number that this member picks after losing its disk.
-        // The lost disk may hold that number, and must look old if it returns, so a loss skips it.
-        let step = 1 + u32::from(has_lost_state);
+        // A number that no peer has learned is used again rather than exceeded, on any disk. So no
+        // announcement in flight is above the number of a later process.
+        let step = 1 + u32::from(has_lost_state && has_bug(Bug::SkipIncarnationAfterLoss));
         let number =
             if has_bug(Bug::ReuseIncarnation) { known.max(1) } else { known.saturating_add(step) };
         self.update_record(context.output, |record| {
             for answer in answers.values() {
                 record.merge_incarnations(own_slot, answer.incarnations, answer.nonces);
             }
-            record.set_incarnation(own_slot, own.max(number), context.process_nonce);
+            record.take_incarnation(own_slot, own.max(number), context.process_nonce);
         });
         self.phase = Phase::Announcing;
         self.poll_peers(None, context);
+    }
+
+    /// Returns whether the peers know this disk's number only from processes on other disks. This
+    /// one then stored the number without announcing it, and another disk has taken its place since.
+    fn is_number_of_other_disk(&self, answers: &BTreeMap<NodeId, ProbeAnswer>) -> bool {
+        let (slot, own) = (self.get_own_slot(), self.get_own_incarnation());
+        let equal = answers.values().filter(|answer| answer.incarnations.slots[slot] == own);
+        let mut nonces = equal.map(|it| it.nonces[slot]).filter(|nonce| *nonce != 0).peekable();
+        nonces.peek().is_some() && nonces.all(|nonce| !self.record.has_own_process(slot, nonce))
     }
 
     /// Returns whether this node has lost state, and a peer will find from the same `answers` that
@@ -109,7 +120,7 @@ impl Shard {
         }
         let slot = self.get_own_slot();
         self.update_record(context.output, |record| {
-            record.set_incarnation(slot, known.saturating_add(1), context.process_nonce);
+            record.take_incarnation(slot, known.saturating_add(1), context.process_nonce);
         });
         self.reset_merge();
         (self.phase, self.next_poll) = (Phase::Probing(BTreeMap::new()), Default::default());

@@ -7,6 +7,10 @@ use pagegate_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+/// A disk that has forgotten one of its processes counts as an old one if both peers know that
+/// process, which is safe.
+const MAX_EARLIER_NONCE_COUNT: usize = 16;
+
 /// The token of a history that an operator has proposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PendingHistory {
@@ -23,6 +27,8 @@ pub struct ShardRecord {
     pub config: ShardConfig,
     pub incarnations: Incarnations,
     pub nonces: ProcessNonces,
+    /// The earlier processes on this disk that took the number of its own incarnation, oldest first.
+    pub earlier_nonces: Vec<u64>,
     /// The history of the node's logs. `None` if they are of an earlier membership.
     pub history: Option<ShardHistory>,
     /// The node's state in `history`.
@@ -38,6 +44,7 @@ impl ShardRecord {
             config,
             incarnations: Incarnations { config_epoch: config.epoch, slots: [0; SLOT_COUNT] },
             nonces: [0; SLOT_COUNT],
+            earlier_nonces: Vec::new(),
             history: None,
             state: MemberState::Lost,
             pending_histories: Vec::new(),
@@ -67,6 +74,7 @@ impl ShardRecord {
         } else {
             let Self { incarnations, nonces, .. } = Self::new(config);
             (record.incarnations, record.nonces) = (incarnations, nonces);
+            record.earlier_nonces.clear();
         }
         if record.is_in_current_history() {
             record.history = Some(config.history);
@@ -94,6 +102,23 @@ impl ShardRecord {
         }
     }
 
+    /// Gives this node, which has `own_slot`, the incarnation `number` of the process `nonce`.
+    pub(super) fn take_incarnation(&mut self, own_slot: usize, number: u32, nonce: u64) {
+        if number != self.incarnations.slots[own_slot] {
+            self.earlier_nonces.clear();
+        } else if nonce != self.nonces[own_slot] {
+            self.earlier_nonces.push(self.nonces[own_slot]);
+            let excess_count = self.earlier_nonces.len().saturating_sub(MAX_EARLIER_NONCE_COUNT);
+            self.earlier_nonces.drain(..excess_count);
+        }
+        self.set_incarnation(own_slot, number, nonce);
+    }
+
+    /// Returns whether the process `nonce` took the number of `own_slot` on this disk.
+    pub(super) fn has_own_process(&self, own_slot: usize, nonce: u64) -> bool {
+        self.nonces[own_slot] == nonce || self.earlier_nonces.contains(&nonce)
+    }
+
     pub(super) fn set_incarnation(&mut self, slot: usize, number: u32, nonce: u64) {
         (self.incarnations.slots[slot], self.nonces[slot]) = (number, nonce);
     }
@@ -113,14 +138,14 @@ enum EncodedState {
     Version1Intact,
     Version1Lost,
     Version2 { has_lost_state: bool, nonces: ProcessNonces, loss_marker: u32 },
-    Version3(ProcessNonces, Option<ShardHistory>, MemberState, Vec<PendingHistory>),
+    Version3(ProcessNonces, Vec<u64>, Option<ShardHistory>, MemberState, Vec<PendingHistory>),
 }
 
 impl From<ShardRecord> for EncodedRecord {
     fn from(record: ShardRecord) -> Self {
-        let ShardRecord { config, incarnations, nonces, history, state, pending_histories } =
+        let ShardRecord { config, incarnations, nonces, earlier_nonces, history, state, pending_histories } =
             record;
-        let state = EncodedState::Version3(nonces, history, state, pending_histories);
+        let state = EncodedState::Version3(nonces, earlier_nonces, history, state, pending_histories);
         Self { config, incarnations, state }
     }
 }
@@ -133,8 +158,8 @@ impl From<EncodedRecord> for ShardRecord {
             EncodedState::Version2 { has_lost_state, nonces, loss_marker } => {
                 (has_lost_state, nonces, loss_marker)
             }
-            EncodedState::Version3(nonces, history, state, pending_histories) => {
-                return Self { config, incarnations, nonces, history, state, pending_histories };
+            EncodedState::Version3(nonces, earlier_nonces, history, state, pending_histories) => {
+                return Self { config, incarnations, nonces, earlier_nonces, history, state, pending_histories };
             }
         };
         let history = Some(ShardHistory::from_loss_marker(loss_marker));
@@ -160,7 +185,8 @@ mod tests {
         assert_eq!((record.incarnations.slots, record.state), ([6, 7, 8, 9], MemberState::Lost));
 
         let pending_histories = vec![PendingHistory { token: u64::MAX, is_given_up: true }];
-        let record = ShardRecord { nonces: [1, 2, 3, u64::MAX], pending_histories, ..record };
+        let (nonces, earlier_nonces) = ([1, 2, 3, u64::MAX], vec![4, 5]);
+        let record = ShardRecord { nonces, earlier_nonces, pending_histories, ..record };
         assert_eq!(codec::decode_next(&mut &codec::encode(&record)[..]), Ok(record));
     }
 }
