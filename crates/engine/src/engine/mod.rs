@@ -492,6 +492,8 @@ impl Engine {
             self.checkpointer.request_capture(id, true);
         }
         let is_current = current.is_some_and(|entry| entry.layers == scrubbed.entry.layers);
+        let has_scrubbed_layer = current
+            .is_some_and(|entry| entry.layers.iter().any(|it| scrubbed.entry.layers.contains(it)));
         if layers.is_ok()
             && scrubbed.was_damaged
             && is_current
@@ -511,7 +513,10 @@ impl Engine {
                 self.scrubber.repeat_mismatch_check(id, now);
             }
         }
-        self.handle_read(id, copy_number, layers, replica, now);
+        // A log that the node has forgotten since starts at copy number 0 again.
+        if is_current || has_scrubbed_layer {
+            self.handle_read(id, copy_number, layers, replica, now);
+        }
     }
 
     fn handle_read(

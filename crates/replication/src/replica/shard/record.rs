@@ -143,9 +143,17 @@ enum EncodedState {
 
 impl From<ShardRecord> for EncodedRecord {
     fn from(record: ShardRecord) -> Self {
-        let ShardRecord { config, incarnations, nonces, earlier_nonces, history, state, pending_histories } =
-            record;
-        let state = EncodedState::Version3(nonces, earlier_nonces, history, state, pending_histories);
+        let ShardRecord {
+            config,
+            incarnations,
+            nonces,
+            earlier_nonces,
+            history,
+            state,
+            pending_histories,
+        } = record;
+        let state =
+            EncodedState::Version3(nonces, earlier_nonces, history, state, pending_histories);
         Self { config, incarnations, state }
     }
 }
@@ -159,7 +167,15 @@ impl From<EncodedRecord> for ShardRecord {
                 (has_lost_state, nonces, loss_marker)
             }
             EncodedState::Version3(nonces, earlier_nonces, history, state, pending_histories) => {
-                return Self { config, incarnations, nonces, earlier_nonces, history, state, pending_histories };
+                return Self {
+                    config,
+                    incarnations,
+                    nonces,
+                    earlier_nonces,
+                    history,
+                    state,
+                    pending_histories,
+                };
             }
         };
         let history = Some(ShardHistory::from_loss_marker(loss_marker));
