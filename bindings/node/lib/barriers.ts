@@ -45,6 +45,7 @@ export function isCalledByHook(): boolean {
 export class Barriers {
   readonly outputs = new OutputQueue();
   readonly hooks = new Set<() => void>();
+  barrierCount = 0;
   /** The failed calls that the current run may still observe. */
   readonly #undecidedFailures: Failure[] = [];
   #isRunListener = false;
@@ -59,6 +60,7 @@ export class Barriers {
       return;
     }
     this.#listenToRunEnd();
+    this.barrierCount++;
     output.reserve?.();
     this.outputs.addBarrier(output, this.owner.callCount);
   }

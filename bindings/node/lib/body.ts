@@ -7,7 +7,15 @@ import { AsyncResource } from "node:async_hooks";
 import { performance } from "node:perf_hooks";
 import { isNativeError } from "node:util/types";
 import { createError, PagegateError, RetryableError, StoppedError, UsageError } from "./errors.js";
-import { BEGIN, COMMIT, IS_REQUIRED, IS_SYNCHRONOUS, ROLL_BACK, STATUS_OK } from "./native.js";
+import {
+  BEGIN,
+  COMMIT,
+  IS_REQUIRED,
+  IS_SYNCHRONOUS,
+  ROLL_BACK,
+  START_WAIT,
+  STATUS_OK,
+} from "./native.js";
 import type { Output } from "./outputs.js";
 import { readError } from "./query.js";
 import { addReadyBody, enterSection, leaveSection, writeNextDatabaseIds } from "./scheduler.js";
@@ -118,6 +126,8 @@ export abstract class Body implements QueuedBody, InvokedBody {
     if (this.state !== "queued") return;
     addReadyBody(this, this.session.id);
     this.state = "ready";
+    sharedWords.clear();
+    this.session.submitOperation(START_WAIT);
   }
 
   begin(): void {

@@ -13,6 +13,7 @@ import { isCalledByHook } from "./barriers.js";
 import { type BatchEntry, writeBatchRequest } from "./batch.js";
 import { Call, type Ticket } from "./call.js";
 import { awaitNative, StoppedError, translateError, UsageError } from "./errors.js";
+import { IdleCloser } from "./idle-closer.js";
 import { RUN_AUTOCOMMIT, RUN_BATCH } from "./native.js";
 import { type GateSocket, OutputGate, type OutputGateOptions } from "./output-gate.js";
 import {
@@ -100,6 +101,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
   /** The drains that are waiting for this database, and will report a loss. */
   #drainCount = 0;
   #wasStopReceived = false;
+  #idleCloser: IdleCloser | undefined;
   readonly #owner: DatabaseOwner;
 
   /** @internal */
@@ -137,6 +139,7 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
       const options = { type: "PagegateWarning", code: error.code };
       process.emitWarning(`${subject}: ${error.message}`, options);
     }
+    this.#idleCloser?.restart(Infinity);
     this.#owner.handleStop();
     // On its own tick, an exception from a listener does not affect other databases.
     process.nextTick(() => (this.#wasStopReceived = this.emit("stop", error)));
@@ -177,6 +180,22 @@ export class Database extends EventEmitter<{ stop: [error: StoppedError] }> {
   /** @internal Set once `close()` or a drain has begun. */
   get closing(): Promise<void> | undefined {
     return this.#closing;
+  }
+
+  /** @internal Whether it admits calls. It knows of a stop before the event has arrived. */
+  get isOpen(): boolean {
+    return !this.#closing && this.#session.native.isOpen();
+  }
+
+  /** @internal Counts an acquire as a use. Without `idleTimeoutMs`, the earlier one applies. */
+  recordAcquire(idleTimeoutMs: number | undefined): void {
+    this.#idleCloser ??= new IdleCloser(this.#session, () => {
+      if (this.#closing) return;
+      this.#session.isIdleClose = true;
+      // The `stop` event reports a failure.
+      (this.#closing = this.#flushAndClose()).catch(() => undefined);
+    });
+    this.#idleCloser.restart(idleTimeoutMs);
   }
 
   /** @internal Closes the database for a drain, which later calls `endDrain`. */

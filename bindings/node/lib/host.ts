@@ -2,10 +2,8 @@ import { EventEmitter } from "node:events";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import {
   checkArgumentCount,
-  checkBoolean,
   checkInteger,
   checkOptions,
-  checkRecord,
   checkString,
   MAX_TIMEOUT_MS,
 } from "./arguments.js";
@@ -19,40 +17,29 @@ import {
   UsageError,
 } from "./errors.js";
 import { dispatchEvents } from "./event-loop.js";
-import { connect, type NativeHost } from "./native.js";
+import { connect, type NativeDatabase, type NativeHost, type NativeOpenOptions } from "./native.js";
+import {
+  type AcquireOptions,
+  convertEpoch,
+  convertOpenOptions,
+  isCoveredBy,
+  OPEN_OPTION_NAMES,
+  type OpenOptions,
+} from "./open-options.js";
 import { Prefetch } from "./prefetch.js";
 import { isInsideSection } from "./scheduler.js";
 import { Session } from "./session.js";
-import type { DatabaseInfo, HostStatistics, SlowCall } from "./types.js";
-
-export interface OpenOptions {
-  /** Whether to create an empty database if none has the name. */
-  create?: boolean;
-  /** The scheduler's epoch. An open with a lower one than the database's fails, and fences nobody. */
-  epoch?: number | bigint;
-  /** The settings of every connection that runs the database's calls: `{ foreign_keys: false }`. */
-  pragmas?: Readonly<Record<string, string | number | boolean>>;
-}
+import type {
+  ActivityMetric,
+  DatabaseActivity,
+  DatabaseInfo,
+  HostStatistics,
+  SlowCall,
+} from "./types.js";
 
 export interface DeleteOptions {
   /** The scheduler's epoch. A delete with a lower one than the database's fails. */
   epoch?: number | bigint;
-}
-
-function convertEpoch(epoch: number | bigint | undefined): bigint | undefined {
-  if (epoch === undefined) return undefined;
-  if (typeof epoch !== "bigint")
-    return BigInt(checkInteger("epoch", epoch, 0, Number.MAX_SAFE_INTEGER));
-  if (BigInt.asUintN(64, epoch) === epoch) return epoch;
-  throw new UsageError(`epoch is ${epoch}; it must fit 64 unsigned bits`);
-}
-
-function convertPragmas(pragmas: Readonly<Record<string, unknown>>): string[][] {
-  return Object.entries(checkRecord("pragmas", pragmas) as typeof pragmas).map(([name, value]) => {
-    if (typeof value === "string") return [name, checkString(`pragma ${name}`, value)];
-    if (typeof value === "boolean" || Number.isFinite(value)) return [name, String(Number(value))];
-    throw new UsageError(`pragma ${name} must be a string, a finite number or a boolean`);
-  });
 }
 
 /** Returns false after `timeoutMs`. */
@@ -73,6 +60,8 @@ function createDrainError(operation = "open"): StoppedError {
   return new StoppedError("STOPPED_CLOSED", `the host was drained during the ${operation}`);
 }
 
+const ACQUIRE_OPTION_NAMES = ["create", ...OPEN_OPTION_NAMES, "idleTimeoutMs"];
+
 /** The bound of `#unnoticedLossNames`. */
 const MAX_LOSS_NAME_COUNT = 1 << 16;
 
@@ -90,6 +79,8 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
   readonly #durabilityTimeoutMs: number;
   /** The generations that have not stopped, by name. */
   readonly #databases = new Map<string, Set<Database>>();
+  /** The generations that `acquire` shares, each with the options of its last acquire in the addon. */
+  readonly #rooms = new Map<string, { database: Database; options: NativeOpenOptions }>();
   /** The databases that lost a commit or a call with no `stop` listener and no `close()`, for `drain`. */
   readonly #unnoticedLossNames = new Set<string>();
   /** The prefetches that have not been closed, by name. */
@@ -122,35 +113,83 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
   async open(name: string, options: OpenOptions = {}): Promise<Database> {
     checkArgumentCount("open()", arguments.length, 2);
     checkString("name", name);
-    checkOptions(options, ["create", "epoch", "pragmas"]);
-    const create = checkBoolean("create", options.create ?? false);
-    const [epoch, pragmas] = [convertEpoch(options.epoch), convertPragmas(options.pragmas ?? {})];
+    const nativeOptions = convertOpenOptions(options, ["create", ...OPEN_OPTION_NAMES]);
+    return this.#runOpen(
+      name,
+      (timeoutMs) => this.#native.open(name, nativeOptions, timeoutMs),
+      (native) => this.#addDatabase(name, native),
+    );
+  }
+
+  /**
+   * Resolves with the database that an earlier `acquire` has opened, and opens it if none is running.
+   * Concurrent calls share one open. The database closes by itself once it is idle and never
+   * reopens, so acquire it again for each request. A higher epoch starts another generation.
+   */
+  async acquire(name: string, options: AcquireOptions = {}): Promise<Database> {
+    checkArgumentCount("acquire()", arguments.length, 2);
+    checkString("name", name);
+    const nativeOptions = convertOpenOptions(options, ACQUIRE_OPTION_NAMES);
+    const { idleTimeoutMs } = options;
+    if (idleTimeoutMs !== undefined && idleTimeoutMs !== Infinity)
+      checkInteger("idleTimeoutMs", idleTimeoutMs, 1, MAX_TIMEOUT_MS);
+    const room = this.#rooms.get(name);
+    let database = room && isCoveredBy(nativeOptions, room.options) ? room.database : undefined;
+    while (!database?.isOpen) database = await this.#acquireRoom(name, nativeOptions);
+    database.recordAcquire(idleTimeoutMs);
+    return database;
+  }
+
+  /** The result may have begun to close meanwhile, or be missing for that reason. */
+  #acquireRoom(name: string, options: NativeOpenOptions): Promise<Database | undefined> {
+    const startAcquire = (timeoutMs?: number) => this.#native.acquire(name, options, timeoutMs);
+    return this.#runOpen(name, startAcquire, (room) => {
+      let database = this.#rooms.get(name)?.database;
+      if (database?.generation === room.getGeneration()) {
+        room.release();
+      } else {
+        const native = checkNativeResult(room.takeDatabase());
+        if (!native) return undefined;
+        database = this.#addDatabase(name, native);
+        database.recordAcquire(this.#native.getIdleTimeoutMs());
+      }
+      this.#rooms.set(name, { database, options });
+      return database;
+    });
+  }
+
+  /** Passes the addon's result to `finish`, unless the open overlaps a drain. */
+  async #runOpen<Native extends { release(): void }, T>(
+    name: string,
+    start: (timeoutMs?: number) => Promise<Native>,
+    finish: (native: Native) => T,
+  ): Promise<T> {
     const drainCount = this.#finishedDrainCount;
     const timeoutMs = this.#databases.has(name) ? await this.#waitForCloses(name) : undefined;
     if (this.#startedDrainCount !== drainCount) throw createDrainError();
-    let id, native;
+    const native = await this.#awaitRevocable(() => start(timeoutMs));
+    if (this.#startedDrainCount === drainCount) return finish(native);
+    native.release();
+    throw createDrainError();
+  }
+
+  #addDatabase(name: string, native: NativeDatabase): Database {
+    let id;
     try {
-      native = await this.#awaitRevocable(() =>
-        this.#native.open(name, create, epoch, pragmas, timeoutMs),
-      );
       id = checkNativeResult(native.getId());
-      if (this.#startedDrainCount !== drainCount) throw createDrainError();
     } catch (error) {
-      native?.release();
+      native.release();
       throw translateError(error);
     }
     this.#closePrefetches(name);
-    return this.#addDatabase(new Session(id, name, native, this.#durabilityTimeoutMs));
-  }
-
-  #addDatabase(session: Session): Database {
-    const { name } = session;
+    const session = new Session(id, name, native, this.#durabilityTimeoutMs);
     const generations = this.#databases.get(name) ?? new Set();
     const database: Database = new Database(session, {
       recordUnnoticedLoss: () => {
         if (this.#unnoticedLossNames.size < MAX_LOSS_NAME_COUNT) this.#unnoticedLossNames.add(name);
       },
       handleStop: () => {
+        if (this.#rooms.get(name)?.database === database) this.#rooms.delete(name);
         generations.delete(database);
         if (generations.size === 0) this.#databases.delete(name);
       },
@@ -190,8 +229,9 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
 
   async openOrCreate(name: string, options: Omit<OpenOptions, "create"> = {}): Promise<Database> {
     checkArgumentCount("openOrCreate()", arguments.length, 2);
-    checkOptions(options, ["epoch", "pragmas"]);
-    return this.open(name, { epoch: options.epoch, pragmas: options.pragmas, create: true });
+    checkOptions(options, OPEN_OPTION_NAMES);
+    const { epoch, pragmas, migrations } = options;
+    return this.open(name, { epoch, pragmas, migrations, create: true });
   }
 
   /**
@@ -296,6 +336,17 @@ export class Host extends EventEmitter<{ slowCall: [call: SlowCall] }> {
     this.#unnoticedLossNames.clear();
     for (const database of databases) if (database.endDrain()) names.add(database.name);
     return [...names].sort();
+  }
+
+  /** Ranks the open databases by their last 10 to 20 seconds. It omits those whose `metric` is 0. */
+  getBusiestDatabases(metric: ActivityMetric, count: number): DatabaseActivity[] {
+    checkArgumentCount("getBusiestDatabases()", arguments.length, 2);
+    checkInteger("count", count, 0, 2 ** 32 - 1);
+    try {
+      return this.#native.getBusiestDatabases(checkString("metric", metric), count);
+    } catch (error) {
+      throw translateError(error);
+    }
   }
 
   getStatistics(): HostStatistics {

@@ -10,7 +10,8 @@ export {
   StoppedError,
   UsageError,
 } from "./errors.js";
-export { type DeleteOptions, Host, type OpenOptions } from "./host.js";
+export { type DeleteOptions, Host } from "./host.js";
+export type { AcquireOptions, OpenOptions } from "./open-options.js";
 export {
   CLOSE_CODE_OVERFLOW,
   CLOSE_CODE_STOPPED,

@@ -5,7 +5,7 @@
 
 import { createRequire } from "node:module";
 import type { StopCode } from "./errors.js";
-import type { DatabaseInfo, HostStatistics, Outcome, SlowCall } from "./types.js";
+import type { DatabaseActivity, DatabaseInfo, HostStatistics, Outcome, SlowCall } from "./types.js";
 
 /** The operations of `submit`, and their flags. See `native/runner.rs`. */
 export const ADMIT_BODY = 0;
@@ -17,6 +17,7 @@ export const RUN_BATCH = 5;
 export const RUN_AUTOCOMMIT = 6;
 export const POLL = 7;
 export const CANCEL_BODIES = 8;
+export const START_WAIT = 9;
 export const IS_REQUIRED = 16;
 export const IS_SYNCHRONOUS = 32;
 
@@ -45,6 +46,7 @@ export interface NativeStop {
 export interface NativeDatabase {
   getStop(): NativeStop | null;
   release(): void;
+  isOpen(): boolean;
   stopAfterCalls(): void;
   getId(): number;
   getGeneration(): string;
@@ -60,14 +62,22 @@ export interface NativePrefetch {
   release(): void;
 }
 
+export interface NativeRoom {
+  getGeneration(): string;
+  takeDatabase(): NativeDatabase | null;
+  release(): void;
+}
+
+export interface NativeOpenOptions {
+  create: boolean;
+  epoch: bigint | undefined;
+  pragmas: string[][];
+  migrations: string[];
+}
+
 export interface NativeHost {
-  open(
-    name: string,
-    create: boolean,
-    epoch: bigint | undefined,
-    pragmas: string[][],
-    timeoutMs: number | undefined,
-  ): Promise<NativeDatabase>;
+  open(name: string, options: NativeOpenOptions, timeoutMs?: number): Promise<NativeDatabase>;
+  acquire(name: string, options: NativeOpenOptions, timeoutMs?: number): Promise<NativeRoom>;
   prefetch(name: string): Promise<NativePrefetch>;
   revokeCalls(): void;
   list(prefix: string): Promise<DatabaseInfo[]>;
@@ -76,6 +86,8 @@ export interface NativeHost {
   export(name: string, path: string): Promise<void>;
   getDurabilityTimeoutMs(): number;
   getOpenTimeoutMs(): number;
+  getIdleTimeoutMs(): number;
+  getBusiestDatabases(metric: string, count: number): DatabaseActivity[];
   observeSlowCalls(listener: (call: SlowCall) => void): void;
   renderMetrics(): string;
   getStatistics(): HostStatistics;

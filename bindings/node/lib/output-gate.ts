@@ -1,6 +1,7 @@
 import { isUint8Array } from "node:util/types";
 import {
   checkArgumentCount,
+  checkBoolean,
   checkFunction,
   checkInteger,
   checkOptions,
@@ -28,8 +29,9 @@ export interface GateSocket {
   readonly readyState?: number;
   /** The bytes that the socket has yet to send. They count towards `maxBytes`. */
   readonly bufferedAmount?: number;
-  /** Without it, the database keeps the gate until `gate.close()`. */
+  /** Without it, the database keeps the gate until `gate.closeAfterFlush()`. */
   addEventListener?(type: "close", listener: () => void): void;
+  removeEventListener?(type: "close", listener: () => void): void;
 }
 
 export interface OutputGateOptions {
@@ -37,6 +39,11 @@ export interface OutputGateOptions {
   maxMessageCount?: number;
   /** The bytes that may wait in the gate and in the socket's own buffer. Default: 16 MiB. */
   maxBytes?: number;
+  /**
+   * Lets an acquired database close while the socket stays open. The socket then needs a gate of the
+   * next generation: a message through this one closes it. Default: false.
+   */
+  allowsSleep?: boolean;
   closeCodes?: {
     /** The generation has stopped. Default: 4001. */
     stopped?: number;
@@ -66,11 +73,16 @@ export class OutputGate {
   readonly #closeCodes: Required<Required<OutputGateOptions>["closeCodes"]>;
   #messageCount = 0;
   #byteCount = 0;
-  #isClosed = false;
+  /** A gate is `asleep` once its idle database has closed, and has left the socket open. */
+  #state: "open" | "asleep" | "closed" = "open";
+  /** @internal */
+  readonly allowsSleep: boolean;
+  readonly #handleSocketClose = () => this.#setState("closed");
 
   /** @internal */
   constructor(session: Session, socket: GateSocket, options: OutputGateOptions) {
-    checkOptions(options, ["maxMessageCount", "maxBytes", "closeCodes"]);
+    checkOptions(options, ["maxMessageCount", "maxBytes", "allowsSleep", "closeCodes"]);
+    this.allowsSleep = checkBoolean("allowsSleep", options.allowsSleep ?? false);
     const { maxMessageCount = 4096, maxBytes = 16 << 20, closeCodes = {} } = options;
     this.#maxMessageCount = checkInteger("maxMessageCount", maxMessageCount, 1, 2 ** 31);
     this.#maxBytes = checkInteger("maxBytes", maxBytes, 1, 2 ** 40);
@@ -93,15 +105,15 @@ export class OutputGate {
       this.handleStop(error);
     } else if (readyState === SOCKET_OPEN) {
       gates.add(this);
-      socket.addEventListener?.("close", () => this.#markClosed());
+      socket.addEventListener?.("close", this.#handleSocketClose);
     } else {
-      this.#markClosed();
+      this.#setState("closed");
     }
   }
 
-  /** Whether the socket has been closed. Later messages are discarded. */
+  /** Whether the gate can send no more, because its socket or its database has closed. */
   get isClosed(): boolean {
-    return this.#isClosed;
+    return this.#state !== "open";
   }
 
   /**
@@ -112,19 +124,27 @@ export class OutputGate {
   sendAfterFlush(data: MessageData): void {
     checkArgumentCount("sendAfterFlush()", arguments.length, 1);
     const message = this.#createMessage(data);
-    if (!this.#isClosed) this.#session.barriers.addBarrier(message);
+    if (this.#state !== "closed") this.#session.barriers.addBarrier(message);
   }
 
   /** Closes the socket after the earlier messages, at the time of `sendAfterFlush`. */
-  close(code = 1000, reason = ""): void {
-    checkArgumentCount("close()", arguments.length, 2);
+  closeAfterFlush(code = 1000, reason = ""): void {
+    checkArgumentCount("closeAfterFlush()", arguments.length, 2);
     checkCloseCode("code", code);
     checkString("reason", reason);
     const output = this.#createOutput(0, () => {
       this.#socket.close(code, reason);
-      this.#markClosed();
+      this.#setState("closed");
     });
-    if (!this.#isClosed) this.#session.barriers.addBarrier(output);
+    if (this.#state !== "closed") this.#session.barriers.addBarrier(output);
+  }
+
+  /** @internal */
+  close(): never {
+    throw new UsageError(
+      "gate.close() has been replaced by gate.closeAfterFlush(); to close the socket only if a " +
+        "transaction commits, write tx.afterDurable(() => gate.closeAfterFlush())",
+    );
   }
 
   /** @internal */
@@ -162,23 +182,29 @@ export class OutputGate {
       this.#messageCount--;
       this.#byteCount -= byteCount;
       try {
-        if (!this.#isClosed) useSocket();
+        if (this.#state === "open") useSocket();
       } catch {
         this.#abort(this.#closeCodes.overflow, "the socket failed");
       }
     };
-    return { reserve, release };
+    return { reserve, release, fail: this.allowsSleep ? this.#closeSocket : undefined };
   }
 
   /** @internal */
-  handleStop({ code }: StoppedError): void {
-    if (code === "STOPPED_CLOSED") this.#abort(this.#closeCodes.closed, "the database was closed");
-    else this.#abort(this.#closeCodes.stopped, "the database stopped");
+  handleStop(error: StoppedError): void {
+    const isClean = this.#session.isIdleClose && error.code === "STOPPED_CLOSED";
+    if (this.allowsSleep && isClean && this.#messageCount === 0) this.#setState("asleep");
+    else this.#closeSocket(error);
   }
 
+  readonly #closeSocket = ({ code }: StoppedError): void => {
+    if (code === "STOPPED_CLOSED") this.#abort(this.#closeCodes.closed, "the database was closed");
+    else this.#abort(this.#closeCodes.stopped, "the database stopped");
+  };
+
   #abort(code: number, reason: string): void {
-    if (this.#isClosed) return;
-    this.#markClosed();
+    if (this.#state === "closed") return;
+    this.#setState("closed");
     try {
       this.#socket.close(code, reason);
     } catch (error) {
@@ -187,8 +213,9 @@ export class OutputGate {
     }
   }
 
-  #markClosed(): void {
-    this.#isClosed = true;
+  #setState(state: "asleep" | "closed"): void {
+    this.#state = state;
+    this.#socket.removeEventListener?.("close", this.#handleSocketClose);
     this.#session.barriers.outputs.gates.delete(this);
   }
 }

@@ -23,6 +23,7 @@ export interface Output {
 }
 
 export interface StopListener {
+  readonly allowsSleep: boolean;
   handleStop(error: StoppedError): void;
 }
 
@@ -52,6 +53,12 @@ export class OutputQueue {
 
   get isEmpty(): boolean {
     return this.#barriers.length === 0 && this.#durableCalls.length === 0;
+  }
+
+  /** Whether a gate keeps an acquired database from closing. */
+  get isKeptAwake(): boolean {
+    for (const gate of this.gates) if (!gate.allowsSleep) return true;
+    return false;
   }
 
   get hasOpenBarrier(): boolean {

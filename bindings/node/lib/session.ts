@@ -108,6 +108,8 @@ export class Session implements CallOwner, BarrierOwner {
   #isReleased = false;
   /** Whether a call was kept from committing by the stop, or caused it. */
   hasLostCall = false;
+  /** Whether it is closed because nothing has used it. */
+  isIdleClose = false;
   listener: SessionListener | undefined;
 
   constructor(

@@ -21,7 +21,8 @@ export function getSynchronousBody(session: Session, operation: string) {
   if (body) return body;
   throw new UsageError(
     `${operation} must be called inside a synchronous body of its database; ` +
-      "in an asynchronous one, await the method of tx instead",
+      "one that has returned is committed without this statement, so to await in a body, write " +
+      "db.transaction(async (tx) => ...) and use the methods of tx",
   );
 }
 

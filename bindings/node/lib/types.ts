@@ -34,6 +34,18 @@ export interface DatabaseInfo {
   fileSize: number;
 }
 
+export type ActivityMetric = "commits" | "bytes" | "sqlTime";
+
+/** The work of one open database in the last 10 to 20 seconds. */
+export interface DatabaseActivity {
+  name: string;
+  commitCount: number;
+  /** The changes that those commits send to each replica. */
+  byteCount: number;
+  /** The time in which its calls ran, with whatever their bodies awaited. It is sampled. */
+  sqlMs: number;
+}
+
 export interface HostStatistics {
   backlogBytes: number;
   peakBacklogBytes: number;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use napi::bindgen_prelude::PromiseRaw;
 use napi::{Env, Result};
 use napi_derive::napi;
-use pagegate::{Database, Error, Outcome, StopReason, TicketId, Timeline, binding};
+use pagegate::{Database, Error, Outcome, Room, StopReason, TicketId, Timeline, binding};
 
 use crate::error::{CodedError, CodedResult, Failure, convert_error, spawn_promise};
 use crate::exit_warning::record_abandoned_database;
@@ -89,12 +89,51 @@ pub struct NativeDatabase {
     /// Any identifier of this generation.
     ticket_id: TicketId,
     timeline: Timeline,
+    /// Keeps the library from closing an acquired database, whose use only JavaScript knows.
+    room: Cell<Option<Room>>,
+}
+
+/// The result of an acquire, until JavaScript knows whether it has that generation already.
+#[napi]
+pub struct NativeRoom {
+    room: Cell<Option<Room>>,
+    generation: String,
+    notifier: Arc<Notifier>,
+}
+
+impl NativeRoom {
+    pub fn new(room: Room, notifier: Arc<Notifier>) -> Self {
+        Self { generation: room.generation().to_string(), room: Cell::new(Some(room)), notifier }
+    }
+}
+
+#[napi]
+impl NativeRoom {
+    #[napi]
+    pub fn get_generation(&self) -> String {
+        self.generation.clone()
+    }
+
+    /// Returns `None` if the generation has stopped since the acquire.
+    #[napi(catch_unwind)]
+    pub fn take_database(&self) -> Option<NativeDatabase> {
+        let room = self.room.take().filter(|room| room.get_stop_reason().is_none())?;
+        let database = NativeDatabase::new(binding::take_database(&room), self.notifier.clone());
+        database.room.set(Some(room));
+        Some(database)
+    }
+
+    #[napi(catch_unwind)]
+    pub fn release(&self) {
+        self.room.take();
+    }
 }
 
 impl NativeDatabase {
     pub fn new(database: Database, notifier: Arc<Notifier>) -> Self {
         let (ticket_id, timeline) = (database.ticket().id(), database.get_timeline());
-        Self { database_id: Cell::new(insert_runner(database, notifier)), ticket_id, timeline }
+        let database_id = Cell::new(insert_runner(database, notifier));
+        Self { database_id, ticket_id, timeline, room: Cell::default() }
     }
 
     fn read_database<T>(&self, read: impl FnOnce(&Database) -> T) -> CodedResult<T> {
@@ -136,7 +175,13 @@ impl NativeDatabase {
     /// Frees the database and its connection.
     #[napi(catch_unwind)]
     pub fn release(&self) {
-        drop(self.database_id.take().and_then(remove_runner));
+        drop((self.database_id.take().and_then(remove_runner), self.room.take()));
+    }
+
+    /// Returns whether the library still admits calls.
+    #[napi(catch_unwind)]
+    pub fn is_open(&self) -> bool {
+        matches!(self.read_database(Database::get_stop_reason), Ok(None))
     }
 
     /// Returns the key of the database's operations and events.

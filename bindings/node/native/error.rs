@@ -37,6 +37,8 @@ impl From<Error> for Failure {
             Error::Stopped(_) => "STOPPED_INTERNAL_FAILURE",
             Error::Refused => "REFUSED",
             Error::DeadlineExceeded => "DEADLINE_EXCEEDED",
+            Error::StatementTimeout(_) => "STATEMENT_TIMEOUT",
+            Error::Migration { .. } => "MIGRATION_FAILED",
             Error::Unavailable(_) => "UNAVAILABLE",
             Error::TooLarge { .. } => "TOO_LARGE",
             Error::FileTooLarge => "FILE_TOO_LARGE",

@@ -10,12 +10,13 @@ use napi::{Env, Result};
 use napi_derive::napi;
 use pagegate::rusqlite::{self, Connection, ffi};
 use pagegate::{
-    ConnectionSetup, DatabaseInfo, Error, Host, HostConfig, OpenOptions, Prefetch, StopReason,
+    ActivityMetric, ConnectionSetup, DatabaseInfo, Error, Host, HostConfig, Migrations,
+    OpenOptions, OpenSettings, Prefetch, StopReason,
 };
 use tokio::sync::watch;
 
-use crate::database::NativeDatabase;
-use crate::error::spawn_promise;
+use crate::database::{NativeDatabase, NativeRoom};
+use crate::error::{CodedError, spawn_promise};
 use crate::notifier::{Events, Notifier};
 use crate::slow_calls::{SlowCallEvent, create_observer};
 
@@ -33,8 +34,7 @@ type Pragmas = Vec<(String, String)>;
 pub struct NativeHost {
     host: Host,
     notifier: Arc<Notifier>,
-    durability_timeout: Duration,
-    open_timeout: Duration,
+    config: HostConfig,
     /// Each value ends the opens and prefetches that began before it.
     revocations: watch::Sender<()>,
     /// Only databases with the same setup object share connections, so each list has one.
@@ -60,6 +60,22 @@ pub struct ListedDatabase {
     pub file_size: f64,
 }
 
+#[napi(object, object_to_js = false)]
+pub struct NativeOpenOptions {
+    pub create: bool,
+    pub epoch: Option<BigInt>,
+    pub pragmas: Vec<(String, String)>,
+    pub migrations: Vec<String>,
+}
+
+#[napi(object)]
+pub struct DatabaseActivity {
+    pub name: String,
+    pub commit_count: f64,
+    pub byte_count: f64,
+    pub sql_ms: f64,
+}
+
 #[napi(object)]
 pub struct HostStatistics {
     pub backlog_bytes: f64,
@@ -81,17 +97,9 @@ pub fn connect<'env>(
     let notifier = Notifier::new(handle_events)?;
     let future = async move {
         let config = HostConfig::from_file_with_defaults(config_path.as_ref(), &CONFIG_DEFAULTS)?;
-        let timeouts = (config.durability_timeout, config.open_timeout);
-        Ok((Host::connect(config).await?, timeouts))
+        Ok((Host::connect(config.clone()).await?, config))
     };
-    spawn_promise(env, future, |(host, (durability_timeout, open_timeout))| NativeHost {
-        host,
-        notifier,
-        durability_timeout,
-        open_timeout,
-        revocations: watch::Sender::default(),
-        setups: RefCell::default(),
-    })
+    spawn_promise(env, future, |(host, config)| NativeHost::new(host, config, notifier))
 }
 
 /// Refuses an unknown name, which SQLite would ignore.
@@ -132,6 +140,21 @@ fn convert_epoch(epoch: Option<BigInt>) -> Option<u64> {
 }
 
 impl NativeHost {
+    fn new(host: Host, config: HostConfig, notifier: Arc<Notifier>) -> Self {
+        let (revocations, setups) = Default::default();
+        Self { host, notifier, config, revocations, setups }
+    }
+
+    fn build_settings(&self, options: NativeOpenOptions) -> OpenSettings {
+        let NativeOpenOptions { create, epoch, pragmas, migrations } = options;
+        let settings = OpenOptions { create, epoch: convert_epoch(epoch) }
+            .migrations(Migrations::from_iter(migrations));
+        match pragmas.is_empty() {
+            true => settings,
+            false => settings.connection_setup(&self.get_setup(pragmas)),
+        }
+    }
+
     /// Returns a future that drops `future`, and so ends its retries, at the next `revoke_calls`.
     fn make_revocable<T, F: Future<Output = std::result::Result<T, Error>>>(
         &self,
@@ -167,25 +190,31 @@ impl NativeHost {
         &self,
         env: &'env Env,
         name: String,
-        create: bool,
-        epoch: Option<BigInt>,
-        pragmas: Pragmas,
+        options: NativeOpenOptions,
         timeout_ms: Option<u32>,
     ) -> Result<PromiseRaw<'env, NativeDatabase>> {
         let (host, notifier) = (self.host.clone(), self.notifier.clone());
-        let options = OpenOptions { create, epoch: convert_epoch(epoch) };
-        let setup = (!pragmas.is_empty()).then(|| self.get_setup(pragmas));
-        let future = async move {
-            match setup {
-                Some(setup) => host.open_with(&name, options.connection_setup(&setup)).await,
-                None => host.open_with(&name, options).await,
-            }
-        };
+        let settings = self.build_settings(options);
+        let future = async move { host.open_with(&name, settings).await };
         spawn_promise(
             env,
             self.make_revocable(apply_timeout(timeout_ms, future)),
             move |database| NativeDatabase::new(database, notifier),
         )
+    }
+
+    #[napi]
+    pub fn acquire<'env>(
+        &self,
+        env: &'env Env,
+        name: String,
+        options: NativeOpenOptions,
+        timeout_ms: Option<u32>,
+    ) -> Result<PromiseRaw<'env, NativeRoom>> {
+        let (host, notifier) = (self.host.clone(), self.notifier.clone());
+        let settings = self.build_settings(options);
+        let future = apply_timeout(timeout_ms, async move { host.acquire(&name, settings).await });
+        spawn_promise(env, self.make_revocable(future), |room| NativeRoom::new(room, notifier))
     }
 
     #[napi]
@@ -267,12 +296,42 @@ impl NativeHost {
 
     #[napi]
     pub fn get_durability_timeout_ms(&self) -> f64 {
-        convert_timeout(self.durability_timeout)
+        convert_timeout(self.config.durability_timeout)
     }
 
     #[napi]
     pub fn get_open_timeout_ms(&self) -> f64 {
-        convert_timeout(self.open_timeout)
+        convert_timeout(self.config.open_timeout)
+    }
+
+    #[napi]
+    pub fn get_idle_timeout_ms(&self) -> f64 {
+        convert_timeout(self.config.idle_timeout)
+    }
+
+    #[napi]
+    pub fn get_busiest_databases(
+        &self,
+        metric: String,
+        count: u32,
+    ) -> Result<Vec<DatabaseActivity>, &'static str> {
+        let metric = match metric.as_str() {
+            "commits" => ActivityMetric::Commits,
+            "bytes" => ActivityMetric::Bytes,
+            "sqlTime" => ActivityMetric::SqlTime,
+            _ => {
+                let message = format!("metric is {metric:?}; expected commits, bytes or sqlTime");
+                return Err(CodedError::new("USAGE", message));
+            }
+        };
+        let activities = self.host.get_busiest_databases(metric, count as usize).into_iter();
+        let convert = |activity: pagegate::DatabaseActivity| DatabaseActivity {
+            name: activity.name.to_string(),
+            commit_count: activity.commit_count as f64,
+            byte_count: activity.byte_count as f64,
+            sql_ms: activity.sql_time.as_secs_f64() * 1000.0,
+        };
+        Ok(activities.map(convert).collect())
     }
 
     #[napi]

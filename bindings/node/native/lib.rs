@@ -1,6 +1,7 @@
 //! The native addon of the Node.js package. `lib/native.ts` declares its exports, and only the
 //! package's own TypeScript calls them.
 
+mod admission;
 mod batch;
 mod database;
 mod error;

@@ -15,10 +15,11 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use pagegate::binding::{self, CallMode, Commit, Lease, LeaseRequest, WorkingSet};
+use pagegate::binding::{self, AdmissionTime, CallMode, Commit, Lease, LeaseRequest, WorkingSet};
 use pagegate::{Database, Error, Gated, rusqlite};
 use tokio::sync::oneshot;
 
+use crate::admission::BodyAdmission;
 use crate::batch::Batch;
 use crate::error::Failure;
 use crate::notifier::{Notifier, StepWaker};
@@ -36,6 +37,7 @@ const RUN_BATCH: u32 = 5;
 const RUN_AUTOCOMMIT: u32 = 6;
 const POLL: u32 = 7;
 const CANCEL_BODIES: u32 = 8;
+const START_WAIT: u32 = 9;
 pub const OPERATION_MASK: u32 = 15;
 const IS_REQUIRED: u32 = 16;
 const IS_SYNCHRONOUS: u32 = 32;
@@ -119,7 +121,8 @@ pub struct Runner {
     /// Whether the last body has been asked to commit. Only its response can then tell its outcome.
     is_committing: bool,
     /// The bodies that have been admitted and have not begun.
-    requests: VecDeque<LeaseRequest>,
+    requests: VecDeque<(LeaseRequest, AdmissionTime)>,
+    admission: BodyAdmission,
     waker: Waker,
     notifier: Arc<Notifier>,
     pub database_id: u32,
@@ -137,6 +140,7 @@ impl Runner {
             step: None,
             is_committing: false,
             requests: VecDeque::new(),
+            admission: BodyAdmission::new(&database),
             waker,
             notifier,
             database_id,
@@ -150,7 +154,7 @@ impl Runner {
         response.0.clear();
         let is_required = operation & IS_REQUIRED != 0;
         let result = match operation & OPERATION_MASK {
-            ADMIT_BODY => self.admit_body(),
+            ADMIT_BODY => self.admit_body(is_required),
             BEGIN => self.begin_body(operation, response),
             RUN_STATEMENT => self.run_statement(request, response),
             COMMIT => self.commit_body(response),
@@ -160,6 +164,10 @@ impl Runner {
             POLL => self.poll_step(response),
             CANCEL_BODIES => {
                 self.cancel_bodies();
+                Ok(())
+            }
+            START_WAIT => {
+                self.admission.start_wait();
                 Ok(())
             }
             _ => Err(build_malformed_failure()),
@@ -200,15 +208,20 @@ impl Runner {
         Ok(())
     }
 
-    fn admit_body(&mut self) -> Result<(), Failure> {
-        self.requests.push_back(binding::request_lease(&self.database).check_admission()?);
+    fn admit_body(&mut self, is_required: bool) -> Result<(), Failure> {
+        if !is_required {
+            self.admission.check_delay(&self.database)?;
+        }
+        let request = binding::request_lease(&self.database).check_admission()?;
+        self.requests.push_back((request, self.admission.record_admission()));
         Ok(())
     }
 
     fn begin_body(&mut self, flags: u32, response: &mut Writer) -> Result<(), Failure> {
         assert!(self.body.is_none() && self.step.is_none(), "a body began during another call");
         self.is_committing = false;
-        let mut request = self.requests.pop_front().ok_or_else(build_malformed_failure)?;
+        let (mut request, _) = self.requests.pop_front().ok_or_else(build_malformed_failure)?;
+        self.admission.end_wait(self.requests.front().map(|(_, admission)| *admission));
         let poll = Pin::new(&mut request).poll(&mut Context::from_waker(Waker::noop()));
         let Poll::Ready(lease) = poll else {
             let step =

@@ -40,6 +40,8 @@ test("every function refuses an extra argument", async () => {
   await checkMethods(host, {
     open: [name, {}],
     openOrCreate: [name, {}],
+    acquire: [name, {}],
+    getBusiestDatabases: ["commits", 1],
     prefetch: [name],
     renderMetrics: [],
     list: [""],
@@ -71,8 +73,13 @@ test("every function refuses an extra argument", async () => {
     "savepoint",
     "beginDrain",
     "endDrain",
+    "recordAcquire",
   ]);
-  await checkMethods(gate, { sendAfterFlush: [""], close: [1000, ""] }, ["send", "handleStop"]);
+  await checkMethods(gate, { sendAfterFlush: [""], closeAfterFlush: [1000, ""] }, [
+    "send",
+    "close",
+    "handleStop",
+  ]);
   await checkMethods(db.prepare(INSERT), { pluck: [true], raw: [true], safeIntegers: [true] }, [
     "run",
     "get",

@@ -114,7 +114,7 @@ test("a Yjs edit, which is broadcast before it is persisted, waits for the store
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
   server.on("connection", (socket, request) => {
     const gate = db.gate({ send: socket.send.bind(socket), close: socket.close.bind(socket) });
-    socket.on("close", () => gate.close());
+    socket.on("close", () => gate.closeAfterFlush());
     socket.send = (data) => gate.sendAfterFlush(data as Uint8Array);
     yjsServer.setupWSConnection(socket, request);
   });

@@ -66,7 +66,7 @@ test("messages wait for their commits, keep their order and are sent once", asyn
       assert(tx.trySavepoint(sendAndThrow).error);
     });
     gate.sendAfterFlush("after the waiting call");
-    gate.close();
+    gate.closeAfterFlush();
     assert(await isPending(delayed));
     assert.deepEqual(messages, ["at once"]);
     return { calls: [failure, delayed] };
@@ -84,7 +84,7 @@ test("a socket that uses its gate from send does not overtake earlier messages",
   socket.send = (data) => {
     if (socket.messages.push(String(data)) > 1) return;
     gate.sendAfterFlush("third");
-    gate.close();
+    gate.closeAfterFlush();
   };
   await db.synchronousTransaction((tx) => {
     writeBytes(db, 1);

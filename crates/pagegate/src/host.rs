@@ -17,6 +17,7 @@ use crate::files;
 use crate::open_options::{OpenOptions, OpenSettings};
 use crate::prefetch::Prefetch;
 use crate::queue::{CallQueue, QueueContext};
+use crate::room::{Room, Rooms};
 
 /// The threads, connections, page cache and backlog budget that the databases of one
 /// process share. Clones are cheap and refer to the same host. Its futures run on any executor.
@@ -24,6 +25,7 @@ use crate::queue::{CallQueue, QueueContext};
 pub struct Host {
     pub(crate) inner: Arc<pagegate_host::Host>,
     context: Arc<QueueContext>,
+    rooms: Arc<Rooms>,
 }
 
 impl Host {
@@ -43,10 +45,14 @@ impl Host {
 
     /// As [`Self::connect`], without any use of the linked SQLite library.
     pub(crate) async fn connect_without_sqlite(config: HostConfig) -> Result<Self, Error> {
-        let max_queue_delay = config.max_queue_delay;
-        let inner = Arc::new(pagegate_host::Host::connect(config).await?);
+        Self::start(pagegate_host::Host::connect(config).await?)
+    }
+
+    pub(crate) fn start(inner: pagegate_host::Host) -> Result<Self, Error> {
+        let inner = Arc::new(inner);
         inner.start_metrics_listener()?;
-        Ok(Self { inner, context: Arc::new(QueueContext::start(max_queue_delay)?) })
+        let context = Arc::new(QueueContext::start(inner.get_config().max_queue_delay)?);
+        Ok(Self { inner, context, rooms: Arc::default() })
     }
 
     /// Opens an existing database; see [`Self::open_with`].
@@ -66,13 +72,13 @@ impl Host {
     /// # Errors
     /// [`Error::InvalidName`], [`Error::NotFound`], [`Error::StaleEpoch`], [`Error::Unavailable`]
     /// after `open_timeout`, and [`Error::Stopped`] if a rival open fences this one at once. An
-    /// error of the connection setup precedes the fence.
+    /// error of the connection setup precedes the fence, and [`Error::Migration`] follows it.
     pub async fn open_with(
         &self,
         name: &str,
         settings: impl Into<OpenSettings>,
     ) -> Result<Database, Error> {
-        let OpenSettings { options, setup } = settings.into();
+        let OpenSettings { options, setup, migrations } = settings.into();
         let name = name.parse()?;
         if let Some(setup) = setup.clone().filter(|setup| !setup.is_validated()) {
             self.inner.check_not_forked()?;
@@ -81,7 +87,31 @@ impl Host {
             self.inner.get_runtime().run_blocking(validate).await?;
         }
         let generation = self.inner.open(name, options.create, options.epoch).await?;
-        Database::open(CallQueue::new(generation, self.context.clone(), setup)).await
+        let database =
+            Database::open(CallQueue::new(generation, self.context.clone(), setup)).await?;
+        migrations.apply_scripts(&database).await?;
+        Ok(database)
+    }
+
+    /// Returns a handle of the generation that an earlier `acquire` on this host has started, and
+    /// opens the database as [`Self::open_with`] does if none is running. Concurrent calls share one
+    /// open. The database closes once it has had no handle for `idle_timeout`.
+    ///
+    /// A higher epoch than the running generation's closes that, and starts another. Migrations that
+    /// it lacks run on it.
+    ///
+    /// # Errors
+    /// Those of [`Self::open_with`], and [`Error::Config`] if the running generation has another
+    /// connection setup.
+    pub async fn acquire(
+        &self,
+        name: &str,
+        settings: impl Into<OpenSettings>,
+    ) -> Result<Room, Error> {
+        self.inner.check_not_forked()?;
+        let settings = settings.into();
+        let open_database = || self.open_with(name, settings.clone());
+        self.rooms.acquire_room(name.parse()?, &settings, open_database).await
     }
 
     /// Copies a database to this host's local files, without fencing or delaying its owner, and

@@ -32,6 +32,7 @@ mod handler;
 mod host;
 mod job;
 mod lease;
+mod migrations;
 mod open_options;
 mod pool;
 mod prefetch;
@@ -39,6 +40,7 @@ mod queue;
 mod queue_delay;
 mod reentrancy;
 mod repeatable;
+mod room;
 mod ticket;
 #[cfg(test)]
 mod ticket_tests;
@@ -50,6 +52,7 @@ pub use gate::{GateMessage, OutputGate, OutputReceiver, PushError};
 pub use gated::Gated;
 pub use handler::{HandlerError, HandlerResult, Mailbox, SendError};
 pub use host::Host;
+pub use migrations::Migrations;
 pub use open_options::{OpenOptions, OpenSettings};
 pub use pagegate_host::{
     ActivityMetric, BacklogPolicy, DatabaseActivity, DatabaseInfo, DatabaseStatus, Error,
@@ -58,6 +61,7 @@ pub use pagegate_host::{
 pub use pagegate_protocol::{DatabaseName, Generation, MAX_FILE_SIZE, NameError, Timeline};
 pub use pagegate_vfs::{ConnectionSetup, Statement, Transaction};
 pub use prefetch::Prefetch;
+pub use room::Room;
 pub use rusqlite;
 pub use ticket::Ticket;
 

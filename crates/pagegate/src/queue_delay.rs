@@ -15,11 +15,11 @@ const RECOVERY_PERIOD: Duration = Duration::from_secs(1);
 
 /// The database's total wait when a job was admitted.
 #[derive(Clone, Copy)]
-pub(crate) struct AdmissionTime(u32);
+pub struct AdmissionTime(u32);
 
-/// All times in milliseconds are of the executor's wrapping clock.
+/// One database's queue time. All times in milliseconds are of one wrapping clock that omits pauses.
 #[derive(Default)]
-pub(crate) struct QueueDelay {
+pub struct QueueDelay {
     /// The sum of the ended waits for a thread.
     total_wait_ms: u32,
     wait_start_ms: Option<u32>,
@@ -80,6 +80,7 @@ impl QueueDelay {
         matches!(self.load, Load::Overloaded { .. })
     }
 
+    /// Records that a job is queued.
     #[inline]
     pub fn record_admission(&mut self, now_ms: u32) -> AdmissionTime {
         let admission = AdmissionTime(self.compute_total_wait_ms(now_ms));

@@ -7,6 +7,7 @@ use pagegate_host::cache::PageCache;
 use pagegate_host::{
     CallTiming, Error, LocalGeneration, Reservation, StopReason, compute_commit_charge,
 };
+use pagegate_protocol::WakeTime;
 
 use crate::staging::Staging;
 
@@ -74,6 +75,8 @@ impl Drop for EncodedPatches {
 pub struct PendingCommit {
     pub(crate) staging: Box<Staging>,
     pub(crate) patches: EncodedPatches,
+    /// The database's wake time, if the commit may change it.
+    pub(crate) wake_time: Option<Option<WakeTime>>,
 }
 
 impl PendingCommit {
@@ -97,7 +100,8 @@ impl PendingCommit {
         generation: &LocalGeneration,
         timing: CallTiming,
     ) -> Result<u64, StopReason> {
-        let Self { staging, mut patches } = self;
+        let Self { staging, mut patches, wake_time } = self;
+        let timing = timing.with_wake_time_change(wake_time);
         let result = patches
             .publish(generation, timing, |cache, patches| staging.apply_patches(cache, patches));
         staging.recycle();

@@ -400,7 +400,7 @@ impl DatabaseFile {
             return Ok(None);
         }
         self.change_counter.cached_commit = None;
-        Ok(Some(PendingCommit { staging, patches }))
+        Ok(Some(PendingCommit { staging, patches, wake_time: None }))
     }
 
     /// Records that the result of [`Self::take_commit`] is now the generation's last commit.

@@ -23,7 +23,7 @@ mod staging_tests;
 pub use commit::PendingCommit;
 pub use connection::{
     CallMode, CommitEnd, ConnectionSetup, Reuse, RowCounts, SchemaFamily, SchemaKey, SqlConnection,
-    Statement, Transaction, initialize_sqlite,
+    Statement, Transaction, convert_to_wake_time, initialize_sqlite, read_wake_time,
 };
 pub use file::{DatabaseFile, Failure, MissPolicy};
 pub use header::{FORMAT_VERSION_RANGE, MAGIC, SqliteHeader};

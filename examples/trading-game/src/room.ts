@@ -32,7 +32,7 @@ export class Room {
       }
       const request = parseRequest(data.toString());
       if (!request) {
-        gate.close(CLOSE_CODE_INVALID_MESSAGE, "invalid request");
+        gate.closeAfterFlush(CLOSE_CODE_INVALID_MESSAGE, "invalid request");
         return;
       }
       this.updateRoom(gate, async (tx) => {
@@ -43,7 +43,7 @@ export class Room {
     });
     this.updateRoom(gate, async (tx) => {
       if (!(await claimName(tx, name, token))) {
-        tx.afterDurable(() => gate.close(CLOSE_CODE_NAME_IN_USE, "the name is in use"));
+        tx.afterDurable(() => gate.closeAfterFlush(CLOSE_CODE_NAME_IN_USE, "the name is in use"));
         return;
       }
       await addPlayer(tx, name);
@@ -60,7 +60,7 @@ export class Room {
       .finally(() => this.pingingGates.delete(gate))
       .then(
         () => gate.sendAfterFlush(encodeMessage({ type: "pong" })),
-        () => gate.close(CLOSE_CODE_TRY_AGAIN, "try again"),
+        () => gate.closeAfterFlush(CLOSE_CODE_TRY_AGAIN, "try again"),
       );
   }
 

@@ -1,6 +1,7 @@
 //! The host library's public interface, against real storage processes.
 
 mod absent_names;
+mod activity;
 mod backlog;
 mod cache_disk;
 mod earlier_epochs;
@@ -13,6 +14,7 @@ mod pages;
 mod prefetches;
 mod random_calls;
 mod results;
+mod rooms;
 mod schemas;
 mod settings;
 mod sharing;

@@ -4,6 +4,7 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use pagegate_protocol::WakeTime;
 use rustix::time::{ClockId, clock_gettime};
 use tracing::level_filters::LevelFilter;
 use tracing::{Level, Span};
@@ -57,6 +58,7 @@ struct Details {
     span: Option<Span>,
     trace: Option<CallTrace>,
     deadline: Option<Instant>,
+    wake_time: Option<Option<WakeTime>>,
     pages_us: u32,
     backlog_us: u32,
 }
@@ -90,6 +92,21 @@ impl CallTiming {
             self.details.get_or_insert_default().deadline = deadline;
         }
         self
+    }
+
+    /// Makes the call's commit state the database's wake time, if `change` has one. It travels here
+    /// so that no other commit has to carry a field for it.
+    #[inline]
+    pub fn with_wake_time_change(mut self, change: Option<Option<WakeTime>>) -> Self {
+        if change.is_some() {
+            self.details.get_or_insert_default().wake_time = change;
+        }
+        self
+    }
+
+    #[inline]
+    pub fn get_wake_time_change(&self) -> Option<Option<WakeTime>> {
+        self.details.as_ref()?.wake_time
     }
 
     #[inline]

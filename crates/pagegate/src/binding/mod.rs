@@ -25,7 +25,8 @@ pub use shared_file::SharedFile;
 
 pub use crate::files::{estimate_import_size, matches_import};
 pub use crate::lease::{Commit, Lease, LeaseRequest};
-use crate::{Database, Error, StopReason, Transaction};
+pub use crate::queue_delay::{AdmissionTime, QueueDelay};
+use crate::{Database, Error, Room, StopReason, Transaction};
 
 /// Returns the lease if every earlier call has ended.
 ///
@@ -68,6 +69,21 @@ pub async fn list_available_databases(
     host: &crate::Host,
 ) -> Result<(Vec<crate::DatabaseInfo>, Vec<Error>), Error> {
     host.inner.list_available().await
+}
+
+/// Returns the database of `room`. Dropping the result closes it for every handle.
+pub fn take_database(room: &Room) -> Database {
+    Database { queue: room.queue.clone() }
+}
+
+/// Returns the limits of the database's host.
+pub fn get_config(database: &Database) -> &crate::HostConfig {
+    database.queue.generation.get_config()
+}
+
+/// Counts a call that the front end refuses, and returns its error.
+pub fn record_refusal(database: &Database) -> Error {
+    database.queue.generation.record_refusal()
 }
 
 /// Takes the next place in the database's queue.

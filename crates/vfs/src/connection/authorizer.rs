@@ -12,7 +12,9 @@ use super::schema_key::STATISTICS_PREFIX;
 use super::settings::{LAYOUT_PRAGMAS, SETTINGS};
 use super::state::{
     CacheFlush, Callback, ConnectionState, ImplicitRollback, Phase, SchemaState, StateScope,
+    WakeTableUse,
 };
+use super::wake_time::record_wake_table_write;
 use crate::header::SqliteHeader;
 
 /// Whether the library has turned off SQLite's memory statistics, on which the heap limits rely.
@@ -234,6 +236,7 @@ fn check_assignment(
 
 /// Records a write to `table` of the main database.
 pub(super) fn record_table_write(state: &ConnectionState, table: &[u8]) {
+    record_wake_table_write(state, table);
     // FTS5 compiles the write of an option while the statement that sets it is running.
     let is_virtual = |name: &[u8]| {
         state.virtual_table_names.borrow().iter().any(|it| it.as_bytes().eq_ignore_ascii_case(name))
@@ -287,6 +290,8 @@ fn check_call_action(
             Some(b"main") => record_table_write(state, name),
             _ => {}
         },
+        // The action does not name the table that a rename creates.
+        ffi::SQLITE_ALTER_TABLE => state.wake_table_use.update(|it| it.max(WakeTableUse::ThisCall)),
         ffi::SQLITE_ANALYZE => state.record_key_change(),
         ffi::SQLITE_CREATE_INDEX => state.require_cache_flush(CacheFlush::BeforeNextStatement),
         ffi::SQLITE_DROP_VIEW | ffi::SQLITE_DROP_TEMP_VIEW => {

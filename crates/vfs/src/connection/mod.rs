@@ -19,6 +19,7 @@ mod state;
 mod statement_cache;
 mod statement_timer;
 mod transaction;
+mod wake_time;
 
 pub use linked_vfs::initialize_sqlite;
 pub use row_counts::RowCounts;
@@ -28,3 +29,4 @@ pub use sql_connection::{CallMode, CommitEnd, SqlConnection};
 pub use state::Reuse;
 pub use statement_cache::Statement;
 pub use transaction::Transaction;
+pub use wake_time::{convert_to_wake_time, read_wake_time};

@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use pagegate_host::cache::FirstPage;
 use pagegate_host::{CallTiming, Error, HostConfig, LocalGeneration};
+use pagegate_protocol::WakeTime;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, Statement, ffi};
 
@@ -34,10 +35,12 @@ use super::settings::DeclaredState;
 use super::setup::ConnectionSetup;
 use super::state::{
     CacheFlush, ConnectionState, ImplicitRollback, Locking, Phase, Reuse, SchemaState, StateScope,
+    WakeTableUse,
 };
 use super::statement_cache::StatementCache;
 use super::statement_timer::install_statement_timer;
 use super::transaction::Transaction;
+use super::wake_time::read_wake_time;
 use crate::commit::PendingCommit;
 use crate::file::{Failure, MissPolicy};
 use crate::header::SqliteHeader;
@@ -296,12 +299,27 @@ impl SqlConnection {
         take_timing: impl FnOnce() -> CallTiming,
     ) -> Result<CommitEnd, Failure> {
         self.reset_leaked_statements();
-        if let Err(error) = self.finish_transaction().and_then(|()| self.check_declared_state()) {
-            return self.roll_back().map(|()| CommitEnd::RolledBack(error));
-        }
+        let result = self.find_wake_time_change().and_then(|wake_time| {
+            self.finish_transaction().and_then(|()| self.check_declared_state()).map(|()| wake_time)
+        });
+        let wake_time = match result {
+            Ok(wake_time) => wake_time,
+            Err(error) => return self.roll_back().map(|()| CommitEnd::RolledBack(error)),
+        };
         // SQLite has committed, so after a failure its schema and its virtual tables are ahead of the file.
-        let end = self.check_failure().and_then(|()| self.publish_changes(take_timing));
+        let end = self.check_failure().and_then(|()| self.publish_changes(wake_time, take_timing));
         end.inspect_err(|_| self.state.limit_reuse(Reuse::Never))
+    }
+
+    /// Returns the database's wake time, if the call may have changed it.
+    #[inline]
+    fn find_wake_time_change(&self) -> rusqlite::Result<Option<Option<WakeTime>>> {
+        match self.state.wake_table_use.get() {
+            WakeTableUse::None => return Ok(None),
+            WakeTableUse::ThisCall => self.state.wake_table_use.set(WakeTableUse::None),
+            WakeTableUse::EveryCall => {}
+        }
+        read_wake_time(self.get_connection()).map(Some)
     }
 
     fn finish_transaction(&mut self) -> rusqlite::Result<()> {
@@ -357,18 +375,20 @@ impl SqlConnection {
     #[inline]
     fn publish_changes(
         &self,
+        wake_time: Option<Option<WakeTime>>,
         take_timing: impl FnOnce() -> CallTiming,
     ) -> Result<CommitEnd, Failure> {
         let (mut pages, mut file) =
             (self.state.in_place.borrow_mut(), self.state.file.borrow_mut());
         if pages.has_commit(&mut file) {
-            pages.publish(&file, take_timing())?;
+            pages.publish(&file, take_timing().with_wake_time_change(wake_time))?;
             return Ok(CommitEnd::Published);
         }
         if file.changes_schema() {
             self.state.record_key_change();
         }
-        let Some(commit) = file.take_commit()? else { return Ok(CommitEnd::Unchanged) };
+        let Some(mut commit) = file.take_commit()? else { return Ok(CommitEnd::Unchanged) };
+        commit.wake_time = wake_time;
         if !commit.is_reserved() {
             file.get_generation().check_backlog_policy()?;
             return Ok(CommitEnd::Waiting(commit));

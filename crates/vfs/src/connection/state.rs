@@ -98,6 +98,16 @@ pub(super) enum ImplicitRollback {
     OfReturnedRows,
 }
 
+/// Which calls of the connection may change the table of the wake time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum WakeTableUse {
+    #[default]
+    None,
+    ThisCall,
+    /// The application has compiled a write of its own, which a cache may keep.
+    EveryCall,
+}
+
 /// A callback that SQLite does not return when it is replaced.
 #[derive(Clone, Copy)]
 pub(super) enum Callback {
@@ -119,6 +129,7 @@ pub(super) struct ConnectionState {
     pub schema_state: Cell<SchemaState>,
     pub cache_flush: Cell<CacheFlush>,
     pub implicit_rollback: Cell<ImplicitRollback>,
+    pub wake_table_use: Cell<WakeTableUse>,
     pub statement_timer: StatementTimer,
     /// The number of `Statement`s that exist.
     pub statement_count: Cell<usize>,
